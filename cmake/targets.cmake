@@ -1,0 +1,18 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+
+# Defines the static library rwal_<name> from the sources of the current directory.
+# The remaining arguments are passed to target_link_libraries.
+function(rwal_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(rwal_${name} STATIC ${sources})
+  target_include_directories(rwal_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(rwal_${name} ${ARGN})
+endfunction()

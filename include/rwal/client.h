@@ -1,0 +1,151 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "rwal/outcome.h"
+#include "rwal/result.h"
+#include "rwal/types.h"
+
+namespace rwal {
+
+using Timeout = std::chrono::nanoseconds;
+inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(3);
+
+struct ClientOptions {
+  /// HOST:PORT of one or more nodes. The client learns the other nodes from them.
+  std::vector<std::string> servers;
+  /// Without it the client uses plain TCP, which only nodes with `allow_insecure_network` accept.
+  std::optional<TlsOptions> tls;
+  /// Network threads. Each writer and reader is assigned to one of them.
+  size_t thread_count = 1;
+  /// Limit on the bytes of all commits of this client that have no outcome yet.
+  size_t max_buffered_bytes = size_t{256} << 20U;
+};
+
+/// Reads `servers` and `tls` from a cluster configuration file.
+Result<ClientOptions> load_client_options(const std::string& config_path);
+
+struct WriterOptions {
+  /// Empty for an anonymous writer. Opening a name fences its previous holder.
+  std::string name;
+  /// If true, a full client buffer refuses a commit with kOverloaded instead of blocking the caller.
+  bool refuses_when_buffer_full = false;
+};
+
+/// Runs on a network thread, or on the submitting thread for an immediate refusal. Must not block.
+using OutcomeCallback = std::function<void(const Outcome&)>;
+
+/// Appends commits over one connection, each at most once and in submission order, also across failovers.
+/// All methods are thread-safe. The destructor waits for the outcomes of all submitted commits.
+class Writer {
+ public:
+  class Impl;
+  explicit Writer(std::shared_ptr<Impl> impl);
+  Writer(Writer&&) noexcept;
+  Writer& operator=(Writer&&) noexcept;
+  ~Writer();
+
+  /// Copies `records` and appends them atomically. Calls `callback` exactly once, within `timeout`.
+  /// Blocks only while the client buffer is full.
+  void submit_commit(std::span<const Record> records, Timeout timeout, OutcomeCallback callback);
+
+  /// The blocking form of `submit_commit`.
+  [[nodiscard]] Outcome commit_records(std::span<const Record> records, Timeout timeout = kDefaultTimeout);
+
+  /// Returns the end of the log when this writer was opened or last reset. For a named writer, no commit of
+  /// an earlier holder can appear above it.
+  [[nodiscard]] Lsn get_start_lsn() const;
+
+  /// After a commit of a named writer is not confirmed, later ones are refused with kPredecessorFailed.
+  /// This call makes the fate of all earlier commits final, returns the end of the log and accepts commits
+  /// again. Fails with kWriterFenced if the writer no longer holds its name.
+  Result<Lsn> reset(Timeout timeout = kDefaultTimeout);
+
+  /// Like `Client::advance_checkpoint`, but fails with kWriterFenced unless the writer holds its name.
+  Result<void> advance_checkpoint(const std::string& consumer, Lsn lsn, Timeout timeout = kDefaultTimeout);
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+struct ReaderOptions {
+  /// The first lsn to return. The default is the first retained lsn.
+  std::optional<Lsn> from_lsn;
+  /// Reads from this node only. By default the reader selects a node and leaves it when it fails.
+  std::string node;
+};
+
+struct Commit {
+  Lsn lsn;
+  std::span<const Record> records;
+};
+
+/// Streams committed commits in lsn order, without gaps, and follows the tail. Not thread-safe.
+class Reader {
+ public:
+  class Impl;
+  explicit Reader(std::shared_ptr<Impl> impl);
+  Reader(Reader&&) noexcept;
+  Reader& operator=(Reader&&) noexcept;
+  ~Reader();
+
+  /// Returns the next commits, with verified checksums. They are valid until the next call. The result is
+  /// empty if the reader is at the tail and nothing is committed within `timeout`.
+  /// Errors:
+  ///   kTrimmed      The next lsn is no longer retained.
+  ///   kUnavailable  No node served the reader within `timeout`. The call can be repeated.
+  Result<std::span<const Commit>> read_commits(Timeout timeout = kDefaultTimeout);
+
+ private:
+  std::shared_ptr<Impl> impl_;
+};
+
+/// The commits that a checkpoint made recyclable. Empty if `last_lsn < first_lsn`.
+struct ReleasedRange {
+  Lsn first_lsn;
+  Lsn last_lsn;
+};
+
+/// A connection to one log. All methods are thread-safe. Writers and readers may outlive their client.
+class Client {
+ public:
+  class Impl;
+  explicit Client(std::shared_ptr<Impl> impl);
+
+  /// Returns once one node has answered.
+  static Result<Client> connect(const ClientOptions& options, Timeout timeout = kDefaultTimeout);
+
+  /// An anonymous writer opens even if the log is not writable; its commits then report the reason.
+  Result<Writer> open_writer(const WriterOptions& options = {}, Timeout timeout = kDefaultTimeout);
+  Result<Reader> open_reader(const ReaderOptions& options = {});
+
+  /// Linearizable: the result is at least the lsn of every commit confirmed or read before the call.
+  Result<Lsn> get_commit_lsn(Timeout timeout = kDefaultTimeout);
+
+  /// Decides an unknown outcome. The result is confirmed, refused, or unknown with reason kExpired.
+  Result<Outcome> resolve_commit(const CommitId& commit_id, Timeout timeout = kDefaultTimeout);
+
+  /// Creates or advances `consumer`, which then needs no commit at or below `lsn`.
+  /// Errors:
+  ///   kInvalidArgument  `lsn` is above commit_lsn or below the consumer's position.
+  ///   kTrimmed          Commits above `lsn` are no longer retained.
+  Result<ReleasedRange> advance_checkpoint(const std::string& consumer, Lsn lsn,
+                                           Timeout timeout = kDefaultTimeout);
+  Result<void> remove_consumer(const std::string& consumer, Timeout timeout = kDefaultTimeout);
+  Result<std::vector<Consumer>> list_consumers(Timeout timeout = kDefaultTimeout);
+
+  /// Returns true while consumers hold more than half of `log_budget`. Does not block.
+  [[nodiscard]] bool is_checkpoint_requested() const;
+
+ private:
+  friend class AdminClient;
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace rwal

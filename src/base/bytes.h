@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace rwal {
+
+/// An immutable byte range that shares ownership of its buffer. Copies and slices copy no bytes.
+class SharedBytes {
+ public:
+  SharedBytes() = default;
+  /// `owner` keeps the memory of `view` alive.
+  SharedBytes(std::shared_ptr<const void> owner, std::string_view view)
+      : owner_(std::move(owner)), view_(view) {}
+  explicit SharedBytes(std::string bytes) {
+    auto owner = std::make_shared<const std::string>(std::move(bytes));
+    view_ = *owner;
+    owner_ = std::move(owner);
+  }
+
+  [[nodiscard]] std::string_view view() const { return view_; }
+  [[nodiscard]] const char* data() const { return view_.data(); }
+  [[nodiscard]] size_t size() const { return view_.size(); }
+  [[nodiscard]] bool empty() const { return view_.empty(); }
+  [[nodiscard]] SharedBytes slice(size_t offset, size_t size = std::string_view::npos) const {
+    return {owner_, view_.substr(offset, size)};
+  }
+
+ private:
+  std::shared_ptr<const void> owner_;
+  std::string_view view_;
+};
+
+/// Returns the CRC32C of `bytes`. Passing the checksum of a prefix as `prefix_checksum` continues it.
+uint32_t compute_crc32c(std::string_view bytes, uint32_t prefix_checksum = 0);
+
+}  // namespace rwal

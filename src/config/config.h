@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+
+namespace rwal {
+
+struct NodeConfig {
+  std::string name;
+  std::string rack;
+  std::string address;          ///< HOST:PORT at which clients and peers reach the node.
+  std::string listen_address;   ///< Defaults to `address`.
+  std::string metrics_address;  ///< Serves /metrics, /livez and /readyz. Empty disables them.
+  std::filesystem::path data_directory;
+  std::optional<TlsOptions> tls;
+};
+
+struct EtcdConfig {
+  std::vector<std::string> endpoints;  ///< URLs.
+  std::optional<TlsOptions> tls;
+};
+
+struct DiskModelConfig {
+  Duration flush_delay{};
+  uint64_t bandwidth = 0;  ///< Bytes per second; 0 is unlimited.
+};
+
+/// The contents of cluster.toml. Relative paths are resolved against the file's directory.
+struct ClusterConfig {
+  std::string log_name = "default";  ///< Selects the etcd key.
+  uint64_t log_budget = 4'000'000'000;
+  uint64_t max_commit_bytes = kMiB;
+  uint64_t max_connections = 16384;
+  uint64_t standby_count = 1;
+  uint64_t network_threads = 0;  ///< 0 derives the count from the number of cores.
+  Duration failure_timeout = std::chrono::milliseconds(250);
+  std::string archive_url;
+  bool allow_insecure_network = false;
+  bool allow_fault_injection = false;
+  bool allow_benchmark = false;
+  DiskModelConfig disk_model;
+  EtcdConfig etcd;
+  std::optional<TlsOptions> client_tls;
+  std::vector<NodeConfig> nodes;
+};
+
+/// Parses and validates a file. Each of `overrides` is KEY=VALUE. Fails with kInvalidArgument.
+Result<ClusterConfig> load_config(const std::filesystem::path& path,
+                                  const std::vector<std::string>& overrides = {});
+
+Result<NodeConfig> find_node(const ClusterConfig& config, std::string_view name);
+
+}  // namespace rwal

@@ -1,0 +1,150 @@
+#include "format/batch.h"
+
+#include <cstring>
+
+#include "format/codec.h"
+#include "format/commit.h"
+
+namespace rwal {
+namespace {
+
+template <typename Header>
+std::string_view view_bytes(const Header& header) {
+  static_assert(std::has_unique_object_representations_v<Header>);
+  return {reinterpret_cast<const char*>(&header), sizeof header};
+}
+
+uint32_t compute_header_checksum(const BatchHeader& header) {
+  return compute_crc32c(view_bytes(header).substr(sizeof header.checksum));
+}
+
+Result<void> verify_entry(const Entry& entry) {
+  CommitsSummary summary;
+  if (entry.is_control_record()) {
+    RWAL_RETURN_IF_ERROR(decode_control_record(entry));
+    summary.checksum = compute_crc32c(entry.body);
+  } else {
+    RWAL_ASSIGN_OR_RETURN(summary, verify_commits(entry.body));
+  }
+  const EntryHeader& header = entry.header;
+  if (entry.body.size() != header.body_size || summary.commit_count != header.commit_count ||
+      summary.checksum != header.body_checksum) {
+    return make_error(ErrorCode::kCorruption,
+                      "entry has body_size={} commit_count={} crc32c={:#010x}, expected {}, {} and {:#010x}",
+                      entry.body.size(), summary.commit_count, summary.checksum, header.body_size,
+                      header.commit_count, header.body_checksum);
+  }
+  return {};
+}
+
+}  // namespace
+
+Entry consume_entry(std::string_view& entries) {
+  Entry entry;
+  std::memcpy(&entry.header, entries.data(), sizeof entry.header);
+  entry.body = entries.substr(sizeof entry.header, entry.header.body_size);
+  entries.remove_prefix(sizeof entry.header + entry.body.size());
+  return entry;
+}
+
+Result<ControlRecord> decode_control_record(const Entry& entry) {
+  return decode_value<ControlRecord>(SharedBytes(nullptr, entry.body));
+}
+
+Result<BatchHeader> Batch::peek_header(std::string_view bytes) {
+  BatchHeader header;
+  if (bytes.size() < sizeof header) {
+    return make_error(ErrorCode::kCorruption, "batch_bytes={} is less than header_bytes={}", bytes.size(),
+                      sizeof header);
+  }
+  std::memcpy(&header, bytes.data(), sizeof header);
+  if (header.version != kBatchFormatVersion || header.size < sizeof header || header.size > kMaxBatchBytes) {
+    return make_error(ErrorCode::kCorruption,
+                      "batch has version={} size={}, expected version={} and size {} to {}", header.version,
+                      header.size, kBatchFormatVersion, sizeof header, kMaxBatchBytes);
+  }
+  return header;
+}
+
+Result<Batch> Batch::parse(SharedBytes bytes) {
+  RWAL_ASSIGN_OR_RETURN(const BatchHeader header, peek_header(bytes.view()));
+  Batch batch(header, std::move(bytes));
+  uint32_t checksum = compute_header_checksum(header);
+  uint64_t entry_count = 0;
+  uint64_t commit_count = 0;
+  std::string_view entries = batch.get_entries();
+  for (; entries.size() >= sizeof(EntryHeader); ++entry_count) {
+    const Entry entry = consume_entry(entries);
+    RWAL_RETURN_IF_ERROR(verify_entry(entry));
+    checksum = compute_crc32c(view_bytes(entry.header), checksum);
+    commit_count += entry.header.commit_count;
+  }
+  if (!entries.empty() || batch.size() != header.size || entry_count != header.entry_count ||
+      commit_count != header.commit_count || checksum != header.checksum) {
+    return make_error(ErrorCode::kCorruption,
+                      "batch_index={} has size={} entry_count={} commit_count={} crc32c={:#010x}, "
+                      "expected {}, {}, {} and {:#010x}",
+                      header.batch_index, batch.size() - entries.size(), entry_count, commit_count, checksum,
+                      header.size, header.entry_count, header.commit_count, header.checksum);
+  }
+  return batch;
+}
+
+Result<Batch> Batch::consume(SharedBytes& bytes) {
+  RWAL_ASSIGN_OR_RETURN(const BatchHeader header, peek_header(bytes.view()));
+  auto batch = parse(bytes.slice(0, header.size));
+  if (batch) bytes = bytes.slice(header.size);
+  return batch;
+}
+
+LogPosition Batch::get_end() const {
+  return {.epoch = header_.epoch,
+          .batch_index = header_.batch_index,
+          .lsn = header_.first_lsn + header_.commit_count - 1,
+          .offset = header_.start_offset + header_.size,
+          .checksum = header_.checksum};
+}
+
+bool Batch::is_successor_of(const LogPosition& position) const {
+  return header_.batch_index == position.batch_index + 1 && header_.previous_checksum == position.checksum &&
+         header_.first_lsn == position.lsn + 1 && header_.start_offset == position.offset &&
+         header_.epoch >= position.epoch;
+}
+
+void BatchBuilder::add_entry(EntryHeader header, SharedBytes body) {
+  header.body_size = static_cast<uint32_t>(body.size());
+  size_ += sizeof header + body.size();
+  commit_count_ += header.commit_count;
+  entries_.emplace_back(header, std::move(body));
+}
+
+void BatchBuilder::add_control_record(const ControlRecord& record) {
+  const SharedBytes body(encode_value(record));
+  add_entry({.body_checksum = compute_crc32c(body.view())}, body);
+}
+
+Batch BatchBuilder::build(const LogPosition& previous, Epoch epoch, BatchIndex commit_batch_index) {
+  RWAL_ASSERT(size_ <= kMaxBatchBytes, "batch_bytes={} exceeds max_batch_bytes={}", size_, kMaxBatchBytes);
+  BatchHeader header{.size = static_cast<uint32_t>(std::exchange(size_, sizeof(BatchHeader))),
+                     .previous_checksum = previous.checksum,
+                     .entry_count = static_cast<uint32_t>(entries_.size()),
+                     .commit_count = std::exchange(commit_count_, 0),
+                     .epoch = epoch,
+                     .batch_index = previous.batch_index + 1,
+                     .first_lsn = previous.lsn + 1,
+                     .start_offset = previous.offset,
+                     .commit_batch_index = commit_batch_index};
+  header.checksum = compute_header_checksum(header);
+  std::string bytes;
+  bytes.reserve(header.size);
+  bytes.resize(sizeof header);
+  for (const auto& [entry_header, body] : entries_) {
+    header.checksum = compute_crc32c(view_bytes(entry_header), header.checksum);
+    bytes.append(view_bytes(entry_header)).append(body.view());
+  }
+  std::memcpy(bytes.data(), &header, sizeof header);
+  entries_.clear();
+  return {header, SharedBytes(std::move(bytes))};
+}
+
+}  // namespace rwal

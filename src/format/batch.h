@@ -1,0 +1,104 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "format/control_record.h"
+#include "format/log_position.h"
+
+namespace rwal {
+
+inline constexpr uint32_t kBatchFormatVersion = 1;
+/// Holds one commit of kMaxCommitBytesLimit with its framing.
+inline constexpr size_t kMaxBatchBytes = 4 * kMiB + 128 * kKiB;
+
+/// The first bytes of a batch. Entries follow.
+struct BatchHeader {
+  uint32_t checksum = 0;  ///< CRC32C of the rest of this header and of each entry header.
+  uint32_t version = kBatchFormatVersion;
+  uint32_t size = 0;  ///< Of the whole batch.
+  uint32_t previous_checksum = 0;
+  uint32_t entry_count = 0;
+  uint32_t commit_count = 0;
+  Epoch epoch;
+  BatchIndex batch_index;
+  Lsn first_lsn;  ///< The lsn after that of the preceding commit, also if `commit_count` is 0.
+  uint64_t start_offset = 0;
+  BatchIndex commit_batch_index;  ///< The log was committed through this batch when this one was formed.
+};
+static_assert(sizeof(BatchHeader) == 64);
+
+/// Precedes either consecutive commits of one writer or, if `commit_count` is 0, one control record.
+struct EntryHeader {
+  uint32_t body_size = 0;
+  uint32_t body_checksum = 0;  ///< `CommitsSummary::checksum`, or the CRC32C of the control record.
+  uint64_t commit_count = 0;
+  uint64_t generation = 0;
+  uint64_t first_sequence = 0;
+  uint64_t released_sequence = 0;  ///< The writer no longer needs the lsns of sequences through this one.
+};
+static_assert(sizeof(EntryHeader) == 40);
+
+struct Entry {
+  EntryHeader header;
+  std::string_view body;
+
+  [[nodiscard]] bool is_control_record() const { return header.commit_count == 0; }
+};
+
+/// Removes and returns the first of `entries`, which come from `Batch::get_entries`.
+Entry consume_entry(std::string_view& entries);
+Result<ControlRecord> decode_control_record(const Entry& entry);
+
+/// The unit of ordering, checksum and shipping; byte-identical on every node. Immutable and cheap to copy.
+class Batch {
+ public:
+  Batch() = default;
+
+  /// Verifies the structure and all checksums of exactly one batch.
+  static Result<Batch> parse(SharedBytes bytes);
+  /// Like `parse` for the first of concatenated batches, which it removes from `bytes`.
+  static Result<Batch> consume(SharedBytes& bytes);
+  /// Reads the header at the start of `bytes`. Verifies its version and size limits, but no checksum.
+  static Result<BatchHeader> peek_header(std::string_view bytes);
+
+  [[nodiscard]] const BatchHeader& get_header() const { return header_; }
+  [[nodiscard]] BatchIndex get_index() const { return header_.batch_index; }
+  [[nodiscard]] const SharedBytes& get_bytes() const { return bytes_; }
+  [[nodiscard]] size_t size() const { return bytes_.size(); }
+  [[nodiscard]] std::string_view get_entries() const { return bytes_.view().substr(sizeof header_); }
+  [[nodiscard]] LogPosition get_end() const;
+  /// Returns true if this batch continues the log that ends at `position`.
+  [[nodiscard]] bool is_successor_of(const LogPosition& position) const;
+
+ private:
+  friend class BatchBuilder;
+  Batch(const BatchHeader& header, SharedBytes bytes) : header_(header), bytes_(std::move(bytes)) {}
+
+  BatchHeader header_;
+  SharedBytes bytes_;
+};
+
+class BatchBuilder {
+ public:
+  /// `header` describes the verified `body`; its `body_size` is ignored.
+  void add_entry(EntryHeader header, SharedBytes body);
+  void add_control_record(const ControlRecord& record);
+
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] uint32_t get_commit_count() const { return commit_count_; }
+
+  /// Returns the successor of `previous` that holds the added entries, and empties the builder.
+  Batch build(const LogPosition& previous, Epoch epoch, BatchIndex commit_batch_index);
+
+ private:
+  std::vector<std::pair<EntryHeader, SharedBytes>> entries_;
+  size_t size_ = sizeof(BatchHeader);
+  uint32_t commit_count_ = 0;
+};
+
+}  // namespace rwal

@@ -1,0 +1,165 @@
+#pragma once
+
+#include <bit>
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "format/batch.h"
+
+// The binary encoding of all messages, control records and snapshots. A struct is its fields in declaration
+// order, so reordering fields or variant alternatives changes the format.
+
+namespace rwal {
+
+static_assert(std::endian::native == std::endian::little, "integers are encoded in host byte order");
+
+namespace codec_traits {
+template <typename Type, template <typename...> typename Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename Type>
+concept Scalar = std::is_arithmetic_v<Type> || std::is_enum_v<Type> || std::is_same_v<Type, Duration>;
+template <typename Type>
+concept Container = requires(Type container) {
+  container.begin();
+};
+template <typename Type>
+concept Map = requires {
+  typename Type::mapped_type;
+};
+}  // namespace codec_traits
+
+class Encoder {
+ public:
+  template <typename Value>
+  void write(const Value& value) {
+    using codec_traits::kIsInstance;
+    if constexpr (codec_traits::Scalar<Value>) {
+      buffer_.append(reinterpret_cast<const char*>(&value), sizeof value);
+    } else if constexpr (std::is_same_v<Value, std::string>) {
+      write(static_cast<uint32_t>(value.size()));
+      buffer_.append(value);
+    } else if constexpr (std::is_same_v<Value, SharedBytes>) {
+      write(static_cast<uint32_t>(value.size()));
+      references_.emplace_back(buffer_.size(), value);
+    } else if constexpr (std::is_same_v<Value, Batch>) {
+      write(value.get_bytes());
+    } else if constexpr (kIsInstance<Value, std::optional>) {
+      write(value.has_value());
+      if (value) write(*value);
+    } else if constexpr (kIsInstance<Value, std::variant>) {
+      write(static_cast<uint8_t>(value.index()));
+      std::visit([this](const auto& alternative) { this->write(alternative); }, value);
+    } else if constexpr (kIsInstance<Value, std::pair>) {
+      write(value.first);
+      write(value.second);
+    } else if constexpr (codec_traits::Container<Value>) {
+      write(static_cast<uint32_t>(value.size()));
+      for (const auto& element : value) write(element);
+    } else if constexpr (!std::is_empty_v<Value>) {
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
+    }
+  }
+
+  [[nodiscard]] size_t get_size() const;
+  /// Replaces the first four bytes written.
+  void overwrite_prefix(uint32_t value) { std::memcpy(buffer_.data(), &value, sizeof value); }
+  /// Appends the encoding to `slices` without copying any `SharedBytes` field.
+  void move_to_slices(std::vector<SharedBytes>& slices) &&;
+  std::string move_to_string() &&;
+
+ private:
+  std::string buffer_;
+  /// Each `SharedBytes` field, with the offset in `buffer_` at which it belongs.
+  std::vector<std::pair<size_t, SharedBytes>> references_;
+};
+
+/// Reads untrusted bytes. After the first error, reads have no effect and `finish` returns that error.
+class Decoder {
+ public:
+  explicit Decoder(SharedBytes input) : input_(std::move(input)) {}
+
+  template <typename Value>
+  void read(Value& value) {
+    using codec_traits::kIsInstance;
+    if constexpr (std::is_same_v<Value, bool>) {
+      value = read<uint8_t>() != 0;
+    } else if constexpr (codec_traits::Scalar<Value>) {
+      if (const auto bytes = consume_bytes(sizeof value); !bytes.empty()) {
+        std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof value);
+      }
+    } else if constexpr (std::is_same_v<Value, std::string>) {
+      value = consume_bytes(read<uint32_t>());
+    } else if constexpr (std::is_same_v<Value, SharedBytes>) {
+      const size_t size = consume_bytes(read<uint32_t>()).size();
+      value = input_.slice(offset_ - size, size);
+    } else if constexpr (std::is_same_v<Value, Batch>) {
+      read_batch(value);
+    } else if constexpr (kIsInstance<Value, std::optional>) {
+      if (read<bool>()) read(value.emplace());
+    } else if constexpr (kIsInstance<Value, std::variant>) {
+      constexpr size_t kCount = std::variant_size_v<Value>;
+      boost::mp11::mp_with_index<kCount>(read_variant_index(kCount),
+                                         [&](auto index) { this->read(value.template emplace<index>()); });
+    } else if constexpr (codec_traits::Container<Value>) {
+      for (auto count = read<uint32_t>(); count > 0 && !error_; --count) read_element(value);
+    } else if constexpr (!std::is_empty_v<Value>) {
+      boost::pfr::for_each_field(value, [this](auto& field) { this->read(field); });
+    }
+  }
+
+  template <typename Value>
+  Value read() {
+    Value value{};
+    read(value);
+    return value;
+  }
+
+  /// Fails with kCorruption if a read failed or input remains.
+  Result<void> finish() const;
+
+ private:
+  template <typename Container>
+  void read_element(Container& container) {
+    if constexpr (codec_traits::Map<Container>) {
+      read(container[read<typename Container::key_type>()]);
+    } else {
+      read(container.emplace_back());
+    }
+  }
+
+  std::string_view consume_bytes(size_t size);
+  size_t read_variant_index(size_t alternative_count);
+  void read_batch(Batch& batch);
+
+  SharedBytes input_;
+  size_t offset_ = 0;
+  std::optional<Error> error_;
+};
+
+template <typename Value>
+std::string encode_value(const Value& value) {
+  Encoder encoder;
+  encoder.write(value);
+  return std::move(encoder).move_to_string();
+}
+
+template <typename Value>
+Result<Value> decode_value(SharedBytes bytes) {
+  Decoder decoder(std::move(bytes));
+  auto value = decoder.read<Value>();
+  RWAL_RETURN_IF_ERROR(decoder.finish());
+  return value;
+}
+
+}  // namespace rwal

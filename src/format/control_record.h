@@ -1,0 +1,80 @@
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "format/log_position.h"
+
+// Control records travel in batches and consume no lsn. Field and alternative order is the disk format.
+
+namespace rwal {
+
+/// The only entry of the first batch of an epoch.
+struct EpochStartRecord {
+  LogId log_id;
+  std::string primary;
+  std::vector<std::string> standbys;
+  Duration unix_time{};
+  std::string cause;
+};
+
+/// Starts a generation: a dense run of sequences, from 1, that one writer sends over one connection.
+struct WriterOpenRecord {
+  uint64_t writer_id = 0;
+  uint64_t generation = 0;           ///< Unique in the log.
+  uint64_t previous_generation = 0;  ///< Closed by this record, if nonzero.
+  /// If not empty, `writer_id` holds this name, and all generations of another holder are closed.
+  std::string name;
+  uint64_t open_token = 0;
+};
+
+struct WriterCloseRecord {
+  uint64_t generation = 0;
+  bool is_forgotten = false;  ///< Also removes the generation from the writer table.
+};
+
+struct CheckpointRecord {
+  std::string consumer;
+  Lsn lsn;
+};
+
+struct ConsumerRemovalRecord {
+  std::string consumer;
+};
+
+/// Allows every node to recycle the log through `end`.
+struct TrimRecord {
+  LogPosition end;
+};
+
+/// Two nodes have seen the log through `end` in the archive.
+struct ArchiveRecord {
+  LogPosition end;
+};
+
+/// While enabled, consumers release commits that are not archived.
+struct ArchiveOverrideRecord {
+  bool is_enabled = false;
+  std::string reason;
+};
+
+/// Adds, readdresses or removes a node.
+struct NodeRecord {
+  std::string node;
+  std::string address;
+  bool is_removed = false;
+};
+
+using ControlRecord =
+    std::variant<EpochStartRecord, WriterOpenRecord, WriterCloseRecord, CheckpointRecord,
+                 ConsumerRemovalRecord, TrimRecord, ArchiveRecord, ArchiveOverrideRecord, NodeRecord>;
+
+struct EpochHistoryEntry {
+  Epoch epoch;
+  BatchIndex start_batch_index;
+  Lsn first_lsn;
+  EpochStartRecord start;
+};
+
+}  // namespace rwal

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <utility>
+
+#include "base/types.h"
+
+namespace rwal {
+
+/// The end of a log prefix. The default value is the end of the empty log.
+struct LogPosition {
+  Epoch epoch;             ///< Of the last batch.
+  BatchIndex batch_index;  ///< Of the last batch.
+  Lsn lsn;                 ///< Of the last commit.
+  uint64_t offset = 0;     ///< Total size of all batches. Equal on all nodes: it excludes disk padding.
+  uint32_t checksum = 0;   ///< Of the last batch, which covers all earlier ones.
+
+  /// The key by which nodes compare their logs.
+  [[nodiscard]] std::pair<Epoch, BatchIndex> get_rank() const { return {epoch, batch_index}; }
+  friend bool operator==(const LogPosition&, const LogPosition&) = default;
+};
+
+}  // namespace rwal

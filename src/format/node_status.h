@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "format/epoch_record.h"
+#include "rwal/result.h"
+
+namespace rwal {
+
+enum class Role : uint8_t {
+  kStarting,  ///< Has not read the epoch record yet.
+  kSpare,
+  kStandby,
+  kCandidate,
+  kPrimary,
+  kStopped,  ///< A stop rule applied. The node keeps its data and only reports its status.
+};
+
+std::string_view get_role_name(Role role);
+
+struct NodeAddress {
+  std::string node;
+  std::string address;
+
+  friend bool operator==(const NodeAddress&, const NodeAddress&) = default;
+};
+
+/// Something that is wrong, and what the operator can do about it.
+struct Problem {
+  std::string description;
+  std::string action;
+};
+
+struct NodeStatus {
+  std::string node;
+  std::string rack;
+  LogId log_id;
+  Role role = Role::kStarting;
+  Epoch fence_epoch;
+  std::optional<ActiveEpoch> active;
+  std::vector<NodeAddress> nodes;
+  std::vector<Problem> problems;
+
+  Lsn first_lsn;  ///< The first lsn in the live log.
+  Lsn durable_lsn;
+  Lsn commit_lsn;
+  Lsn archived_lsn;
+  bool is_synchronized = false;
+  bool is_writable = false;    ///< Only on the primary.
+  bool can_fail_over = false;  ///< Only on the primary.
+  bool is_checkpoint_requested = false;
+  bool is_archive_overridden = false;
+  bool allows_benchmark = false;
+  std::vector<Consumer> consumers;
+
+  uint64_t log_budget = 0;
+  uint64_t used_bytes = 0;
+  uint64_t held_bytes = 0;        ///< The part of `used_bytes` that may not be recycled.
+  uint64_t unprepared_bytes = 0;  ///< Segment space that is not prewritten yet.
+  std::optional<double> seconds_until_full;
+  uint64_t lag_bytes = 0;  ///< Committed on the primary, but not durable here.
+  uint64_t intake_bytes = 0;
+  uint64_t uncommitted_bytes = 0;
+  uint64_t writer_count = 0;
+  uint64_t reader_count = 0;
+
+  // Counters since the process started.
+  uint64_t flush_count = 0;
+  uint64_t confirmed_count = 0;
+  uint64_t truncation_count = 0;
+  uint64_t reseed_count = 0;
+  uint64_t repair_count = 0;
+  std::map<ErrorCode, uint64_t> refusal_counts;
+};
+
+}  // namespace rwal

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "format/batch.h"
+
+// The values that the replication state machine and the log store exchange.
+
+namespace rwal {
+
+/// A batch occupies at most its size plus this many bytes of a segment, for framing and padding.
+inline constexpr uint64_t kMaxFlushOverheadBytes = 4 * kKiB + 256;
+
+/// The metadata that control records built up.
+struct Snapshot {
+  /// `state` covers the committed log through here. It is beyond the log's end while a node catches up.
+  LogPosition applied;
+  LogPosition trimmed;  ///< Batches through here are no longer needed. Never beyond `applied`.
+  SharedBytes state;    ///< Opaque to the store.
+};
+
+struct AppendBatch {
+  Batch batch;
+};
+
+/// Removes all batches after `end`, which is never before the last snapshot's `applied` position.
+struct TruncateLog {
+  LogPosition end;
+};
+
+/// Makes `snapshot` durable, then recycles the segments that end at or before `snapshot.trimmed`. If the log
+/// ends before `snapshot.trimmed`, this is a reseed: the log becomes empty and continues from there.
+struct SaveSnapshot {
+  Snapshot snapshot;
+};
+
+/// A flush that uses no log space. It shows that an idle disk still works.
+struct ProbeDisk {};
+
+using StorageCommand = std::variant<AppendBatch, TruncateLog, SaveSnapshot, ProbeDisk>;
+
+/// The retained batches after `start` through `end` cannot be read.
+struct DamagedRange {
+  LogPosition start;
+  LogPosition end;
+
+  friend bool operator==(const DamagedRange&, const DamagedRange&) = default;
+};
+
+struct StorageState {
+  LogPosition durable_end;
+  /// The size of all segments that the budget, or a full file system, allows.
+  uint64_t capacity_bytes = 0;
+  uint64_t segment_bytes = 0;
+  /// The rest of the current segment plus all unused segments, prewritten or not.
+  uint64_t free_bytes = 0;
+  uint64_t unprepared_bytes = 0;
+  bool is_file_system_full = false;
+  /// The end of each retained segment before the current one, oldest first.
+  std::vector<LogPosition> segment_ends;
+  std::optional<DamagedRange> damaged_range;  ///< The oldest one.
+  uint64_t flush_count = 0;                   ///< Flushes of batches since the process started.
+};
+
+/// Recovery found that the log continued durably after `durable_end`, but cannot be replayed. The store keeps
+/// those bytes until the first append, truncation or reseed.
+struct TailDamage {
+  /// The highest `BatchHeader::commit_batch_index` among the readable batches after the damage.
+  BatchIndex commit_batch_index;
+};
+
+/// Selects the batch with this index, or the batch that holds the commit with this lsn.
+using ReadStart = std::variant<BatchIndex, Lsn>;
+
+/// Reads consecutive durable batches: at least one, and more until they total about `max_bytes`.
+struct ReadRequest {
+  ReadStart start;
+  uint64_t max_bytes = 0;
+};
+
+/// Receives the stored state during recovery: the snapshot, if any, then each batch after its `applied`.
+class RecoveryHandler {
+ public:
+  virtual ~RecoveryHandler() = default;
+  virtual Result<void> restore_snapshot(const Snapshot& snapshot) = 0;
+  virtual void replay_batch(const Batch& batch) = 0;
+};
+
+}  // namespace rwal
