@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "archive/object_store.h"
+#include "format/log_position.h"
+
+namespace rwal {
+
+/// The log whose history `rwal recover` or `rwal restore` continued under a new log_id.
+struct ParentLog {
+  LogId log_id;
+  /// The archived position that the new log inherited. The parent's later batches are not part of it.
+  LogPosition end;
+};
+
+/// The object that identifies a store as the archive of one log.
+struct ArchiveMarker {
+  LogId log_id;
+  std::optional<ParentLog> parent;
+};
+
+/// Idempotent. Only the commands that create a log_id or set up an archive call it; a node never does.
+Result<void> write_archive_marker(ObjectStore& store, const ArchiveMarker& marker);
+
+/// Fails with kLogMismatch if `store` has no marker for `log_id`.
+Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id);
+
+/// Returns the markers of all logs in `store`.
+Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store);
+
+}  // namespace rwal

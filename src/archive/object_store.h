@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+
+namespace rwal {
+
+/// Immutable objects under keys of the characters [0-9a-z._/-]. All methods block and are thread-safe.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  /// Creates an object atomically, and returns once it is durable. Succeeds if `key` already holds `bytes`.
+  /// Fails with kAlreadyExists, and changes nothing, if it holds different bytes.
+  virtual Result<void> put_object(const std::string& key, std::string_view bytes) = 0;
+
+  /// Returns `size` bytes from `offset`, or fewer if the object ends first. Fails with kNotFound.
+  virtual Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) = 0;
+
+  /// Returns, in ascending order, the first `max_count` keys that start with `prefix` and exceed
+  /// `start_after`. `prefix` ends with a slash.
+  virtual Result<std::vector<std::string>> list_keys(const std::string& prefix,
+                                                     const std::string& start_after, size_t max_count) = 0;
+};
+
+/// Performs no I/O. `url` is file:///DIRECTORY or
+/// s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME&ca_file=PATH]. S3 credentials come from AWS_ACCESS_KEY_ID,
+/// AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN. Fails with kInvalidArgument, also for an http:// endpoint
+/// without `allow_insecure_network`.
+Result<std::unique_ptr<ObjectStore>> open_object_store(const std::string& url, bool allow_insecure_network);
+
+}  // namespace rwal
