@@ -52,6 +52,23 @@ struct ClusterConfig {
 Result<ClusterConfig> load_config(const std::filesystem::path& path,
                                   const std::vector<std::string>& overrides = {});
 
+Result<std::string> read_config_text(const std::filesystem::path& path);
+
+/// Like `load_config` for the contents of the file at `path`, which need not exist.
+Result<ClusterConfig> parse_config(std::string_view text, const std::filesystem::path& path,
+                                   const std::vector<std::string>& overrides = {});
+
+/// Returns the TOML document `text` with each KEY=VALUE of `overrides` set in it. Drops comments.
+Result<std::string> edit_config(std::string_view text, const std::vector<std::string>& overrides);
+
 Result<NodeConfig> find_node(const ClusterConfig& config, std::string_view name);
+
+/// Splits a comma-separated list.
+std::vector<std::string> split_list(const std::string& text);
+
+/// Checks the name of a log, node or rack: 1 to 64 letters, digits, '-' or '_'.
+Result<void> validate_identifier(std::string_view name);
+/// Checks that `address` is HOST:PORT, with an IPv6 host in brackets.
+Result<void> validate_address(std::string_view address);
 
 }  // namespace rwal

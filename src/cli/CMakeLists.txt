@@ -1,0 +1,7 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(rwal_cli ${sources})
+set_target_properties(rwal_cli PROPERTIES OUTPUT_NAME rwal)
+target_compile_definitions(rwal_cli PRIVATE RWAL_VERSION="${PROJECT_VERSION}")
+foreach(library config format io net storage replication client metadata archive server bench)
+  target_link_libraries(rwal_cli PRIVATE $<TARGET_NAME_IF_EXISTS:rwal_${library}>)
+endforeach()

@@ -1,0 +1,67 @@
+#include "cli/cluster_options.h"
+
+#include "config/units.h"
+
+namespace rwal {
+namespace {
+
+constexpr Duration kMaxTimeout = std::chrono::hours(24);
+
+}  // namespace
+
+void ConfigOptions::declare_options(OptionList& options) {
+  options.add_option("--config", config_path_, "Cluster configuration file")
+      .set_value_name("FILE")
+      .set_required();
+  options.add_option("--set", overrides_, "Override a configuration key; repeatable")
+      .set_value_name("KEY=VALUE");
+}
+
+Result<ClusterConfig> ConfigOptions::load_config() const {
+  return rwal::load_config(config_path_, overrides_);
+}
+
+void ConnectionOptions::declare_options(OptionList& options) {
+  options.add_option("--config", config_path_, "Cluster configuration file").set_value_name("FILE");
+  options.add_option("--servers", servers_, "Node addresses; overrides those of --config")
+      .set_value_name("HOST:PORT,...");
+  options.add_option("--tls-ca", tls_.ca_file, "PEM certificate of the authority; overrides client.tls")
+      .set_value_name("FILE");
+  options.add_option("--tls-certificate", tls_.certificate_file, "PEM certificate of this client")
+      .set_value_name("FILE");
+  options.add_option("--tls-key", tls_.key_file, "PEM private key of this client").set_value_name("FILE");
+  options.add_option("--timeout", timeout_, "Timeout of each commit or request");
+}
+
+Result<ClientOptions> ConnectionOptions::get_client_options() const {
+  if (timeout_ <= Duration::zero() || timeout_ > kMaxTimeout) {
+    return make_error(ErrorCode::kInvalidArgument, "--timeout {} must be above 0s and at most {}",
+                      format_duration(timeout_), format_duration(kMaxTimeout));
+  }
+  ClientOptions options;
+  if (!config_path_.empty()) {
+    RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, load_config(config_path_));
+    for (const NodeConfig& node : config.nodes) options.servers.push_back(node.address);
+    options.tls = config.client_tls;
+  }
+  if (!servers_.empty()) options.servers = split_list(servers_);
+  if (options.servers.empty())
+    return make_error(ErrorCode::kInvalidArgument, "--config or --servers is required");
+  for (const std::string& address : options.servers) RWAL_RETURN_IF_ERROR(validate_address(address));
+
+  TlsOptions tls = options.tls.value_or(TlsOptions{});
+  size_t file_count = 0;
+  for (const auto field : {&TlsOptions::ca_file, &TlsOptions::certificate_file, &TlsOptions::key_file}) {
+    if (!(tls_.*field).empty()) tls.*field = tls_.*field;
+    if (!(tls.*field).empty()) ++file_count;
+  }
+  if (file_count == 3) {
+    options.tls = tls;
+  } else if (file_count != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--tls-ca, --tls-certificate and --tls-key require each other");
+  }
+  return options;
+}
+
+}  // namespace rwal

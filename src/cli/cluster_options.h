@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/options.h"
+#include "config/config.h"
+#include "rwal/client.h"
+
+namespace rwal {
+
+/// `--config` and `--set`, for a command that needs the whole configuration.
+class ConfigOptions {
+ public:
+  void declare_options(OptionList& options);
+  [[nodiscard]] Result<ClusterConfig> load_config() const;
+
+ private:
+  std::string config_path_;
+  std::vector<std::string> overrides_;
+};
+
+/// `--config`, `--servers`, `--tls-*` and `--timeout`, for a command that is a client of the nodes.
+class ConnectionOptions {
+ public:
+  explicit ConnectionOptions(Duration default_timeout = kDefaultTimeout) : timeout_(default_timeout) {}
+
+  void declare_options(OptionList& options);
+  [[nodiscard]] Result<ClientOptions> get_client_options() const;
+  [[nodiscard]] Duration get_timeout() const { return timeout_; }
+
+ private:
+  std::string config_path_;
+  std::string servers_;
+  TlsOptions tls_;
+  Duration timeout_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,73 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+
+namespace rwal {
+namespace {
+
+void add_parser_option(CLI::App& parser, const Option& option) {
+  const auto assign = [option](const std::string& text) {
+    if (const auto result = option.assign(text); !result) throw CLI::ValidationError(result.error().message);
+  };
+  if (option.value_name.empty()) {
+    parser.add_flag(option.name, option.description)->disable_flag_override()->each(assign);
+    return;
+  }
+  parser.add_option(option.name, option.description)
+      ->type_name(option.value_name)
+      ->default_str(option.is_required ? "" : option.default_text)
+      ->required(option.is_required)
+      ->multi_option_policy(option.is_repeatable ? CLI::MultiOptionPolicy::TakeAll
+                                                 : CLI::MultiOptionPolicy::Throw)
+      ->each(assign);
+}
+
+ExitStatus run_command(Command& command) {
+  const Result<ExitStatus> status = command.run();
+  if (const auto flushed = write_output(""); !flushed) return report_failure(flushed.error());
+  if (status) return *status;
+  report_failure(status.error());
+  return status.error().code == ErrorCode::kInvalidArgument ? ExitStatus::kUsage : ExitStatus::kFailure;
+}
+
+ExitStatus run_program(int argument_count, char** arguments) {
+  CLI::App program("rwal: a replicated write-ahead log", "rwal");
+  program.set_version_flag("--version", "rwal " RWAL_VERSION);
+  program.footer("Exit status: 0 success, 1 the operation failed, 2 bad usage or configuration.");
+  program.get_formatter()->column_width(36);
+  program.require_subcommand(0, 1);
+
+  std::map<const CLI::App*, std::unique_ptr<Command>> commands;
+  for (const auto& [name, registration] : get_command_registry()) {
+    const size_t separator = name.find(' ');
+    CLI::App* group =
+        separator == std::string::npos ? &program : program.get_subcommand(name.substr(0, separator));
+    CLI::App* parser = group->add_subcommand(name.substr(separator + 1), registration.description);
+    if (registration.factory == nullptr) continue;
+    OptionList options;
+    (commands[parser] = registration.factory())->declare_options(options);
+    for (const Option& option : options.get_options()) add_parser_option(*parser, option);
+  }
+
+  try {
+    program.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kUsage;
+  }
+  for (const auto& [parser, command] : commands) {
+    if (parser->parsed()) return run_command(*command);
+  }
+  fmt::print(stderr, "{}", program.help());
+  return ExitStatus::kUsage;
+}
+
+}  // namespace
+}  // namespace rwal
+
+int main(int argc, char** argv) {
+  try {
+    return static_cast<int>(rwal::run_program(argc, argv));
+  } catch (const std::exception& exception) {
+    return static_cast<int>(rwal::report_failure({rwal::ErrorCode::kIoError, exception.what()}));
+  }
+}

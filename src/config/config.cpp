@@ -1,0 +1,185 @@
+#include "config/config.h"
+
+#include <fmt/ranges.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "config/settings.h"
+#include "config/units.h"
+
+namespace rwal {
+namespace {
+
+constexpr size_t kMaxIdentifierLength = 64;
+
+bool is_alphanumeric_or(std::string_view text, std::string_view other_characters) {
+  return !text.empty() && std::ranges::all_of(text, [&](char character) {
+    return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
+           other_characters.find(character) != std::string_view::npos;
+  });
+}
+
+tl::unexpected<Error> make_config_error(std::string_view location, const Error& cause) {
+  return make_error(ErrorCode::kInvalidArgument, "{}: {}", location, cause.message);
+}
+
+Result<toml::table> parse_document(std::string_view text) {
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid TOML at line {}, column {}: {}",
+                      error.source().begin.line, error.source().begin.column, error.description());
+  }
+}
+
+Result<void> assign_scalar(const Setting& setting, const toml::node& value) {
+  if (const auto* text = value.as_string()) return setting.assign(text->get());
+  if (const auto* integer = value.as_integer()) return setting.assign(fmt::to_string(integer->get()));
+  if (const auto* boolean = value.as_boolean()) return setting.assign(boolean->get() ? "true" : "false");
+  return make_error(ErrorCode::kInvalidArgument, "the value is not a string, an integer or a boolean");
+}
+
+Result<void> assign_value(const Setting& setting, const toml::node& value) {
+  if (setting.type != SettingType::kStringList || !value.is_array()) return assign_scalar(setting, value);
+  for (const toml::node& element : *value.as_array()) RWAL_RETURN_IF_ERROR(assign_scalar(setting, element));
+  return {};
+}
+
+Result<ClusterConfig> convert_document(const toml::table& document,
+                                       const std::filesystem::path& base_directory) {
+  ClusterConfig config;
+  std::vector<std::pair<std::string, const toml::table*>> tables = {{"", &document}};
+  for (size_t index = 0; index < tables.size(); ++index) {
+    for (const auto& [name, value] : *tables[index].second) {
+      const std::string key = tables[index].first + std::string(name.str());
+      if (value.is_table()) {
+        tables.emplace_back(key + ".", value.as_table());
+        continue;
+      }
+      RWAL_ASSIGN_OR_RETURN(const Setting setting, bind_setting(key, config, base_directory));
+      if (auto result = assign_value(setting, value); !result) return make_config_error(key, result.error());
+    }
+  }
+  RWAL_RETURN_IF_ERROR(finalize_config(config));
+  return config;
+}
+
+Result<void> apply_override(toml::table& document, std::string_view assignment) {
+  const size_t separator = assignment.find('=');
+  if (separator == std::string_view::npos)
+    return make_error(ErrorCode::kInvalidArgument, "expected KEY=VALUE");
+  std::string_view key = assignment.substr(0, separator);
+  const std::string value(assignment.substr(separator + 1));
+  ClusterConfig discarded_config;
+  RWAL_ASSIGN_OR_RETURN(const Setting setting, bind_setting(key, discarded_config, {}));
+
+  toml::table* table = &document;
+  for (size_t dot = 0; (dot = key.find('.')) != std::string_view::npos; key.remove_prefix(dot + 1)) {
+    table = table->emplace<toml::table>(key.substr(0, dot)).first->second.as_table();
+    if (table == nullptr)
+      return make_error(ErrorCode::kInvalidArgument, "{} is not a table", key.substr(0, dot));
+  }
+  if (setting.type == SettingType::kStringList) {
+    toml::array elements;
+    for (const std::string& element : split_list(value)) {
+      RWAL_RETURN_IF_ERROR(setting.assign(element));
+      elements.push_back(element);
+    }
+    table->insert_or_assign(key, std::move(elements));
+    return {};
+  }
+  RWAL_RETURN_IF_ERROR(setting.assign(value));
+  if (setting.type == SettingType::kInteger) {
+    table->insert_or_assign(key, std::stol(value));
+  } else if (setting.type == SettingType::kBoolean) {
+    table->insert_or_assign(key, value == "true");
+  } else {
+    table->insert_or_assign(key, value);
+  }
+  return {};
+}
+
+Result<void> apply_overrides(toml::table& document, const std::vector<std::string>& overrides) {
+  for (const std::string& assignment : overrides) {
+    if (auto result = apply_override(document, assignment); !result) {
+      return make_config_error("--set " + assignment, result.error());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> read_config_text(const std::filesystem::path& path) {
+  const std::ifstream file(path);
+  if (!file || std::filesystem::is_directory(path)) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot read configuration file {}: {}", path.string(),
+                      std::generic_category().message(file ? EISDIR : errno));
+  }
+  return (std::ostringstream() << file.rdbuf()).str();
+}
+
+Result<ClusterConfig> load_config(const std::filesystem::path& path,
+                                  const std::vector<std::string>& overrides) {
+  RWAL_ASSIGN_OR_RETURN(const std::string text, read_config_text(path));
+  return parse_config(text, path, overrides);
+}
+
+Result<ClusterConfig> parse_config(std::string_view text, const std::filesystem::path& path,
+                                   const std::vector<std::string>& overrides) {
+  auto document = parse_document(text);
+  if (!document) return make_config_error(path.string(), document.error());
+  RWAL_RETURN_IF_ERROR(apply_overrides(*document, overrides));
+  auto config = convert_document(*document, std::filesystem::absolute(path).parent_path());
+  if (!config) return make_config_error(path.string(), config.error());
+  return config;
+}
+
+Result<std::string> edit_config(std::string_view text, const std::vector<std::string>& overrides) {
+  RWAL_ASSIGN_OR_RETURN(toml::table document, parse_document(text));
+  RWAL_RETURN_IF_ERROR(apply_overrides(document, overrides));
+  std::ostringstream output;
+  output << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
+  return output.str();
+}
+
+Result<NodeConfig> find_node(const ClusterConfig& config, std::string_view name) {
+  std::vector<std::string_view> names;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.name == name) return node;
+    names.emplace_back(node.name);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "node {:?} is not in the configuration; the nodes are {}",
+                    name, fmt::join(names, ", "));
+}
+
+std::vector<std::string> split_list(const std::string& text) {
+  std::vector<std::string> elements;
+  std::istringstream stream(text);
+  for (std::string element; std::getline(stream >> std::ws, element, ',');) elements.push_back(element);
+  return elements;
+}
+
+Result<void> validate_identifier(std::string_view name) {
+  if (name.size() <= kMaxIdentifierLength && is_alphanumeric_or(name, "-_")) return {};
+  return make_error(ErrorCode::kInvalidArgument, "name {:?} must have 1 to {} letters, digits, '-' or '_'",
+                    name, kMaxIdentifierLength);
+}
+
+Result<void> validate_address(std::string_view address) {
+  if (const size_t separator = address.rfind(':'); separator != std::string_view::npos) {
+    const std::string_view host = address.substr(0, separator);
+    const uint64_t port = parse_unsigned(address.substr(separator + 1)).value_or(0);
+    const bool is_host_valid = host.starts_with('[') && host.ends_with(']')
+                                   ? is_alphanumeric_or(host.substr(1, host.size() - 2), ":.%")
+                                   : is_alphanumeric_or(host, "-_.");
+    if (is_host_valid && port >= 1 && port <= UINT16_MAX) return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{:?} is not HOST:PORT with a port from 1 to 65535",
+                    address);
+}
+
+}  // namespace rwal
