@@ -1,0 +1,145 @@
+#include "metadata/etcd_transport.h"
+
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <list>
+
+#include "config/units.h"
+
+namespace rwal {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kMinAttemptInterval = std::chrono::milliseconds(50);
+constexpr size_t kMaxResponseBytes = kMiB;
+
+/// The result of the most recently completed attempt at one endpoint.
+struct EndpointState {
+  std::string error;
+  bool has_failed = false;  ///< The error is not one that an etcd election causes.
+};
+
+/// One HTTP request in progress. Destroying it aborts the request.
+class Attempt {
+ public:
+  Attempt(CURLM* multi_handle, const EtcdConfig& config, size_t endpoint_index, std::string_view path,
+          const std::string& body)
+      : multi_handle_(multi_handle), handle_(curl_easy_init()), endpoint_index_(endpoint_index) {
+    RWAL_ASSERT(handle_ != nullptr, "curl_easy_init failed");
+    curl_easy_setopt(handle_, CURLOPT_URL, (config.endpoints[endpoint_index] + std::string(path)).c_str());
+    curl_easy_setopt(handle_, CURLOPT_POSTFIELDS, body.c_str());
+    curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, append_response);
+    curl_easy_setopt(handle_, CURLOPT_WRITEDATA, &response_);
+    curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_text_.data());
+    curl_easy_setopt(handle_, CURLOPT_PROXY, "");
+    curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle_, CURLOPT_QUICK_EXIT, 1L);  // An abort does not wait for name resolution.
+    // With HTTP/2, all attempts at an endpoint would share one connection, which may be the broken part.
+    curl_easy_setopt(handle_, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+    curl_easy_setopt(handle_, CURLOPT_TCP_KEEPALIVE, 1L);
+    curl_easy_setopt(handle_, CURLOPT_MAXAGE_CONN, long{INT_MAX});
+    if (config.tls) {
+      curl_easy_setopt(handle_, CURLOPT_CAINFO, config.tls->ca_file.c_str());
+      curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);       // Do not trust the system's authorities.
+      curl_easy_setopt(handle_, CURLOPT_CA_CACHE_TIMEOUT, 0L);  // Each new connection reloads the files.
+      curl_easy_setopt(handle_, CURLOPT_SSLCERT, config.tls->certificate_file.c_str());
+      curl_easy_setopt(handle_, CURLOPT_SSLKEY, config.tls->key_file.c_str());
+    }
+    curl_multi_add_handle(multi_handle_, handle_);
+  }
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() {
+    curl_multi_remove_handle(multi_handle_, handle_);
+    curl_easy_cleanup(handle_);
+  }
+
+  [[nodiscard]] CURL* get_handle() const { return handle_; }
+  [[nodiscard]] size_t get_endpoint_index() const { return endpoint_index_; }
+  [[nodiscard]] const std::string& get_response() const { return response_; }
+
+  /// Returns a state without an error if the request that completed with `code` succeeded.
+  [[nodiscard]] EndpointState classify_completion(CURLcode code) const {
+    if (code != CURLE_OK)
+      return {error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code), true};
+    long status = 0;
+    curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
+    if (status == 200) return {};
+    const bool is_transient = status >= 500 || status == 408 || status == 429;
+    return {fmt::format("HTTP status {} {:?}", status, response_.substr(0, 200)), !is_transient};
+  }
+
+ private:
+  static size_t append_response(char* bytes, size_t /*item_size*/, size_t size, void* context) {
+    const std::string& response = static_cast<std::string*>(context)->append(bytes, size);
+    return response.size() <= kMaxResponseBytes ? size : 0;
+  }
+
+  CURLM* multi_handle_;
+  CURL* handle_;
+  size_t endpoint_index_;
+  std::string response_;
+  std::array<char, CURL_ERROR_SIZE> error_text_{};
+};
+
+Error describe_failure(const EtcdConfig& config, const std::vector<EndpointState>& states) {
+  Error error{ErrorCode::kUnavailable, "etcd request failed"};
+  for (size_t index = 0; index < states.size(); ++index) {
+    error.message += fmt::format("; {}: {}", config.endpoints[index], states[index].error);
+  }
+  return error;
+}
+
+}  // namespace
+
+EtcdTransport::EtcdTransport(EtcdConfig config) : config_(std::move(config)) {
+  static const CURLcode kInitializationResult = curl_global_init(CURL_GLOBAL_DEFAULT);
+  multi_handle_.reset(curl_multi_init(), curl_multi_cleanup);
+  RWAL_ASSERT(kInitializationResult == CURLE_OK && multi_handle_ != nullptr, "libcurl initialization failed");
+  curl_multi_setopt(multi_handle_.get(), CURLMOPT_MAXCONNECTS, 32L);
+}
+
+Result<std::string> EtcdTransport::post_request(std::string_view path, const std::string& body,
+                                                Duration timeout) {
+  CURLM* multi_handle = multi_handle_.get();
+  const TimePoint start_time = Clock::now();
+  const TimePoint deadline = start_time + timeout;
+  std::vector<EndpointState> states(config_.endpoints.size(), {"no response in " + format_duration(timeout)});
+  std::list<Attempt> attempts;
+  size_t next_endpoint_index = preferred_endpoint_index_;
+  TimePoint next_attempt_time = start_time;
+
+  for (TimePoint now = start_time; now < deadline; now = Clock::now()) {
+    if (now >= next_attempt_time) {
+      attempts.emplace_back(multi_handle, config_, next_endpoint_index++ % states.size(), path, body);
+      // The interval grows, so that a slow etcd receives few duplicates.
+      next_attempt_time = now + std::max<Duration>(kMinAttemptInterval, (now - start_time) / 4);
+    }
+    const auto wait_time =
+        std::chrono::ceil<std::chrono::milliseconds>(std::min(next_attempt_time, deadline) - now);
+    curl_multi_poll(multi_handle, nullptr, 0, static_cast<int>(wait_time.count()), nullptr);
+    int remaining_count = 0;
+    curl_multi_perform(multi_handle, &remaining_count);
+
+    while (const CURLMsg* message = curl_multi_info_read(multi_handle, &remaining_count)) {
+      const auto attempt = std::ranges::find(attempts, message->easy_handle, &Attempt::get_handle);
+      EndpointState& state = states[attempt->get_endpoint_index()];
+      state = attempt->classify_completion(message->data.result);
+      if (state.error.empty()) {
+        preferred_endpoint_index_ = attempt->get_endpoint_index();
+        return attempt->get_response();
+      }
+      attempts.erase(attempt);
+      const bool have_all_failed = std::ranges::all_of(states, &EndpointState::has_failed);
+      if (have_all_failed && attempts.empty()) return make_error(describe_failure(config_, states));
+      if (state.has_failed && !have_all_failed) next_attempt_time = now;
+    }
+  }
+  return make_error(describe_failure(config_, states));
+}
+
+}  // namespace rwal

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+
+namespace rwal {
+
+/// Sends hedged HTTP requests to the JSON gateway of an etcd cluster. Not thread-safe.
+class EtcdTransport {
+ public:
+  explicit EtcdTransport(EtcdConfig config);
+
+  /// Returns the body of the first successful response. Starts at the endpoint that answered last. Without a
+  /// response it periodically repeats the request at the next endpoint and keeps earlier attempts open, so
+  /// the request must be idempotent. Fails with kUnavailable at `timeout`, or once every endpoint has failed.
+  Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout);
+
+ private:
+  EtcdConfig config_;
+  std::shared_ptr<void> multi_handle_;  ///< The CURLM, which owns the idle connections.
+  size_t preferred_endpoint_index_ = 0;
+};
+
+}  // namespace rwal
