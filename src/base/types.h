@@ -24,6 +24,10 @@ inline constexpr uint64_t kGiB = 1024 * kMiB;
 
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) {
+  return left > right ? left - right : 0;
+}
+
 /// Combines lambdas into one visitor for std::visit.
 template <typename... Functions>
 struct Overloaded : Functions... {

@@ -33,7 +33,7 @@ struct Topology {
 };
 
 /// Starts a new generation on this connection. The answer is `WriterOpened`, once the record is committed,
-/// or `WriterEnded`. A node that is changing the epoch answers when it has finished.
+/// or `WriterEnded`.
 struct OpenWriter {
   LogId log_id;
   /// Zero on the first open, which takes `name` from its holder. Otherwise the writer must still hold it.

@@ -23,6 +23,23 @@ struct ActiveEpoch {
   /// Empty only after `rwal recover` or `rwal restore`: the log of `primary.node` alone is then selected.
   std::vector<Member> standbys;
 
+  [[nodiscard]] const Member* find_member(const std::string& node) const {
+    for (const Member& standby : standbys) {
+      if (standby.node == node) return &standby;
+    }
+    return primary.node == node ? &primary : nullptr;
+  }
+  /// Returns true if this epoch names this very run of the node.
+  [[nodiscard]] bool is_continuous(const Member& run) const {
+    const Member* member = find_member(run.node);
+    return member != nullptr && *member == run;
+  }
+  [[nodiscard]] std::vector<std::string> list_standby_names() const {
+    std::vector<std::string> names;
+    names.reserve(standbys.size());
+    for (const Member& standby : standbys) names.push_back(standby.node);
+    return names;
+  }
   friend bool operator==(const ActiveEpoch&, const ActiveEpoch&) = default;
 };
 

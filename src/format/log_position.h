@@ -19,4 +19,12 @@ struct LogPosition {
   friend bool operator==(const LogPosition&, const LogPosition&) = default;
 };
 
+/// Both positions must be in the same log.
+inline const LogPosition& select_earlier(const LogPosition& left, const LogPosition& right) {
+  return right.batch_index < left.batch_index ? right : left;
+}
+inline const LogPosition& select_later(const LogPosition& left, const LogPosition& right) {
+  return right.batch_index > left.batch_index ? right : left;
+}
+
 }  // namespace rwal

@@ -27,6 +27,11 @@ using Message =
                  Heartbeat, Fence, Fenced, StartStream, StreamStarted, InstallSnapshot, StreamBatches,
                  StreamAck, FetchBatches, FetchedBatches>;
 
+template <typename... Types>
+bool holds_any_of(const Message& message) {
+  return (std::holds_alternative<Types>(message) || ...);
+}
+
 /// Appends one frame, header included, to `slices`. Batches and commits are referenced, not copied.
 void encode_frame(const Message& message, std::vector<SharedBytes>& slices);
 

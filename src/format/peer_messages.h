@@ -32,7 +32,14 @@ struct LogReport {
 struct DiskHealth {
   bool is_stalled = false;     ///< A flush has been pending for `failure_timeout`.
   bool is_responsive = false;  ///< A flush completed recently.
+  bool has_space = true;       ///< False if a full file system keeps the log below `log_budget`.
   Duration flush_latency{};
+};
+
+/// Asks the standby `successor` to lead the next epoch.
+struct Handover {
+  std::string successor;
+  std::string cause;
 };
 
 struct Heartbeat {
@@ -45,7 +52,7 @@ struct Heartbeat {
   bool is_shutting_down = false;
   bool has_leader = false;  ///< Follows the candidate or primary of `fence_epoch`, and is connected to it.
   std::vector<std::string> heard_nodes;  ///< Peers whose heartbeats arrive.
-  std::string successor;                 ///< From the primary: the standby that should take over.
+  std::optional<Handover> handover;      ///< From the primary.
   std::string archive_uploader;          ///< From the primary: the node that should upload.
   LogPosition uploaded_end;              ///< The sender has uploaded the log through here.
   LogPosition verified_end;              ///< The sender has seen another node's upload through here.
@@ -77,7 +84,6 @@ struct StreamStarted {
   uint64_t stream_id = 0;
   uint64_t incarnation = 0;
   LogPosition end;
-  bool is_out_of_space = false;  ///< The follower needs a snapshot with a later trim position.
 };
 
 /// The committed metadata. A follower whose log ends before its trim position restarts from there.

@@ -1,0 +1,1 @@
+rwal_add_library(replication PUBLIC rwal_format)
