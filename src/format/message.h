@@ -27,9 +27,9 @@ using Message =
                  Heartbeat, Fence, Fenced, StartStream, StreamStarted, InstallSnapshot, StreamBatches,
                  StreamAck, FetchBatches, FetchedBatches>;
 
-template <typename... Types>
-bool holds_any_of(const Message& message) {
-  return (std::holds_alternative<Types>(message) || ...);
+template <typename... Types, typename Variant>
+bool holds_any_of(const Variant& variant) {
+  return (std::holds_alternative<Types>(variant) || ...);
 }
 
 /// Appends one frame, header included, to `slices`. Batches and commits are referenced, not copied.

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <random>
+#include <unordered_map>
+
+#include "client/session.h"
+#include "client/topology_watcher.h"
+
+namespace rwal {
+
+struct ClientCoreOptions {
+  std::vector<std::string> servers;
+  uint64_t random_seed = 0;  ///< Must differ between clients: it determines the open tokens of writers.
+};
+
+/// Runs the sessions of one client as a deterministic state machine: no I/O, no clock, no threads.
+/// Not thread-safe.
+///
+/// The owner delivers events in groups: `begin_events`, any number of `handle_` and session calls,
+/// `finish_events`. It also runs a group, possibly empty, at `get_next_deadline()`.
+class ClientCore {
+ public:
+  ClientCore(const ClientCoreOptions& options, Network& network, TimePoint now);
+
+  /// `now` never decreases.
+  void begin_events(TimePoint now) { now_ = now; }
+  void handle_message(ConnectionId connection, Message message);
+  void handle_disconnect(ConnectionId connection,
+                         const Error& cause = {ErrorCode::kUnavailable, "connection closed"});
+  /// Advances the sessions that had an event or whose deadline has expired.
+  void finish_events();
+
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] TopologyWatcher& get_watcher() { return watcher_; }
+  uint64_t generate_random() { return random_(); }
+
+ private:
+  friend class Session;
+
+  void advance_session(Session& session);
+  void handle_topology_change();
+
+  Network& network_;
+  TimePoint now_;
+  std::mt19937_64 random_;
+  std::list<Session*> sessions_;
+  std::unordered_map<ConnectionId, Session*> sessions_by_connection_;
+  std::deque<Session*> scheduled_sessions_;
+  Session::Timers timers_;
+  std::optional<NodeAddress> reachable_primary_;
+  TopologyWatcher watcher_;
+};
+
+}  // namespace rwal
