@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+
+#include "replication/admission_window.h"
+#include "replication/intake_queue.h"
+
+namespace rwal {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+void push_frames(IntakeQueue& queue, ConnectionId connection, size_t frame_count, size_t frame_bytes) {
+  for (size_t index = 0; index < frame_count; ++index) {
+    queue.push(
+        {connection, {.first_sequence = index + 1, .commits = SharedBytes(std::string(frame_bytes, 'x'))}});
+  }
+}
+
+TEST(IntakeQueueTest, GivesWritersEqualBytesWhateverTheirFrameSize) {
+  IntakeQueue queue(64 * kMiB);
+  push_frames(queue, 1, 100, 64 * kKiB);
+  push_frames(queue, 2, 6400, kKiB);
+  std::map<ConnectionId, double> byte_counts;
+  std::map<ConnectionId, uint64_t> sequences;
+  for (int index = 0; index < 2000; ++index) {
+    const QueuedCommits queued = queue.pop();
+    EXPECT_EQ(queued.commits.first_sequence, ++sequences[queued.connection]);
+    byte_counts[queued.connection] += static_cast<double>(queued.commits.commits.size());
+  }
+  EXPECT_NEAR(byte_counts[1], byte_counts[2], 72.0 * kKiB);
+}
+
+TEST(IntakeQueueTest, KeepsSpaceForALightWriterWhenAHeavyOneIsRefused) {
+  IntakeQueue queue(kMiB);
+  while (queue.has_space(1, kKiB, 2)) push_frames(queue, 1, 1, kKiB);
+  EXPECT_LE(queue.get_bytes(), kMiB);
+  EXPECT_TRUE(queue.has_space(2, kKiB, 2));
+  queue.remove_connection(1);
+  EXPECT_EQ(queue.get_bytes(), 0);
+}
+
+/// Returns the latency and the rate in bytes per second at which a saturated window settles.
+std::pair<Duration, double> saturate_window(Duration base_latency, double bandwidth) {
+  AdmissionWindow window(4 * kGiB);
+  Duration latency{};
+  for (int round = 0; round < 200; ++round) {
+    latency = base_latency +
+              Duration(static_cast<int64_t>(1e9 * static_cast<double>(window.get_bytes()) / bandwidth));
+    window.record_latency(window.get_bytes(), latency);
+  }
+  return {latency, static_cast<double>(window.get_bytes()) / to_seconds(latency)};
+}
+
+TEST(AdmissionWindowTest, BoundsTheDrainTimeOfALowBandwidthDisk) {
+  const auto [latency, rate] = saturate_window(microseconds(1000), 100e6);
+  EXPECT_LT(latency, milliseconds(30));
+  EXPECT_GT(rate, 90e6);
+}
+
+TEST(AdmissionWindowTest, GrowsForAHighLatencyDisk) {
+  EXPECT_GT(saturate_window(milliseconds(40), 1000e6).second, 300e6);
+}
+
+}  // namespace
+}  // namespace rwal
