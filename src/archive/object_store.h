@@ -25,12 +25,17 @@ class ObjectStore {
   /// `start_after`. `prefix` ends with a slash.
   virtual Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                                      const std::string& start_after, size_t max_count) = 0;
+
+ protected:
+  /// Returns the result of `put_object` for a `key` that exists.
+  Result<void> compare_existing_object(const std::string& key, std::string_view bytes);
 };
 
-/// Performs no I/O. `url` is file:///DIRECTORY or
-/// s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME&ca_file=PATH]. S3 credentials come from AWS_ACCESS_KEY_ID,
-/// AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN. Fails with kInvalidArgument, also for an http:// endpoint
-/// without `allow_insecure_network`.
+/// Performs no I/O. `url` has one of these forms:
+///   file:///DIRECTORY
+///   s3://BUCKET[/PREFIX][?endpoint=URL&region=NAME&ca_file=PATH]
+/// S3 credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
+/// Fails with kInvalidArgument, also for an http:// endpoint without `allow_insecure_network`.
 Result<std::unique_ptr<ObjectStore>> open_object_store(const std::string& url, bool allow_insecure_network);
 
 }  // namespace rwal

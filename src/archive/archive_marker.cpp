@@ -1,0 +1,53 @@
+#include "archive/archive_marker.h"
+
+#include <limits>
+
+#include "archive/object_format.h"
+
+namespace rwal {
+namespace {
+
+constexpr const char* kMarkerPrefix = "markers/";
+
+std::string format_marker_key(LogId log_id) { return fmt::format("{}{:016x}", kMarkerPrefix, log_id); }
+
+Result<ArchiveMarker> read_marker_object(ObjectStore& store, const std::string& key) {
+  RWAL_ASSIGN_OR_RETURN(const std::string bytes, store.read_object(key, 0, kObjectHeaderBytes));
+  auto marker = decode_archive_marker(bytes);
+  if (!marker)
+    return make_error(marker.error().code, "archive marker key={:?}: {}", key, marker.error().message);
+  if (format_marker_key(marker->log_id) != key) {
+    return make_error(ErrorCode::kLogMismatch, "archive marker key={:?} belongs to log_id={:016x}", key,
+                      marker->log_id);
+  }
+  return marker;
+}
+
+}  // namespace
+
+Result<void> write_archive_marker(ObjectStore& store, const ArchiveMarker& marker) {
+  // Detects a missing mount, and keeps the parent links acyclic.
+  if (marker.parent) RWAL_RETURN_IF_ERROR(read_archive_marker(store, marker.parent->log_id));
+  return store.put_object(format_marker_key(marker.log_id), encode_archive_marker(marker));
+}
+
+Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id) {
+  auto marker = read_marker_object(store, format_marker_key(log_id));
+  if (marker || marker.error().code != ErrorCode::kNotFound) return marker;
+  return make_error(ErrorCode::kLogMismatch,
+                    "the archive has no marker for log_id={:016x}: check archive_url and its mount, or run "
+                    "`rwal archive init` if the archive is new ({})",
+                    log_id, marker.error().message);
+}
+
+Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store) {
+  RWAL_ASSIGN_OR_RETURN(const auto keys,
+                        store.list_keys(kMarkerPrefix, "", std::numeric_limits<size_t>::max()));
+  std::vector<ArchiveMarker> markers;
+  for (const std::string& key : keys) {
+    RWAL_ASSIGN_OR_RETURN(markers.emplace_back(), read_marker_object(store, key));
+  }
+  return markers;
+}
+
+}  // namespace rwal
