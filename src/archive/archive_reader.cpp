@@ -8,14 +8,10 @@
 namespace rwal {
 namespace {
 
-bool is_in_prefix(const ReadStart& start, const LogPosition& end) {
-  return rwal::is_in_prefix(start, end.batch_index, end.lsn);
-}
-
 bool is_in_chunk(const ReadStart& start, const std::vector<Batch>& chunk) {
   const BatchHeader& first = chunk.front().get_header();
-  return !rwal::is_in_prefix(start, first.batch_index - 1, first.first_lsn - 1) &&
-         is_in_prefix(start, chunk.back().get_end());
+  return !is_within(start, {.batch_index = first.batch_index - 1, .lsn = first.first_lsn - 1}) &&
+         is_within(start, chunk.back().get_end());
 }
 
 std::string format_read_start(const ReadStart& start) {
@@ -36,7 +32,7 @@ Result<std::optional<HistoryObject>> find_history_object(ObjectStore& store, Log
   constexpr uint64_t kUnlimited = std::numeric_limits<uint64_t>::max();
   LogPosition end{.batch_index = {kUnlimited}, .lsn = {kUnlimited}};
   std::optional<HistoryObject> first;
-  while (is_in_prefix(start, end)) {
+  while (is_within(start, end)) {
     RWAL_ASSIGN_OR_RETURN(const auto name, find_object(store, log_id, start));
     if (name && name->first_batch_index <= end.batch_index &&
         (!first || name->first_batch_index < first->name.first_batch_index)) {
@@ -59,7 +55,7 @@ Result<ArchiveReader::Chunk> ArchiveReader::download_chunk(const ReadStart& star
   if (!object) return Chunk();
   RWAL_ASSIGN_OR_RETURN(const ObjectHeader header, read_object_header(store_, object->name));
   const auto chunk_index = std::ranges::count_if(
-      header.chunk_ends, [&](const LogPosition& end) { return !is_in_prefix(start, end); });
+      header.chunk_ends, [&](const LogPosition& end) { return !is_within(start, end); });
   RWAL_ASSIGN_OR_RETURN(Chunk chunk, read_object_chunk(store_, header, chunk_index));
   std::erase_if(chunk, [&](const Batch& batch) { return batch.get_index() > object->max_batch_index; });
   return chunk;
@@ -95,7 +91,7 @@ Result<std::vector<Batch>> ArchiveReader::read_batches(const ReadRequest& reques
   std::vector<Batch> batches;
   uint64_t byte_count = 0;
   for (const Batch& batch : cache_.front()) {
-    if (!is_in_prefix(request.start, batch.get_end())) continue;
+    if (!is_within(request.start, batch.get_end())) continue;
     batches.push_back(batch);
     byte_count += batch.size();
     if (byte_count >= request.max_bytes) break;

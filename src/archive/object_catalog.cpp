@@ -67,14 +67,8 @@ std::invoke_result_t<Decode, std::string> read_and_decode(ObjectStore& store, co
 
 }  // namespace
 
-bool is_in_prefix(const ReadStart& start, BatchIndex batch_index, Lsn lsn) {
-  return std::visit(Overloaded{[&](BatchIndex start_index) { return start_index <= batch_index; },
-                               [&](Lsn start_lsn) { return start_lsn <= lsn; }},
-                    start);
-}
-
 bool is_before_object(const ReadStart& start, const ObjectName& name) {
-  return is_in_prefix(start, name.first_batch_index - 1, name.first_lsn - 1);
+  return is_within(start, {.batch_index = name.first_batch_index - 1, .lsn = name.first_lsn - 1});
 }
 
 Result<void> store_object(ObjectStore& store, const ObjectHeader& header, std::string_view bytes) {

@@ -26,8 +26,6 @@ struct ObjectName {
   friend bool operator==(const ObjectName&, const ObjectName&) = default;
 };
 
-/// Returns true if `start` selects a batch of the log prefix that ends at `batch_index` and `lsn`.
-bool is_in_prefix(const ReadStart& start, BatchIndex batch_index, Lsn lsn);
 /// Returns true if `start` selects a batch before the first one of the object.
 bool is_before_object(const ReadStart& start, const ObjectName& name);
 

@@ -74,6 +74,12 @@ struct TailDamage {
 /// Selects the batch with this index, or the batch that holds the commit with this lsn.
 using ReadStart = std::variant<BatchIndex, Lsn>;
 
+/// Returns true if the log prefix through `end` holds the batch that `start` selects.
+inline bool is_within(ReadStart start, const LogPosition& end) {
+  const auto* lsn = std::get_if<Lsn>(&start);
+  return lsn != nullptr ? *lsn <= end.lsn : std::get<BatchIndex>(start) <= end.batch_index;
+}
+
 /// Reads consecutive durable batches: at least one, and more until they total about `max_bytes`.
 struct ReadRequest {
   ReadStart start;

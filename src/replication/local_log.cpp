@@ -20,11 +20,6 @@ bool is_in_history(const LogPosition& position, std::span<const EpochBoundary> h
 
 }  // namespace
 
-bool is_within(ReadStart start, const LogPosition& end) {
-  const auto* lsn = std::get_if<Lsn>(&start);
-  return lsn != nullptr ? *lsn <= end.lsn : std::get<BatchIndex>(start) <= end.batch_index;
-}
-
 Result<void> LocalLog::restore_snapshot(const Snapshot& snapshot) {
   RWAL_ASSIGN_OR_RETURN(state_, decode_log_state(snapshot.state));
   snapshot_applied_index_ = state_.end.batch_index;

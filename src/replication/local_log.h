@@ -82,7 +82,4 @@ class LocalLog final : public RecoveryHandler {
   uint64_t reseed_count_ = 0;
 };
 
-/// Returns true if the log that ends at `end` contains `start`.
-bool is_within(ReadStart start, const LogPosition& end);
-
 }  // namespace rwal
