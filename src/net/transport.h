@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "format/network.h"
+
+namespace rwal {
+
+struct NetworkEvent {
+  ConnectionId connection = 0;
+  /// An error is the disconnect event. Its code is kPermissionDenied if a certificate was rejected.
+  Result<Message> message;
+};
+
+/// The events that one network thread collected from all its ready sockets.
+class EventGroup {
+ public:
+  virtual ~EventGroup() = default;
+  /// Returns the next event. Skips the events of connections for which `Network::close` was called.
+  virtual std::optional<NetworkEvent> take_event() = 0;
+};
+
+/// Runs on the network threads, concurrently if there are several. Must take all events.
+using EventHandler = std::function<void(EventGroup&)>;
+
+/// Limits on the accepted connections that have not sent a `PeerHello`. Byte limits apply to their sum.
+struct ClientLimits {
+  uint64_t max_connections = 16384;
+  uint64_t max_partial_frame_bytes = 64 * kMiB;
+  uint64_t max_unsent_bytes = 128 * kMiB;
+};
+
+struct TransportOptions {
+  /// Threads for accepted connections. Outgoing connections use them too if `peer_thread_count` is 0.
+  size_t thread_count = 1;
+  /// Further threads for outgoing connections and for accepted connections after their `PeerHello`.
+  size_t peer_thread_count = 0;
+  std::optional<TlsOptions> tls;
+  /// Bounds name resolution, the TCP and TLS handshakes and, on an accepted connection, the first message.
+  Duration connect_timeout = std::chrono::seconds(10);
+  ClientLimits client_limits;
+  /// Receives a description of each rejected connection, on a network thread.
+  std::function<void(std::string_view)> log_warning = [](std::string_view) {};
+};
+
+/// `Network` over TCP or mutual TLS. All methods are thread-safe.
+///
+/// `send` only queues, so it is cheap under a mutex. The same thread must then call `flush_output`, after it
+/// has released the mutex. Network threads do so after each call of the handler or of a posted task.
+class Transport : public Network {
+ public:
+  /// Starts the network threads. The destructor calls `stop` and closes all connections.
+  static Result<std::unique_ptr<Transport>> create(TransportOptions options, EventHandler handler);
+
+  /// Binds HOST:PORT and returns the port. Connections wait in the backlog until `start_accepting`.
+  virtual Result<uint16_t> listen(const std::string& address) = 0;
+  virtual void start_accepting() = 0;
+
+  /// Writes the messages that the calling thread has queued. Never blocks on a socket.
+  virtual void flush_output() = 0;
+  /// Runs `task` on the first network thread.
+  virtual void post_task(std::function<void()> task) = 0;
+  /// Calls the handler on the first network thread at `deadline`, even without events. Of several pending
+  /// deadlines only the earliest is kept, so request the next one in each call of the handler.
+  virtual void request_wakeup(TimePoint deadline) = 0;
+
+  /// Reads the files of `TransportOptions::tls` again, for later connections. An error changes nothing.
+  virtual Result<void> reload_certificates() = 0;
+  /// Joins the network threads, so the caller must not be one. The handler is not called afterwards.
+  virtual void stop() = 0;
+};
+
+/// Raises the process's soft RLIMIT_NOFILE to the hard limit.
+void raise_file_descriptor_limit();
+
+}  // namespace rwal
