@@ -1,0 +1,73 @@
+#include <unistd.h>
+
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+#include "cli/commit_line.h"
+#include "cli/line_reader.h"
+#include "cli/outcome_printer.h"
+
+namespace rwal {
+namespace {
+
+/// Input arrives without pacing, so a larger buffer would only let commits time out in it.
+constexpr size_t kMaxBufferedBytes = 16 * kMiB;
+
+class AppendCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    connection_.declare_options(options);
+    options
+        .add_option("--writer", writer_name_,
+                    "Fence this name's holder, and commit nothing after a failed commit")
+        .set_value_name("NAME");
+  }
+
+  Result<ExitStatus> run() override {
+    RWAL_ASSIGN_OR_RETURN(ClientOptions options, connection_.get_client_options());
+    options.max_buffered_bytes = kMaxBufferedBytes;
+    OutcomePrinter printer;
+    RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options, connection_.get_timeout()));
+    RWAL_ASSIGN_OR_RETURN(Writer writer,
+                          client.open_writer({.name = writer_name_}, connection_.get_timeout()));
+    RWAL_RETURN_IF_ERROR(submit_lines(writer, printer));
+    RWAL_ASSIGN_OR_RETURN(const uint64_t unconfirmed_count, printer.finish_output());
+    if (unconfirmed_count == 0) return ExitStatus::kSuccess;
+    fmt::print(stderr, "rwal: not every commit was confirmed: unconfirmed_count={}\n", unconfirmed_count);
+    return ExitStatus::kFailure;
+  }
+
+ private:
+  Result<void> submit_lines(Writer& writer, OutcomePrinter& printer) const {
+    LineReader input(STDIN_FILENO, kMaxLineBytes);
+    CommitLineParser parser;
+    std::optional<Error> predecessor_error;
+    while (true) {
+      RWAL_ASSIGN_OR_RETURN(const auto line, input.read_line());
+      if (!line) return {};
+      RWAL_ASSIGN_OR_RETURN(const uint64_t index, printer.reserve_index());
+      if (predecessor_error) {
+        printer.set_outcome(index, {.kind = OutcomeKind::kRefused, .reason = *predecessor_error});
+      } else if (const auto records = parser.parse_line(*line)) {
+        writer.submit_commit(*records, connection_.get_timeout(), [&printer, index](const Outcome& outcome) {
+          printer.set_outcome(index, outcome);
+        });
+      } else {
+        const Error error = format_error(records.error().code, "line {}: {}", input.get_line_number(),
+                                         records.error().message);
+        printer.set_outcome(index, {.kind = OutcomeKind::kRefused, .reason = error});
+        report_failure(error);
+        if (!writer_name_.empty()) predecessor_error = Error{ErrorCode::kPredecessorFailed, error.message};
+      }
+    }
+  }
+
+  ConnectionOptions connection_;
+  std::string writer_name_;
+};
+
+const CommandRegistration kRegistration("append",
+                                        R"(Commit each line of standard input: {"records": ["text", ...]})",
+                                        make_command<AppendCommand>);
+
+}  // namespace
+}  // namespace rwal

@@ -1,0 +1,44 @@
+#include "cli/admin_calls.h"
+#include "cli/command.h"
+
+namespace rwal {
+namespace {
+
+class InjectCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    connection_.declare_options(options);
+    options.add_option("--node", node_, "Node whose disk model changes")
+        .set_value_name("NODE")
+        .set_required();
+    options.add_option("--flush-delay", fault_.flush_delay, "Minimum duration of each flush");
+    options.add_size_option("--bandwidth", fault_.bandwidth, "Bytes per second; 0 removes the cap");
+    options.add_option("--stall", fault_.stall, "Complete no flush for this duration");
+    options.add_flag("--fail-flush", fault_.fails_flush, "Fail the next flush, which ends the process");
+    options.add_flag("--power-loss", fault_.loses_power,
+                     "End the process, and drop or tear unflushed writes");
+  }
+
+  Result<ExitStatus> run() override {
+    if (!fault_.flush_delay && !fault_.bandwidth && !fault_.stall && !fault_.fails_flush &&
+        !fault_.loses_power) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--flush-delay, --bandwidth, --stall, --fail-flush or --power-loss is required");
+    }
+    RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
+    RWAL_ASSIGN_OR_RETURN(const std::string address, find_node_address(admin, node_));
+    RWAL_RETURN_IF_ERROR(admin.call_node(address, fault_, connection_.get_timeout()));
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  ConnectionOptions connection_;
+  std::string node_;
+  InjectFault fault_;
+};
+
+const CommandRegistration kRegistration("inject", "Change a node's disk model; needs allow_fault_injection",
+                                        make_command<InjectCommand>);
+
+}  // namespace
+}  // namespace rwal

@@ -1,0 +1,126 @@
+#include "cli/json_output.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/text_output.h"
+
+namespace rwal {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string format_line(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+Json encode_consumers(const std::vector<Consumer>& consumers) {
+  Json values = Json::array();
+  for (const Consumer& consumer : consumers)
+    values.push_back({{"consumer", consumer.name}, {"lsn", consumer.lsn.value}});
+  return values;
+}
+
+Json encode_node(const NodeReport& report) {
+  if (!report.status) {
+    return {{"node", report.identity.node},
+            {"address", report.identity.address},
+            {"role", "unreachable"},
+            {"durable_lsn", nullptr},
+            {"synchronized", false},
+            {"flush_count", nullptr},
+            {"error", report.status.error().message}};
+  }
+  const NodeStatus& status = *report.status;
+  Json refusal_counts = Json::object();
+  for (const auto& [code, count] : status.refusal_counts)
+    refusal_counts[std::string(get_error_name(code))] = count;
+  return {{"node", status.node},
+          {"address", report.identity.address},
+          {"role", get_role_name(status.role)},
+          {"durable_lsn", status.durable_lsn.value},
+          {"synchronized", status.is_synchronized},
+          {"flush_count", status.flush_count},
+          {"rack", status.rack},
+          {"fence_epoch", status.fence_epoch.value},
+          {"first_lsn", status.first_lsn.value},
+          {"commit_lsn", status.commit_lsn.value},
+          {"used_bytes", status.used_bytes},
+          {"unprepared_bytes", status.unprepared_bytes},
+          {"lag_bytes", status.lag_bytes},
+          {"intake_bytes", status.intake_bytes},
+          {"uncommitted_bytes", status.uncommitted_bytes},
+          {"writer_count", status.writer_count},
+          {"reader_count", status.reader_count},
+          {"confirmed_count", status.confirmed_count},
+          {"truncation_count", status.truncation_count},
+          {"reseed_count", status.reseed_count},
+          {"repair_count", status.repair_count},
+          {"refusal_counts", refusal_counts}};
+}
+
+}  // namespace
+
+void append_outcome_line(const Outcome& outcome, std::string& output) {
+  if (outcome.is_confirmed()) {  // The frequent case allocates no JSON value.
+    fmt::format_to(std::back_inserter(output), "{{\"outcome\":\"confirmed\",\"lsn\":{}}}\n", outcome.lsn);
+    return;
+  }
+  Json value = {{"outcome", outcome.kind == OutcomeKind::kRefused ? "refused" : "unknown"}};
+  if (outcome.kind == OutcomeKind::kUnknown) value["commit_id"] = format_commit_id(outcome.commit_id);
+  value["reason"] = get_error_name(outcome.reason.code);
+  value["message"] = outcome.reason.message;
+  output += format_line(value);
+}
+
+std::string format_status_json(const ClusterStatus& cluster) {
+  Json nodes = Json::array();
+  for (const NodeReport& report : cluster.nodes) nodes.push_back(encode_node(report));
+  Json problems = Json::array();
+  for (const Problem& problem : cluster.problems) {
+    problems.push_back({{"description", problem.description}, {"action", problem.action}});
+  }
+  const NodeStatus& log = cluster.log;
+  return format_line({{"epoch", cluster.epoch.value},
+                      {"primary", cluster.primary.empty() ? Json() : Json(cluster.primary)},
+                      {"standbys", cluster.standbys},
+                      {"commit_lsn", log.commit_lsn.value},
+                      {"first_lsn", log.first_lsn.value},
+                      {"writable", log.is_writable},
+                      {"can_fail_over", log.can_fail_over},
+                      {"nodes", nodes},
+                      {"problems", problems},
+                      {"log_id", fmt::format("{:016x}", log.log_id)},
+                      {"log_budget", log.log_budget},
+                      {"held_bytes", log.held_bytes},
+                      {"seconds_until_full", log.seconds_until_full ? Json(*log.seconds_until_full) : Json()},
+                      {"checkpoint_requested", log.is_checkpoint_requested},
+                      {"consumers", encode_consumers(log.consumers)},
+                      {"archived_lsn", log.archived_lsn.value},
+                      {"archive_overridden", log.is_archive_overridden}});
+}
+
+std::string format_history_json(const std::vector<EpochHistoryEntry>& history) {
+  Json entries = Json::array();
+  for (const EpochHistoryEntry& entry : history) {
+    entries.push_back({{"epoch", entry.epoch.value},
+                       {"primary", entry.start.primary},
+                       {"standbys", entry.start.standbys},
+                       {"first_lsn", entry.first_lsn.value},
+                       {"time", format_utc_time(entry.start.unix_time)},
+                       {"cause", entry.start.cause}});
+  }
+  return format_line(entries);
+}
+
+std::string format_consumers_json(const std::vector<Consumer>& consumers) {
+  return format_line(encode_consumers(consumers));
+}
+
+std::string format_checkpoint_json(const Consumer& consumer, const ReleasedRange& released) {
+  const Json range = {{"first_lsn", released.first_lsn.value}, {"last_lsn", released.last_lsn.value}};
+  return format_line({{"consumer", consumer.name},
+                      {"lsn", consumer.lsn.value},
+                      {"released", released.last_lsn < released.first_lsn ? Json() : range}});
+}
+
+}  // namespace rwal

@@ -1,0 +1,42 @@
+#include "cli/log_setup.h"
+
+#include "archive/archive_marker.h"
+#include "metadata/etcd_store.h"
+
+namespace rwal {
+namespace {
+
+Result<void> write_marker(const ClusterConfig& config, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto store,
+                        open_object_store(config.archive_url, config.allow_insecure_network));
+  // The marker of a recovered or restored log also names its parent, and must stay as it is.
+  if (read_archive_marker(*store, log_id)) return {};
+  return write_archive_marker(*store, {.log_id = log_id});
+}
+
+}  // namespace
+
+Result<LogId> create_log(const ClusterConfig& config) {
+  RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
+  Result<MetadataReply> reply = etcd.read_record();
+  if (!reply && reply.error().code == ErrorCode::kNotFound) {
+    // The marker comes first, so that a failure leaves no log whose archive the nodes would refuse.
+    const LogId log_id = generate_log_id();
+    if (!config.archive_url.empty()) RWAL_RETURN_IF_ERROR(write_marker(config, log_id));
+    reply = etcd.create_record({.log_id = log_id});
+  }
+  RWAL_RETURN_IF_ERROR(reply);
+  if (reply->is_swapped) return reply->record.log_id;
+  return make_error(ErrorCode::kAlreadyExists, "log {:?} already exists with log_id={:016x}", config.log_name,
+                    reply->record.log_id);
+}
+
+Result<LogId> add_archive(const ClusterConfig& config) {
+  if (config.archive_url.empty()) return make_error(ErrorCode::kInvalidArgument, "archive_url is not set");
+  RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
+  RWAL_ASSIGN_OR_RETURN(const MetadataReply reply, etcd.read_record());
+  RWAL_RETURN_IF_ERROR(write_marker(config, reply.record.log_id));
+  return reply.record.log_id;
+}
+
+}  // namespace rwal

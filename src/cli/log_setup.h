@@ -1,0 +1,13 @@
+#pragma once
+
+#include "config/config.h"
+
+namespace rwal {
+
+/// Creates the log in etcd and, if `archive_url` is set, its archive marker. Fails with kAlreadyExists.
+Result<LogId> create_log(const ClusterConfig& config);
+
+/// Writes the marker of the existing log to `archive_url`.
+Result<LogId> add_archive(const ClusterConfig& config);
+
+}  // namespace rwal

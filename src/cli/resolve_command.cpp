@@ -1,0 +1,36 @@
+#include "cli/admin_calls.h"
+#include "cli/command.h"
+#include "cli/json_output.h"
+
+namespace rwal {
+namespace {
+
+class ResolveCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    connection_.declare_options(options);
+    options.add_option("commit_id,--commit-id", commit_id_, "The commit_id of an unknown outcome")
+        .set_required();
+  }
+
+  Result<ExitStatus> run() override {
+    RWAL_ASSIGN_OR_RETURN(const CommitId commit_id, parse_commit_id(commit_id_));
+    RWAL_ASSIGN_OR_RETURN(Client client, connect_client(connection_));
+    RWAL_ASSIGN_OR_RETURN(const Outcome outcome, client.resolve_commit(commit_id, connection_.get_timeout()));
+    std::string line;
+    append_outcome_line(outcome, line);
+    fmt::print("{}", line);
+    return outcome.kind == OutcomeKind::kUnknown ? report_failure(outcome.reason) : ExitStatus::kSuccess;
+  }
+
+ private:
+  ConnectionOptions connection_;
+  std::string commit_id_;
+};
+
+const CommandRegistration kRegistration("resolve",
+                                        "Decide whether a commit with an unknown outcome is in the log",
+                                        make_command<ResolveCommand>);
+
+}  // namespace
+}  // namespace rwal

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/cluster_status.h"
+#include "format/control_record.h"
+
+// The human-readable output of the commands.
+
+namespace rwal {
+
+/// Returns the RFC 3339 form with milliseconds.
+std::string format_utc_time(Duration unix_time);
+
+std::string format_status_table(const ClusterStatus& cluster);
+std::string format_history_table(const std::vector<EpochHistoryEntry>& history);
+std::string format_consumers_table(const std::vector<Consumer>& consumers);
+
+}  // namespace rwal
