@@ -6,6 +6,7 @@
 #include <string>
 
 #include "format/network.h"
+#include "net/authorization.h"
 
 namespace rwal {
 
@@ -39,6 +40,8 @@ struct TransportOptions {
   /// Further threads for outgoing connections and for accepted connections after their `PeerHello`.
   size_t peer_thread_count = 0;
   std::optional<TlsOptions> tls;
+  /// If present, the certificate of `tls` must have this subject.
+  std::optional<Identity> identity;
   /// Bounds name resolution, the TCP and TLS handshakes and, on an accepted connection, the first message.
   Duration connect_timeout = std::chrono::seconds(10);
   ClientLimits client_limits;
@@ -73,7 +76,7 @@ class Transport : public Network {
   virtual void stop() = 0;
 };
 
-/// Raises the process's soft RLIMIT_NOFILE to the hard limit.
-void raise_file_descriptor_limit();
+/// Raises the process's soft RLIMIT_NOFILE to the hard limit, and returns it.
+uint64_t raise_file_descriptor_limit();
 
 }  // namespace rwal

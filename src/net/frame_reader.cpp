@@ -1,0 +1,74 @@
+#include "net/frame_reader.h"
+
+#include <cstring>
+
+#include "format/message.h"
+
+namespace rwal {
+namespace {
+
+/// A smaller remainder is copied, so that the same read can also return the following frames.
+constexpr size_t kMinDirectReadBytes = 8 * kKiB;
+constexpr size_t kMagicBytes = 4;
+
+uint32_t decode_uint32(std::string_view bytes) {
+  uint32_t value = 0;
+  std::memcpy(&value, bytes.data(), sizeof value);
+  return value;
+}
+
+}  // namespace
+
+std::span<char> FrameReader::select_buffer(std::span<char> scratch) const {
+  return missing_.size() >= kMinDirectReadBytes ? missing_ : scratch;
+}
+
+Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& input,
+                                                              size_t max_frame_bytes) {
+  if (!has_preamble_) RWAL_RETURN_IF_ERROR(consume_preamble(input));
+  if (!body_) {
+    if (!has_preamble_ || !fill_header(input, kFrameHeaderBytes)) return std::nullopt;
+    body_size_ = decode_uint32(header_);
+    header_.clear();
+    if (body_size_ == 0 || body_size_ > max_frame_bytes) {
+      return make_error(body_size_ == 0 ? ErrorCode::kProtocolViolation : ErrorCode::kTooLarge,
+                        "frame_bytes={} is not between 1 and max_frame_bytes={}", body_size_,
+                        max_frame_bytes);
+    }
+    body_ = std::make_shared_for_overwrite<char[]>(body_size_);  // NOLINT(*-avoid-c-arrays)
+    missing_ = {body_.get(), body_size_};
+  }
+  const size_t size = std::min(input.size(), missing_.size());
+  if (input.data() != missing_.data()) input.copy(missing_.data(), size);
+  input.remove_prefix(size);
+  missing_ = missing_.subspan(size);
+  if (!missing_.empty()) return std::nullopt;
+  const std::string_view body(body_.get(), body_size_);
+  return SharedBytes(std::exchange(body_, nullptr), body);
+}
+
+bool FrameReader::fill_header(std::string_view& input, size_t size) {
+  const std::string_view part = input.substr(0, size - header_.size());
+  header_ += part;
+  input.remove_prefix(part.size());
+  return header_.size() == size;
+}
+
+Result<void> FrameReader::consume_preamble(std::string_view& input) {
+  const bool is_complete = fill_header(input, kConnectionPreamble.size());
+  const std::string_view preamble = header_;
+  if (!kConnectionPreamble.starts_with(preamble.substr(0, kMagicBytes))) {
+    return make_error(ErrorCode::kProtocolViolation, "the connection does not start with the bytes \"RWAL\"");
+  }
+  if (!is_complete) return {};
+  if (preamble != kConnectionPreamble) {
+    return make_error(ErrorCode::kUnsupportedVersion, "received protocol_version={}, expected {}",
+                      decode_uint32(preamble.substr(kMagicBytes)),
+                      decode_uint32(kConnectionPreamble.substr(kMagicBytes)));
+  }
+  has_preamble_ = true;
+  header_.clear();
+  return {};
+}
+
+}  // namespace rwal

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace rwal {
+
+/// Checks the preamble of a byte stream and splits the rest into frames. Each body gets its own allocation,
+/// so a retained commit keeps no other frame in memory.
+class FrameReader {
+ public:
+  /// Returns the buffer for the next read: the missing part of a large frame, or else `scratch`.
+  [[nodiscard]] std::span<char> select_buffer(std::span<char> scratch) const;
+  /// Consumes `input` through the end of the next frame and returns its body. Returns no body once `input` is
+  /// empty. Bytes that were read into the result of `select_buffer` are not copied again.
+  Result<std::optional<SharedBytes>> consume_frame(std::string_view& input, size_t max_frame_bytes);
+  /// Returns the size of the allocation for the incomplete frame, or 0.
+  [[nodiscard]] size_t get_partial_frame_bytes() const { return body_ ? body_size_ : 0; }
+
+ private:
+  /// Moves bytes from `input` to `header_`, and returns true once that has `size` bytes.
+  bool fill_header(std::string_view& input, size_t size);
+  Result<void> consume_preamble(std::string_view& input);
+
+  bool has_preamble_ = false;
+  std::string header_;
+  std::shared_ptr<char[]> body_;  // NOLINT(*-avoid-c-arrays): the only uninitialized standard buffer.
+  size_t body_size_ = 0;
+  std::span<char> missing_;  ///< The suffix of `body_` that has not arrived.
+};
+
+}  // namespace rwal

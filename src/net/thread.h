@@ -1,0 +1,20 @@
+#pragma once
+
+#include <sys/prctl.h>
+
+#include <functional>
+#include <string>
+#include <thread>
+
+namespace rwal {
+
+/// Starts a named thread with a timer slack of 1 ns. The default slack adds up to 50 us to each timed wait.
+inline std::thread start_thread(std::string name, std::function<void()> function) {
+  return std::thread([name = std::move(name), function = std::move(function)] {
+    prctl(PR_SET_NAME, name.c_str());
+    prctl(PR_SET_TIMERSLACK, 1UL);
+    function();
+  });
+}
+
+}  // namespace rwal

@@ -1,0 +1,176 @@
+#include "net/tls.h"
+
+#include <array>
+
+namespace rwal {
+namespace {
+
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kRecordOverheadBytes = 22;
+
+std::string read_subject_field(const X509* certificate, int field_id) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  if (index < 0) return {};
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  const unsigned char* bytes = ASN1_STRING_get0_data(value);
+  return {bytes, bytes + ASN1_STRING_length(value)};
+}
+
+Result<Identity> read_identity(const X509* certificate, ErrorCode error_code) {
+  const auto role = parse_access_role(read_subject_field(certificate, NID_organizationalUnitName));
+  std::string name = read_subject_field(certificate, NID_commonName);
+  if (!role)
+    return make_error(error_code, "invalid OU field in the certificate of name={}: {}", name,
+                      role.error().message);
+  return Identity{read_subject_field(certificate, NID_organizationName), *role, std::move(name)};
+}
+
+Result<void> check_loaded(int status, std::string_view key, const std::string& path) {
+  if (status == 1) return {};
+  return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", key, path, take_openssl_error());
+}
+
+}  // namespace
+
+Result<TlsContext> load_tls_context(const TlsOptions& options,
+                                    const std::optional<Identity>& expected_identity) {
+  const std::shared_ptr<SSL_CTX> handle(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = handle.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Without session resumption, each connection verifies a certificate against the current authority.
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+
+  const auto& [ca_file, certificate_file, key_file] = options;
+  ERR_clear_error();
+  RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_load_verify_file(context, ca_file.c_str()), "ca_file", ca_file));
+  RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()),
+                                    "certificate_file", certificate_file));
+  RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM),
+                                    "key_file", key_file));
+  RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_check_private_key(context), "key_file", key_file));
+  RWAL_ASSIGN_OR_RETURN(Identity identity,
+                        read_identity(SSL_CTX_get0_certificate(context), ErrorCode::kInvalidArgument));
+  if (expected_identity && identity != *expected_identity) {
+    return make_error(ErrorCode::kInvalidArgument, "certificate_file={} has {}, expected {}",
+                      certificate_file, format_identity(identity), format_identity(*expected_identity));
+  }
+  return TlsContext{handle, std::move(identity)};
+}
+
+TlsSession::TlsSession(const TlsContext& context, Side side)
+    : ssl_(SSL_new(context.handle.get())), side_(side), log_name_(context.identity.log_name) {
+  BIO* bio = BIO_new(get_bio_method());
+  RWAL_ASSERT(ssl_ && bio != nullptr, "cannot allocate a TLS session: {}", take_openssl_error());
+  BIO_set_data(bio, this);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  // Both calls return for lack of input. The client's first message is then in `output_`.
+  std::ignore = side == Side::kClient ? SSL_connect(ssl_.get()) : SSL_accept(ssl_.get());
+}
+
+Result<size_t> TlsSession::decrypt(std::string_view& ciphertext, std::span<char> plaintext) {
+  if (ciphertext.empty() && SSL_pending(ssl_.get()) == 0) return 0;
+  if (!first_byte_) first_byte_ = ciphertext.front();
+  if (is_remote_plaintext()) {
+    return make_error({ErrorCode::kPermissionDenied,
+                       side_ == Side::kServer
+                           ? "the node requires TLS and a client certificate, but the connection has neither"
+                           : "a TLS certificate is configured, but the node does not use TLS"});
+  }
+  input_ = ciphertext;
+  size_t size = 0;
+  ERR_clear_error();
+  const int status = SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size);
+  ciphertext = std::exchange(input_, {});
+  if (const int error = SSL_get_error(ssl_.get(), status);
+      error != SSL_ERROR_NONE && error != SSL_ERROR_WANT_READ) {
+    has_failed_ = true;
+    return make_error(describe_failure(error));
+  }
+  if (!remote_identity_ && SSL_is_init_finished(ssl_.get()) == 1)
+    RWAL_RETURN_IF_ERROR(verify_remote_identity());
+  return size;
+}
+
+SharedBytes TlsSession::encrypt(const std::deque<SharedBytes>& plaintext) {
+  size_t remaining_bytes = 0;
+  for (const SharedBytes& slice : plaintext) remaining_bytes += slice.size();
+  if (remaining_bytes == 0 && output_.empty()) return {};
+  output_.reserve(output_.size() + remaining_bytes +
+                  (remaining_bytes / kRecordBytes + 1) * kRecordOverheadBytes);
+
+  // Slices are gathered into full records, because a record costs more than the copy.
+  std::array<char, kRecordBytes> record;  // NOLINT(*-member-init)
+  size_t record_size = 0;
+  for (const SharedBytes& slice : plaintext) {
+    for (std::string_view bytes = slice.view(); !bytes.empty();) {
+      const size_t size = bytes.copy(record.data() + record_size, record.size() - record_size);
+      bytes.remove_prefix(size);
+      record_size += size;
+      remaining_bytes -= size;
+      if (record_size < record.size() && remaining_bytes > 0) continue;
+      has_failed_ = has_failed_ || SSL_write(ssl_.get(), record.data(), static_cast<int>(record_size)) <= 0;
+      record_size = 0;
+    }
+  }
+  return SharedBytes(std::exchange(output_, {}));
+}
+
+// OpenSSL's memory BIO would add a copy in each direction, and keep its largest size for each connection.
+const BIO_METHOD* TlsSession::get_bio_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "rwal");
+    BIO_meth_set_read_ex(method, [](BIO* bio, char* buffer, size_t capacity, size_t* size) {
+      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      *size = input.copy(buffer, capacity);
+      input.remove_prefix(*size);
+      BIO_set_retry_read(bio);
+      return *size > 0 ? 1 : 0;
+    });
+    BIO_meth_set_write_ex(method, [](BIO* bio, const char* bytes, size_t size, size_t* written_size) {
+      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(bytes, size);
+      *written_size = size;
+      return 1;
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, int64_t, void*) -> int64_t {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }();
+  return kMethod;
+}
+
+Result<void> TlsSession::verify_remote_identity() {
+  RWAL_ASSIGN_OR_RETURN(const Identity identity,
+                        read_identity(SSL_get0_peer_certificate(ssl_.get()), ErrorCode::kPermissionDenied));
+  const bool is_server = side_ == Side::kServer;
+  const bool is_valid = identity.log_name == log_name_ && (is_server || identity.role == AccessRole::kNode);
+  // A server still encrypts the reason of its rejection. A client must not reveal its queued messages.
+  if (is_valid || is_server) remote_identity_ = identity;
+  if (is_valid) return {};
+  return make_error(ErrorCode::kPermissionDenied, "the {} certificate has {}, expected {}log_name={}",
+                    is_server ? "client" : "server", format_identity(identity), is_server ? "" : "role=node ",
+                    log_name_);
+}
+
+Error TlsSession::describe_failure(int ssl_error) const {
+  if (ssl_error == SSL_ERROR_ZERO_RETURN) return {ErrorCode::kUnavailable, "closed by the remote side"};
+  const bool is_alert = ERR_GET_REASON(ERR_peek_error()) >= SSL_AD_REASON_OFFSET &&
+                        ERR_GET_REASON(ERR_peek_error()) != SSL_R_SSLV3_ALERT_BAD_RECORD_MAC;
+  const std::string reason = take_openssl_error();
+  if (const auto result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
+    return format_error(ErrorCode::kPermissionDenied,
+                        "the remote certificate fails verification against ca_file: {}",
+                        X509_verify_cert_error_string(result));
+  }
+  if (is_alert)
+    return format_error(ErrorCode::kPermissionDenied, "the remote side rejected the local certificate: {}",
+                        reason);
+  return format_error(remote_identity_ ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+                      "TLS failed: {}", reason);
+}
+
+}  // namespace rwal

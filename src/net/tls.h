@@ -1,0 +1,63 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "net/authorization.h"
+#include "net/openssl.h"
+
+namespace rwal {
+
+/// A loaded authority, certificate and key. Immutable and cheap to copy.
+struct TlsContext {
+  std::shared_ptr<SSL_CTX> handle;
+  Identity identity;
+};
+
+/// Fails with kInvalidArgument, also if the certificate's subject is not `expected_identity`.
+Result<TlsContext> load_tls_context(const TlsOptions& options,
+                                    const std::optional<Identity>& expected_identity);
+
+/// One side of a mutual TLS 1.3 connection. It transforms bytes in memory and performs no I/O, so one system
+/// call can carry many TLS records. Not thread-safe.
+class TlsSession {
+ public:
+  enum class Side : uint8_t { kClient, kServer };
+
+  TlsSession(const TlsContext& context, Side side);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  /// Consumes `ciphertext` until it has filled a prefix of `plaintext`, whose size it returns. Returns 0 once
+  /// it needs more input. Fails with kPermissionDenied if either side rejects a certificate.
+  Result<size_t> decrypt(std::string_view& ciphertext, std::span<char> plaintext);
+  /// Returns the next bytes for the socket: handshake messages, alerts, and the encryption of `plaintext`,
+  /// which must be empty unless `can_encrypt`.
+  SharedBytes encrypt(const std::deque<SharedBytes>& plaintext);
+
+  [[nodiscard]] bool has_output() const { return !output_.empty(); }
+  [[nodiscard]] bool can_encrypt() const { return remote_identity_ && !has_failed_; }
+  /// Returns true if the remote side has sent the preamble without TLS.
+  [[nodiscard]] bool is_remote_plaintext() const { return first_byte_ == kConnectionPreamble.front(); }
+  /// Present once the handshake has succeeded, and constant from then on.
+  [[nodiscard]] const std::optional<Identity>& get_remote_identity() const { return remote_identity_; }
+
+ private:
+  static const BIO_METHOD* get_bio_method();
+  Result<void> verify_remote_identity();
+  [[nodiscard]] Error describe_failure(int ssl_error) const;
+
+  OpenSslPointer<SSL, SSL_free> ssl_;
+  Side side_;
+  std::string log_name_;
+  std::optional<Identity> remote_identity_;
+  std::optional<char> first_byte_;
+  bool has_failed_ = false;
+  std::string_view input_;
+  std::string output_;
+};
+
+}  // namespace rwal
