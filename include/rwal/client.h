@@ -26,6 +26,8 @@ struct ClientOptions {
   size_t thread_count = 1;
   /// Limit on the bytes of all commits of this client that have no outcome yet.
   size_t max_buffered_bytes = size_t{256} << 20U;
+  /// An idle network thread sends a commit at once. A busy one collects commits for this long.
+  std::chrono::nanoseconds coalescing_interval = std::chrono::microseconds(50);
 };
 
 /// Reads `servers` and `tls` from a cluster configuration file.
@@ -38,7 +40,8 @@ struct WriterOptions {
   bool refuses_when_buffer_full = false;
 };
 
-/// Runs on a network thread, or on the submitting thread for an immediate refusal. Must not block.
+/// Runs on a network thread, or on the submitting thread for an immediate refusal. Must not block: it may
+/// call `submit_commit`, but no other function that takes a timeout, and no destructor of this header.
 using OutcomeCallback = std::function<void(const Outcome&)>;
 
 /// Appends commits over one connection, each at most once and in submission order, also across failovers.
@@ -64,7 +67,7 @@ class Writer {
 
   /// After a commit of a named writer is not confirmed, later ones are refused with kPredecessorFailed.
   /// This call makes the fate of all earlier commits final, returns the end of the log and accepts commits
-  /// again. Fails with kWriterFenced if the writer no longer holds its name.
+  /// again. Fails with kWriterFenced if the writer no longer holds its name, and possibly with kLogFull.
   Result<Lsn> reset(Timeout timeout = kDefaultTimeout);
 
   /// Like `Client::advance_checkpoint`, but fails with kWriterFenced unless the writer holds its name.

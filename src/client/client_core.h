@@ -12,6 +12,7 @@ namespace rwal {
 struct ClientCoreOptions {
   std::vector<std::string> servers;
   uint64_t random_seed = 0;  ///< Must differ between clients: it determines the open tokens of writers.
+  LogId log_id;              ///< Zero selects the log of the first node that answers.
 };
 
 /// Runs the sessions of one client as a deterministic state machine: no I/O, no clock, no threads.

@@ -58,9 +58,12 @@ class TopologyWatcher::WatchSession final : public Session {
   TimePoint probe_time_ = kNoDeadline;
 };
 
-TopologyWatcher::TopologyWatcher(ClientCore& core, std::vector<std::string> servers,
+TopologyWatcher::TopologyWatcher(ClientCore& core, std::vector<std::string> servers, LogId log_id,
                                  std::function<void()> on_change)
-    : core_(core), servers_(std::move(servers)), on_change_(std::move(on_change)) {
+    : core_(core),
+      servers_(std::move(servers)),
+      on_change_(std::move(on_change)),
+      topology_{.log_id = log_id} {
   for (const std::string& address : servers_) watch_address(address);
 }
 
@@ -102,6 +105,12 @@ Error TopologyWatcher::make_unavailable_error(std::string_view summary) const {
   return error;
 }
 
+bool TopologyWatcher::is_rejected_by_all() const {
+  return std::ranges::count_if(reports_, [](const auto& entry) {
+           return !entry.second && is_permanent_error(entry.second.error());
+         }) == std::ssize(sessions_);
+}
+
 void TopologyWatcher::watch_address(const std::string& address) {
   auto& session = sessions_[address];
   if (!session) session = std::make_unique<WatchSession>(*this, address);
@@ -117,7 +126,7 @@ bool TopologyWatcher::is_address_listed(const std::string& address) const {
 }
 
 void TopologyWatcher::record_topology(const std::string& address, const Topology& topology) {
-  const bool is_newer = topology.epoch > topology_.epoch ||
+  const bool is_newer = topology_.node.empty() || topology.epoch > topology_.epoch ||
                         (topology.epoch == topology_.epoch &&
                          (topology.node == topology_.primary || topology.node == topology_.node));
   if (topology_.log_id == LogId{} || (topology.log_id != LogId{} && is_newer)) topology_ = topology;

@@ -19,7 +19,8 @@ class TopologyWatcher {
   /// For each address that has answered or failed: its current topology, or the failure.
   using Reports = std::map<std::string, Result<Topology>>;
 
-  TopologyWatcher(ClientCore& core, std::vector<std::string> servers, std::function<void()> on_change);
+  TopologyWatcher(ClientCore& core, std::vector<std::string> servers, LogId log_id,
+                  std::function<void()> on_change);
   ~TopologyWatcher();
 
   /// `observer` runs after each change of `get_reports()`.
@@ -35,6 +36,8 @@ class TopologyWatcher {
   /// Returns `summary` with the state of each node. The code is kUnavailable, unless no node answers and one
   /// has rejected this client permanently.
   [[nodiscard]] Error make_unavailable_error(std::string_view summary) const;
+  /// Returns true if every address has rejected this client permanently.
+  [[nodiscard]] bool is_rejected_by_all() const;
 
  private:
   class WatchSession;

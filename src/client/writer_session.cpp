@@ -59,6 +59,7 @@ void WriterSession::handle_message(Message& message) {
 
 void WriterSession::handle_connection_failure(const Error& cause) {
   if (state_ == State::kOpening && is_permanent_error(cause)) refuse_open(cause);
+  refusal_reason_.reset();
   state_ = State::kClosed;
 }
 
@@ -95,6 +96,7 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
   queue_.start_generation(opened.writer_id, opened.generation);
   window_bytes_ = opened.window_bytes;
   state_ = State::kOpen;
+  refusal_reason_.reset();
   reset_backoff();
   if (!open_call_ || !open_call_->is_sent) return;
   // Commits that were submitted before this point may depend on the failed one.
@@ -116,6 +118,7 @@ void WriterSession::handle_confirmed(const CommitsConfirmed& confirmed) {
 void WriterSession::handle_refused(const CommitsRefused& refused) {
   if (refused.generation != queue_.get_generation()) return;
   if (state_ == State::kOpen) state_ = State::kClosed;
+  refusal_reason_ = refused.reason;
   const uint64_t sent_end_index = queue_.get_first_unsent_index();
   queue_.sample_latency(get_time());
   queue_.requeue_commits(refused.first_sequence);
@@ -176,6 +179,7 @@ bool WriterSession::are_all_outcomes_known() const {
 }
 
 Error WriterSession::get_timeout_cause() const {
+  if (refusal_reason_) return *refusal_reason_;
   if (state_ != State::kOpen) return get_primary_error();
   return format_error(ErrorCode::kOverloaded, "primary={} has not answered the commits in window_bytes={}",
                       get_peer().node, window_bytes_);

@@ -69,6 +69,7 @@ class WriterSession final : public Session {
   /// The next submission index when the last `OpenWriter` was sent. Its refusal applies to earlier commits.
   uint64_t open_submission_index_ = 0;
   std::optional<OpenCall> open_call_;
+  std::optional<Error> refusal_reason_;  ///< Why the node ended the generation of this connection.
   std::optional<Error> fence_error_;
 };
 

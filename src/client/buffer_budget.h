@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+
+#include "base/error.h"
+
+namespace rwal {
+
+/// Shares `max_buffered_bytes` between the writers of a client. Thread-safe.
+///
+/// A writer may hold a fixed multiple of the space that is still free (a dynamic threshold).
+/// Heavy writers therefore converge on equal shares and leave space for light ones.
+class BufferBudget {
+ public:
+  /// The bytes that one writer holds.
+  using Share = std::atomic<size_t>;
+
+  explicit BufferBudget(size_t max_bytes) : max_bytes_(max_bytes), free_bytes_(max_bytes) {}
+
+  /// Adds `size` to `share`. Waits for space until `deadline`, then fails with kOverloaded.
+  Result<void> acquire_bytes(Share& share, size_t size, TimePoint deadline);
+  void release_bytes(Share& share, size_t size);
+
+ private:
+  bool try_acquire(Share& share, size_t size);
+
+  size_t max_bytes_;
+  std::atomic<size_t> free_bytes_;
+  std::atomic<size_t> waiter_count_ = 0;
+  std::mutex mutex_;
+  std::condition_variable space_released_;
+};
+
+}  // namespace rwal

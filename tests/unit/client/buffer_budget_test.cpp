@@ -1,0 +1,42 @@
+#include "client/buffer_budget.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <future>
+
+namespace rwal {
+namespace {
+
+TEST(BufferBudgetTest, AdmitsLightWriterBesideHeavyOnes) {
+  BufferBudget budget(kMiB);
+  std::array<BufferBudget::Share, 4> heavy_shares{};
+  for (int round = 0; round < 1024; ++round) {
+    for (auto& share : heavy_shares) std::ignore = budget.acquire_bytes(share, kKiB, {});
+  }
+  EXPECT_FALSE(budget.acquire_bytes(heavy_shares[0], kKiB, {}));
+  EXPECT_GT(heavy_shares[0], kMiB / 5);
+  BufferBudget::Share light_share = 0;
+  EXPECT_TRUE(budget.acquire_bytes(light_share, kKiB, {}));
+}
+
+TEST(BufferBudgetTest, ReleaseAdmitsWaitingWriter) {
+  BufferBudget budget(kKiB);
+  BufferBudget::Share share = 0;
+  ASSERT_TRUE(budget.acquire_bytes(share, kKiB, {}));
+  auto waiter = std::async(std::launch::async, [&] {
+    return budget.acquire_bytes(share, kKiB, TimePoint::clock::now() + std::chrono::hours(1));
+  });
+  budget.release_bytes(share, kKiB);
+  EXPECT_TRUE(waiter.get());
+}
+
+TEST(BufferBudgetTest, RejectsCommitLargerThanBudget) {
+  BufferBudget::Share share = 0;
+  const auto result = BufferBudget(kKiB).acquire_bytes(share, kKiB + 1, TimePoint::max());
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kTooLarge);
+}
+
+}  // namespace
+}  // namespace rwal

@@ -1,0 +1,68 @@
+#include "client/reader_session.h"
+
+#include "session_fixture.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ReaderSessionTest : public SessionFixture {
+ public:
+  ReaderSessionTest() {
+    finish_events();
+    messages.clear();
+  }
+
+  void deliver_commit(Lsn lsn, size_t size = 1) {
+    const std::string record(size, 'a');
+    std::string commit;
+    append_commit(std::array{Record(record)}, commit);
+    BatchBuilder builder;
+    builder.add_entry({.commit_count = 1}, SharedBytes(commit));
+    deliver_message(ReadBatches{lsn, true, {builder.build({.lsn = lsn - 1}, Epoch{1}, {})}});
+  }
+
+  ReaderSession reader{core, {.from_lsn = Lsn{4}}};
+};
+
+TEST_F(ReaderSessionTest, ContinuesOnStandbyWhenSpareIsSilent) {
+  EXPECT_EQ(get_session_address(), "n3");
+  deliver_commit(Lsn{4});
+  advance_time(400ms);
+  EXPECT_EQ(get_session_address(), "n2");
+  EXPECT_EQ(take_message<Subscribe>().from_lsn, Lsn{5});
+}
+
+TEST_F(ReaderSessionTest, LeavesNodeThatIsNotSynchronized) {
+  topologies.at("n3").is_synchronized = false;
+  publish_topology("n3");
+  EXPECT_EQ(get_session_address(), "n2");
+}
+
+TEST_F(ReaderSessionTest, DropsRepeatedBatchAndRejectsGap) {
+  for (const uint64_t lsn : {4, 4, 6}) deliver_commit(Lsn{lsn});
+  EXPECT_EQ(reader.take_batches().value().size(), 1U);
+  EXPECT_EQ(take_message<Subscribe>().from_lsn, Lsn{5});
+}
+
+TEST_F(ReaderSessionTest, GrantsCreditOnlyForTakenBatches) {
+  deliver_commit(Lsn{4}, 2 * kMiB);
+  EXPECT_TRUE(messages.empty());
+  const size_t size = reader.take_batches().value().at(0).size();
+  finish_events();
+  EXPECT_EQ(take_message<GrantReadCredit>().credit_bytes, size);
+}
+
+TEST_F(ReaderSessionTest, ReportsTrimmedAfterReceivedBatches) {
+  deliver_commit(Lsn{4});
+  deliver_message(SubscriptionEnded{{ErrorCode::kTrimmed}});
+  EXPECT_EQ(reader.take_batches().value().size(), 1U);
+  const auto result = reader.take_batches();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kTrimmed);
+  EXPECT_TRUE(messages.empty());
+}
+
+}  // namespace
+}  // namespace rwal

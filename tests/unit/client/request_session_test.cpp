@@ -1,0 +1,49 @@
+#include "client/request_session.h"
+
+#include "session_fixture.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+class RequestSessionTest : public SessionFixture {
+ public:
+  void send_request(RequestSession& session, RequestBody body) {
+    session.send_request(std::move(body), now + 3s, [this](const Result<ResponseBody>& result) {
+      results.push_back(result ? "ok" : get_error_name(result.error().code));
+    });
+    finish_events();
+  }
+
+  RequestSession primary_session{core};
+  std::vector<std::string_view> results;
+};
+
+TEST_F(RequestSessionTest, RepeatsRequestOnNewPrimary) {
+  send_request(primary_session, GetCommitLsn{});
+  deliver_message(Response{take_message<Request>().request_id, Error{ErrorCode::kNotPrimary}});
+  promote_node("n2");
+  EXPECT_EQ(get_session_address(), "n2");
+  deliver_message(Response{take_message<Request>().request_id, Lsn{3}});
+  EXPECT_THAT(results, ElementsAre("ok"));
+}
+
+TEST_F(RequestSessionTest, ReportsUnknownOutcomeOnlyForUnansweredChange) {
+  send_request(primary_session, GetCommitLsn{});
+  send_request(primary_session, AdvanceCheckpoint{});
+  advance_time(3s);
+  EXPECT_THAT(results, ElementsAre("unavailable", "outcome_unknown"));
+}
+
+TEST_F(RequestSessionTest, MakesOneAttemptAtFixedAddress) {
+  RequestSession session(core, "n3");
+  send_request(session, GetStatus{});
+  EXPECT_EQ(get_session_address(), "n3");
+  break_connection();
+  EXPECT_THAT(results, ElementsAre("unavailable"));
+}
+
+}  // namespace
+}  // namespace rwal

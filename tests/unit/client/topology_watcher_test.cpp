@@ -1,0 +1,29 @@
+#include "session_fixture.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+using TopologyWatcherTest = SessionFixture;
+
+TEST_F(TopologyWatcherTest, IgnoresNodesOfAnotherLog) {
+  for (const char* node : {"n1", "n2", "n3"}) {
+    topologies.at(node).log_id = kLogId + 1;
+    promote_node(node);
+  }
+  EXPECT_EQ(core.get_watcher().get_topology().log_id, kLogId);
+  EXPECT_FALSE(core.get_watcher().find_primary());
+  EXPECT_EQ(core.get_watcher().make_unavailable_error("").code, ErrorCode::kLogMismatch);
+}
+
+TEST_F(TopologyWatcherTest, DetectsSilentNodeAndItsReturn) {
+  auto silent_node = topologies.extract("n1");
+  advance_time(2s);
+  EXPECT_FALSE(core.get_watcher().find_primary());
+  topologies.insert(std::move(silent_node));
+  advance_time(2s);
+  EXPECT_TRUE(core.get_watcher().find_primary());
+}
+
+}  // namespace
+}  // namespace rwal

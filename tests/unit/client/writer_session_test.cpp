@@ -1,0 +1,244 @@
+#include "client/writer_session.h"
+
+#include "session_fixture.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kWriterId = 9;
+
+class WriterSessionTest : public SessionFixture {
+ public:
+  explicit WriterSessionTest(std::string name = {}) : writer(core, std::move(name)) {}
+
+  void submit_commit(const std::string& record, Duration timeout = 3s) {
+    writer.submit_commit(std::array{Record(record)}, now + timeout, [this, record](const Outcome& outcome) {
+      outcomes.push_back(fmt::format("{:.1} {}", record, format_outcome(outcome)));
+    });
+    finish_events();
+  }
+
+  static std::string format_outcome(const Outcome& outcome) {
+    if (outcome.is_confirmed()) return fmt::format("lsn={}", outcome.lsn);
+    const std::string reason(get_error_name(outcome.reason.code));
+    return outcome.kind == OutcomeKind::kRefused ? reason
+                                                 : reason + " " + format_commit_id(outcome.commit_id);
+  }
+
+  void start_open() {
+    writer.open(now + 3s, [this](Result<Lsn> result) { open_result = std::move(result); });
+    finish_events();
+  }
+
+  /// Opens generation 1 and submits one commit for each character of `records`.
+  void open_and_submit(std::string_view records, uint64_t window_bytes = kMiB) {
+    start_open();
+    deliver_message(WriterOpened{kWriterId, 1, Lsn{}, {}, window_bytes});
+    for (const char record : records) submit_commit({record});
+    messages.clear();
+  }
+
+  void deliver_reopened(std::optional<ClosedGeneration> previous) {
+    deliver_message(WriterOpened{kWriterId, 2, Lsn{50}, std::move(previous), kMiB});
+  }
+
+  /// Removes all recorded messages and returns their commits as "record generation.sequence".
+  std::vector<std::string> take_sent_commits() {
+    std::vector<std::string> commits;
+    for (const Message& message : std::exchange(messages, {})) {
+      const auto* frame = std::get_if<SubmitCommits>(&message);
+      if (frame == nullptr) continue;
+      std::vector<Record> records;
+      for (std::string_view bytes = frame->commits.view(); !bytes.empty();) consume_commit(bytes, records);
+      for (uint64_t sequence = frame->first_sequence; const Record record : records) {
+        commits.push_back(fmt::format("{} {}.{}", record, frame->generation, sequence++));
+      }
+    }
+    return commits;
+  }
+
+  WriterSession writer;
+  std::vector<std::string> outcomes;
+  Result<Lsn> open_result;
+};
+
+class NamedWriterSessionTest : public WriterSessionTest {
+ public:
+  NamedWriterSessionTest() : WriterSessionTest("engine") {}
+};
+
+TEST_F(WriterSessionTest, SendsQueuedCommitsInOneFrame) {
+  submit_commit("a");
+  submit_commit("b");
+  EXPECT_EQ(take_message<OpenWriter>().log_id, kLogId);
+  deliver_message(WriterOpened{kWriterId, 1, Lsn{}, {}, kMiB});
+  EXPECT_EQ(messages.size(), 1U);
+  EXPECT_THAT(take_sent_commits(), ElementsAre("a 1.1", "b 1.2"));
+  deliver_message(CommitsConfirmed{1, {{1, 1, Lsn{5}}, {2, 1, Lsn{8}}}, kMiB});
+  EXPECT_THAT(outcomes, ElementsAre("a lsn=5", "b lsn=8"));
+  submit_commit("c");
+  EXPECT_EQ(take_message<SubmitCommits>().released_sequence, 2U);
+}
+
+TEST_F(WriterSessionTest, ResendsOnlyAbsentCommitsWhenSilentPrimaryIsReplaced) {
+  open_and_submit("abc");
+  promote_node("n2");
+  EXPECT_EQ(get_session_address(), "n2");
+  EXPECT_EQ(take_message<OpenWriter>().previous_generation, 1U);
+  deliver_reopened(ClosedGeneration{1, {{1, 1, Lsn{5}}}});
+  EXPECT_THAT(outcomes, ElementsAre("a lsn=5"));
+  EXPECT_EQ(take_message<WriterCloseRecord>().generation, 1U);
+  EXPECT_THAT(take_sent_commits(), ElementsAre("b 2.1", "c 2.2"));
+}
+
+TEST_F(WriterSessionTest, KeepsConnectionWhenEpochKeepsPrimary) {
+  open_and_submit("a");
+  promote_node("n1");
+  submit_commit("b");
+  EXPECT_THAT(take_sent_commits(), ElementsAre("b 1.2"));
+}
+
+TEST_F(WriterSessionTest, ReplacesSilentConnection) {
+  open_and_submit("a");
+  const ConnectionId silent_connection = session_connection;
+  advance_time(1100ms);
+  EXPECT_NE(session_connection, silent_connection);
+  EXPECT_EQ(take_message<OpenWriter>().previous_generation, 1U);
+}
+
+TEST_F(WriterSessionTest, BacksOffWhileConnectionsFail) {
+  open_and_submit("a");
+  const ConnectionId initial_count = connection_count;
+  for (int step = 0; step < 1000; ++step) {
+    break_connection();
+    advance_time(1ms);
+  }
+  EXPECT_THAT(connection_count - initial_count, testing::AllOf(testing::Gt(5U), testing::Lt(20U)));
+}
+
+TEST_F(WriterSessionTest, NeverResendsOrForgetsUnknownCommit) {
+  open_and_submit("");
+  submit_commit("a", 10ms);
+  submit_commit("b");
+  messages.clear();
+  advance_time(10ms);
+  EXPECT_THAT(outcomes, ElementsAre("a outcome_unknown 9-1-1"));
+  submit_commit("c");
+  EXPECT_EQ(take_message<OpenWriter>().previous_generation, 1U);
+  deliver_reopened(ClosedGeneration{});
+  EXPECT_THAT(messages, testing::Each(testing::VariantWith<SubmitCommits>(testing::_)));
+  EXPECT_THAT(take_sent_commits(), ElementsAre("b 2.1", "c 2.2"));
+}
+
+TEST_F(WriterSessionTest, ReportsUnknownWhenPreviousGenerationHasExpired) {
+  open_and_submit("a");
+  break_connection();
+  deliver_reopened(std::nullopt);
+  EXPECT_THAT(outcomes, ElementsAre("a expired 9-1-1"));
+  EXPECT_THAT(take_sent_commits(), IsEmpty());
+}
+
+TEST_F(WriterSessionTest, ReportsUnknownWhenRunHasExpired) {
+  open_and_submit("ab");
+  break_connection();
+  deliver_reopened(ClosedGeneration{2, {{2, 1, Lsn{8}}}});
+  EXPECT_THAT(outcomes, ElementsAre("a expired 9-1-1", "b lsn=8"));
+}
+
+TEST_F(WriterSessionTest, RefusesUnsentCommitsAtTheirOwnTimeouts) {
+  open_and_submit("ab", 1);
+  submit_commit("c", 200ms);
+  submit_commit("d", 100ms);
+  advance_time(100ms);
+  EXPECT_THAT(outcomes, ElementsAre("d overloaded"));
+  advance_time(100ms);
+  deliver_message(CommitsConfirmed{1, {{1, 1, Lsn{5}}}, kMiB});
+  EXPECT_THAT(outcomes, ElementsAre("d overloaded", "c overloaded", "a lsn=5"));
+  EXPECT_THAT(take_sent_commits(), ElementsAre("b 1.2"));
+}
+
+TEST_F(WriterSessionTest, RefusesCommitWhoseRemainingTimeoutIsTooShort) {
+  open_and_submit("a", 1);
+  submit_commit("b", 110ms);
+  submit_commit("c");
+  advance_time(100ms);
+  deliver_message(CommitsConfirmed{1, {{1, 1, Lsn{5}}}, kMiB});
+  EXPECT_THAT(outcomes, ElementsAre("a lsn=5", "b overloaded"));
+  EXPECT_THAT(take_sent_commits(), ElementsAre("c 1.2"));
+}
+
+TEST_F(WriterSessionTest, ResendsCommitsThatOverloadedPrimaryRefused) {
+  open_and_submit("ab");
+  deliver_message(CommitsRefused{1, 2, {ErrorCode::kOverloaded}});
+  deliver_message(CommitsConfirmed{1, {{1, 1, Lsn{5}}}, kMiB});
+  deliver_reopened(ClosedGeneration{1, {{1, 1, Lsn{5}}}});
+  EXPECT_THAT(outcomes, ElementsAre("a lsn=5"));
+  EXPECT_THAT(take_sent_commits(), ElementsAre("b 2.1"));
+}
+
+TEST_F(WriterSessionTest, AppliesLogFullOnlyToCommitsThatPrecedeTheOpen) {
+  open_and_submit("ab", 1);
+  deliver_message(CommitsRefused{1, 1, {ErrorCode::kLogFull}});
+  EXPECT_THAT(outcomes, ElementsAre("a log_full"));
+  EXPECT_EQ(take_message<OpenWriter>().previous_generation, 0U);
+  submit_commit("c");
+  deliver_message(WriterEnded{{ErrorCode::kLogFull}});
+  EXPECT_THAT(outcomes, ElementsAre("a log_full", "b log_full"));
+  EXPECT_THAT(messages, IsEmpty());
+  advance_time(10ms);
+  deliver_reopened(std::nullopt);
+  EXPECT_THAT(take_sent_commits(), ElementsAre("c 2.1"));
+}
+
+TEST_F(NamedWriterSessionTest, RefusesSuccessorsOfLocalRefusalUntilReset) {
+  open_and_submit("");
+  submit_commit(std::string(kMaxCommitBytes + 1, 'a'));
+  submit_commit("b");
+  start_open();
+  submit_commit("c");
+  deliver_reopened(std::nullopt);
+  EXPECT_EQ(open_result.value(), Lsn{50});
+  submit_commit("d");
+  EXPECT_THAT(outcomes, ElementsAre("a too_large", "b predecessor_failed", "c predecessor_failed"));
+  EXPECT_THAT(take_sent_commits(), ElementsAre("d 2.1"));
+}
+
+TEST_F(NamedWriterSessionTest, ResendsPredecessorsButNotSuccessorsOfUnknownCommit) {
+  open_and_submit("a");
+  submit_commit("b", 10ms);
+  submit_commit("c");
+  messages.clear();
+  advance_time(10ms);
+  deliver_reopened(ClosedGeneration{});
+  EXPECT_THAT(outcomes, ElementsAre("b outcome_unknown 9-1-2", "c predecessor_failed"));
+  EXPECT_THAT(take_sent_commits(), ElementsAre("a 2.1"));
+}
+
+TEST_F(NamedWriterSessionTest, ResetMakesEarlierCommitsFinal) {
+  open_and_submit("ab");
+  start_open();
+  deliver_reopened(ClosedGeneration{1, {{1, 1, Lsn{5}}}});
+  EXPECT_THAT(outcomes, ElementsAre("a lsn=5", "b predecessor_failed"));
+  EXPECT_THAT(take_sent_commits(), IsEmpty());
+}
+
+TEST_F(NamedWriterSessionTest, NeverReopensAfterFence) {
+  open_and_submit("a");
+  deliver_message(CommitsRefused{1, 1, {ErrorCode::kGenerationClosed}});
+  EXPECT_EQ(take_message<OpenWriter>().writer_id, kWriterId);
+  deliver_message(WriterEnded{{ErrorCode::kWriterFenced}});
+  submit_commit("b");
+  start_open();
+  advance_time(1s);
+  EXPECT_THAT(outcomes, ElementsAre("a writer_fenced", "b writer_fenced"));
+  ASSERT_FALSE(open_result);
+  EXPECT_EQ(open_result.error().code, ErrorCode::kWriterFenced);
+  EXPECT_THAT(messages, IsEmpty());
+}
+
+}  // namespace
+}  // namespace rwal
