@@ -1,0 +1,138 @@
+"""The ctypes declarations of rwal/rwal.h, and conversions of its argument and result types."""
+
+import ctypes
+import os
+from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void_p
+from pathlib import Path
+from typing import Any
+
+from ._types import Confirmed, Error, Outcome, Refused, Unknown
+
+_MAX_TIMEOUT = 1e9
+
+
+class ClientOptionsStruct(ctypes.Structure):
+    _fields_ = [
+        ("config_path", c_char_p),
+        ("servers", POINTER(c_char_p)),
+        ("server_count", c_size_t),
+        ("tls_ca_file", c_char_p),
+        ("tls_certificate_file", c_char_p),
+        ("tls_key_file", c_char_p),
+        ("thread_count", c_size_t),
+        ("max_buffered_bytes", c_size_t),
+    ]
+
+
+class WriterOptionsStruct(ctypes.Structure):
+    _fields_ = [("name", c_char_p), ("refuses_when_buffer_full", c_bool)]
+
+
+class RecordStruct(ctypes.Structure):
+    _fields_ = [("data", POINTER(ctypes.c_char)), ("size", c_size_t)]
+
+
+class CommitStruct(ctypes.Structure):
+    _fields_ = [("lsn", c_uint64), ("records", POINTER(RecordStruct)), ("record_count", c_size_t)]
+
+
+class OutcomeStruct(ctypes.Structure):
+    _fields_ = [
+        ("kind", c_int),
+        ("reason", c_int),
+        ("lsn", c_uint64),
+        ("message", c_char_p),
+        ("commit_id", c_char_p),
+    ]
+
+
+class CompletionStruct(ctypes.Structure):
+    _fields_ = [("tag", c_uint64), ("outcome", OutcomeStruct)]
+
+
+class ReleasedRangeStruct(ctypes.Structure):
+    _fields_ = [("first_lsn", c_uint64), ("last_lsn", c_uint64)]
+
+
+ConsumerCallback = ctypes.CFUNCTYPE(None, c_void_p, c_char_p, c_uint64)
+
+# The result type, then the argument types.
+_SIGNATURES: dict[str, list[Any]] = {
+    "rwal_get_status_name": [c_char_p, c_int],
+    "rwal_get_error_message": [c_char_p],
+    "rwal_connect_client": [c_int, c_void_p, c_int64, c_void_p],
+    "rwal_close_client": [None, c_void_p],
+    "rwal_get_commit_lsn": [c_int, c_void_p, c_int64, POINTER(c_uint64)],
+    "rwal_resolve_commit": [c_int, c_void_p, c_char_p, c_int64, POINTER(OutcomeStruct)],
+    "rwal_advance_checkpoint": [c_int, c_void_p, c_char_p, c_uint64, c_int64, POINTER(ReleasedRangeStruct)],
+    "rwal_remove_consumer": [c_int, c_void_p, c_char_p, c_int64],
+    "rwal_list_consumers": [c_int, c_void_p, c_int64, ConsumerCallback, c_void_p],
+    "rwal_is_checkpoint_requested": [c_bool, c_void_p],
+    "rwal_open_writer": [c_int, c_void_p, c_void_p, c_int64, c_void_p],
+    "rwal_close_writer": [None, c_void_p],
+    "rwal_get_start_lsn": [c_uint64, c_void_p],
+    "rwal_reset_writer": [c_int, c_void_p, c_int64, POINTER(c_uint64)],
+    "rwal_advance_writer_checkpoint": [c_int, c_void_p, c_char_p, c_uint64, c_int64],
+    "rwal_open_reader": [c_int, c_void_p, c_uint64, c_char_p, c_void_p],
+    "rwal_close_reader": [None, c_void_p],
+    "rwal_read_commits": [c_int, c_void_p, c_int64, c_void_p, POINTER(c_size_t)],
+    "rwal_open_completion_queue": [c_int, c_void_p],
+    "rwal_close_completion_queue": [None, c_void_p],
+    "rwal_get_completion_fd": [c_int, c_void_p],
+    "rwal_submit_packed_commit": [None, c_void_p, c_char_p, c_char_p, c_size_t, c_int64, c_void_p, c_uint64],
+    "rwal_take_completions": [c_size_t, c_void_p, c_void_p],
+}
+
+
+def _load_library() -> ctypes.CDLL:
+    loaded = ctypes.CDLL(os.environ.get("RWAL_LIBRARY", str(Path(__file__).parent / "lib" / "librwal.so.0")))
+    for name, (result_type, *argument_types) in _SIGNATURES.items():
+        function = getattr(loaded, name)
+        function.restype = result_type
+        function.argtypes = argument_types
+    return loaded
+
+
+library = _load_library()
+
+
+def decode_text(text: bytes) -> str:
+    return text.decode(errors="replace")
+
+
+def encode_text(parameter: str, text: str | os.PathLike[str]) -> bytes:
+    encoded = os.fspath(text).encode(errors="surrogateescape")
+    if b"\0" in encoded:
+        raise ValueError(f"{parameter}={text!r} contains a null character")
+    return encoded
+
+
+def encode_unsigned(parameter: str, value: int, minimum: int = 0) -> int:
+    """Rejects a `value` that ctypes would silently wrap around."""
+    if not minimum <= value < 2**64:
+        raise ValueError(f"{parameter}={value} is invalid, expected {minimum} to {2**64 - 1}")
+    return value
+
+
+def encode_timeout(timeout: float) -> int:
+    if not timeout >= 0:
+        raise ValueError(f"timeout={timeout} is invalid, expected at least 0")
+    return int((timeout if timeout < _MAX_TIMEOUT else _MAX_TIMEOUT) * 1e9)
+
+
+def get_status_name(status: int) -> str:
+    return decode_text(library.rwal_get_status_name(status))
+
+
+def check_status(status: int) -> None:
+    if status != 0:
+        raise Error(get_status_name(status), decode_text(library.rwal_get_error_message()))
+
+
+def decode_outcome(outcome: OutcomeStruct) -> Outcome:
+    if lsn := outcome.lsn:
+        return Confirmed(lsn)
+    reason, message = get_status_name(outcome.reason), decode_text(outcome.message)
+    if outcome.commit_id is None:
+        return Refused(reason, message)
+    return Unknown(decode_text(outcome.commit_id), reason, message)
