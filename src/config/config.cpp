@@ -56,6 +56,8 @@ Result<ClusterConfig> convert_document(const toml::table& document,
     for (const auto& [name, value] : *tables[index].second) {
       const std::string key = tables[index].first + std::string(name.str());
       if (value.is_table()) {
+        if (key.starts_with("nodes.") && value.as_table()->empty())
+          return make_error(ErrorCode::kInvalidArgument, "{} is an empty table", key);
         tables.emplace_back(key + ".", value.as_table());
         continue;
       }

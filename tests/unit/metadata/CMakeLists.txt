@@ -1,0 +1,1 @@
+rwal_add_test(metadata rwal_metadata rwal_cli_support)

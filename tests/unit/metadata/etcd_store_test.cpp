@@ -1,0 +1,226 @@
+#include "metadata/etcd_store.h"
+
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <future>
+
+#include "cli/child_processes.h"
+#include "metadata/base64.h"
+#include "metadata/etcd_transport.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr Duration kTimeout = 60s;
+
+EpochRecord make_record(uint64_t reserved_epoch) { return {LogId{7}, Epoch{reserved_epoch}}; }
+
+template <typename Value>
+std::optional<ErrorCode> get_error_code(const Result<Value>& result) {
+  return result ? std::nullopt : std::optional(result.error().code);
+}
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(directory_.data()), nullptr);
+    processes_ = std::make_unique<ChildProcesses>(directory_, 0s);
+  }
+
+  void TearDown() override {
+    processes_.reset();
+    for (const int descriptor : reserved_sockets_) close(descriptor);
+    std::filesystem::remove_all(directory_);
+  }
+
+  /// The port refuses connections until etcd listens on it. The kernel assigns it to no other socket.
+  std::string reserve_url(std::string_view scheme) {
+    const int descriptor = reserved_sockets_.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    EXPECT_EQ(bind(descriptor, reinterpret_cast<sockaddr*>(&address), size), 0);
+    const int is_enabled = 1;
+    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
+    getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+    return fmt::format("{}://127.0.0.1:{}", scheme, ntohs(address.sin_port));
+  }
+
+  /// Returns a self-signed certificate that is its own authority.
+  TlsOptions create_certificate(const std::string& name) {
+    const std::string prefix = directory_ + "/" + name;
+    EXPECT_TRUE(processes_->start_child(
+        name, {"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+               "-subj", "/CN=" + name, "-addext", "subjectAltName=IP:127.0.0.1", "-out", prefix + ".pem",
+               "-keyout", prefix + ".key"}));
+    wait_until([&] { return !processes_->reap_children().empty(); });
+    return {prefix + ".pem", prefix + ".pem", prefix + ".key"};
+  }
+
+  ClusterConfig start_etcd(size_t member_count, const std::optional<TlsOptions>& tls = {}) {
+    ClusterConfig config{.allow_insecure_network = !tls, .etcd = {.tls = tls}};
+    std::vector<std::string> peer_urls;
+    std::vector<std::string> peers;
+    for (size_t index = 0; index < member_count; ++index) {
+      config.etcd.endpoints.push_back(reserve_url(tls ? "https" : "http"));
+      peers.push_back(fmt::format("etcd{}={}", index, peer_urls.emplace_back(reserve_url("http"))));
+    }
+    for (size_t index = 0; index < member_count; ++index) {
+      const std::string name = fmt::format("etcd{}", index);
+      std::vector<std::string> arguments = {"etcd",
+                                            "--name=" + name,
+                                            fmt::format("--data-dir={}/{}", directory_, name),
+                                            "--listen-client-urls=" + config.etcd.endpoints[index],
+                                            "--advertise-client-urls=" + config.etcd.endpoints[index],
+                                            "--listen-peer-urls=" + peer_urls[index],
+                                            "--initial-advertise-peer-urls=" + peer_urls[index],
+                                            fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+                                            "--heartbeat-interval=25",
+                                            "--election-timeout=250",
+                                            "--pre-vote"};
+      if (tls) {
+        arguments.insert(arguments.end(),
+                         {"--client-cert-auth", "--trusted-ca-file=" + tls->ca_file,
+                          "--cert-file=" + tls->certificate_file, "--key-file=" + tls->key_file});
+      }
+      EXPECT_TRUE(processes_->start_child(name, arguments));
+    }
+    for (const std::string& endpoint : config.etcd.endpoints) {
+      ClusterConfig member_config = config;
+      member_config.etcd.endpoints = {endpoint};
+      wait_until(
+          [&] { return get_error_code(open_store(member_config).read_record()) == ErrorCode::kNotFound; });
+    }
+    return config;
+  }
+
+  void signal_member(size_t index, int signal_number) {
+    pid_t pid = 0;
+    std::ifstream(fmt::format("{}/etcd{}.pid", directory_, index)) >> pid;
+    ASSERT_GT(pid, 0);
+    ASSERT_EQ(kill(pid, signal_number), 0);
+    if (signal_number == SIGSTOP) waitpid(pid, nullptr, WUNTRACED);
+  }
+
+  static EtcdStore open_store(const ClusterConfig& config) { return EtcdStore::open(config).value(); }
+
+ private:
+  static void wait_until(const std::function<bool()>& condition) {
+    const TimePoint deadline = std::chrono::steady_clock::now() + kTimeout;
+    while (!condition()) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+
+  std::string directory_ = std::filesystem::temp_directory_path() / "rwal-etcd-XXXXXX";
+  std::vector<int> reserved_sockets_;
+  std::unique_ptr<ChildProcesses> processes_;
+};
+
+TEST_F(EtcdStoreTest, CreatesEachLogOnce) {
+  ClusterConfig config = start_etcd(1);
+  EXPECT_TRUE(open_store(config).create_record(make_record(1), kTimeout).value().is_swapped);
+  const MetadataReply repeated = open_store(config).create_record(make_record(2), kTimeout).value();
+  EXPECT_FALSE(repeated.is_swapped);
+  EXPECT_EQ(repeated.record, make_record(1));
+
+  config.log_name = "default2";
+  EXPECT_EQ(get_error_code(open_store(config).swap_record(repeated.revision, make_record(2), kTimeout)),
+            ErrorCode::kNotFound);
+  EXPECT_TRUE(open_store(config).create_record(make_record(2), kTimeout).value().is_swapped);
+}
+
+TEST_F(EtcdStoreTest, SwapsOnlyAtExpectedRevisionAndReturnsStoredRecord) {
+  EtcdStore store = open_store(start_etcd(1));
+  const int64_t revision = store.create_record(make_record(0), kTimeout).value().revision;
+  const EpochRecord record{
+      LogId{UINT64_MAX}, Epoch{5},
+      ActiveEpoch{Epoch{4}, BatchIndex{UINT64_MAX - 1}, {"n\"1", UINT64_MAX - 2}, {{"n2", 1}, {"n3", 2}}}};
+  const MetadataReply swapped = store.swap_record(revision, record, kTimeout).value();
+  EXPECT_TRUE(swapped.is_swapped);
+  EXPECT_GT(swapped.revision, revision);
+
+  const MetadataReply stale = store.swap_record(revision, make_record(9), kTimeout).value();
+  EXPECT_FALSE(stale.is_swapped);
+  EXPECT_EQ(stale.record, record);
+  EXPECT_EQ(stale.revision, swapped.revision);
+  EXPECT_EQ(store.read_record(kTimeout).value().record, record);
+}
+
+TEST_F(EtcdStoreTest, ReportsExactlyOneOfIdenticalSwapsThatSlowEtcdReceivesRepeatedly) {
+  const ClusterConfig config = start_etcd(1);
+  const int64_t revision = open_store(config).create_record(make_record(0), kTimeout).value().revision;
+  signal_member(0, SIGSTOP);
+  std::array<std::future<bool>, 4> swaps;
+  for (auto& swap : swaps) {
+    swap = std::async(std::launch::async, [&] {
+      return open_store(config).swap_record(revision, make_record(1), kTimeout).value().is_swapped;
+    });
+  }
+  const Result<MetadataReply> timed_out = open_store(config).read_record(500ms);
+  signal_member(0, SIGCONT);
+  EXPECT_EQ(std::ranges::count_if(swaps, [](auto& swap) { return swap.get(); }), 1);
+  ASSERT_EQ(get_error_code(timed_out), ErrorCode::kUnavailable);
+  EXPECT_THAT(timed_out.error().message, HasSubstr(config.etcd.endpoints[0] + ": no response in 500ms"));
+}
+
+TEST_F(EtcdStoreTest, SwapsWhileAnyOneMemberIsSilent) {
+  ClusterConfig config = start_etcd(3);
+  MetadataReply reply = open_store(config).create_record(make_record(0), kTimeout).value();
+  for (size_t index = 0; index < 3; ++index) {
+    signal_member(index, SIGSTOP);
+    reply = open_store(config).swap_record(reply.revision, make_record(index + 1), kTimeout).value();
+    EXPECT_TRUE(reply.is_swapped);
+    signal_member(index, SIGCONT);
+    std::ranges::rotate(config.etcd.endpoints, config.etcd.endpoints.begin() + 1);
+  }
+}
+
+TEST_F(EtcdStoreTest, SkipsEndpointThatRefusesConnections) {
+  ClusterConfig config = start_etcd(1);
+  config.etcd.endpoints.insert(config.etcd.endpoints.begin(), reserve_url("http"));
+  EXPECT_TRUE(open_store(config).create_record(make_record(0), kTimeout));
+  config.etcd.endpoints.pop_back();
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTimeout)), ErrorCode::kUnavailable);
+}
+
+TEST_F(EtcdStoreTest, RejectsValueOfAnotherFormat) {
+  const ClusterConfig config = start_etcd(1);
+  const auto read_after_put = [&](std::string_view value) {
+    const std::string body = fmt::format(R"({{"key": "{}", "value": "{}"}})",
+                                         encode_base64("/rwal/logs/default"), encode_base64(value));
+    EXPECT_TRUE(EtcdTransport(config.etcd).post_request("/v3/kv/put", body, kTimeout));
+    return get_error_code(open_store(config).read_record(kTimeout));
+  };
+  EXPECT_EQ(read_after_put("text"), ErrorCode::kCorruption);
+  EXPECT_EQ(read_after_put(R"({"version": 1})"), ErrorCode::kCorruption);
+  EXPECT_EQ(read_after_put(R"({"version": 2})"), ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(EtcdStoreTest, AuthenticatesBothSidesWithTls) {
+  const TlsOptions trusted = create_certificate("trusted");
+  const TlsOptions other = create_certificate("other");
+  ClusterConfig config = start_etcd(1, trusted);
+  EXPECT_TRUE(open_store(config).create_record(make_record(0), kTimeout));
+  config.etcd.tls = {other.ca_file, trusted.certificate_file, trusted.key_file};
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTimeout)), ErrorCode::kUnavailable);
+  config.etcd.tls = {trusted.ca_file, other.certificate_file, other.key_file};
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTimeout)), ErrorCode::kUnavailable);
+}
+
+TEST_F(EtcdStoreTest, RequiresEndpointsAndTls) {
+  EXPECT_EQ(get_error_code(EtcdStore::open({.allow_insecure_network = true})), ErrorCode::kInvalidArgument);
+  ClusterConfig config;
+  config.etcd.endpoints = {reserve_url("http")};
+  EXPECT_EQ(get_error_code(EtcdStore::open(config)), ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace rwal
