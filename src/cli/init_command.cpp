@@ -7,10 +7,7 @@ namespace {
 
 class InitCommand : public Command {
  public:
-  void declare_options(OptionList& options) override {
-    config_.declare_options(options);
-                     "Create no log; set up archive_url for the existing one");
-  }
+  void declare_options(OptionList& options) override { config_.declare_options(options); }
 
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_.load_config());
