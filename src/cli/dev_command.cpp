@@ -10,6 +10,7 @@
 #include "cli/child_processes.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/dev_certificates.h"
 #include "cli/dev_layout.h"
 #include "cli/log_setup.h"
 #include "cli/text_output.h"
@@ -175,6 +176,8 @@ class DevCommand : public Command {
     options.add_option("--nodes", options_.node_count, "Number of nodes (default 3)");
     options.add_option("--etcd-members", options_.etcd_member_count, "Number of etcd members (default 1)");
     options.add_option("--base-port", options_.base_port, "First of at most 50 ports (default 7400)");
+    options.add_flag("--tls", options_.uses_tls,
+                     "Create certificates, and use mutual TLS on every connection");
     options.add_option("--set", options_.overrides, "Set a key in cluster.toml; repeatable")
         .set_value_name("KEY=VALUE");
   }
@@ -184,6 +187,8 @@ class DevCommand : public Command {
     std::filesystem::create_directories(layout.directory);
     RWAL_RETURN_IF_ERROR(lock_directory(layout.directory));
     for (const uint16_t port : layout.ports) RWAL_RETURN_IF_ERROR(check_port_is_free(port));
+    if (layout.config.etcd.tls)
+      RWAL_RETURN_IF_ERROR(create_dev_certificates(layout.directory, layout.config));
     RWAL_RETURN_IF_ERROR(replace_text_file(layout.config_path, layout.config_text));
 
     DevCluster cluster(layout);

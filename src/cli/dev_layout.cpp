@@ -1,5 +1,6 @@
 #include "cli/dev_layout.h"
 
+#include "cli/dev_certificates.h"
 #include "config/units.h"
 
 namespace rwal {
@@ -15,7 +16,9 @@ uint16_t get_port(std::string_view address) {
   return parse_unsigned(address.substr(address.rfind(':') + 1)).value_or(0);
 }
 
-std::string format_loopback_url(uint64_t port) { return fmt::format("http://127.0.0.1:{}", port); }
+std::string format_loopback_url(uint64_t port, bool uses_tls) {
+  return fmt::format("{}://127.0.0.1:{}", uses_tls ? "https" : "http", port);
+}
 
 Result<uint64_t> check_range(std::string_view option, uint64_t value, uint64_t minimum, uint64_t maximum) {
   if (value >= minimum && value <= maximum) return value;
@@ -34,10 +37,10 @@ Result<std::string> generate_config_text(const DevOptions& options) {
 
   std::vector<std::string> endpoints;
   for (uint64_t index = 0; index < member_count; ++index) {
-    endpoints.push_back(format_loopback_url(base_port + kEtcdPortOffset + 2 * index));
+    endpoints.push_back(format_loopback_url(base_port + kEtcdPortOffset + 2 * index, options.uses_tls));
   }
-  std::vector<std::string> settings = {"allow_insecure_network=true", "allow_fault_injection=true",
-                                       "allow_benchmark=true",
+  std::vector<std::string> settings = {fmt::format("allow_insecure_network={}", !options.uses_tls),
+                                       "allow_fault_injection=true", "allow_benchmark=true",
                                        fmt::format("etcd.endpoints={}", fmt::join(endpoints, ","))};
   for (uint64_t index = 0; index < node_count; ++index) {
     const uint64_t port = base_port + 2 * index;
@@ -46,6 +49,7 @@ Result<std::string> generate_config_text(const DevOptions& options) {
     settings.push_back(fmt::format("nodes.n{}.address=127.0.0.1:{}", index + 1, port));
     settings.push_back(fmt::format("nodes.n{}.metrics_address=127.0.0.1:{}", index + 1, port + 1));
   }
+  if (options.uses_tls) std::ranges::move(list_dev_tls_settings(node_count), std::back_inserter(settings));
   return edit_config("", settings);
 }
 
@@ -60,6 +64,10 @@ Result<void> check_options_match(const DevOptions& options, const ClusterConfig&
   RWAL_RETURN_IF_ERROR(check_unchanged("--nodes", options.node_count, config.nodes.size()));
   RWAL_RETURN_IF_ERROR(
       check_unchanged("--etcd-members", options.etcd_member_count, config.etcd.endpoints.size()));
+  if (options.uses_tls && !config.etcd.tls) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--tls is set, but the existing cluster was created without it");
+  }
   if (config.etcd.endpoints.empty())
     return make_error(ErrorCode::kInvalidArgument, "etcd.endpoints is required");
   return check_unchanged("--base-port", options.base_port,
@@ -67,15 +75,16 @@ Result<void> check_options_match(const DevOptions& options, const ClusterConfig&
 }
 
 Result<void> add_etcd_members(DevLayout& layout) {
+  const bool uses_tls = layout.config.etcd.tls.has_value();
   std::vector<std::string> peers;
   for (const std::string& client_url : layout.config.etcd.endpoints) {
     const uint16_t port = get_port(client_url);
-    if (client_url != format_loopback_url(port)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "etcd.endpoints: `rwal dev` needs http://127.0.0.1:PORT, not {}", client_url);
+    if (client_url != format_loopback_url(port, uses_tls)) {
+      return make_error(ErrorCode::kInvalidArgument, "etcd.endpoints: `rwal dev` needs {}, not {}",
+                        format_loopback_url(port, uses_tls), client_url);
     }
     const std::string name = fmt::format("etcd{}", peers.size() + 1);
-    const std::string peer_url = format_loopback_url(port + 1);
+    const std::string peer_url = format_loopback_url(port + 1, uses_tls);
     peers.push_back(fmt::format("{}={}", name, peer_url));
     layout.ports.push_back(port);
     layout.ports.push_back(port + 1);
@@ -88,6 +97,8 @@ Result<void> add_etcd_members(DevLayout& layout) {
   }
   for (ProcessCommand& command : layout.etcd_commands) {
     command.arguments.push_back(fmt::format("--initial-cluster={}", fmt::join(peers, ",")));
+    if (uses_tls)
+      std::ranges::move(list_etcd_tls_arguments(layout.directory), std::back_inserter(command.arguments));
   }
   return {};
 }

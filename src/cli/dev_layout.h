@@ -16,6 +16,7 @@ struct DevOptions {
   std::optional<uint64_t> etcd_member_count;
   std::optional<uint64_t> base_port;
   std::vector<std::string> overrides;
+  bool uses_tls = false;
 };
 
 struct ProcessCommand {

@@ -54,8 +54,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool is_close_requested() const { return is_close_requested_; }
   [[nodiscard]] bool is_client() const { return kind_ == Kind::kClient; }
   [[nodiscard]] int64_t get_unsent_bytes() const { return unsent_account_.get_bytes(); }
-  /// Returns the time since a partial frame last grew, or 0 if there is none.
-  [[nodiscard]] int64_t get_partial_frame_idle_nanoseconds() const;
+  /// Returns 0 without a partial frame. The value is higher for a frame whose last bytes arrived earlier.
+  [[nodiscard]] int64_t get_partial_frame_staleness() const;
 
  private:
   enum class Kind : uint8_t { kOutgoing, kUnidentified, kClient, kPeer };

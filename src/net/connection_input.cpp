@@ -239,10 +239,9 @@ void Connection::finish_input(const Error& reason) {
                            make_error(reason.code, "address={}: {}", remote_address_, reason.message));
 }
 
-int64_t Connection::get_partial_frame_idle_nanoseconds() const {
+int64_t Connection::get_partial_frame_staleness() const {
   if (partial_frame_account_.get_bytes() == 0) return 0;
-  return std::max<int64_t>(1,
-                           Duration(std::chrono::steady_clock::now() - partial_frame_time_.load()).count());
+  return (TimePoint::max() - partial_frame_time_.load()).count();
 }
 
 }  // namespace rwal

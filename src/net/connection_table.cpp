@@ -62,7 +62,7 @@ std::vector<std::shared_ptr<Connection>> ConnectionTable::list_connections() con
 
 void ConnectionTable::enforce_byte_limits() {
   enforce_limit(partial_frame_bytes_, limits_.max_partial_frame_bytes, "partial_frame_bytes",
-                &Connection::get_partial_frame_idle_nanoseconds);
+                &Connection::get_partial_frame_staleness);
   enforce_limit(unsent_bytes_, limits_.max_unsent_bytes, "unsent_bytes", &Connection::get_unsent_bytes);
 }
 

@@ -1,0 +1,197 @@
+#include "net/tls.h"
+
+#include <fstream>
+#include <thread>
+
+#include "net/certificates.h"
+#include "unit/net/test_endpoint.h"
+
+namespace rwal {
+namespace {
+
+namespace fs = std::filesystem;
+
+class TlsTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(create_authority(get_directory()));
+    ASSERT_TRUE(create_authority(get_directory() / "foreign"));
+  }
+  void TearDown() override { fs::remove_all(get_directory()); }
+
+  static fs::path get_directory() {
+    return fs::temp_directory_path() / fmt::format("rwal-tls-test-{}", getpid());
+  }
+
+  static TlsOptions issue(const std::string& role, const std::string& name = "client") {
+    return issue_certificate(get_directory(), {"wallet", role, name}).value();
+  }
+
+  /// The certificate is from another authority, but its owner trusts the test's authority.
+  static TlsOptions issue_foreign_node() {
+    TlsOptions options = issue_certificate(get_directory() / "foreign", {"wallet", "node", "n1"}).value();
+    options.ca_file = get_directory() / "ca.crt";
+    return options;
+  }
+
+  static void expect_denial(const TestEndpoint& server, std::optional<TlsOptions> tls, const Message& message,
+                            const std::string& text) {
+    TestEndpoint client({.tls = std::move(tls)});
+    client.connect_and_send(server, message);
+    expect_error(client.take_error(), ErrorCode::kPermissionDenied, text);
+  }
+
+  /// Also shows that `server` has received no earlier message.
+  static void expect_delivery(TestEndpoint& server, const TlsOptions& tls) {
+    TestEndpoint client({.tls = tls});
+    client.connect_and_send(server, GrantReadCredit{5});
+    EXPECT_EQ(server.take_message<GrantReadCredit>().credit_bytes, 5);
+  }
+};
+
+class StreamTest : public TlsTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(StreamTest, KeepsTheOrderAndContentOfConcurrentSenders) {
+  constexpr uint64_t kSenderCount = 4;
+  constexpr uint64_t kMessageCount = 2000;
+  const auto make_options = [](const std::string& node) {
+    return TransportOptions{2, 2, GetParam() ? std::optional(issue("node", node)) : std::nullopt};
+  };
+  const auto make_message = [](uint64_t number) {
+    return make_payload(number, number % 999 == 0 ? 2 * kMaxClientFrameBytes : (number * number) % 20011);
+  };
+  TestEndpoint server(make_options("n1"));
+  TestEndpoint peer(make_options("n2"));
+  const ConnectionId connection = peer.connect_and_send(server, PeerHello{.sender = {"n2"}});
+  std::vector<std::jthread> senders;
+  std::vector<uint64_t> next_numbers;
+  for (uint64_t first_number = 0; first_number < kSenderCount; ++first_number) {
+    next_numbers.push_back(first_number);
+    senders.emplace_back([&, first_number] {
+      for (uint64_t number = first_number; number < kMessageCount; number += kSenderCount) {
+        peer.send_message(connection, make_message(number),
+                          number % 3 == 0 ? SendPriority::kBackground : SendPriority::kCommitPath);
+      }
+    });
+  }
+  for (uint64_t index = 0; index <= kMessageCount; ++index) {
+    const NetworkEvent event = server.take_event();
+    server.send_message(event.connection, event.message.value());
+  }
+  peer.take_message<PeerHello>();
+  for (uint64_t index = 0; index < kMessageCount; ++index) {
+    const auto [number, bytes] = peer.take_message<InstallSnapshot>();
+    ASSERT_EQ(number, std::exchange(next_numbers[number % kSenderCount], number + kSenderCount));
+    ASSERT_TRUE(bytes.view() == make_message(number).state.view());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, StreamTest, testing::Bool());
+
+TEST_F(TlsTest, NodeRejectsInvalidClientCertificates) {
+  TestEndpoint server({.tls = issue("node", "n1")});
+  const auto expired =
+      issue_certificate(get_directory(), {"wallet", "admin", "old", {}, std::chrono::days(-1)});
+  const auto other_log = issue_certificate(get_directory(), {"bonus", "admin", "other"});
+  expect_denial(server, std::nullopt, WatchTopology{}, "requires TLS");
+  expect_denial(server, expired.value(), WatchTopology{}, "certificate expired");
+  expect_denial(server, issue_foreign_node(), WatchTopology{}, "unknown ca");
+  expect_denial(server, other_log.value(), WatchTopology{}, "log_name=bonus");
+  expect_denial(server, issue("read"), OpenWriter{}, "requires role=write");
+  expect_denial(server, issue("node", "n2"), PeerHello{.sender = {"n3"}}, "node=n3");
+  expect_delivery(server, issue("read"));
+}
+
+TEST_F(TlsTest, NodeRejectsCertificateOfAnotherLogEvenIfTheClientDoesNotCheck) {
+  const TlsOptions other_log = issue_certificate(get_directory(), {"bonus", "node", "n2"}).value();
+  TlsContext client_context = load_tls_context(other_log, std::nullopt).value();
+  client_context.identity.log_name = "wallet";
+  TlsSession client(client_context, TlsSession::Side::kClient);
+  TlsSession server(load_tls_context(issue("node", "n1"), std::nullopt).value(), TlsSession::Side::kServer);
+  const auto transfer_output = [](TlsSession& sender, TlsSession& receiver) {
+    const SharedBytes bytes = sender.encrypt({});
+    std::string_view ciphertext = bytes.view();
+    std::array<char, 1> plaintext{};
+    return receiver.decrypt(ciphertext, plaintext);
+  };
+  ASSERT_TRUE(transfer_output(client, server));
+  ASSERT_TRUE(transfer_output(server, client));
+  const Result<size_t> result = transfer_output(client, server);
+  ASSERT_FALSE(result);
+  expect_error(result.error(), ErrorCode::kPermissionDenied, "log_name=bonus, expected log_name=wallet");
+}
+
+TEST_F(TlsTest, AuthorizesEveryMessageOfAConnection) {
+  TestEndpoint server({.tls = issue("node", "n1")});
+  TestEndpoint client({.tls = issue("admin")});
+  client.send_message(client.connect_and_send(server, WatchTopology{}), Fence{});
+  server.take_message<WatchTopology>();
+  expect_error(server.take_error(), ErrorCode::kPermissionDenied, "requires role=node");
+}
+
+TEST_F(TlsTest, ClientRejectsInvalidServers) {
+  const TlsOptions client = issue("write");
+  expect_denial(TestEndpoint(), client, WatchTopology{}, "does not use TLS");
+  expect_denial(TestEndpoint({.tls = issue("admin", "n1")}), client, WatchTopology{}, "expected role=node");
+  expect_denial(TestEndpoint({.tls = issue_foreign_node()}), client, WatchTopology{}, "ca_file");
+}
+
+TEST_F(TlsTest, ReloadReplacesTheAuthorityAndKeepsConnections) {
+  const TlsOptions paths = issue("node", "n1");
+  TestEndpoint server({.tls = paths, .identity = Identity{"wallet", AccessRole::kNode, "n1"}});
+  TestEndpoint old_client({.tls = issue("read")});
+
+  issue("admin", "n1");
+  EXPECT_FALSE(server.get_transport().reload_certificates());
+  std::ofstream(paths.key_file) << "truncated";
+  EXPECT_FALSE(server.get_transport().reload_certificates());
+  const ConnectionId connection = old_client.connect_and_send(server, WatchTopology{});
+  server.take_message<WatchTopology>();
+
+  fs::remove_all(get_directory());
+  ASSERT_TRUE(create_authority(get_directory()));
+  issue("node", "n1");
+  ASSERT_TRUE(server.get_transport().reload_certificates());
+  old_client.send_message(connection, WatchTopology{});
+  server.take_message<WatchTopology>();
+  old_client.connect_and_send(server, WatchTopology{});
+  EXPECT_EQ(old_client.take_error().code, ErrorCode::kPermissionDenied);
+  expect_delivery(server, issue("read"));
+}
+
+TEST_F(TlsTest, KeysArePrivateAndTheAuthorityIsNeverReplaced) {
+  for (const fs::path& path : {fs::path(issue("read").key_file), get_directory() / "ca.key"}) {
+    EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  }
+  EXPECT_FALSE(create_authority(get_directory()));
+  EXPECT_FALSE(issue_certificate(get_directory(), {"wallet", "read", "ca"}));
+}
+
+TEST(AuthorizationTest, EachMessageNeedsItsRole) {
+  const auto request = [](RequestBody body) { return Request{.body = std::move(body)}; };
+  const std::map<AccessRole, std::vector<Message>> messages_by_role = {
+      {AccessRole::kRead,
+       {WatchTopology{}, Subscribe{}, GrantReadCredit{}, request(GetStatus{}), request(GetHistory{}),
+        request(GetCommitLsn{}), request(ListConsumers{})}},
+      {AccessRole::kWrite,
+       {OpenWriter{}, SubmitCommits{}, WriterCloseRecord{}, request(ResolveCommit{}),
+        request(AdvanceCheckpoint{})}},
+      {AccessRole::kAdmin,
+       {request(StartSwitchover{}), request(ConsumerRemovalRecord{}), request(ArchiveOverrideRecord{}),
+        request(NodeRecord{}), request(InjectFault{})}},
+      {AccessRole::kNode,
+       {PeerHello{}, Heartbeat{}, Fence{}, Fenced{}, StartStream{}, StreamStarted{}, InstallSnapshot{},
+        StreamBatches{}, StreamAck{}, FetchBatches{}, FetchedBatches{}}},
+  };
+  for (const auto& [required_role, messages] : messages_by_role) {
+    for (const Message& message : messages) {
+      for (const auto& [role, other_messages] : messages_by_role) {
+        EXPECT_EQ(authorize_message({.role = role}, message).has_value(), role >= required_role)
+            << "role=" << get_access_role_name(role) << " message_type=" << message.index();
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rwal

@@ -1,0 +1,197 @@
+#include <netinet/in.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <future>
+#include <list>
+
+#include "net/frame_reader.h"
+#include "unit/net/test_endpoint.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A blocking TCP client that sends arbitrary bytes.
+class RawClient {
+ public:
+  RawClient() = default;
+  RawClient(const TestEndpoint& server, std::string_view bytes) { connect_and_send(server, bytes); }
+  RawClient(const RawClient&) = delete;
+  RawClient& operator=(const RawClient&) = delete;
+  ~RawClient() { close(descriptor_); }
+
+  void connect_and_send(const TestEndpoint& server, std::string_view bytes) const {
+    const sockaddr_in address{AF_INET, htons(server.get_port()), {htonl(INADDR_LOOPBACK)}};
+    ASSERT_EQ(connect(descriptor_, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    ASSERT_EQ(send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
+  }
+
+  /// Reads until the server closes the connection.
+  [[nodiscard]] Error read_rejection() const {
+    std::string bytes(4096, '\0');
+    bytes.resize(std::max<ssize_t>(0, recv(descriptor_, bytes.data(), bytes.size(), MSG_WAITALL)));
+    std::string_view input = bytes;
+    const auto body = FrameReader().consume_frame(input, kMiB).value();
+    return std::get<ConnectionRejected>(decode_message(body.value_or(SharedBytes())).value()).reason;
+  }
+
+ private:
+  int descriptor_ = socket(AF_INET, SOCK_STREAM, 0);
+};
+
+std::string encode_frame_header(uint32_t size) { return {reinterpret_cast<const char*>(&size), sizeof size}; }
+
+std::string encode_stream(const Message& message) {
+  std::vector<SharedBytes> slices;
+  encode_frame(message, slices);
+  std::string stream(kConnectionPreamble);
+  for (const SharedBytes& slice : slices) stream += slice.view();
+  return stream;
+}
+
+TEST(TransportTest, ResolvesHostNames) {
+  TestEndpoint server;
+  TestEndpoint client;
+  client.send_message(client.get_transport().connect(fmt::format("localhost:{}", server.get_port())),
+                      Fence{Epoch{7}});
+  EXPECT_EQ(server.take_message<Fence>().epoch, Epoch{7});
+}
+
+TEST(TransportTest, ReportsFailedConnects) {
+  TestEndpoint client;
+  const std::string closed_address = TestEndpoint().get_address();
+  client.get_transport().connect(closed_address);
+  expect_error(client.take_error(), ErrorCode::kUnavailable, closed_address + ": cannot connect");
+  client.get_transport().connect("127.0.0.1:port");
+  expect_error(client.take_error(), ErrorCode::kUnavailable, "cannot resolve");
+}
+
+TEST(TransportTest, ReportsPortInUse) {
+  const TestEndpoint server;
+  const auto result = Transport::create({}, [](EventGroup&) {}).value()->listen(server.get_address());
+  ASSERT_FALSE(result);
+  expect_error(result.error(), ErrorCode::kIoError, server.get_address() + ": Address already in use");
+}
+
+TEST(TransportTest, CloseSendsQueuedMessagesAndSuppressesLaterEvents) {
+  std::atomic<int> event_count = 0;
+  std::unique_ptr<Transport> server;
+  server = Transport::create({}, [&](EventGroup& group) {
+             while (const auto event = group.take_event()) {
+               ++event_count;
+               server->send(event->connection, Fence{Epoch{3}});
+               server->close(event->connection);
+             }
+           }).value();
+  TestEndpoint client;
+  const ConnectionId connection =
+      client.get_transport().connect(fmt::format("127.0.0.1:{}", server->listen("127.0.0.1:0").value()));
+  for (int index = 0; index < 10; ++index) client.send_message(connection, WatchTopology{});
+  server->start_accepting();
+  EXPECT_EQ(client.take_message<Fence>().epoch, Epoch{3});
+  EXPECT_EQ(client.take_error().code, ErrorCode::kUnavailable);
+  server->stop();
+  EXPECT_EQ(event_count, 1);
+}
+
+TEST(TransportTest, WakesUpAtTheEarliestDeadline) {
+  std::promise<TimePoint> wakeup_time;
+  const auto transport = Transport::create({}, [&](EventGroup&) {
+                           wakeup_time.set_value(std::chrono::steady_clock::now());
+                         }).value();
+  auto future = wakeup_time.get_future();
+  const TimePoint deadline = std::chrono::steady_clock::now() + 5ms;
+  for (const TimePoint time : {deadline + 1h, deadline, deadline + 2h}) transport->request_wakeup(time);
+  ASSERT_EQ(future.wait_for(60s), std::future_status::ready);
+  EXPECT_GE(future.get(), deadline);
+}
+
+TEST(TransportTest, RejectsInvalidInput) {
+  TestEndpoint server;
+  const std::string preamble(kConnectionPreamble);
+  const auto send_bytes = [&](const std::string& bytes) { return RawClient(server, bytes).read_rejection(); };
+  expect_error(send_bytes("GET / HTTP/1.1\r\n\r\n"), ErrorCode::kProtocolViolation, "RWAL");
+  expect_error(send_bytes("RWAL" + encode_frame_header(9)), ErrorCode::kUnsupportedVersion,
+               "protocol_version=9");
+  expect_error(send_bytes(preamble + encode_frame_header(0)), ErrorCode::kProtocolViolation, "frame_bytes=0");
+  expect_error(send_bytes(preamble + encode_frame_header(kMaxClientFrameBytes + 1)), ErrorCode::kTooLarge,
+               "max_frame_bytes");
+  expect_error(send_bytes(preamble + encode_frame_header(1) + "\xff"), ErrorCode::kCorruption,
+               "type_tag=255");
+  const RawClient valid_client(server, encode_stream(WatchTopology{}));
+  server.take_message<WatchTopology>();
+}
+
+TEST(TransportTest, ClosesConnectionWithoutFirstMessage) {
+  const TestEndpoint server({.connect_timeout = 20ms});
+  expect_error(RawClient(server, "").read_rejection(), ErrorCode::kUnavailable, "connect_timeout");
+}
+
+TEST(TransportTest, AdmitsPeersAtMaxConnections) {
+  TestEndpoint server({.connect_timeout = 1h, .client_limits = {.max_connections = 1}});
+  auto first_client = std::make_unique<RawClient>(server, encode_stream(WatchTopology{}));
+  server.take_message<WatchTopology>();
+  expect_error(RawClient(server, encode_stream(WatchTopology{})).read_rejection(), ErrorCode::kOverloaded,
+               "max_connections=1");
+  std::list<RawClient> silent_clients;
+  for (int index = 0; index < 100; ++index) silent_clients.emplace_back(server, "");
+  expect_error(silent_clients.front().read_rejection(), ErrorCode::kOverloaded, "max_connections=1");
+  const RawClient peer(server, encode_stream(PeerHello{}));
+  server.take_message<PeerHello>();
+
+  first_client.reset();
+  EXPECT_EQ(server.take_error().code, ErrorCode::kUnavailable);
+  const RawClient next_client(server, encode_stream(WatchTopology{}));
+  server.take_message<WatchTopology>();
+}
+
+TEST(TransportTest, ClosesStalledPartialFrameAndServesOtherClient) {
+  TestEndpoint server({.client_limits = {.max_partial_frame_bytes = 5 * kMiB}});
+  const RawClient stalled_client(server, encode_stream(WatchTopology{}) + encode_frame_header(2 * kMiB));
+  server.take_message<WatchTopology>();
+  const RawClient other_client(server, encode_stream(make_payload(1, 4 * kMiB)));
+  expect_error(server.take_error(), ErrorCode::kOverloaded, "max_partial_frame_bytes");
+  EXPECT_EQ(server.take_message<InstallSnapshot>().state.size(), 4 * kMiB);
+  expect_error(stalled_client.read_rejection(), ErrorCode::kOverloaded, "max_partial_frame_bytes");
+}
+
+TEST(TransportTest, ClosesClientThatNeverReadsAndServesOtherClient) {
+  TestEndpoint server({.client_limits = {.max_unsent_bytes = 4 * kMiB}});
+  const RawClient stalled_client(server, encode_stream(WatchTopology{}));
+  const ConnectionId stalled_connection = server.take_event().connection;
+  TestEndpoint other_client;
+  other_client.connect_and_send(server, WatchTopology{});
+  const ConnectionId other_connection = server.take_event().connection;
+  const InstallSnapshot payload = make_payload(1, 512 * kKiB);
+  for (int index = 0; index < 200; ++index) {
+    server.send_message(stalled_connection, payload);
+    server.send_message(other_connection, payload);
+    other_client.take_message<InstallSnapshot>();
+  }
+  const NetworkEvent event = server.take_event();
+  EXPECT_EQ(event.connection, stalled_connection);
+  ASSERT_FALSE(event.message);
+  expect_error(event.message.error(), ErrorCode::kOverloaded, "max_unsent_bytes");
+}
+
+TEST(TransportTest, AcceptsAgainAfterDescriptorsWereExhausted) {
+  rlimit original_limit{};
+  getrlimit(RLIMIT_NOFILE, &original_limit);
+  std::string warning;
+  TestEndpoint server({.log_warning = [&](std::string_view message) {
+    warning = message;
+    setrlimit(RLIMIT_NOFILE, &original_limit);
+  }});
+  const RawClient client;
+  const rlimit exhausted_limit{1, original_limit.rlim_max};
+  const std::string stream = encode_stream(WatchTopology{});
+  setrlimit(RLIMIT_NOFILE, &exhausted_limit);
+  client.connect_and_send(server, stream);
+  server.take_message<WatchTopology>();
+  EXPECT_THAT(warning, testing::HasSubstr("Too many open files"));
+}
+
+}  // namespace
+}  // namespace rwal
