@@ -1,1 +1,1 @@
-rwal_add_library(client PUBLIC rwal_format PRIVATE rwal_config $<TARGET_NAME_IF_EXISTS:rwal_net>)
+rwal_add_library(client PUBLIC rwal_format PRIVATE rwal_config rwal_net)

@@ -14,6 +14,11 @@ Result<void> validate_options(const ClientOptions& options) {
   if (options.servers.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "servers is empty, expected at least one HOST:PORT");
   }
+  for (const std::string& address : options.servers) {
+    if (const auto valid = validate_address(address); !valid) {
+      return make_error(valid.error().code, "servers: {}", valid.error().message);
+    }
+  }
   if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
     return make_error(ErrorCode::kInvalidArgument, "thread_count={} is invalid, expected 1 to {}",
                       options.thread_count, kMaxThreadCount);

@@ -1,1 +1,1 @@
-rwal_add_test(client rwal_client)
+rwal_add_test(client rwal_client rwal_net)

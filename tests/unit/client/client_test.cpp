@@ -1,0 +1,99 @@
+#include "rwal/client.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "fake_primary.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array kRecords{Record("debit"), Record("credit")};
+constexpr Timeout kLongTimeout = 60s;
+
+class ClientTest : public testing::Test {
+ public:
+  Client connect_client(size_t max_buffered_bytes) {
+    return Client::connect({.servers = {primary.get_address()},
+                            .thread_count = 2,
+                            .max_buffered_bytes = max_buffered_bytes},
+                           kLongTimeout)
+        .value();
+  }
+
+  FakePrimary primary;
+};
+
+TEST_F(ClientTest, ConfirmsCommitsOfEachThreadInOrderThroughSmallBuffer) {
+  constexpr size_t kCommitCount = 2000;
+  std::array<std::vector<Lsn>, 4> lsns_by_thread;
+  {
+    Client client = connect_client(4 * kKiB);
+    std::array writers{client.open_writer().value(), client.open_writer().value()};
+    std::vector<std::jthread> threads;
+    threads.reserve(lsns_by_thread.size());
+    for (std::vector<Lsn>& lsns : lsns_by_thread) {
+      threads.emplace_back([&lsns, &writer = writers.at(threads.size() % writers.size())] {
+        for (size_t index = 0; index < kCommitCount; ++index) {
+          writer.submit_commit(kRecords, Timeout::max(), [&lsns](const Outcome& outcome) {
+            if (outcome.is_confirmed()) lsns.push_back(outcome.lsn);
+          });
+        }
+      });
+    }
+  }
+  for (const std::vector<Lsn>& lsns : lsns_by_thread) {
+    EXPECT_EQ(lsns.size(), kCommitCount);
+    EXPECT_TRUE(std::ranges::is_sorted(lsns));
+  }
+}
+
+TEST_F(ClientTest, DestructorWaitsForCommitsThatCallbacksSubmit) {
+  Lsn last_lsn;
+  OutcomeCallback submit_next;
+  {
+    Writer writer = connect_client(kMiB).open_writer().value();
+    submit_next = [&](const Outcome& outcome) {
+      last_lsn = outcome.lsn;
+      if (last_lsn < Lsn{20}) writer.submit_commit(kRecords, kLongTimeout, submit_next);
+    };
+    writer.submit_commit(kRecords, kLongTimeout, submit_next);
+  }
+  EXPECT_EQ(last_lsn, Lsn{20});
+}
+
+TEST_F(ClientTest, NamedWriterNeedsResetAfterImmediateRefusal) {
+  Writer writer = connect_client(kMiB).open_writer({.name = "engine"}, kLongTimeout).value();
+  EXPECT_EQ(writer.commit_records(kRecords, kLongTimeout).lsn, Lsn{1});
+  EXPECT_EQ(writer.commit_records({}).kind, OutcomeKind::kRefused);
+  EXPECT_EQ(writer.commit_records(kRecords, kLongTimeout).reason.code, ErrorCode::kPredecessorFailed);
+  EXPECT_EQ(writer.reset(kLongTimeout).value(), Lsn{1});
+  EXPECT_EQ(writer.commit_records(kRecords, kLongTimeout).lsn, Lsn{2});
+}
+
+TEST_F(ClientTest, EndsUnansweredCommitAtItsTimeout) {
+  Writer writer = connect_client(kMiB).open_writer().value();
+  primary.stop_confirming();
+  EXPECT_FALSE(writer.commit_records(kRecords, 20ms).is_confirmed());
+}
+
+TEST(ClientOptionsTest, ErrorNamesInvalidOption) {
+  const std::vector<std::pair<ClientOptions, std::string>> cases{
+      {{}, "servers"},
+      {{.servers = {"no-port"}}, "no-port"},
+      {{.servers = {"127.0.0.1:12000"}, .thread_count = 0}, "thread_count=0"},
+      {{.servers = {"127.0.0.1:12000"}, .coalescing_interval = 1s}, "coalescing_interval=1s"}};
+  for (const auto& [options, expected_text] : cases) {
+    const auto client = Client::connect(options);
+    ASSERT_FALSE(client);
+    EXPECT_EQ(client.error().code, ErrorCode::kInvalidArgument);
+    EXPECT_THAT(client.error().message, testing::HasSubstr(expected_text));
+  }
+}
+
+}  // namespace
+}  // namespace rwal
