@@ -69,10 +69,9 @@ void Session::fail_connection(const Error& cause) {
   // The first retry is immediate. Jitter spreads the later ones of many sessions.
   delay_retry(backoff_ - Duration(core_.generate_random() % (backoff_.count() / 2 + 1)));
   backoff_ = std::clamp(2 * backoff_, kMinBackoff, policy_.max_backoff);
-  const Error failure = format_error(cause.code, "address={}: {}", peer_.address, cause.message);
-  last_failure_ = failure;
+  last_failure_ = cause;
   schedule_advance();
-  handle_connection_failure(failure);
+  handle_connection_failure(cause);
 }
 
 void Session::fail_if_primary_changed() {
@@ -87,12 +86,13 @@ void Session::fail_if_silent() {
   if (get_time() < silence_deadline_) return;
   const Duration expired_timeout = silence_timeout_;
   silence_timeout_ = std::min(2 * silence_timeout_, kMaxSilenceTimeoutFactor * policy_.silence_timeout);
-  fail_connection(format_error(ErrorCode::kUnavailable, "no message within silence_timeout={}s",
-                               to_seconds(expired_timeout)));
+  fail_connection(format_error(ErrorCode::kUnavailable, "address={}: no message within silence_timeout={}s",
+                               peer_.address, to_seconds(expired_timeout)));
 }
 
 void Session::fail_on_unexpected_message(const Message& message) {
-  fail_connection(format_error(ErrorCode::kProtocolViolation, "unexpected message_type={}", message.index()));
+  fail_connection(format_error(ErrorCode::kProtocolViolation, "address={}: unexpected message_type={}",
+                               peer_.address, message.index()));
 }
 
 void Session::set_message_expected(bool is_expected) {
@@ -124,7 +124,8 @@ void Session::receive_message(Message& message) {
   silence_deadline_ = kNoDeadline;
   schedule_advance();
   if (const auto* rejection = std::get_if<ConnectionRejected>(&message)) {
-    fail_connection(rejection->reason);
+    fail_connection(
+        format_error(rejection->reason.code, "address={}: {}", peer_.address, rejection->reason.message));
   } else {
     handle_message(message);
   }

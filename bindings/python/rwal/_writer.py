@@ -33,7 +33,7 @@ class CompletionQueue(Resource):
         data = b"".join(records)
         sizes = list(map(len, records))
         if sum(sizes) != len(data):
-            raise TypeError(f"records has type {type(records).__name__}, expected a sequence of bytes objects")
+            raise TypeError(f"records has type {type(records).__name__}, expected a sequence of bytes")
         library.rwal_submit_packed_commit(
             writer._get_handle(),
             data,
