@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+
+namespace rwal {
+
+/// Every file offset, I/O size and buffer address is a multiple of this, as direct I/O requires.
+inline constexpr uint64_t kBlockBytes = 4 * kKiB;
+
+constexpr uint64_t round_down_to_block(uint64_t size) { return size / kBlockBytes * kBlockBytes; }
+constexpr uint64_t round_up_to_block(uint64_t size) { return round_down_to_block(size + kBlockBytes - 1); }
+
+/// Returns uninitialized, aligned memory. `size` is a multiple of kBlockBytes.
+inline std::shared_ptr<char> allocate_blocks(size_t size) {
+  return {static_cast<char*>(std::aligned_alloc(kBlockBytes, size)), &std::free};
+}
+
+/// An open file. It stays usable after its name is removed. Errors are kIoError or kNoSpace.
+class File {
+ public:
+  virtual ~File() = default;
+  /// Fills all of `buffer`, or fails.
+  virtual Result<void> read(uint64_t offset, std::span<char> buffer) = 0;
+  /// Returns when `bytes`, and the file's size, are durable.
+  virtual Result<void> write_durably(uint64_t offset, std::string_view bytes) = 0;
+  virtual Result<uint64_t> get_size() = 0;
+};
+
+/// The files of one data directory. All calls block. Names are durable only after `sync_directory`.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  virtual Result<std::vector<std::string>> list_files() = 0;
+  /// Creates the file if it is missing. What an earlier process wrote to it is durable afterwards.
+  virtual Result<std::shared_ptr<File>> open_file(const std::string& name) = 0;
+  /// Atomically replaces `new_name`.
+  virtual Result<void> rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  /// Succeeds if the file is missing.
+  virtual Result<void> remove_file(const std::string& name) = 0;
+  virtual Result<void> sync_directory() = 0;
+};
+
+}  // namespace rwal

@@ -1,0 +1,135 @@
+#include "io/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <system_error>
+
+namespace rwal {
+namespace {
+
+namespace fs = std::filesystem;
+
+tl::unexpected<Error> make_system_error(std::string_view operation, const fs::path& path,
+                                        int number = errno) {
+  return make_error(number == ENOSPC || number == EDQUOT ? ErrorCode::kNoSpace : ErrorCode::kIoError,
+                    "cannot {} path={}: {}", operation, path.string(),
+                    std::generic_category().message(number));
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, fs::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+  ~PosixFile() override { close(descriptor_); }
+
+  static Result<std::shared_ptr<PosixFile>> open(const fs::path& path, int flags) {
+    const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (descriptor < 0) return make_system_error("open", path);
+    auto file = std::make_shared<PosixFile>(descriptor, path);
+    RWAL_RETURN_IF_ERROR(file->sync());
+    return file;
+  }
+
+  Result<void> read(uint64_t offset, std::span<char> buffer) override {
+    const ssize_t count = pread(descriptor_, buffer.data(), buffer.size(), static_cast<off_t>(offset));
+    if (count < 0) return make_system_error("read", path_);
+    if (count == std::ssize(buffer)) return {};
+    return make_error(ErrorCode::kIoError, "path={} has only byte_count={} of {} at byte_offset={}",
+                      path_.string(), count, buffer.size(), offset);
+  }
+
+  Result<void> write_durably(uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
+      const ssize_t count = pwritev2(descriptor_, &vector, 1, static_cast<off_t>(offset), RWF_DSYNC);
+      if (count < 0) return make_system_error("write", path_);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Result<uint64_t> get_size() override {
+    const off_t size = lseek(descriptor_, 0, SEEK_END);
+    if (size < 0) return make_system_error("seek in", path_);
+    return size;
+  }
+
+  Result<void> sync() {
+    if (fsync(descriptor_) != 0) return make_system_error("sync", path_);
+    return {};
+  }
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+
+ private:
+  int descriptor_;
+  fs::path path_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  PosixFileSystem(fs::path path, std::shared_ptr<PosixFile> directory)
+      : path_(std::move(path)), directory_(std::move(directory)) {}
+
+  Result<std::vector<std::string>> list_files() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (const auto& entry : fs::directory_iterator(path_, error)) names.push_back(entry.path().filename());
+    if (error) return make_system_error("list", path_, error.value());
+    return names;
+  }
+
+  Result<std::shared_ptr<File>> open_file(const std::string& name) override {
+    RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path_ / name, O_RDWR | O_CREAT));
+    // tmpfs before Linux 6.6 rejects O_DIRECT. RWF_DSYNC makes writes durable without it.
+    if (fcntl(file->get_descriptor(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
+      return make_system_error("enable direct I/O for", path_ / name);
+    }
+    return file;
+  }
+
+  Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
+    if (rename((path_ / old_name).c_str(), (path_ / new_name).c_str()) == 0) return {};
+    return make_system_error("rename", path_ / old_name);
+  }
+
+  Result<void> remove_file(const std::string& name) override {
+    if (unlink((path_ / name).c_str()) == 0 || errno == ENOENT) return {};
+    return make_system_error("remove", path_ / name);
+  }
+
+  Result<void> sync_directory() override { return directory_->sync(); }
+
+ private:
+  fs::path path_;
+  std::shared_ptr<PosixFile> directory_;
+};
+
+Result<void> create_directory_durably(const fs::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return {};
+  RWAL_RETURN_IF_ERROR(create_directory_durably(path.parent_path()));
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) return make_system_error("create", path);
+  RWAL_RETURN_IF_ERROR(PosixFile::open(path.parent_path(), O_RDONLY | O_DIRECTORY));
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> open_data_directory(const fs::path& directory) {
+  RWAL_RETURN_IF_ERROR(create_directory_durably(fs::absolute(directory)));
+  RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(directory, O_RDONLY | O_DIRECTORY));
+  if (flock(file->get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_system_error("lock", directory);
+    return make_error(ErrorCode::kAlreadyExists, "data_directory={} is locked by another process",
+                      directory.string());
+  }
+  return std::make_unique<PosixFileSystem>(directory, std::move(file));
+}
+
+}  // namespace rwal

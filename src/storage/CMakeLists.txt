@@ -1,0 +1,1 @@
+rwal_add_library(storage PUBLIC rwal_io)

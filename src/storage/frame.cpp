@@ -1,0 +1,126 @@
+#include "storage/frame.h"
+
+#include "format/codec.h"
+#include "storage/file_access.h"
+
+namespace rwal {
+namespace {
+
+constexpr size_t kChecksumBytes = sizeof(uint32_t);
+
+tl::unexpected<Error> make_frame_error(const SegmentId& segment, uint64_t file_offset) {
+  return make_error(ErrorCode::kCorruption, "segment_sequence={} has no valid frame at byte_offset={}",
+                    segment.sequence, file_offset);
+}
+
+}  // namespace
+
+uint64_t FrameHeader::get_next_offset() const {
+  const uint64_t end_offset = file_offset + kFrameHeaderSize + payload_bytes;
+  return ends_flush ? round_up_to_block(end_offset) : end_offset;
+}
+
+std::vector<Frame> plan_flush(const SegmentId& segment, uint64_t file_offset, uint64_t max_bytes,
+                              const LogPosition& start, std::span<const Batch> batches) {
+  std::vector<Frame> flush;
+  const auto add_frame = [&](uint64_t offset, const LogPosition& position) {
+    flush.push_back(
+        {{.segment = segment, .file_offset = offset, .flush_offset = file_offset, .start = position}});
+  };
+  add_frame(file_offset, start);
+  for (const Batch& batch : batches) {
+    const FrameHeader& last = flush.back().header;
+    const bool needs_frame = last.payload_bytes >= kExtentBytes;
+    if (last.get_next_offset() + (needs_frame ? kFrameHeaderSize : 0) + batch.size() >
+        file_offset + max_bytes)
+      break;
+    if (needs_frame) add_frame(last.get_next_offset(), flush.back().get_end());
+    flush.back().header.payload_bytes += batch.size();
+    flush.back().batches.push_back(batch);
+  }
+  flush.back().header.ends_flush = true;
+  return flush;
+}
+
+uint64_t get_flush_size(std::span<const Frame> flush) {
+  return flush.back().header.get_next_offset() - flush.front().header.file_offset;
+}
+
+void encode_flush(std::span<const Frame> flush, char* output) {
+  char* const end = output + get_flush_size(flush);
+  const auto append_bytes = [&](std::string_view bytes) {
+    output = std::copy(bytes.begin(), bytes.end(), output);
+  };
+  for (const Frame& frame : flush) {
+    const std::string header = encode_value(frame.header);
+    RWAL_ASSERT(kChecksumBytes + header.size() == kFrameHeaderSize, "frame header has size={}",
+                header.size());
+    append_bytes(encode_value(compute_crc32c(header)));
+    append_bytes(header);
+    for (const Batch& batch : frame.batches) append_bytes(batch.get_bytes().view());
+  }
+  std::fill(output, end, 0);
+}
+
+std::optional<FrameHeader> parse_frame_header(std::string_view bytes, uint64_t file_offset) {
+  if (bytes.size() < kFrameHeaderSize) return std::nullopt;
+  Decoder decoder(SharedBytes(nullptr, bytes));
+  if (decoder.read<uint32_t>() !=
+      compute_crc32c(bytes.substr(kChecksumBytes, kFrameHeaderSize - kChecksumBytes))) {
+    return std::nullopt;
+  }
+  const auto header = decoder.read<FrameHeader>();
+  if (header.version != kStorageFormatVersion || header.file_offset != file_offset ||
+      header.payload_bytes > kExtentBytes + kMaxBatchBytes) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+Result<Frame> parse_frame(const SharedBytes& bytes, const SegmentId& segment, uint64_t file_offset) {
+  const auto header = parse_frame_header(bytes.view(), file_offset);
+  if (!header || header->segment != segment || bytes.size() < kFrameHeaderSize + header->payload_bytes) {
+    return make_frame_error(segment, file_offset);
+  }
+  Frame frame{*header};
+  for (SharedBytes payload = bytes.slice(kFrameHeaderSize, header->payload_bytes); !payload.empty();) {
+    RWAL_ASSIGN_OR_RETURN(Batch batch, Batch::consume(payload));
+    if (!batch.is_successor_of(frame.get_end())) return make_frame_error(segment, file_offset);
+    frame.batches.push_back(std::move(batch));
+  }
+  return frame;
+}
+
+Result<std::vector<Frame>> FlushScanner::read_flush(uint64_t flush_offset) {
+  std::vector<Frame> flush;
+  for (uint64_t offset = flush_offset; flush.empty() || !flush.back().header.ends_flush;
+       offset = flush.back().header.get_next_offset()) {
+    RWAL_ASSIGN_OR_RETURN(SharedBytes bytes, read_bytes(offset, kFrameHeaderSize));
+    const auto header = parse_frame_header(bytes.view(), offset);
+    if (!header || header->segment != segment_ || header->flush_offset != flush_offset ||
+        (!flush.empty() && header->start != flush.back().get_end())) {
+      return make_frame_error(segment_, offset);
+    }
+    RWAL_ASSIGN_OR_RETURN(bytes, read_bytes(offset, kFrameHeaderSize + header->payload_bytes));
+    RWAL_ASSIGN_OR_RETURN(flush.emplace_back(), parse_frame(bytes, segment_, offset));
+  }
+  return flush;
+}
+
+Result<bool> FlushScanner::has_flush_header(uint64_t flush_offset) {
+  RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes, read_bytes(flush_offset, kFrameHeaderSize));
+  const auto header = parse_frame_header(bytes.view(), flush_offset);
+  return header && header->segment == segment_ && header->flush_offset == flush_offset;
+}
+
+Result<SharedBytes> FlushScanner::read_bytes(uint64_t offset, uint64_t size) {
+  if (file_ == nullptr || offset + size > segment_bytes_) return make_frame_error(segment_, offset);
+  if (offset < buffer_offset_ || offset + size > buffer_offset_ + buffer_.size()) {
+    const uint64_t read_size = std::min(std::max(size, 8 * kExtentBytes), segment_bytes_ - offset);
+    RWAL_ASSIGN_OR_RETURN(buffer_, read_range(*file_, offset, read_size));
+    buffer_offset_ = offset;
+  }
+  return buffer_.slice(offset - buffer_offset_, size);
+}
+
+}  // namespace rwal

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "format/batch.h"
+#include "io/file_system.h"
+
+// A segment file is a sequence of flushes. A flush is one or more frames, padded with zeros to a block
+// boundary. A frame is a header and consecutive batches.
+
+namespace rwal {
+
+inline constexpr uint32_t kStorageFormatVersion = 1;
+/// A frame, and the distance between index entries, is about this large.
+inline constexpr uint64_t kExtentBytes = 256 * kKiB;
+inline constexpr uint64_t kFrameHeaderSize = 81;
+
+/// One use of a segment file.
+struct SegmentId {
+  uint64_t sequence = 0;  ///< Increases with each segment that the node starts.
+  uint64_t nonce = 0;     ///< Random, so that neither stale bytes nor a payload can pass as a frame.
+
+  friend bool operator==(const SegmentId&, const SegmentId&) = default;
+};
+
+/// Stored after its CRC32C.
+struct FrameHeader {
+  uint32_t version = kStorageFormatVersion;
+  SegmentId segment;
+  uint64_t file_offset = 0;
+  uint64_t flush_offset = 0;  ///< Of the flush's first frame. All earlier flushes were durable.
+  /// The batches continue the log from here. A position before the log's end truncates the log.
+  LogPosition start;
+  uint32_t payload_bytes = 0;
+  bool ends_flush = false;
+
+  [[nodiscard]] uint64_t get_next_offset() const;
+};
+
+struct Frame {
+  FrameHeader header;
+  std::vector<Batch> batches;
+
+  [[nodiscard]] LogPosition get_end() const {
+    return batches.empty() ? header.start : batches.back().get_end();
+  }
+};
+
+/// Divides a prefix of `batches` into the frames of one flush of at most `max_bytes` at `file_offset`.
+/// There is always a frame, but it is empty if the first batch does not fit.
+std::vector<Frame> plan_flush(const SegmentId& segment, uint64_t file_offset, uint64_t max_bytes,
+                              const LogPosition& start, std::span<const Batch> batches);
+uint64_t get_flush_size(std::span<const Frame> flush);
+/// Writes `get_flush_size(flush)` bytes to `output`.
+void encode_flush(std::span<const Frame> flush, char* output);
+
+/// Returns the header at the start of `bytes` if it is intact and belongs at `file_offset`.
+std::optional<FrameHeader> parse_frame_header(std::string_view bytes, uint64_t file_offset);
+
+/// Verifies the frame at the start of `bytes`, which were read at `file_offset` of `segment`.
+Result<Frame> parse_frame(const SharedBytes& bytes, const SegmentId& segment, uint64_t file_offset);
+
+/// Reads the flushes of a segment in file order, with read-ahead.
+class FlushScanner {
+ public:
+  /// `file` is null if the segment's file is lost.
+  FlushScanner(File* file, const SegmentId& segment, uint64_t segment_bytes)
+      : file_(file), segment_(segment), segment_bytes_(segment_bytes) {}
+
+  /// Fails with kCorruption unless a whole, valid flush starts at `flush_offset`.
+  Result<std::vector<Frame>> read_flush(uint64_t flush_offset);
+  Result<bool> has_flush_header(uint64_t flush_offset);
+
+ private:
+  Result<SharedBytes> read_bytes(uint64_t offset, uint64_t size);
+
+  File* file_;
+  SegmentId segment_;
+  uint64_t segment_bytes_;
+  SharedBytes buffer_;
+  uint64_t buffer_offset_ = 0;
+};
+
+}  // namespace rwal

@@ -1,0 +1,242 @@
+#include "storage/log_store.h"
+
+#include <algorithm>
+
+#include "storage/file_access.h"
+
+namespace rwal {
+namespace {
+
+/// Large enough that the fixed cost of a flush takes only a few percent of a disk's bandwidth.
+constexpr uint64_t kMaxFlushBytes = 16 * kMiB;
+
+uint64_t derive_segment_bytes(uint64_t log_budget) {
+  return round_down_to_block(std::max(std::min(log_budget / 32, 64 * kMiB), log_budget / 1024));
+}
+
+/// Leaves part of the budget for the snapshots, and one segment for a repair.
+uint64_t derive_file_count(uint64_t log_budget, uint64_t segment_bytes) {
+  return subtract_saturating((log_budget - std::min(8 * kMiB, log_budget / 32)) / segment_bytes, 1);
+}
+
+}  // namespace
+
+LogStore::LogStore(FileSystem& files, const LogStoreOptions& options, uint64_t segment_bytes)
+    : files_(files),
+      segment_bytes_(segment_bytes),
+      pool_(files, segment_bytes, derive_file_count(options.log_budget, segment_bytes)),
+      random_(options.random_seed),
+      flush_buffer_(allocate_blocks(std::min(segment_bytes, kMaxFlushBytes))) {}
+
+Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogStoreOptions& options,
+                                                 RecoveryHandler& handler) {
+  constexpr uint64_t kMinSegmentCount = 8;
+  RWAL_ASSIGN_OR_RETURN(auto identity, read_identity(files));
+  if (!identity) {
+    identity = {options.log_id, options.segment_bytes != 0 ? options.segment_bytes
+                                                           : derive_segment_bytes(options.log_budget)};
+    RWAL_RETURN_IF_ERROR(write_identity(files, *identity));
+  }
+  const auto [log_id, segment_bytes] = *identity;
+  if (log_id != options.log_id) {
+    return make_error(ErrorCode::kLogMismatch,
+                      "the data directory belongs to log_id={:016x}, expected log_id={:016x}", log_id,
+                      options.log_id);
+  }
+  if (options.log_budget < kMinSegmentCount * segment_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "log_budget={} is below {} segments of this data directory's segment_bytes={}",
+                      options.log_budget, kMinSegmentCount, segment_bytes);
+  }
+  std::unique_ptr<LogStore> store(new LogStore(files, options, segment_bytes));
+  RWAL_ASSIGN_OR_RETURN(store->probe_file_, files.open_file("probe"));
+  RWAL_RETURN_IF_ERROR(write_padded(*store->probe_file_, 0, {}, kBlockBytes));
+  RWAL_ASSIGN_OR_RETURN(
+      const StoredSnapshot stored,
+      store->snapshot_files_.open(files, round_up_to_block(std::min(segment_bytes / 4, 8 * kMiB))));
+  RWAL_ASSIGN_OR_RETURN(RecoveredLog log, recover_log(files, stored, segment_bytes, handler));
+  RWAL_RETURN_IF_ERROR(store->pool_.add_unused_files(log));
+  store->snapshot_ = stored.snapshot;
+  store->segments_ = std::move(log.segments);
+  store->end_ = log.end;
+  store->last_segment_sequence_ = log.last_segment_sequence;
+  store->tail_damage_ = log.tail_damage;
+  // A full file system must be known before any space is promised.
+  for (bool has_progress = true; has_progress && store->pool_.list_ready_files().empty();) {
+    RWAL_ASSIGN_OR_RETURN(has_progress, store->prepare_step(4 * kMiB));
+  }
+  return store;
+}
+
+StorageState LogStore::get_state() const {
+  const std::lock_guard lock(mutex_);
+  StorageState state{.durable_end = end_, .segment_bytes = segment_bytes_, .flush_count = flush_count_};
+  pool_.describe_space(state);
+  state.capacity_bytes += segments_.size() * segment_bytes_;
+  if (!segments_.empty() && segments_.back().file != nullptr)
+    state.free_bytes += segment_bytes_ - segments_.back().end_offset;
+  // One block stays free for a truncation.
+  state.free_bytes = subtract_saturating(state.free_bytes, kBlockBytes);
+  state.segment_ends.reserve(segments_.size());
+  for (size_t index = 0; index + 1 < segments_.size(); ++index) {
+    state.segment_ends.push_back(get_segment_end(index));
+    if (segments_[index].is_damaged && !state.damaged_range) {
+      state.damaged_range = {segments_[index].start, get_segment_end(index)};
+    }
+  }
+  return state;
+}
+
+Result<size_t> LogStore::execute_commands(std::span<const StorageCommand> commands) {
+  const std::lock_guard write_lock(write_mutex_);
+  RWAL_RETURN_IF_ERROR(failure_);
+  if (std::holds_alternative<ProbeDisk>(commands.front())) {
+    if (is_modified_ && must_leave_current_segment()) RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
+    RWAL_RETURN_IF_ERROR(write_padded(*probe_file_, 0, {}, kBlockBytes));
+    return 1;
+  }
+  if (!std::exchange(is_modified_, true)) RWAL_RETURN_IF_ERROR(discard_unrecovered_tail());
+  if (const auto* truncation = std::get_if<TruncateLog>(&commands.front())) {
+    RWAL_RETURN_IF_ERROR(write_flush(truncation->end, {}));
+    return 1;
+  }
+  if (const auto* save = std::get_if<SaveSnapshot>(&commands.front())) {
+    snapshot_ = save->snapshot;
+    RWAL_RETURN_IF_ERROR(save_snapshot());
+    return 1;
+  }
+  std::vector<Batch> batches;
+  for (const StorageCommand& command : commands) {
+    const auto* append = std::get_if<AppendBatch>(&command);
+    if (append == nullptr) break;
+    batches.push_back(append->batch);
+  }
+  RWAL_ASSERT(batches.front().is_successor_of(end_),
+              "batch_index={} does not continue the stored batch_index={}", batches.front().get_index(),
+              end_.batch_index);
+  return write_flush(end_, batches);
+}
+
+Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> batches) {
+  const auto plan_in = [&](const Segment& segment) {
+    return plan_flush(segment.id, segment.end_offset,
+                      std::min(kMaxFlushBytes, segment_bytes_ - segment.end_offset), start, batches);
+  };
+  std::vector<Frame> flush;
+  if (!segments_.empty() && segments_.back().start.batch_index <= start.batch_index &&
+      segments_.back().end_offset < segment_bytes_ && !must_leave_current_segment()) {
+    flush = plan_in(segments_.back());
+  }
+  std::optional<Segment> new_segment;
+  if (flush.empty() || (flush.front().batches.empty() && !batches.empty())) {
+    RWAL_ASSIGN_OR_RETURN(new_segment, create_segment(start));
+    flush = plan_in(*new_segment);
+    RWAL_ASSERT(batches.empty() || !flush.front().batches.empty(), "a batch exceeds segment_bytes={}",
+                segment_bytes_);
+  }
+  Segment& segment = new_segment ? *new_segment : segments_.back();
+  encode_flush(flush, flush_buffer_.get());
+  RWAL_RETURN_IF_ERROR(
+      segment.file->write_durably(segment.end_offset, {flush_buffer_.get(), get_flush_size(flush)}));
+
+  const std::lock_guard lock(mutex_);
+  segment.index_flush(flush, std::exchange(end_, flush.back().get_end()));
+  ++flush_count_;
+  if (new_segment) RWAL_RETURN_IF_ERROR(add_segment(std::move(*new_segment)));
+  return end_.batch_index - start.batch_index;
+}
+
+Result<Segment> LogStore::create_segment(const LogPosition& start) {
+  Result<SegmentPool::Entry> entry = pool_.find_file();
+  // A truncation of a full log can overwrite the last of the segments that it removes.
+  if (!entry && entry.error().code == ErrorCode::kNoSpace && !segments_.empty() &&
+      segments_.back().file != nullptr && segments_.back().start.batch_index >= start.batch_index) {
+    entry = SegmentPool::Entry{segments_.back().file_number, segments_.back().file};
+  }
+  RWAL_RETURN_IF_ERROR(entry);
+  return Segment{{entry->file_number, {++last_segment_sequence_, random_()}, start}, entry->file};
+}
+
+Result<void> LogStore::add_segment(Segment segment) {
+  std::vector<Segment> superseded;
+  for (; !segments_.empty() && segments_.back().start.batch_index >= segment.start.batch_index;
+       segments_.pop_back()) {
+    superseded.push_back(std::move(segments_.back()));
+  }
+  if (!segments_.empty()) segments_.back().truncate_index(segment.start);
+  pool_.take_file(segment.file_number);
+  segments_.push_back(std::move(segment));
+  return release_segments(superseded);
+}
+
+bool LogStore::must_leave_current_segment() const {
+  const std::lock_guard lock(mutex_);
+  if (segments_.empty() || !segments_.back().is_damaged) return false;
+  // Only an earlier segment can be repaired. But the rest of this one may be promised to batches in flight.
+  StorageState space;
+  pool_.describe_space(space);
+  return segments_.back().file == nullptr || space.free_bytes >= 2 * segment_bytes_;
+}
+
+Result<void> LogStore::save_snapshot() {
+  const Snapshot snapshot = snapshot_.value_or(Snapshot{});
+  const bool is_reseed = end_.batch_index < snapshot.trimmed.batch_index;
+  StoredSnapshot stored{.snapshot = snapshot_,
+                        .last_segment_sequence = last_segment_sequence_,
+                        .durable_end = is_reseed ? snapshot.trimmed : select_earlier(snapshot.applied, end_)};
+  std::unique_lock lock(mutex_);
+  std::vector<Segment> released;
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    const Segment& segment = segments_[index];
+    const bool is_current = index + 1 == segments_.size();
+    const BatchIndex end_index = get_segment_end(index).batch_index;
+    if (is_reseed || (!is_current && end_index <= snapshot.trimmed.batch_index)) {
+      released.push_back(segment);
+      continue;
+    }
+    SegmentRecord& record =
+        stored.segments.emplace_back(SegmentRecord{segment.file_number, segment.id, segment.start});
+    if (!is_current && end_index <= stored.durable_end.batch_index) continue;
+    std::copy_if(
+        segment.index.begin(), segment.index.end(), std::back_inserter(record.index),
+        [&](const IndexEntry& entry) { return entry.start.batch_index <= stored.durable_end.batch_index; });
+  }
+  lock.unlock();
+  RWAL_RETURN_IF_ERROR(snapshot_files_.save(std::move(stored)));
+  lock.lock();
+  segments_.erase(segments_.begin(), segments_.begin() + std::ssize(released));
+  if (is_reseed) end_ = snapshot.trimmed;
+  return release_segments(released);
+}
+
+Result<void> LogStore::discard_unrecovered_tail() {
+  // Segments that recovery left out must not supersede later flushes.
+  RWAL_RETURN_IF_ERROR(save_snapshot());
+  if (!tail_damage_ || segments_.empty()) return {};
+  const Segment& segment = segments_.back();
+  if (segment.file == nullptr || segment.end_offset == segment_bytes_) return {};
+  return write_padded(*segment.file, segment.end_offset, {}, segment_bytes_ - segment.end_offset);
+}
+
+Result<void> LogStore::release_segments(std::span<const Segment> released) {
+  SegmentFiles unused;
+  for (const Segment& segment : released)
+    unused[segment.file_number] = segment.is_damaged ? nullptr : segment.file;
+  // After a fallback to the older snapshot, a lost segment can name a file that a later one uses.
+  for (const Segment& segment : segments_) unused.erase(segment.file_number);
+  for (auto& [file_number, file] : unused)
+    RWAL_RETURN_IF_ERROR(pool_.return_file({file_number, std::move(file)}));
+  return {};
+}
+
+const LogPosition& LogStore::get_segment_end(size_t index) const {
+  return index + 1 < segments_.size() ? segments_[index + 1].start : end_;
+}
+
+Segment* LogStore::find_segment(const SegmentId& id) {
+  const auto found = std::find_if(segments_.begin(), segments_.end(),
+                                  [&](const Segment& segment) { return segment.id == id; });
+  return found == segments_.end() ? nullptr : &*found;
+}
+
+}  // namespace rwal

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <span>
+
+#include "storage/segment_pool.h"
+
+namespace rwal {
+
+struct LogStoreOptions {
+  LogId log_id;
+  uint64_t log_budget = 0;
+  /// For a new data directory. 0 derives it from `log_budget`.
+  uint64_t segment_bytes = 0;
+  uint64_t random_seed = 0;  ///< Differs at each process start.
+};
+
+/// The log in one data directory. All calls block, and it starts no thread. Each of the three groups of
+/// methods may be used by one thread at a time; `get_state` by any.
+class LogStore {
+ public:
+  /// Initializes an empty directory, or recovers the log in it into `handler`.
+  static Result<std::unique_ptr<LogStore>> open(FileSystem& files, const LogStoreOptions& options,
+                                                RecoveryHandler& handler);
+
+  [[nodiscard]] const std::optional<TailDamage>& get_tail_damage() const { return tail_damage_; }
+  [[nodiscard]] StorageState get_state() const;
+
+  // Flushing.
+
+  /// Executes a nonempty prefix of `commands` and returns its length. After an error, the process must end.
+  Result<size_t> execute_commands(std::span<const StorageCommand> commands);
+
+  // Reading. Any number of threads may read.
+
+  /// Fails with kTrimmed before the log and kNotFound after it. Other failures mark the segment as damaged.
+  Result<std::vector<Batch>> read_batches(const ReadRequest& request);
+
+  // Maintenance.
+
+  /// Prewrites up to `max_bytes` of an unused segment. Returns false if there is nothing to do for now.
+  Result<bool> prepare_step(uint64_t max_bytes) { return pool_.prepare_step(max_bytes); }
+  /// Looks for deleted files, and verifies the next extent of the log in a cycle.
+  Result<void> scrub_step();
+  /// See `StoragePort::repair_range`.
+  Result<void> repair_range(const DamagedRange& range, std::span<const Batch> batches);
+
+ private:
+  LogStore(FileSystem& files, const LogStoreOptions& options, uint64_t segment_bytes);
+
+  /// Writes a prefix of `batches`, which continue the log from `start`, as one flush. Returns its length.
+  Result<size_t> write_flush(LogPosition start, std::span<const Batch> batches);
+  /// With its first flush, the new segment supersedes all that start at or after `start`.
+  Result<Segment> create_segment(const LogPosition& start);
+  [[nodiscard]] bool must_leave_current_segment() const;
+  Result<void> save_snapshot();
+  Result<void> discard_unrecovered_tail();
+
+  Result<std::vector<Batch>> read_extent_at(ReadStart start);
+  Result<void> replace_segment(const DamagedRange& range, std::span<const Batch> batches);
+  Result<void> find_deleted_files();
+
+  // These require `mutex_`.
+  Result<void> add_segment(Segment segment);
+  Result<void> release_segments(std::span<const Segment> released);
+  [[nodiscard]] const LogPosition& get_segment_end(size_t index) const;
+  [[nodiscard]] Segment* find_segment(const SegmentId& id);
+
+  FileSystem& files_;
+  const uint64_t segment_bytes_;
+  SegmentPool pool_;
+  std::optional<TailDamage> tail_damage_;
+
+  /// Held during a command, and while a repair replaces a file. Guards the members below it.
+  std::mutex write_mutex_;
+  std::mt19937_64 random_;
+  SnapshotFiles snapshot_files_;
+  std::optional<Snapshot> snapshot_;
+  std::shared_ptr<File> probe_file_;
+  std::shared_ptr<char> flush_buffer_;
+  uint64_t last_segment_sequence_ = 0;
+  bool is_modified_ = false;
+  Result<void> failure_;
+
+  /// Never held during I/O. Guards the members below it. Adding or removing a segment needs both mutexes.
+  mutable std::mutex mutex_;
+  std::deque<Segment> segments_;
+  LogPosition end_;
+  uint64_t flush_count_ = 0;
+
+  BatchIndex scrub_index_;
+  std::vector<Batch> repair_batches_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,123 @@
+#include <algorithm>
+
+#include "storage/file_access.h"
+#include "storage/log_store.h"
+
+namespace rwal {
+namespace {
+
+constexpr const char* kRepairName = "segment.repair";
+
+/// Writes a whole segment in pieces that are small enough for flushes to run between them.
+Result<void> write_segment(File& file, std::span<const Frame> flush, uint64_t segment_bytes) {
+  const auto buffer = allocate_blocks(segment_bytes);
+  encode_flush(flush, buffer.get());
+  std::fill(buffer.get() + get_flush_size(flush), buffer.get() + segment_bytes, 0);
+  const std::string_view bytes(buffer.get(), segment_bytes);
+  for (uint64_t offset = 0; offset < segment_bytes; offset += kExtentBytes) {
+    RWAL_RETURN_IF_ERROR(file.write_durably(offset, bytes.substr(offset, kExtentBytes)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> LogStore::scrub_step() {
+  RWAL_RETURN_IF_ERROR(find_deleted_files());
+  std::unique_lock lock(mutex_);
+  if (segments_.empty()) return {};
+  if (scrub_index_ >= end_.batch_index) scrub_index_ = {};
+  scrub_index_ = std::max(scrub_index_, segments_.front().start.batch_index);
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    if (segments_[index].is_damaged && segments_[index].start.batch_index <= scrub_index_) {
+      scrub_index_ = std::max(scrub_index_, get_segment_end(index).batch_index);
+    }
+  }
+  lock.unlock();
+  // A failed read marks its segment as damaged.
+  if (const auto batches = read_extent_at(scrub_index_ + 1)) scrub_index_ = batches->back().get_index();
+  return {};
+}
+
+Result<void> LogStore::find_deleted_files() {
+  std::unique_lock lock(mutex_);
+  const std::vector<uint64_t> ready_numbers = pool_.list_ready_files();
+  std::set<uint64_t> deleted(ready_numbers.begin(), ready_numbers.end());
+  for (const Segment& segment : segments_) deleted.insert(segment.file_number);
+  lock.unlock();
+  RWAL_ASSIGN_OR_RETURN(const auto names, files_.list_files());
+  for (const std::string& name : names) {
+    if (const auto file_number = parse_segment_name(name)) deleted.erase(*file_number);
+  }
+  if (deleted.empty()) return {};
+  const std::scoped_lock locks(write_mutex_, mutex_);
+  for (Segment& segment : segments_) segment.is_damaged |= deleted.contains(segment.file_number);
+  for (const uint64_t file_number : deleted) {
+    if (pool_.take_file(file_number)) RWAL_RETURN_IF_ERROR(pool_.return_file({file_number}));
+  }
+  return {};
+}
+
+Result<void> LogStore::repair_range(const DamagedRange& range, std::span<const Batch> batches) {
+  for (const Batch& batch : batches) {
+    if (batch.is_successor_of(range.start)) {
+      repair_batches_.clear();
+    } else if (repair_batches_.empty() || !batch.is_successor_of(repair_batches_.back().get_end())) {
+      return make_error(ErrorCode::kCorruption, "batch_index={} does not continue the repair",
+                        batch.get_index());
+    }
+    repair_batches_.push_back(batch);
+  }
+  if (batches.empty() || batches.back().get_index() < range.end.batch_index) return {};
+  const std::vector<Batch> copy = std::exchange(repair_batches_, {});
+  if (!copy.front().is_successor_of(range.start) || copy.back().get_end() != range.end) {
+    return make_error(ErrorCode::kCorruption, "the copy of batch_index={} belongs to another log",
+                      range.end.batch_index);
+  }
+  Result<void> result = replace_segment(range, copy);
+  if (!result) RWAL_RETURN_IF_ERROR(files_.remove_file(kRepairName));
+  return result;
+}
+
+Result<void> LogStore::replace_segment(const DamagedRange& range, std::span<const Batch> batches) {
+  // Requires `write_mutex_`, which keeps the result valid.
+  const auto find_damaged_segment = [&]() -> Result<Segment*> {
+    const std::lock_guard lock(mutex_);
+    for (size_t index = 0; index + 1 < segments_.size(); ++index) {
+      const auto has_same_file = [&](const Segment& other) {
+        return other.file_number == segments_[index].file_number;
+      };
+      if (DamagedRange{segments_[index].start, get_segment_end(index)} == range &&
+          std::count_if(segments_.begin(), segments_.end(), has_same_file) == 1) {
+        return &segments_[index];
+      }
+    }
+    return make_error(ErrorCode::kTrimmed, "no segment ends at batch_index={} any more",
+                      range.end.batch_index);
+  };
+  std::unique_lock write_lock(write_mutex_);
+  RWAL_ASSIGN_OR_RETURN(Segment * damaged, find_damaged_segment());
+  Segment repaired{{damaged->file_number, {damaged->id.sequence, random_()}, range.start}};
+  write_lock.unlock();
+
+  const std::vector<Frame> flush = plan_flush(repaired.id, 0, segment_bytes_, range.start, batches);
+  RWAL_ASSERT(flush.back().get_end() == range.end, "batch_index={} does not fit in its segment",
+              range.end.batch_index);
+  repaired.index_flush(flush, range.start);
+  RWAL_ASSIGN_OR_RETURN(repaired.file, create_empty_file(files_, kRepairName));
+  RWAL_RETURN_IF_ERROR(write_segment(*repaired.file, flush, segment_bytes_));
+
+  write_lock.lock();
+  RWAL_ASSIGN_OR_RETURN(damaged, find_damaged_segment());
+  if (damaged->id.sequence != repaired.id.sequence) return {};
+  // If this fails, the name may refer to either file, so no later flush can be trusted.
+  if (const auto renamed = rename_durably(files_, kRepairName, format_segment_name(repaired.file_number));
+      !renamed) {
+    return failure_ = renamed;
+  }
+  const std::lock_guard lock(mutex_);
+  *damaged = std::move(repaired);
+  return {};
+}
+
+}  // namespace rwal

@@ -1,0 +1,84 @@
+#include "storage/metadata_files.h"
+
+#include <algorithm>
+
+#include "format/codec.h"
+#include "storage/file_access.h"
+
+namespace rwal {
+namespace {
+
+constexpr const char* kIdentityName = "identity";
+constexpr const char* kNewIdentityName = "identity.new";
+
+/// Returns: u32 CRC32C of the body, u32 body size, body. The body is the u32 format version and `value`.
+template <typename Value>
+std::string encode_envelope(const Value& value) {
+  const std::string body = encode_value(kStorageFormatVersion) + encode_value(value);
+  return encode_value(compute_crc32c(body)) + encode_value(body);
+}
+
+template <typename Value>
+Result<Value> read_envelope(File& file, uint64_t offset, uint64_t size) {
+  RWAL_ASSIGN_OR_RETURN(SharedBytes bytes, read_range(file, offset, size));
+  Decoder decoder(std::move(bytes));
+  const auto checksum = decoder.read<uint32_t>();
+  const auto body = decoder.read<SharedBytes>();
+  if (body.size() < sizeof kStorageFormatVersion || compute_crc32c(body.view()) != checksum) {
+    return make_error(ErrorCode::kCorruption, "checksum mismatch at byte_offset={}", offset);
+  }
+  if (const auto version = Decoder(body).read<uint32_t>(); version != kStorageFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "format_version={}, expected {}", version,
+                      kStorageFormatVersion);
+  }
+  return decode_value<Value>(body.slice(sizeof kStorageFormatVersion));
+}
+
+}  // namespace
+
+Result<std::optional<StoreIdentity>> read_identity(FileSystem& files) {
+  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
+  if (std::find(names.begin(), names.end(), kIdentityName) == names.end()) {
+    if (std::none_of(names.begin(), names.end(), parse_segment_name)) return std::nullopt;
+    return make_error(ErrorCode::kCorruption, "the data directory has segments but no identity file");
+  }
+  RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(kIdentityName));
+  auto identity = read_envelope<StoreIdentity>(*file, 0, kBlockBytes);
+  if (!identity) identity = read_envelope<StoreIdentity>(*file, kBlockBytes, kBlockBytes);
+  if (!identity)
+    return make_error(identity.error().code, "cannot read the identity file: {}", identity.error().message);
+  return *identity;
+}
+
+Result<void> write_identity(FileSystem& files, const StoreIdentity& identity) {
+  std::string block = encode_envelope(identity);
+  block.resize(kBlockBytes);
+  RWAL_ASSIGN_OR_RETURN(const auto file, create_empty_file(files, kNewIdentityName));
+  // No other node can repair this file, so it holds two copies.
+  RWAL_RETURN_IF_ERROR(write_padded(*file, 0, block + block, 2 * kBlockBytes));
+  return rename_durably(files, kNewIdentityName, kIdentityName);
+}
+
+Result<StoredSnapshot> SnapshotFiles::open(FileSystem& files, uint64_t reserved_bytes) {
+  StoredSnapshot newest;
+  for (size_t index = 0; index < files_.size(); ++index) {
+    RWAL_ASSIGN_OR_RETURN(files_[index], files.open_file(fmt::format("snapshot-{}", index)));
+    RWAL_ASSIGN_OR_RETURN(const uint64_t size, files_[index]->get_size());
+    if (size == 0 && reserved_bytes > 0)
+      RWAL_RETURN_IF_ERROR(write_padded(*files_[index], 0, {}, reserved_bytes));
+    auto stored = read_envelope<StoredSnapshot>(*files_[index], 0, round_down_to_block(size));
+    if (!stored && stored.error().code != ErrorCode::kCorruption) return make_error(stored.error());
+    if (stored && stored->save_count > newest.save_count) newest = std::move(*stored);
+  }
+  save_count_ = newest.save_count;
+  RWAL_RETURN_IF_ERROR(files.sync_directory());
+  return newest;
+}
+
+Result<void> SnapshotFiles::save(StoredSnapshot stored) {
+  stored.save_count = ++save_count_;
+  const std::string bytes = encode_envelope(stored);
+  return write_padded(*files_[save_count_ % files_.size()], 0, bytes, round_up_to_block(bytes.size()));
+}
+
+}  // namespace rwal

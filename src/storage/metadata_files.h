@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "storage/segment.h"
+
+namespace rwal {
+
+/// The contents of the `identity` file.
+struct StoreIdentity {
+  LogId log_id;
+  uint64_t segment_bytes = 0;
+};
+
+/// Returns nothing if the directory holds no log.
+Result<std::optional<StoreIdentity>> read_identity(FileSystem& files);
+/// Atomically creates or replaces the identity.
+Result<void> write_identity(FileSystem& files, const StoreIdentity& identity);
+
+struct StoredSnapshot {
+  uint64_t save_count = 0;
+  std::optional<Snapshot> snapshot;
+  /// A segment with a sequence up to this one is part of the log only if `segments` lists it.
+  uint64_t last_segment_sequence = 0;
+  /// Only the segment at which recovery starts has an index, and the scan starts at its last entry.
+  std::vector<SegmentRecord> segments;
+  LogPosition durable_end;  ///< The log is damaged if it ends before this committed position.
+};
+
+/// Two files that are overwritten in turn, so that saving is one flush and a torn write loses nothing.
+class SnapshotFiles {
+ public:
+  /// Returns the newest intact snapshot, or an empty one. Files are prewritten to `reserved_bytes`.
+  Result<StoredSnapshot> open(FileSystem& files, uint64_t reserved_bytes);
+  Result<void> save(StoredSnapshot stored);
+
+ private:
+  std::array<std::shared_ptr<File>, 2> files_;
+  uint64_t save_count_ = 0;
+};
+
+}  // namespace rwal

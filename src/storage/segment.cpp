@@ -1,0 +1,96 @@
+#include "storage/segment.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "storage/file_access.h"
+
+namespace rwal {
+namespace {
+
+constexpr std::string_view kSegmentPrefix = "segment-";
+
+}  // namespace
+
+void Segment::index_flush(std::span<const Frame> flush, const LogPosition& previous_end) {
+  if (const FrameHeader& first = flush.front().header; first.start != previous_end || index.empty()) {
+    truncate_index(first.start);
+    index.push_back({first.file_offset, first.start});
+  }
+  for (const Frame& frame : flush) {
+    if (frame.header.file_offset >= index.back().file_offset + kExtentBytes) {
+      index.push_back({frame.header.file_offset, frame.header.start});
+    }
+  }
+  end_offset = flush.back().header.get_next_offset();
+}
+
+void Segment::truncate_index(const LogPosition& end) {
+  while (!index.empty() && index.back().start.batch_index > end.batch_index) index.pop_back();
+}
+
+Extent find_extent(const Segment& segment, const LogPosition& end, ReadStart start) {
+  const auto next =
+      std::partition_point(segment.index.begin(), segment.index.end(),
+                           [&](const IndexEntry& entry) { return !is_within(start, entry.start); });
+  return {segment.file, segment.id, *std::prev(next),
+          next == segment.index.end() ? IndexEntry{segment.end_offset, end} : *next};
+}
+
+Result<std::vector<Batch>> read_extent(const Extent& extent) {
+  const uint64_t start_offset = extent.first.file_offset;
+  if (extent.file == nullptr) {
+    return make_error(ErrorCode::kCorruption, "the file of segment_sequence={} is lost",
+                      extent.segment.sequence);
+  }
+  RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes,
+                        read_range(*extent.file, start_offset, extent.next.file_offset - start_offset));
+  std::vector<Batch> batches;
+  LogPosition end = extent.first.start;
+  for (uint64_t offset = start_offset; end != extent.next.start;) {
+    RWAL_ASSIGN_OR_RETURN(Frame frame, parse_frame(bytes.slice(std::min(offset - start_offset, bytes.size())),
+                                                   extent.segment, offset));
+    if (frame.header.start != end) {
+      return make_error(ErrorCode::kCorruption,
+                        "segment_sequence={} does not continue batch_index={} at byte_offset={}",
+                        extent.segment.sequence, end.batch_index, offset);
+    }
+    offset = frame.header.get_next_offset();
+    for (auto batch = frame.batches.begin(); batch != frame.batches.end() && end != extent.next.start;
+         ++batch) {
+      end = batch->get_end();
+      batches.push_back(std::move(*batch));
+    }
+  }
+  return batches;
+}
+
+Result<void> build_index(Segment& segment, const LogPosition& end, uint64_t segment_bytes) {
+  FlushScanner scanner(segment.file.get(), segment.id, segment_bytes);
+  segment.end_offset = 0;
+  for (LogPosition position = segment.start;;) {
+    RWAL_ASSIGN_OR_RETURN(const std::vector<Frame> flush, scanner.read_flush(segment.end_offset));
+    segment.index_flush(flush, position);
+    position = flush.back().get_end();
+    for (const Frame& frame : flush) {
+      if (std::any_of(frame.batches.begin(), frame.batches.end(),
+                      [&](const Batch& batch) { return batch.get_end() == end; })) {
+        segment.truncate_index(end);
+        return {};
+      }
+    }
+  }
+}
+
+std::string format_segment_name(uint64_t file_number) {
+  return fmt::format("{}{:04}", kSegmentPrefix, file_number);
+}
+
+std::optional<uint64_t> parse_segment_name(std::string_view name) {
+  if (!name.starts_with(kSegmentPrefix)) return std::nullopt;
+  uint64_t file_number = 0;
+  std::from_chars(name.data() + kSegmentPrefix.size(), name.data() + name.size(), file_number);
+  return format_segment_name(file_number) == name ? std::optional(file_number) : std::nullopt;
+}
+
+}  // namespace rwal

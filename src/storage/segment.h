@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "format/storage_messages.h"
+#include "storage/frame.h"
+
+namespace rwal {
+
+/// The frame at `file_offset` continues the log from `start`. Its batches, and those of later frames, are
+/// part of the log only up to the `start` of the next entry.
+struct IndexEntry {
+  uint64_t file_offset = 0;
+  LogPosition start;
+};
+
+/// What a snapshot records about a segment.
+struct SegmentRecord {
+  uint64_t file_number = 0;
+  SegmentId id;
+  LogPosition start;              ///< The segment ends where the next one starts.
+  std::vector<IndexEntry> index;  ///< Empty until the segment has been written or scanned.
+};
+
+struct Segment : SegmentRecord {
+  std::shared_ptr<File> file;  ///< Null if the file is lost.
+  /// All frames are before this offset. The next flush of the current segment goes here.
+  uint64_t end_offset = 0;
+  bool is_damaged = false;
+
+  /// Adds `flush`, which followed the log's end `previous_end`, to the index.
+  void index_flush(std::span<const Frame> flush, const LogPosition& previous_end);
+  /// Removes the index entries that start after `end`.
+  void truncate_index(const LogPosition& end);
+};
+
+/// A part of a segment that can be read and verified by itself.
+struct Extent {
+  std::shared_ptr<File> file;
+  SegmentId segment;
+  IndexEntry first;
+  IndexEntry next;
+};
+
+/// Returns the extent that holds `start`. `segment` must be indexed, hold `start` and end at `end`.
+Extent find_extent(const Segment& segment, const LogPosition& end, ReadStart start);
+/// Fails unless the batches form the checksum chain from the extent's start to its end.
+Result<std::vector<Batch>> read_extent(const Extent& extent);
+/// Scans `segment`, which is not the current one and ends at `end`, and sets its index.
+Result<void> build_index(Segment& segment, const LogPosition& end, uint64_t segment_bytes);
+
+std::string format_segment_name(uint64_t file_number);
+std::optional<uint64_t> parse_segment_name(std::string_view name);
+
+}  // namespace rwal

@@ -1,0 +1,118 @@
+#include "support/memory_file_system.h"
+
+#include <algorithm>
+
+namespace rwal {
+
+class MemoryFileSystem::MemoryFile final : public File {
+ public:
+  MemoryFile(MemoryFileSystem& files, std::shared_ptr<std::string> content)
+      : files_(files), content_(std::move(content)) {}
+
+  Result<void> read(uint64_t offset, std::span<char> buffer) override {
+    if (offset + buffer.size() > content_->size()) {
+      return make_error(ErrorCode::kIoError, "read at byte_offset={} exceeds file_bytes={}", offset,
+                        content_->size());
+    }
+    content_->copy(buffer.data(), buffer.size(), offset);
+    return {};
+  }
+  Result<void> write_durably(uint64_t offset, std::string_view bytes) override {
+    return files_.write(*content_, offset, bytes);
+  }
+  Result<uint64_t> get_size() override { return content_->size(); }
+
+ private:
+  MemoryFileSystem& files_;
+  std::shared_ptr<std::string> content_;
+};
+
+void MemoryFileSystem::lose_power() {
+  names_ = {names_[random_() % names_.size()]};
+  remaining_operation_count_.reset();
+  has_failed_ = false;
+}
+
+void MemoryFileSystem::delete_file(const std::string& name) {
+  for (Names& names : names_) names.erase(name);
+}
+
+uint64_t MemoryFileSystem::get_total_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [name, content] : names_.back()) total_bytes += content->size();
+  return total_bytes;
+}
+
+MemoryFileSystem::Image MemoryFileSystem::save_image() const {
+  Image image;
+  for (const auto& [name, content] : names_.back()) image[name] = *content;
+  return image;
+}
+
+void MemoryFileSystem::restore_image(const Image& image) {
+  names_.assign(1, {});
+  for (const auto& [name, content] : image) names_.back()[name] = std::make_shared<std::string>(content);
+}
+
+Result<std::vector<std::string>> MemoryFileSystem::list_files() {
+  std::vector<std::string> names;
+  for (const auto& [name, content] : names_.back()) names.push_back(name);
+  return names;
+}
+
+Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& name) {
+  if (!names_.back().contains(name)) {
+    RWAL_RETURN_IF_ERROR(begin_operation());
+    change_names()[name] = std::make_shared<std::string>();
+  }
+  return std::make_shared<MemoryFile>(*this, names_.back().at(name));
+}
+
+Result<void> MemoryFileSystem::rename_file(const std::string& old_name, const std::string& new_name) {
+  RWAL_RETURN_IF_ERROR(begin_operation());
+  if (!names_.back().contains(old_name))
+    return make_error(ErrorCode::kIoError, "file={} does not exist", old_name);
+  Names& names = change_names();
+  names[new_name] = names.extract(old_name).mapped();
+  return {};
+}
+
+Result<void> MemoryFileSystem::remove_file(const std::string& name) {
+  RWAL_RETURN_IF_ERROR(begin_operation());
+  if (names_.back().contains(name)) change_names().erase(name);
+  return {};
+}
+
+Result<void> MemoryFileSystem::sync_directory() {
+  RWAL_RETURN_IF_ERROR(begin_operation());
+  names_.erase(names_.begin(), names_.end() - 1);
+  return {};
+}
+
+Result<void> MemoryFileSystem::begin_operation() {
+  has_failed_ |= remaining_operation_count_ && (*remaining_operation_count_)-- == 0;
+  if (has_failed_) return make_error(ErrorCode::kIoError, "injected I/O failure");
+  return {};
+}
+
+Result<void> MemoryFileSystem::write(std::string& content, uint64_t offset, std::string_view bytes) {
+  constexpr size_t kSectorBytes = 512;
+  RWAL_ASSERT((offset | bytes.size() | reinterpret_cast<uintptr_t>(bytes.data())) % kBlockBytes == 0,
+              "write of byte_count={} at byte_offset={} is not aligned", bytes.size(), offset);
+  const uint64_t growth_bytes = subtract_saturating(offset + bytes.size(), content.size());
+  if (growth_bytes > 0 && get_total_bytes() + growth_bytes > capacity_bytes_) {
+    return make_error(ErrorCode::kNoSpace, "the file system is full at capacity_bytes={}", capacity_bytes_);
+  }
+  if (has_failed_) return begin_operation();
+  Result<void> result = begin_operation();
+  content.resize(content.size() + growth_bytes);
+  // A failed write stores none, some or all of its sectors.
+  const uint64_t stored_quarters = result ? 4 : random_() % 5;
+  const size_t piece_bytes = stored_quarters == 4 ? bytes.size() : kSectorBytes;
+  for (size_t done = 0; done < bytes.size(); done += piece_bytes) {
+    if (random_() % 4 < stored_quarters) bytes.copy(content.data() + offset + done, piece_bytes, done);
+  }
+  return result;
+}
+
+}  // namespace rwal

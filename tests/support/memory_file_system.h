@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+
+#include "io/file_system.h"
+
+namespace rwal {
+
+/// A deterministic data directory in memory, with injectable faults. Not thread-safe.
+class MemoryFileSystem final : public FileSystem {
+ public:
+  using Image = std::map<std::string, std::string>;
+
+  explicit MemoryFileSystem(uint64_t seed) : random_(seed) {}
+
+  /// Lets `operation_count` more changes succeed. The next one fails, torn if it is a write, and so do all
+  /// changes after it until `lose_power`.
+  void fail_after(uint64_t operation_count) { remaining_operation_count_ = operation_count; }
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  /// Undoes a random suffix of the unsynced changes of names, and ends a failure.
+  void lose_power();
+  /// Writes that grow all files beyond `capacity_bytes` fail with kNoSpace.
+  void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+
+  /// Gives access for corrupting a file.
+  std::string& get_bytes(const std::string& name) { return *names_.back().at(name); }
+  /// Removes a name durably, as an operator would.
+  void delete_file(const std::string& name);
+  [[nodiscard]] uint64_t get_total_bytes() const;
+  [[nodiscard]] Image save_image() const;
+  void restore_image(const Image& image);
+
+  Result<std::vector<std::string>> list_files() override;
+  Result<std::shared_ptr<File>> open_file(const std::string& name) override;
+  Result<void> rename_file(const std::string& old_name, const std::string& new_name) override;
+  Result<void> remove_file(const std::string& name) override;
+  Result<void> sync_directory() override;
+
+ private:
+  class MemoryFile;
+  using Names = std::map<std::string, std::shared_ptr<std::string>>;
+
+  Result<void> begin_operation();
+  Names& change_names() { return names_.emplace_back(Names(names_.back())); }
+  Result<void> write(std::string& content, uint64_t offset, std::string_view bytes);
+
+  std::mt19937_64 random_;
+  /// The durable directory, then its state after each unsynced change.
+  std::vector<Names> names_{1};
+  std::optional<uint64_t> remaining_operation_count_;
+  bool has_failed_ = false;
+  uint64_t capacity_bytes_ = UINT64_MAX;
+};
+
+}  // namespace rwal
