@@ -15,6 +15,10 @@ namespace rwal {
 
 using Tcp = asio::ip::tcp;
 using Socket = asio::basic_stream_socket<Tcp, Executor>;
+using Acceptor = asio::basic_socket_acceptor<Tcp, Executor>;
+
+/// Binds `acceptor` to HOST:PORT, starts to listen, and returns the port.
+Result<uint16_t> open_listener(Acceptor& acceptor, const std::string& address);
 
 /// Splits HOST:PORT or [HOST]:PORT.
 std::pair<std::string, std::string> split_address(const std::string& address);

@@ -17,6 +17,13 @@ std::string read_subject_field(const X509* certificate, int field_id) {
   return {bytes, bytes + ASN1_STRING_length(value)};
 }
 
+Result<void> check_loaded(int status, std::string_view key, const std::string& path) {
+  if (status == 1) return {};
+  return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", key, path, take_openssl_error());
+}
+
+}  // namespace
+
 Result<Identity> read_identity(const X509* certificate, ErrorCode error_code) {
   const auto role = parse_access_role(read_subject_field(certificate, NID_organizationalUnitName));
   std::string name = read_subject_field(certificate, NID_commonName);
@@ -25,13 +32,6 @@ Result<Identity> read_identity(const X509* certificate, ErrorCode error_code) {
                       role.error().message);
   return Identity{read_subject_field(certificate, NID_organizationName), *role, std::move(name)};
 }
-
-Result<void> check_loaded(int status, std::string_view key, const std::string& path) {
-  if (status == 1) return {};
-  return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", key, path, take_openssl_error());
-}
-
-}  // namespace
 
 Result<TlsContext> load_tls_context(const TlsOptions& options,
                                     const std::optional<Identity>& expected_identity) {

@@ -21,6 +21,9 @@ struct TlsContext {
 Result<TlsContext> load_tls_context(const TlsOptions& options,
                                     const std::optional<Identity>& expected_identity);
 
+/// Fails with `error_code` if the subject of `certificate` has no valid role.
+Result<Identity> read_identity(const X509* certificate, ErrorCode error_code);
+
 /// One side of a mutual TLS 1.3 connection. It transforms bytes in memory and performs no I/O, so one system
 /// call can carry many TLS records. Not thread-safe.
 class TlsSession {

@@ -68,22 +68,7 @@ class TcpTransport final : public Transport {
     if (const auto connection = table_.find_connection(id)) connection->request_close();
   }
 
-  Result<uint16_t> listen(const std::string& address) override {
-    try {
-      const auto [host, port] = split_address(address);
-      const Tcp::endpoint endpoint = *Tcp::resolver(acceptor_.get_executor())
-                                          .resolve(host, port, Tcp::resolver::numeric_service)
-                                          .begin();
-      acceptor_.open(endpoint.protocol());
-      acceptor_.set_option(Tcp::acceptor::reuse_address(true));
-      acceptor_.bind(endpoint);
-      acceptor_.listen(kListenBacklog);
-      return acceptor_.local_endpoint().port();
-    } catch (const boost::system::system_error& error) {
-      return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
-                        error.code().message());
-    }
-  }
+  Result<uint16_t> listen(const std::string& address) override { return open_listener(acceptor_, address); }
 
   void start_accepting() override {
     asio::post(acceptor_.get_executor(), [this] { accept_connection(); });
@@ -193,7 +178,7 @@ class TcpTransport final : public Transport {
   ConnectionTable table_;
   const std::vector<std::unique_ptr<NetworkThread>> threads_;
 
-  Tcp::acceptor acceptor_;
+  Acceptor acceptor_;
   asio::steady_timer accept_timer_;
   size_t accepted_count_ = 0;
 
@@ -203,6 +188,22 @@ class TcpTransport final : public Transport {
 };
 
 }  // namespace
+
+Result<uint16_t> open_listener(Acceptor& acceptor, const std::string& address) {
+  try {
+    const auto [host, port] = split_address(address);
+    const Tcp::endpoint endpoint =
+        *Tcp::resolver(acceptor.get_executor()).resolve(host, port, Tcp::resolver::numeric_service).begin();
+    acceptor.open(endpoint.protocol());
+    acceptor.set_option(Tcp::acceptor::reuse_address(true));
+    acceptor.bind(endpoint);
+    acceptor.listen(kListenBacklog);
+    return acceptor.local_endpoint().port();
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
+                      error.code().message());
+  }
+}
 
 Result<std::unique_ptr<Transport>> Transport::create(TransportOptions options, EventHandler handler) {
   if (options.thread_count == 0)
