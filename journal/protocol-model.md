@@ -18,5 +18,7 @@ rules. The code has all four, and the check must still fit in about a minute.
 - **Stop rules are checked in both directions.** With at most one lost disk none may apply. With two, they must still
   protect earlier epochs and every entry that a node knows to be committed.
 
+One larger search (three epochs, one append, one restart that may lose the disk) passed: 50.4 million states in 195 s.
+
 Wrong guess: that two epochs would expose a change of standby after the activation request. The wrong membership does harm
 only when a third epoch selects a log from it.
