@@ -1,0 +1,22 @@
+# `cpack --config build/CPackConfig.cmake` writes build/rwal_<version>_<architecture>.deb.
+include(GNUInstallDirs)
+install(TARGETS rwal_cli)
+install(FILES rwal@.service DESTINATION lib/systemd/system)
+install(FILES cluster.toml monitoring/alerts.yml monitoring/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/rwal)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The rwal developers")
+set(CPACK_PACKAGE_DESCRIPTION "Server, command-line tool and client libraries.")
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+# `rwal dev` starts etcd, and the C++ headers include tl::expected.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, libexpected-dev")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+include(CPack)

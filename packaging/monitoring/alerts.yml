@@ -1,0 +1,70 @@
+# Prometheus alert rules. Scrape all nodes of one log in one job whose name starts with "rwal".
+# docs/operations.md says what to do for each alert.
+groups:
+  - name: rwal
+    rules:
+      - alert: RwalNotWritable
+        expr: count by (job) (up{job=~"rwal.*"}) unless on (job) rwal_writable == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: No node of the log accepts commits.}
+      - alert: RwalNodeStopped
+        expr: max by (job, instance) (rwal_node_info{role="stopped"})
+        labels: {severity: critical}
+        annotations: {summary: A node has stopped to protect its data.}
+      - alert: RwalLogNearlyFull
+        expr: >-
+          max by (job) (rwal_log_held_bytes / rwal_log_budget_bytes > 0.8
+          or rwal_log_held_bytes / rwal_log_budget_bytes > 0.6 and rwal_log_until_full_seconds < 60)
+        labels: {severity: critical}
+        annotations: {summary: A consumer or the archive holds most of log_budget.}
+      - alert: RwalCommitsRefused
+        expr: sum by (job, reason) (rate(rwal_refused_commits_total{reason=~"overloaded|log_full|no_space|too_large"}[1m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: The primary refuses commits.}
+      - alert: RwalCannotFailOver
+        expr: max by (job) (rwal_can_fail_over) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: The loss of one more node would stop commits.}
+      - alert: RwalNodeDown
+        expr: up{job=~"rwal.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: A node does not answer scrapes.}
+      - alert: RwalNodeNotSynchronized
+        expr: rwal_synchronized == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: A node does not keep up with the primary.}
+      - alert: RwalSlowCommits
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(rwal_commit_latency_seconds_bucket[1m]))) > 0.016
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: The p99 commit latency exceeds 16 ms.}
+      - alert: RwalSlowFlushes
+        expr: histogram_quantile(0.99, rate(rwal_flush_latency_seconds_bucket[1m])) > 0.008
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: The p99 flush latency of a node exceeds 8 ms.}
+      - alert: RwalFrequentEpochChanges
+        expr: max by (job) (changes(rwal_epoch[10m])) > 6
+        labels: {severity: warning}
+        annotations: {summary: The epoch changed more than 6 times in 10 minutes.}
+      - alert: RwalDamageRepaired
+        expr: rwal_repairs_total > 0 unless rwal_repairs_total == rwal_repairs_total offset 1h
+        labels: {severity: warning}
+        annotations: {summary: A node repaired damaged data in the last hour.}
+      - alert: RwalArchiveStalled
+        expr: (max by (job) (rwal_archived_lsn) > 0) < max by (job) (rwal_commit_lsn offset 1m)
+        labels: {severity: warning}
+        annotations: {summary: Commits that are older than a minute are not archived.}
+      - alert: RwalArchiveOverridden
+        expr: max by (job) (rwal_archive_overridden) == 1
+        labels: {severity: warning}
+        annotations: {summary: Commits may be discarded without being archived.}
+      - alert: RwalProblemReported
+        expr: rwal_problems > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: A node has reported a problem for 5 minutes.}

@@ -1,0 +1,119 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy log at peak load
+    interval: 15s
+    input_series:
+      - {series: 'up{job="rwal", instance="a"}', values: 1+0x40}
+      - {series: 'rwal_writable{job="rwal", instance="a"}', values: 1+0x40}
+      - {series: 'rwal_writable{job="rwal", instance="b"}', values: 0+0x40}
+      - {series: 'rwal_can_fail_over{job="rwal", instance="a"}', values: 1+0x40}
+      - {series: 'rwal_can_fail_over{job="rwal", instance="b"}', values: 0+0x40}
+      - {series: 'rwal_synchronized{job="rwal", instance="a"}', values: 1+0x40}
+      - {series: 'rwal_node_info{job="rwal", instance="a", role="primary"}', values: 1+0x40}
+      - {series: 'rwal_problems{job="rwal", instance="a"}', values: 0+0x40}
+      - {series: 'rwal_epoch{job="rwal", instance="a"}', values: 1+0x10 2+0x30}
+      - {series: 'rwal_refused_commits_total{job="rwal", instance="a", reason="log_full"}', values: 7+0x40}
+      - {series: 'rwal_repairs_total{job="rwal", instance="a"}', values: 0+0x40}
+      - {series: 'rwal_commit_lsn{job="rwal", instance="a"}', values: 100+100x40}
+      - {series: 'rwal_archived_lsn{job="rwal", instance="a"}', values: 90+100x40}
+      - {series: 'rwal_archive_overridden{job="rwal", instance="a"}', values: 0+0x40}
+      - {series: 'rwal_log_budget_bytes{job="rwal", instance="a"}', values: 100+0x40}
+      - {series: 'rwal_log_held_bytes{job="rwal", instance="a"}', values: 20+0x40}
+      - {series: 'rwal_log_until_full_seconds{job="rwal", instance="a"}', values: 15+0x40}
+      - {series: 'rwal_commit_latency_seconds_bucket{job="rwal", instance="a", le="0.002"}', values: 0+100x40}
+      - {series: 'rwal_commit_latency_seconds_bucket{job="rwal", instance="a", le="0.064"}', values: 0+100x40}
+      - {series: 'rwal_commit_latency_seconds_bucket{job="rwal", instance="a", le="+Inf"}', values: 0+100x40}
+      - {series: 'rwal_flush_latency_seconds_bucket{job="rwal", instance="a", le="0.002"}', values: 0+100x40}
+      - {series: 'rwal_flush_latency_seconds_bucket{job="rwal", instance="a", le="0.064"}', values: 0+100x40}
+      - {series: 'rwal_flush_latency_seconds_bucket{job="rwal", instance="a", le="+Inf"}', values: 0+100x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+  - name: a log without an archive
+    interval: 15s
+    input_series:
+      - {series: 'rwal_commit_lsn{job="rwal", instance="a"}', values: 100+100x40}
+      - {series: 'rwal_archived_lsn{job="rwal", instance="a"}', values: 0+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+  - name: all nodes are down
+    interval: 15s
+    input_series:
+      - {series: 'up{job="rwal", instance="a"}', values: 0+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="RwalNotWritable"}', value: 1}
+          - {labels: '{alertname="RwalNodeDown"}', value: 1}
+  - name: a stop rule applied
+    interval: 15s
+    input_series:
+      - {series: 'up{job="rwal", instance="a"}', values: 1+0x40}
+      - {series: 'rwal_writable{job="rwal", instance="a"}', values: 0+0x40}
+      - {series: 'rwal_can_fail_over{job="rwal", instance="a"}', values: 0+0x40}
+      - {series: 'rwal_synchronized{job="rwal", instance="a"}', values: 0+0x40}
+      - {series: 'rwal_problems{job="rwal", instance="a"}', values: 1+0x40}
+      - {series: 'rwal_node_info{job="rwal", instance="a", role="stopped"}', values: 1+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="RwalNotWritable"}', value: 1}
+          - {labels: '{alertname="RwalNodeStopped"}', value: 1}
+          - {labels: '{alertname="RwalCannotFailOver"}', value: 1}
+          - {labels: '{alertname="RwalNodeNotSynchronized"}', value: 1}
+          - {labels: '{alertname="RwalProblemReported"}', value: 1}
+  - name: a failing disk
+    interval: 15s
+    input_series:
+      - {series: 'rwal_commit_latency_seconds_bucket{job="rwal", instance="a", le="0.002"}', values: 0+50x40}
+      - {series: 'rwal_commit_latency_seconds_bucket{job="rwal", instance="a", le="0.064"}', values: 0+100x40}
+      - {series: 'rwal_commit_latency_seconds_bucket{job="rwal", instance="a", le="+Inf"}', values: 0+100x40}
+      - {series: 'rwal_flush_latency_seconds_bucket{job="rwal", instance="a", le="0.002"}', values: 0+50x40}
+      - {series: 'rwal_flush_latency_seconds_bucket{job="rwal", instance="a", le="0.064"}', values: 0+100x40}
+      - {series: 'rwal_flush_latency_seconds_bucket{job="rwal", instance="a", le="+Inf"}', values: 0+100x40}
+      - {series: 'rwal_epoch{job="rwal", instance="a"}', values: 1+1x40}
+      - {series: 'rwal_repairs_total{job="rwal", instance="a"}', values: 1+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="RwalSlowCommits"}', value: 1}
+          - {labels: '{alertname="RwalSlowFlushes"}', value: 1}
+          - {labels: '{alertname="RwalFrequentEpochChanges"}', value: 1}
+          - {labels: '{alertname="RwalDamageRepaired"}', value: 1}
+  - name: the log fills quickly
+    interval: 15s
+    input_series:
+      - {series: 'rwal_log_budget_bytes{job="rwal", instance="a"}', values: 100+0x40}
+      - {series: 'rwal_log_held_bytes{job="rwal", instance="a"}', values: 65+0x40}
+      - {series: 'rwal_log_until_full_seconds{job="rwal", instance="a"}', values: 10+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="RwalLogNearlyFull"}', value: 1}
+  - name: an archive outage has filled the log
+    interval: 15s
+    input_series:
+      - {series: 'rwal_log_budget_bytes{job="rwal", instance="a"}', values: 100+0x40}
+      - {series: 'rwal_log_held_bytes{job="rwal", instance="a"}', values: 95+0x40}
+      - {series: 'rwal_log_until_full_seconds{job="rwal", instance="a"}', values: 1000+0x40}
+      - {series: 'rwal_commit_lsn{job="rwal", instance="a"}', values: 100+0x40}
+      - {series: 'rwal_archived_lsn{job="rwal", instance="a"}', values: 5+0x40}
+      - {series: 'rwal_refused_commits_total{job="rwal", instance="a", reason="log_full"}', values: 0+9x40}
+      - {series: 'rwal_archive_overridden{job="rwal", instance="a"}', values: 1+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="RwalLogNearlyFull"}', value: 1}
+          - {labels: '{alertname="RwalArchiveStalled"}', value: 1}
+          - {labels: '{alertname="RwalCommitsRefused"}', value: 1}
+          - {labels: '{alertname="RwalArchiveOverridden"}', value: 1}
