@@ -1,0 +1,106 @@
+"""The Python package, and through it the C API and the threaded client."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+import rwal
+
+TIMEOUT = 30.0
+NODES = ("n1", "n2", "n3")
+
+
+@pytest.fixture
+def client(config_path):
+    with rwal.Client.connect(rwal.ClientOptions(config_path=config_path), TIMEOUT) as connected:
+        yield connected
+
+
+def signal_nodes(config_path, nodes, signal_number):
+    for node in nodes:
+        os.kill(int(config_path.with_name(f"{node}.pid").read_text()), signal_number)
+
+
+@pytest.mark.parametrize("node", NODES)
+def test_commits_appear_once_and_in_order_when_node_is_killed(client, config_path, node):
+    commits = [[b"%d" % index, b"", b"\0\xff"] for index in range(20_000)]
+
+    def generate_commits():
+        yield from commits[:10_000]
+        signal_nodes(config_path, [node], signal.SIGKILL)
+        yield from commits[10_000:]
+
+    reader = client.open_reader(from_lsn=3, to_lsn=len(commits) - 1)
+    outcomes = list(client.open_writer().commit_all(generate_commits(), TIMEOUT))
+    assert outcomes == [rwal.Confirmed(lsn) for lsn in range(1, len(commits) + 1)]
+    assert list(reader) == [rwal.Commit(lsn, records) for lsn, records in enumerate(commits, 1)][2:-1]
+
+
+def test_unknown_outcome_is_resolved_after_its_writer_has_closed(client, config_path):
+    with client.open_writer(timeout=TIMEOUT) as writer:
+        signal_nodes(config_path, NODES, signal.SIGSTOP)
+        unknown = writer.commit_records([b"first"], timeout=0.5)
+        signal_nodes(config_path, NODES, signal.SIGCONT)
+        last_lsn = writer.commit_records([b"second"], TIMEOUT).lsn
+    expected_type = {1: rwal.Refused, 2: rwal.Confirmed}[last_lsn]
+    assert isinstance(client.resolve_commit(unknown.commit_id, TIMEOUT), expected_type)
+
+
+def test_named_writer_needs_reset_and_can_be_fenced(client):
+    writer = client.open_writer("engine", timeout=TIMEOUT)
+    outcomes = writer.commit_all([[bytes(2 << 20)], [b"dependent"]], TIMEOUT)
+    assert [outcome.reason for outcome in outcomes] == ["too_large", "predecessor_failed"]
+    assert writer.reset(TIMEOUT) == 0
+    assert writer.commit_records([b"a"], TIMEOUT) == rwal.Confirmed(1)
+    writer.advance_checkpoint("engine", 1, TIMEOUT)
+
+    assert client.open_writer("engine", timeout=TIMEOUT).get_start_lsn() == 1
+    assert writer.commit_records([b"b"], TIMEOUT).reason == "writer_fenced"
+    with pytest.raises(rwal.Error, match="writer_fenced"):
+        writer.advance_checkpoint("engine", 1, TIMEOUT)
+
+
+def test_consumers_are_advanced_listed_and_removed(client):
+    list(client.open_writer().commit_all([[b"a"], [b"b"]], TIMEOUT))
+    assert client.advance_checkpoint("audit", 2, TIMEOUT) == range(1, 3)
+    with pytest.raises(rwal.Error, match="invalid_argument"):
+        client.advance_checkpoint("audit", 3, TIMEOUT)
+    assert client.list_consumers(TIMEOUT) == {"audit": 2}
+    assert not client.is_checkpoint_requested()
+    client.remove_consumer("audit", TIMEOUT)
+    assert client.list_consumers(TIMEOUT) == {}
+
+
+def test_invalid_arguments_raise_and_lose_no_outcome(client):
+    writer = client.open_writer()
+    outcomes = writer.commit_all([[b"valid"], ["text"]], TIMEOUT)
+    assert next(outcomes) == rwal.Confirmed(1)
+    with pytest.raises(TypeError):
+        next(outcomes)
+    with pytest.raises(ValueError, match="lsn=-1"):
+        client.advance_checkpoint("audit", -1)
+    with pytest.raises(ValueError, match="null character"):
+        client.open_writer("engine\0suffix")
+    with pytest.raises(rwal.Error, match="not_found"):
+        client.open_reader(node="n9")
+    writer.close()
+    with pytest.raises(rwal.Error, match="closed"):
+        writer.commit_records([b"late"])
+
+
+def test_asyncio_client_pipelines_and_loses_no_commit_to_cancellation(config_path):
+    async def run_client():
+        async with await rwal.AsyncClient.connect(rwal.ClientOptions(config_path=config_path)) as client:
+            async with await client.open_reader(to_lsn=100) as reader:
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(anext(reader), 0.01)
+                async with await client.open_writer() as writer:
+                    futures = [writer.submit_commit([b"%d" % lsn], TIMEOUT) for lsn in range(1, 101)]
+                    futures[0].cancel()
+                assert [future.result().lsn for future in futures[1:]] == list(range(2, 101))
+                assert [int(commit.records[0]) async for commit in reader] == list(range(1, 101))
+            assert await client.get_commit_lsn(TIMEOUT) == 100
+
+    asyncio.run(run_client())
