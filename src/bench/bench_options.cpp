@@ -1,0 +1,110 @@
+#include "bench/bench_options.h"
+
+#include <algorithm>
+
+#include "config/units.h"
+
+namespace rwal {
+namespace {
+
+constexpr uint64_t kMaxConnectionCount = 50'000;
+constexpr uint64_t kMaxThreadCount = 256;
+constexpr uint64_t kMaxOutstandingCount = 1'000'000;
+constexpr uint64_t kMaxRecordCount = 10'000;
+constexpr uint64_t kMaxPayloadBytes = 64 * kMiB;
+constexpr double kMaxChurnRate = 5000;
+constexpr int64_t kMaxTimelineLength = 100'000;
+constexpr Duration kMinTimelineInterval = std::chrono::milliseconds(10);
+
+constexpr double kRatePerThread = 150'000;
+constexpr double kChurnRatePerThread = 50;
+/// Each generator also has a network thread, and half of the cores are left to local nodes.
+constexpr uint64_t kCoresPerThread = 4;
+
+template <typename Number>
+Result<void> check_range(std::string_view option, Number value, std::type_identity_t<Number> low,
+                         std::type_identity_t<Number> high) {
+  if (value >= low && value <= high) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} {} must be from {} to {}", option, value, low, high);
+}
+
+uint64_t select_thread_count(const BenchOptions& options, uint64_t core_count) {
+  const bool is_closed_loop = options.outstanding_count != 0;
+  uint64_t count = options.thread_count;
+  if (count == 0) {
+    count = core_count / kCoresPerThread;
+    const double required_count = std::ceil(options.profile.get_peak_rate() / kRatePerThread);
+    if (!is_closed_loop) count = std::min(count, static_cast<uint64_t>(required_count));
+  }
+  if (is_closed_loop) count = std::min(count, options.outstanding_count);
+  return std::clamp<uint64_t>(count, 1, options.connection_count);
+}
+
+}  // namespace
+
+Result<void> validate_bench_options(const BenchOptions& options) {
+  const PayloadOptions& payload = options.payload;
+  RWAL_RETURN_IF_ERROR(validate_rate_profile(options.profile));
+  if (options.outstanding_count == 0 && options.profile.rate == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "--rate or --closed-loop must be above 0");
+  }
+  if (options.outstanding_count != 0 &&
+      (options.profile.get_peak_rate() > 0 || options.light_writer_share > 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--closed-loop excludes --rate, --start-rate, --burst-rate and --light-writer-share");
+  }
+  RWAL_RETURN_IF_ERROR(check_range("--connections", options.connection_count, 1, kMaxConnectionCount));
+  RWAL_RETURN_IF_ERROR(check_range("--threads", options.thread_count, 0, kMaxThreadCount));
+  RWAL_RETURN_IF_ERROR(check_range("--closed-loop", options.outstanding_count, 0, kMaxOutstandingCount));
+  RWAL_RETURN_IF_ERROR(check_range("--light-writer-share", options.light_writer_share, 0, 0.5));
+  RWAL_RETURN_IF_ERROR(check_range("--churn-rate", options.churn_rate, 0, kMaxChurnRate));
+  RWAL_RETURN_IF_ERROR(check_range("--max-records", payload.max_record_count, 1, kMaxRecordCount));
+  RWAL_RETURN_IF_ERROR(check_range("--min-records", payload.min_record_count, 1, payload.max_record_count));
+  RWAL_RETURN_IF_ERROR(
+      check_range("--record-size", payload.record_bytes, 1, kMaxPayloadBytes / payload.max_record_count));
+  const Duration min_interval = std::max(kMinTimelineInterval, options.profile.duration / kMaxTimelineLength);
+  if (options.timeline_interval < min_interval) {
+    return make_error(ErrorCode::kInvalidArgument, "--timeline-interval {} must be at least {}",
+                      format_duration(options.timeline_interval), format_duration(min_interval));
+  }
+  return {};
+}
+
+std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t core_count) {
+  std::vector<GeneratorPlan> plans(select_thread_count(options, core_count), {.profile = options.profile});
+  double total_weight = 0;
+  for (uint64_t rank = 1; rank <= options.connection_count; ++rank) {
+    GeneratorPlan& plan = *std::ranges::min_element(plans, {}, &GeneratorPlan::share);
+    const double weight = plan.writer_weights.emplace_back(1 / static_cast<double>(rank));
+    plan.share += weight;
+    total_weight += weight;
+  }
+  for (size_t index = 0; index < plans.size(); ++index) {
+    plans[index].share *= (1 - options.light_writer_share) / total_weight;
+    plans[index].outstanding_count = (options.outstanding_count + index) / plans.size();
+  }
+
+  if (options.light_writer_share > 0) {
+    plans.push_back({.role = GeneratorRole::kLight,
+                     .profile = options.profile,
+                     .share = options.light_writer_share,
+                     .writer_weights = {1}});
+  }
+  if (options.churn_rate > 0) {
+    const double thread_count = std::ceil(options.churn_rate / kChurnRatePerThread);
+    plans.insert(plans.end(), static_cast<size_t>(thread_count),
+                 {.role = GeneratorRole::kChurn,
+                  .profile = {options.churn_rate, options.profile.duration},
+                  .share = 1 / thread_count,
+                  .writer_weights = {1}});
+  }
+
+  uint32_t writer_count = 0;
+  for (GeneratorPlan& plan : plans) {
+    plan.first_writer_index = writer_count;
+    writer_count += plan.writer_weights.size();
+  }
+  return plans;
+}
+
+}  // namespace rwal

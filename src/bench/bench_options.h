@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/arrival_schedule.h"
+#include "bench/payload.h"
+#include "rwal/client.h"
+
+namespace rwal {
+
+struct BenchOptions {
+  ClientOptions client;
+  Duration timeout = kDefaultTimeout;
+  RateProfile profile;
+  PayloadOptions payload;
+  uint64_t connection_count = 64;
+  uint64_t thread_count = 0;       ///< Zero derives it from the rate and the cores.
+  uint64_t outstanding_count = 0;  ///< If not zero, the load is a closed loop.
+  double light_writer_share = 0;
+  double churn_rate = 0;
+  Duration checkpoint_interval = std::chrono::seconds(2);  ///< Zero holds the checkpoint.
+  Duration timeline_interval = std::chrono::seconds(1);
+
+  /// A short commit timeout does not apply to the calls that prepare and verify the run.
+  [[nodiscard]] Duration get_request_timeout() const { return std::max(timeout, kDefaultTimeout); }
+};
+
+Result<void> validate_bench_options(const BenchOptions& options);
+
+enum class GeneratorRole : uint8_t {
+  kMain,
+  kLight,  ///< Its outcomes are also reported separately.
+  kChurn,  ///< Replaces its connection after each commit.
+};
+
+/// The part of the load that one thread generates.
+struct GeneratorPlan {
+  GeneratorRole role = GeneratorRole::kMain;
+  RateProfile profile;
+  double share = 0;                ///< Of the rate of `profile`.
+  uint64_t outstanding_count = 0;  ///< If not zero, it replaces the rate.
+  uint32_t first_writer_index = 0;
+  std::vector<double> writer_weights;
+};
+
+/// Gives the connections Zipf weights and divides them evenly among threads. Requires valid `options`.
+std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t core_count);
+
+}  // namespace rwal

@@ -1,0 +1,160 @@
+#include "bench/benchmark.h"
+
+#include <algorithm>
+
+#include "bench/load_generator.h"
+#include "bench/parallel.h"
+#include "bench/tail_reader.h"
+
+namespace rwal {
+namespace {
+
+constexpr Duration kCollectionInterval = std::chrono::milliseconds(2);
+
+using Generators = std::vector<std::unique_ptr<LoadGenerator>>;
+
+/// Collects the events of the generators and the reader on the calling thread, off their critical paths.
+class BenchRun {
+ public:
+  BenchRun(const BenchOptions& options, Client& client, TailReader& reader, const Generators& generators,
+           size_t writer_count)
+      : options_(options),
+        client_(client),
+        reader_(reader),
+        generators_(generators),
+        statistics_(options.timeline_interval, options.timeout),
+        light_statistics_(options.timeline_interval, options.timeout),
+        verifier_(reader.get_read_lsn() + 1, writer_count) {}
+
+  BenchSummary execute_run() {
+    reader_.start_following(clock_);
+    for (const auto& generator : generators_) generator->start_load(clock_);
+    for (bool is_finished = false; !is_finished;) {
+      std::this_thread::sleep_for(kCollectionInterval);
+      is_finished = std::ranges::all_of(generators_, &LoadGenerator::is_finished);
+      collect_events();
+      statistics_.print_progress(clock_.get_time());
+    }
+    LoadStatistics::clear_progress();
+
+    const Duration duration = clock_.get_load_duration(options_.profile);
+    BenchSummary summary{.load = statistics_.create_summary(duration)};
+    if (options_.light_writer_share > 0) summary.light_writer = light_statistics_.create_summary(duration);
+    Histogram submit_delays;
+    for (const auto& generator : generators_) submit_delays.merge_histogram(generator->get_submit_delays());
+    summary.submit_delay = submit_delays.get_percentiles();
+    summary.resolution = resolve_unknown_commits();
+    wait_for_reader();
+    summary.verification = verifier_.finish_verification();
+    return summary;
+  }
+
+ private:
+  void collect_events() {
+    for (const Observation& observation : reader_.take_observations()) {
+      verifier_.record_observation(observation);
+    }
+    for (const auto& generator : generators_) {
+      const bool is_light = generator->get_role() == GeneratorRole::kLight;
+      for (const CommitResult& result : generator->take_results()) {
+        statistics_.record_sample(result.sample);
+        if (is_light) light_statistics_.record_sample(result.sample);
+        if (result.sample.kind == OutcomeKind::kConfirmed) record_confirmation(result, result.lsn);
+        if (result.sample.kind == OutcomeKind::kUnknown) unknown_results_.push_back(result);
+      }
+    }
+  }
+
+  void record_confirmation(const CommitResult& result, Lsn lsn) {
+    verifier_.record_confirmation({lsn, result.get_key(), result.sample.outcome_time});
+    max_confirmed_lsn_ = std::max(max_confirmed_lsn_, lsn);
+  }
+
+  ResolutionSummary resolve_unknown_commits() {
+    std::vector<Outcome> outcomes(unknown_results_.size());
+    const auto resolved = run_in_parallel(outcomes.size(), [&](size_t index) -> Result<void> {
+      RWAL_ASSIGN_OR_RETURN(outcomes[index], client_.resolve_commit(unknown_results_[index].commit_id,
+                                                                    options_.get_request_timeout()));
+      return {};
+    });
+    if (!resolved) fmt::print(stderr, "rwal: cannot resolve all commits: {}\n", resolved.error().message);
+
+    ResolutionSummary summary;
+    for (size_t index = 0; index < outcomes.size(); ++index) {
+      switch (outcomes[index].kind) {
+        case OutcomeKind::kConfirmed:
+          ++summary.confirmed_count;
+          record_confirmation(unknown_results_[index], outcomes[index].lsn);
+          break;
+        case OutcomeKind::kRefused:
+          ++summary.refused_count;
+          break;
+        case OutcomeKind::kUnknown:
+          ++summary.unknown_count;
+          verifier_.record_unresolved_commit(unknown_results_[index].get_key());
+          break;
+      }
+    }
+    return summary;
+  }
+
+  /// Returns when the reader is at the end of the log, or has not advanced for a timeout.
+  void wait_for_reader() {
+    const Duration timeout = options_.get_request_timeout();
+    const Lsn end_lsn = client_.get_commit_lsn(timeout).value_or(max_confirmed_lsn_);
+    Duration progress_time = clock_.get_time();
+    for (Lsn read_lsn; read_lsn < end_lsn && clock_.get_time() - progress_time < timeout;) {
+      std::this_thread::sleep_for(kCollectionInterval);
+      const Lsn previous_lsn = std::exchange(read_lsn, reader_.get_read_lsn());
+      collect_events();
+      if (read_lsn != previous_lsn) progress_time = clock_.get_time();
+    }
+  }
+
+  const BenchOptions& options_;
+  Client& client_;
+  TailReader& reader_;
+  const Generators& generators_;
+  RunClock clock_;
+  LoadStatistics statistics_;
+  LoadStatistics light_statistics_;
+  Verifier verifier_;
+  std::vector<CommitResult> unknown_results_;
+  Lsn max_confirmed_lsn_;
+};
+
+}  // namespace
+
+Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn) {
+  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options.client, options.get_request_timeout()));
+  RWAL_ASSIGN_OR_RETURN(const auto reader, TailReader::open(options, client, first_lsn));
+  Generators generators;
+  size_t writer_count = 0;
+  for (const GeneratorPlan& plan : plan_generators(options, std::thread::hardware_concurrency())) {
+    RWAL_ASSIGN_OR_RETURN(generators.emplace_back(), LoadGenerator::connect(options, plan));
+    writer_count += plan.writer_weights.size();
+  }
+  return BenchRun(options, client, *reader, generators, writer_count).execute_run();
+}
+
+Result<ReplaySummary> measure_replay(const BenchOptions& options) {
+  const Duration timeout = options.get_request_timeout();
+  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options.client, timeout));
+  RWAL_ASSIGN_OR_RETURN(const Lsn end_lsn, client.get_commit_lsn(timeout));
+  const RunClock clock;
+  RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader());
+  ReplaySummary summary;
+  for (Lsn read_lsn; read_lsn < end_lsn;) {
+    RWAL_ASSIGN_OR_RETURN(const auto commits, reader.read_commits(timeout));
+    if (commits.empty()) break;
+    for (const Commit& commit : commits) {
+      for (const Record record : commit.records) summary.record_bytes += record.size();
+    }
+    summary.commit_count += commits.size();
+    read_lsn = commits.back().lsn;
+  }
+  summary.duration = clock.get_time();
+  return summary;
+}
+
+}  // namespace rwal

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "bench/bench_options.h"
+#include "bench/load_statistics.h"
+#include "bench/verifier.h"
+
+namespace rwal {
+
+/// What `resolve_commit` returned for the unknown outcomes.
+struct ResolutionSummary {
+  uint64_t confirmed_count = 0;
+  uint64_t refused_count = 0;
+  uint64_t unknown_count = 0;
+};
+
+struct ReplaySummary {
+  uint64_t commit_count = 0;
+  uint64_t record_bytes = 0;
+  Duration duration{};
+};
+
+struct BenchSummary {
+  LoadSummary load;  ///< Of all writers.
+  std::optional<LoadSummary> light_writer;
+  Percentiles submit_delay;  ///< The generator's own part of the latency.
+  ResolutionSummary resolution;
+  VerificationSummary verification;
+  std::optional<double> commits_per_flush;
+  std::optional<ReplaySummary> replay;
+};
+
+/// Offers the load and verifies it. Requires valid `options`. `first_lsn` is the first lsn in the live log.
+/// Does not set `commits_per_flush` and `replay`.
+Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn);
+
+/// Reads all retained commits through one reader.
+Result<ReplaySummary> measure_replay(const BenchOptions& options);
+
+}  // namespace rwal

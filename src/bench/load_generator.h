@@ -1,0 +1,77 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "bench/bench_options.h"
+#include "bench/event_queue.h"
+#include "bench/load_statistics.h"
+
+namespace rwal {
+
+struct CommitResult {
+  LoadSample sample;
+  uint32_t writer_index = 0;
+  Lsn lsn;
+  CommitId commit_id;
+
+  [[nodiscard]] CommitKey get_key() const { return {writer_index, sample.arrival_time}; }
+};
+
+/// Executes one `GeneratorPlan` on its own thread. It has its own client, so generators share no state.
+class LoadGenerator {
+ public:
+  LoadGenerator(const BenchOptions& options, GeneratorPlan plan, Client client);
+  ~LoadGenerator();
+
+  /// Returns once all writers are open.
+  static Result<std::unique_ptr<LoadGenerator>> connect(const BenchOptions& options,
+                                                        const GeneratorPlan& plan);
+
+  void start_load(const RunClock& clock);
+  /// The result is valid until the next call.
+  std::span<const CommitResult> take_results() { return results_.take_events(); }
+  /// Returns true once every arrival has a result.
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] GeneratorRole get_role() const { return plan_.role; }
+  /// Returns the times from arrival to submission. Requires `is_finished`.
+  [[nodiscard]] const Histogram& get_submit_delays() const { return submit_delays_; }
+
+ private:
+  struct Connection {
+    LoadGenerator* generator = nullptr;
+    uint32_t writer_index = 0;
+    Writer writer{nullptr};
+  };
+
+  Result<void> open_connection(size_t index);
+  void run_open_loop();
+  void run_closed_loop();
+  void submit_commit(Duration arrival_time, Duration now);
+  void record_outcome(const CommitKey& key, const Outcome& outcome);
+  void wait_for_outcomes(uint64_t max_outstanding_count) const;
+  void replace_connection();
+
+  GeneratorPlan plan_;
+  Duration timeout_;
+  Client client_;
+  RunClock clock_;
+
+  // Used only on `thread_`.
+  FastRandom random_;
+  std::discrete_distribution<size_t> connection_distribution_;
+  PayloadGenerator payload_;
+  Histogram submit_delays_;
+  uint64_t submitted_count_ = 0;
+
+  // Written for each outcome, and so kept off the cache lines of `thread_`.
+  alignas(64) EventQueue<CommitResult> results_;
+  std::atomic<uint64_t> outcome_count_ = 0;
+  std::atomic<bool> is_last_commit_confirmed_ = false;
+
+  alignas(64) std::vector<Connection> connections_;
+  std::atomic<bool> is_finished_ = false;
+  std::thread thread_;
+};
+
+}  // namespace rwal

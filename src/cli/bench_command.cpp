@@ -1,0 +1,125 @@
+#include <algorithm>
+
+#include "bench/interruption.h"
+#include "bench/report.h"
+#include "cli/cluster_options.h"
+#include "cli/cluster_status.h"
+#include "cli/command.h"
+#include "net/transport.h"
+
+namespace rwal {
+namespace {
+
+constexpr Duration kStatusTimeout = std::chrono::seconds(1);
+constexpr uint64_t kReservedFileDescriptorCount = 128;
+
+Result<void> check_benchmark_allowed(const ClusterStatus& status) {
+  if (status.log.node.empty()) {
+    return make_error(ErrorCode::kUnavailable, "{}", status.problems.front().description);
+  }
+  if (status.log.allows_benchmark) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "node={} has allow_benchmark=false, and the benchmark writes synthetic commits",
+                    status.log.node);
+}
+
+/// Uses the counters of the final primary. Returns nothing if they did not advance.
+std::optional<double> compute_commits_per_flush(const ClusterStatus& initial, const NodeStatus& primary) {
+  for (const auto& [identity, status] : initial.nodes) {
+    if (identity.node == primary.node && status && primary.flush_count > status->flush_count &&
+        primary.durable_lsn >= status->durable_lsn) {
+      return static_cast<double>(primary.durable_lsn - status->durable_lsn) /
+             static_cast<double>(primary.flush_count - status->flush_count);
+    }
+  }
+  return std::nullopt;
+}
+
+class BenchCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    RateProfile& profile = bench_.profile;
+    PayloadOptions& payload = bench_.payload;
+    connection_.declare_options(options);
+    options.add_option("--rate", profile.rate, "Commits per second, with Poisson arrivals");
+    options.add_option("--duration", profile.duration, "Length of the whole run").set_required();
+    options.add_option("--connections", bench_.connection_count, "Writers, each with its own connection");
+    options.add_option("--seed", payload.seed, "Seed of the arrivals and payloads");
+    options.add_option("--checkpoint-interval", bench_.checkpoint_interval,
+                       "0s holds the checkpoint for the whole run");
+    options.add_flag("--json", prints_json_, "Print one JSON object");
+    options.add_option("--timeline-interval", bench_.timeline_interval,
+                       "Length of each interval of the JSON timeline");
+    options.add_option("--start-rate", profile.start_rate, "Rate before the step or ramp to --rate");
+    options.add_option("--start-duration", profile.start_duration, "Time at --start-rate");
+    options.add_option("--ramp-duration", profile.ramp_duration, "Time from --start-rate to --rate");
+    options.add_option("--burst-rate", profile.burst_rate, "Rate during a burst; 0 disables bursts");
+    options.add_option("--burst-duration", profile.burst_duration, "Length of a burst");
+    options.add_option("--burst-interval", profile.burst_interval, "Period of the bursts");
+    options.add_option("--closed-loop", bench_.outstanding_count,
+                       "Keep this many commits outstanding, instead of --rate");
+    options.add_option("--light-writer-share", bench_.light_writer_share,
+                       "Fraction of the rate for one extra writer, reported separately");
+    options.add_option("--churn-rate", bench_.churn_rate,
+                       "Extra connections per second, each for one commit");
+    options.add_option("--min-records", payload.min_record_count, "Minimum record count of a commit");
+    options.add_option("--max-records", payload.max_record_count, "Maximum record count of a commit");
+    options.add_size_option("--record-size", payload.record_bytes, "Mean size of a record");
+    options.add_flag("--compressible", payload.is_compressible, "Write compressible records");
+    options.add_flag("--replay", measures_replay_,
+                     "After the run, time one reader over all retained commits");
+    options.add_option("--threads", bench_.thread_count,
+                       "Generator threads; 0 derives them from the rate and the cores");
+    options.add_option("--coalescing-interval", bench_.client.coalescing_interval,
+                       "How long a busy client collects commits");
+  }
+
+  Result<ExitStatus> run() override {
+    RWAL_RETURN_IF_ERROR(complete_options());
+    RWAL_ASSIGN_OR_RETURN(const auto initial_status,
+                          query_cluster_status(bench_.client, bench_.get_request_timeout()));
+    RWAL_RETURN_IF_ERROR(check_benchmark_allowed(initial_status));
+
+    install_interruption_handler();
+    RWAL_ASSIGN_OR_RETURN(BenchSummary summary, run_benchmark(bench_, initial_status.log.first_lsn));
+    RWAL_ASSIGN_OR_RETURN(const auto final_status, query_cluster_status(bench_.client, kStatusTimeout));
+    summary.commits_per_flush = compute_commits_per_flush(initial_status, final_status.log);
+    if (measures_replay_) {
+      RWAL_ASSIGN_OR_RETURN(summary.replay, measure_replay(bench_));
+    }
+
+    RWAL_RETURN_IF_ERROR(
+        write_output(prints_json_ ? format_bench_json(summary) : format_bench_text(summary)));
+    if (summary.verification.first_violation.empty()) return ExitStatus::kSuccess;
+    return make_error(ErrorCode::kCorruption, "verification failed: {}",
+                      summary.verification.first_violation);
+  }
+
+ private:
+  Result<void> complete_options() {
+    RWAL_ASSIGN_OR_RETURN(const ClientOptions client, connection_.get_client_options());
+    bench_.client.servers = client.servers;
+    bench_.client.tls = client.tls;
+    bench_.timeout = connection_.get_timeout();
+    bench_.payload.run_id = generate_random_id();
+    RWAL_RETURN_IF_ERROR(validate_bench_options(bench_));
+    const uint64_t required_count = bench_.connection_count + kReservedFileDescriptorCount;
+    if (const uint64_t limit = raise_file_descriptor_limit(); limit < required_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--connections {} needs {} file descriptors, but `ulimit -Hn` is {}",
+                        bench_.connection_count, required_count, limit);
+    }
+    return {};
+  }
+
+  ConnectionOptions connection_;
+  BenchOptions bench_;
+  bool prints_json_ = false;
+  bool measures_replay_ = false;
+};
+
+const CommandRegistration kRegistration("bench", "Generate load, measure its latency and verify every commit",
+                                        make_command<BenchCommand>);
+
+}  // namespace
+}  // namespace rwal
