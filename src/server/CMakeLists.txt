@@ -1,0 +1,3 @@
+find_package(spdlog REQUIRED)
+rwal_add_library(server PUBLIC rwal_config rwal_net rwal_replication
+                 PRIVATE rwal_archive rwal_metadata rwal_storage spdlog::spdlog)

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <mutex>
+
+#include "net/transport.h"
+#include "replication/node.h"
+
+namespace rwal {
+
+/// Makes a `Node` thread-safe. The thread that has an event runs the node itself and then writes the
+/// resulting messages, so no event waits for another thread to wake up.
+class NodeDriver {
+ public:
+  NodeDriver(NodeOptions options, NodeEnvironment environment, Transport& transport)
+      : node_(std::move(options), environment), transport_(transport) {}
+
+  /// For use before the node starts, while there are no events.
+  RecoveryHandler& get_recovery_handler() { return node_.get_recovery_handler(); }
+
+  /// Calls `function(Node&)` under the mutex.
+  void access_node(const auto& function) {
+    {
+      const std::lock_guard lock(mutex_);
+      function(node_);
+    }
+    transport_.flush_output();
+  }
+
+  /// Calls `deliver(Node&)` as one group of events.
+  void deliver_events(const auto& deliver) {
+    access_node([&](Node& node) {
+      node.begin_events(std::chrono::steady_clock::now());
+      deliver(node);
+      node.finish_events();
+    });
+  }
+
+  NodeStatus get_status() {
+    const std::lock_guard lock(mutex_);
+    return node_.get_status();
+  }
+
+  bool can_exit() {
+    const std::lock_guard lock(mutex_);
+    return node_.can_exit();
+  }
+
+ private:
+  std::mutex mutex_;
+  Node node_;
+  Transport& transport_;
+};
+
+}  // namespace rwal

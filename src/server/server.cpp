@@ -1,0 +1,251 @@
+#include "server/server.h"
+
+#include <malloc.h>
+
+#include <csignal>
+#include <random>
+
+#include "io/disk_model.h"
+#include "io/posix_file_system.h"
+#include "server/archive_service.h"
+#include "server/metadata_service.h"
+#include "server/storage_service.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kMaintenanceInterval = 100ms;
+constexpr Duration kEtcdRetryInterval = 50ms;
+/// Descriptors that clients cannot take from segments, peers, etcd and the archive.
+constexpr uint64_t kReservedDescriptorCount = 1024;
+
+sigset_t create_handled_signal_set() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+  return signals;
+}
+
+/// Returns -1 if no signal arrives.
+int wait_for_signal(Duration timeout) {
+  const sigset_t signals = create_handled_signal_set();
+  const timespec interval{timeout / 1s, (timeout % 1s).count()};
+  return sigtimedwait(&signals, nullptr, &interval);
+}
+
+bool is_stop_signal(int signal_number) { return signal_number == SIGTERM || signal_number == SIGINT; }
+
+void configure_process() {
+  sigset_t signals = create_handled_signal_set();
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // By default glibc returns large buffers to the kernel, and each batch would fault its pages in again.
+  mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 32 * kMiB);
+}
+
+uint64_t generate_random_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+Result<LogId> wait_for_log_id(EtcdStore& etcd, Logger& logger) {
+  for (;;) {
+    const Result<MetadataReply> reply = etcd.read_record();
+    if (reply) return reply->record.log_id;
+    if (reply.error().code != ErrorCode::kUnavailable) return make_error(reply.error());
+    logger.log_rate_limited_warning("waiting for etcd: " + reply.error().message);
+    if (is_stop_signal(wait_for_signal(kEtcdRetryInterval))) logger.exit_process(EXIT_SUCCESS, "stopped");
+  }
+}
+
+NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& node, LogId log_id) {
+  NodeOptions options{.log_id = log_id,
+                      .node = node.name,
+                      .rack = node.rack,
+                      .random_seed = generate_random_seed(),
+                      .unix_time_offset = std::chrono::system_clock::now().time_since_epoch() -
+                                          Clock::now().time_since_epoch(),
+                      .failure_timeout = config.failure_timeout,
+                      .standby_count = config.standby_count,
+                      .log_budget = config.log_budget,
+                      .max_commit_bytes = config.max_commit_bytes,
+                      .allows_benchmark = config.allow_benchmark};
+  for (const NodeConfig& member : config.nodes) options.nodes.push_back({member.name, member.address});
+  return options;
+}
+
+TransportOptions create_transport_options(const ClusterConfig& config, const NodeConfig& node,
+                                          Logger& logger) {
+  const uint64_t descriptor_limit = raise_file_descriptor_limit();
+  const uint64_t max_connections = std::min(
+      config.max_connections, descriptor_limit - std::min(kReservedDescriptorCount, descriptor_limit / 2));
+  if (max_connections < config.max_connections) {
+    logger.log_event(Severity::kWarning, fmt::format("RLIMIT_NOFILE={} reduces max_connections to {}",
+                                                     descriptor_limit, max_connections));
+  }
+  const size_t default_thread_count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+  return {.thread_count = config.network_threads != 0 ? config.network_threads : default_thread_count,
+          .peer_thread_count = 2,
+          .tls = node.tls,
+          .identity = Identity{config.log_name, AccessRole::kNode, node.name},
+          .client_limits = {.max_connections = max_connections},
+          .log_warning = std::bind_front(&Logger::log_rate_limited_warning, &logger)};
+}
+
+/// What a node opens before it recovers its log.
+struct NodeResources {
+  std::unique_ptr<Transport> transport;
+  std::unique_ptr<FileSystem> data_directory;
+  EtcdStore etcd;
+  std::unique_ptr<ObjectStore> archive;  ///< Null without `archive_url`.
+};
+
+/// Connects a `Node` to its network, disk, etcd and archive.
+class Server final : private NodeObserver {
+ public:
+  Server(const ClusterConfig& config, NodeOptions options, NodeResources resources, Logger& logger)
+      : config_(config),
+        options_(std::move(options)),
+        logger_(logger),
+        transport_(std::move(resources.transport)),
+        disk_(std::move(resources.data_directory), config.disk_model.flush_delay,
+              config.disk_model.bandwidth),
+        storage_(driver_, logger, [](Duration) {}),
+        metadata_(std::move(resources.etcd), driver_),
+        archive_(create_archive_service(std::move(resources.archive))),
+        driver_(options_, {*transport_, storage_, metadata_, *this, archive_.get()}, *transport_) {}
+
+  /// Returns only if the node cannot start.
+  Result<void> run(const NodeConfig& node) {
+    RWAL_RETURN_IF_ERROR(storage_.recover_log(disk_, {.log_id = options_.log_id,
+                                                      .log_budget = options_.log_budget,
+                                                      .random_seed = generate_random_seed()}));
+    // Until here connections are refused, so clients and peers do not wait for a node that is recovering.
+    RWAL_RETURN_IF_ERROR(transport_->listen(node.listen_address));
+    log_event(Severity::kInfo,
+              fmt::format("serving log_id={:016x} on address={}", options_.log_id, node.listen_address));
+    storage_.start_node();
+    transport_->start_accepting();
+    if (archive_) archive_->start_marker_check(*this);
+    run_tick_loop();
+  }
+
+  void handle_network_events(EventGroup& group) {
+    bool loses_power = false;
+    driver_.deliver_events([&](Node& node) {
+      while (auto event = group.take_event()) {
+        const auto* request = event->message ? std::get_if<Request>(&*event->message) : nullptr;
+        if (const auto* fault = request != nullptr ? std::get_if<InjectFault>(&request->body) : nullptr) {
+          const Result<void> result = inject_fault(request->log_id, *fault);
+          transport_->send(event->connection,
+                           Response{request->request_id, result ? ResponseBody() : result.error()});
+          loses_power |= result && fault->loses_power;
+        } else if (event->message) {
+          node.handle_message(event->connection, std::move(*event->message));
+        } else {
+          log_denial(event->message.error());
+          node.handle_disconnect(event->connection);
+        }
+      }
+    });
+    if (loses_power) disk_.lose_power();
+  }
+
+ private:
+  void log_event(Severity severity, std::string_view message) override {
+    logger_.log_event(severity, message);
+  }
+  void record_committed_batch(uint64_t /*byte_count*/, uint64_t /*commit_count*/,
+                              Duration /*latency*/) override {}
+
+  std::unique_ptr<ArchiveService> create_archive_service(std::unique_ptr<ObjectStore> store) {
+    if (!store) return nullptr;
+    return std::make_unique<ArchiveService>(std::move(store), options_,
+                                            std::bind_front(&StorageService::read_paced, &storage_), driver_);
+  }
+
+  void log_denial(const Error& disconnect_reason) {
+    if (disconnect_reason.code == ErrorCode::kPermissionDenied)
+      logger_.log_rate_limited_warning(disconnect_reason.message);
+  }
+
+  Result<void> inject_fault(LogId log_id, const InjectFault& fault) {
+    if (!config_.allow_fault_injection) {
+      return make_error(ErrorCode::kPermissionDenied, "node={} does not have allow_fault_injection=true",
+                        options_.node);
+    }
+    if (log_id != LogId{} && log_id != options_.log_id) {
+      return make_error(ErrorCode::kLogMismatch, "node={} does not have log_id={:016x}", options_.node,
+                        log_id);
+    }
+    log_event(Severity::kWarning, "a client injected a disk fault");
+    disk_.inject_fault(fault);
+    return {};
+  }
+
+  [[noreturn]] void run_tick_loop() {
+    for (TimePoint maintenance_time;;) {
+      if (Clock::now() >= maintenance_time) {
+        maintenance_time = Clock::now() + kMaintenanceInterval;
+        storage_.schedule_maintenance(driver_.get_status().role);
+      }
+      const int signal_number = wait_for_signal(options_.get_tick_interval());
+      if (signal_number == SIGHUP) reload_thread_.submit_item([this] { reload_certificates(); });
+      driver_.deliver_events([&](Node& node) {
+        if (is_stop_signal(signal_number)) node.handle_shutdown_request();
+        node.handle_tick();
+      });
+      if (driver_.can_exit()) logger_.exit_process(EXIT_SUCCESS, "stopped");
+    }
+  }
+
+  void reload_certificates() {
+    const Result<void> result = transport_->reload_certificates();
+    if (result) return log_event(Severity::kInfo, "reloaded the certificates");
+    log_event(Severity::kError, "the previous certificates stay in use: " + result.error().message);
+  }
+
+  const ClusterConfig& config_;
+  const NodeOptions options_;
+  Logger& logger_;
+  const std::unique_ptr<Transport> transport_;
+  DiskModel disk_;
+  StorageService storage_;
+  MetadataService metadata_;
+  const std::unique_ptr<ArchiveService> archive_;
+  NodeDriver driver_;
+  TaskThread reload_thread_{"rwal-reload"};  ///< File I/O must not delay the heartbeats of the main thread.
+};
+
+}  // namespace
+
+Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
+  if (!node.tls && !config.allow_insecure_network) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "nodes.{}.tls is required unless allow_insecure_network is set", node.name);
+  }
+  configure_process();
+  Logger logger(node.name);
+  std::unique_ptr<Server> server;
+  RWAL_ASSIGN_OR_RETURN(auto transport,
+                        Transport::create(create_transport_options(config, node, logger),
+                                          [&](EventGroup& group) { server->handle_network_events(group); }));
+  std::unique_ptr<ObjectStore> archive;
+  if (!config.archive_url.empty()) {
+    RWAL_ASSIGN_OR_RETURN(archive, open_object_store(config.archive_url, config.allow_insecure_network));
+  }
+  RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
+  RWAL_ASSIGN_OR_RETURN(const LogId log_id, wait_for_log_id(etcd, logger));
+  RWAL_ASSIGN_OR_RETURN(auto data_directory, open_data_directory(node.data_directory));
+  NodeResources resources{std::move(transport), std::move(data_directory), std::move(etcd),
+                          std::move(archive)};
+  server = std::make_unique<Server>(config, create_node_options(config, node, log_id), std::move(resources),
+                                    logger);
+  return server->run(node);
+}
+
+}  // namespace rwal
