@@ -21,6 +21,10 @@ whereas many stale objects can share its start.
 Objects are cut at multiples of the log offset, not at a size counted from the upload's start. Retries and competing
 uploaders then write identical objects, and overlaps stay inside one 16 MiB interval.
 
+The first version wrote each index entry right after its object. With several objects in flight, a crash could then leave
+a later object indexed without an earlier one, and a restore would have produced a log with a gap. Objects are still stored in
+parallel, but index entries are now written in order.
+
 ## Reads
 
 A 32 MiB cache of whole objects holds two, so a third sequential reader would download 16 MiB for each request. Each header

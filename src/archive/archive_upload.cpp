@@ -73,23 +73,32 @@ class ObjectEncoder {
   size_t next_index_ = 0;       ///< In `batches_`, of the successor of `position_`.
 };
 
+/// Yields the end of an object.
+using Upload = std::shared_future<Result<LogPosition>>;
+
+/// `previous` is the upload of the preceding object, unless that has already succeeded.
+Result<LogPosition> upload_object(ObjectStore& store, Result<EncodedObject> object, const Upload& previous) {
+  // The bytes are moved so that they are freed now, and not with the last copy of the future.
+  RWAL_ASSIGN_OR_RETURN(const EncodedObject encoded, std::move(object));
+  RWAL_RETURN_IF_ERROR(store_object(store, encoded.header, encoded.bytes));
+  if (previous.valid()) RWAL_RETURN_IF_ERROR(previous.get());
+  RWAL_RETURN_IF_ERROR(store_index_entry(store, encoded.header));
+  return encoded.header.get_end();
+}
+
 /// Advances `durable_end` past each object that is stored, as long as all objects before it are stored too.
 Result<void> store_objects(ObjectStore& store, ObjectEncoder& encoder, const UploadOptions& options,
                            LogPosition& durable_end) {
   const std::launch policy = options.max_objects_in_flight > 1 ? std::launch::async : std::launch::deferred;
-  const auto store_encoded_object = [&store](Result<EncodedObject> object) -> Result<LogPosition> {
-    RWAL_RETURN_IF_ERROR(object);
-    RWAL_RETURN_IF_ERROR(store_object(store, object->header, object->bytes));
-    return object->header.get_end();
-  };
-  std::deque<std::future<Result<LogPosition>>> uploads;
+  std::deque<Upload> uploads;
   size_t remaining_count = options.max_object_count;
   while (remaining_count > 0 || !uploads.empty()) {
     if (remaining_count > 0 && uploads.size() < options.max_objects_in_flight) {
       auto object = encoder.encode_next_object();
       // A partial object is left to the next call, whose range may complete it.
       remaining_count = object && encoder.has_full_object() ? remaining_count - 1 : 0;
-      uploads.push_back(std::async(policy, store_encoded_object, std::move(object)));
+      uploads.push_back(std::async(policy, upload_object, std::ref(store), std::move(object),
+                                   uploads.empty() ? Upload() : uploads.back()));
     } else {
       RWAL_ASSIGN_OR_RETURN(durable_end, uploads.front().get());
       uploads.pop_front();

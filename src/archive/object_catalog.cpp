@@ -72,9 +72,11 @@ bool is_before_object(const ReadStart& start, const ObjectName& name) {
 }
 
 Result<void> store_object(ObjectStore& store, const ObjectHeader& header, std::string_view bytes) {
-  const ObjectName name = get_object_name(header);
-  RWAL_RETURN_IF_ERROR(store.put_object(format_data_key(name), bytes));
-  return store.put_object(format_index_key(name), "");
+  return store.put_object(format_data_key(get_object_name(header)), bytes);
+}
+
+Result<void> store_index_entry(ObjectStore& store, const ObjectHeader& header) {
+  return store.put_object(format_index_key(get_object_name(header)), "");
 }
 
 Result<std::optional<ObjectName>> find_object(ObjectStore& store, LogId log_id, const ReadStart& start) {

@@ -29,8 +29,11 @@ struct ObjectName {
 /// Returns true if `start` selects a batch before the first one of the object.
 bool is_before_object(const ReadStart& start, const ObjectName& name);
 
-/// Stores an object and its index entry. `bytes` start with the encoding of `header`.
+/// `bytes` start with the encoding of `header`.
 Result<void> store_object(ObjectStore& store, const ObjectHeader& header, std::string_view bytes);
+/// Must follow the index entry of the preceding object, so that an interrupted upload leaves no gap in the
+/// index. `rwal restore` would take such a gap for discarded commits, and continue after it.
+Result<void> store_index_entry(ObjectStore& store, const ObjectHeader& header);
 
 /// Returns an object that holds `start`, or else the first object after it. Of several that hold it, returns
 /// the one that ends first, and of those the longest.

@@ -50,7 +50,8 @@ class InstrumentedStore : public MemoryObjectStore {
  public:
   Result<void> put_object(const std::string& key, std::string_view bytes) override {
     const std::scoped_lock lock(mutex_);
-    if (puts_until_failure-- == 0) return make_error(ErrorCode::kIoError, "injected failure");
+    if (puts_until_failure-- == 0 || key == failing_key)
+      return make_error(ErrorCode::kIoError, "injected failure");
     return MemoryObjectStore::put_object(key, bytes);
   }
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
@@ -60,6 +61,7 @@ class InstrumentedStore : public MemoryObjectStore {
   }
 
   int64_t puts_until_failure = -1;
+  std::string failing_key;
   uint64_t read_count = 0;
   uint64_t downloaded_batch_bytes = 0;
 
@@ -166,6 +168,16 @@ TEST_F(ArchiveTest, ReadsEveryBatchAfterFailedAndOverlappingUploads) {
     store_.puts_until_failure = -1;
     expect_history(log_.size());
   }
+}
+
+TEST_F(ArchiveTest, ScanFindsNoObjectAfterOneWhoseUploadFailed) {
+  upload_range(0, 300);
+  store_.failing_key = find_first_object()->first;
+  store_.get_objects().clear();
+  ASSERT_TRUE(write_archive_marker(store_, {kLogId}));
+  options_.max_objects_in_flight = 3;
+  EXPECT_FALSE(upload_prefix(0, 300));
+  EXPECT_THAT(scan_positions().value(), testing::IsEmpty());
 }
 
 TEST_F(ArchiveTest, FailsWithoutTheMarker) {
