@@ -13,5 +13,6 @@ endforeach()
 
 add_executable(rwal_cli ${program_sources})
 set_target_properties(rwal_cli PROPERTIES OUTPUT_NAME rwal)
-target_compile_definitions(rwal_cli PRIVATE RWAL_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(rwal_cli PRIVATE RWAL_VERSION="${PROJECT_VERSION}" RWAL_PROGRAM="rwal"
+                                            RWAL_PROGRAM_DESCRIPTION="a replicated write-ahead log")
 target_link_libraries(rwal_cli PRIVATE rwal_cli_support)

@@ -31,8 +31,8 @@ ExitStatus run_command(Command& command) {
 }
 
 ExitStatus run_program(int argument_count, char** arguments) {
-  CLI::App program("rwal: a replicated write-ahead log", "rwal");
-  program.set_version_flag("--version", "rwal " RWAL_VERSION);
+  CLI::App program(RWAL_PROGRAM ": " RWAL_PROGRAM_DESCRIPTION, RWAL_PROGRAM);
+  program.set_version_flag("--version", RWAL_PROGRAM " " RWAL_VERSION);
   program.footer("Exit status: 0 success, 1 the operation failed, 2 bad usage or configuration.");
   program.get_formatter()->column_width(36);
   program.require_subcommand(0, 1);

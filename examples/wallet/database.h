@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdio>
+#include <functional>
+#include <memory>
+#include <span>
+#include <variant>
+
+#include "wallet/ledger.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace rwal::wallet {
+
+/// One instance's SQLite file: the ledger as of one lsn. Not thread-safe. After an error, only destroy it.
+class Database {
+ public:
+  /// Creates the file if necessary, and locks it against a second instance.
+  static Result<Database> open_for_writing(const std::string& path);
+  /// Works while an instance writes the file.
+  static Result<Database> open_for_reading(const std::string& path);
+
+  /// Fills the empty `ledger` and returns its lsn. Fails with kCorruption if a balance differs from the sum
+  /// of its player's amounts.
+  Result<Lsn> load_checkpoint(Ledger& ledger);
+  /// Atomically adds `entries`, which are all entries after the stored lsn through `lsn`, and syncs the file.
+  Result<void> write_checkpoint(std::span<const LedgerEntry> entries, Lsn lsn);
+  /// Writes a consistent copy to `path`, which must not exist.
+  Result<void> copy_checkpoint(const std::string& path);
+
+ private:
+  using Parameter = std::variant<int64_t, std::string_view, std::span<const std::byte>>;
+  using Statement = std::shared_ptr<sqlite3_stmt>;
+  using RowHandler = std::function<Result<void>(sqlite3_stmt*)>;
+
+  Result<void> connect(const std::string& path, int flags);
+  /// Statements are cached by the address of `sql`, so it must be a literal.
+  Result<void> execute_sql(const char* sql, std::initializer_list<Parameter> parameters = {},
+                           const RowHandler& handle_row = {});
+  [[nodiscard]] Result<void> check_status(int status) const;
+  Result<int64_t> load_balances(Ledger& ledger);
+  Result<void> load_receipts(Ledger& ledger);
+  Result<void> write_accounts(std::span<const LedgerEntry> entries);
+  Result<void> write_receipts(std::span<const LedgerEntry> entries);
+
+  std::string path_;
+  std::shared_ptr<std::FILE> lock_file_;
+  std::shared_ptr<sqlite3> connection_;
+  std::map<const char*, Statement> statements_;
+};
+
+}  // namespace rwal::wallet

@@ -1,0 +1,95 @@
+#include "wallet/database.h"
+
+#include <gtest/gtest.h>
+#include <sqlite3.h>
+
+#include <filesystem>
+
+namespace rwal::wallet {
+namespace {
+
+class DatabaseTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(directory_.data()), nullptr);
+    path_ = directory_ + "/wallet.db";
+    write_transactions({{1, 7, TransactionKind::kDeposit, 100}, {2, 3, TransactionKind::kPayout, 5}}, Lsn{2});
+    write_transactions({{4, 7, TransactionKind::kBet, 30}, {3, 7, TransactionKind::kBet, 71}}, Lsn{5});
+  }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  void write_transactions(const std::vector<Transaction>& transactions, Lsn lsn) {
+    std::vector<LedgerEntry> entries;
+    entries.reserve(transactions.size());
+    for (const Transaction& transaction : transactions) {
+      entries.push_back(source_.execute_transaction(transaction).value());
+    }
+    ASSERT_TRUE(Database::open_for_writing(path_).value().write_checkpoint(entries, lsn));
+  }
+
+  void modify_database(const char* sql) {
+    sqlite3* connection = nullptr;
+    ASSERT_EQ(sqlite3_open(path_.c_str(), &connection), SQLITE_OK);
+    EXPECT_EQ(sqlite3_exec(connection, sql, nullptr, nullptr, nullptr), SQLITE_OK);
+    sqlite3_close(connection);
+  }
+
+  Result<Lsn> load_ledger(const std::string& path) {
+    return Database::open_for_reading(path).value().load_checkpoint(loaded_);
+  }
+
+  std::string directory_ = testing::TempDir() + "wallet-XXXXXX";
+  std::string path_;
+  Ledger source_;
+  Ledger loaded_;
+};
+
+TEST_F(DatabaseTest, RestoresBalancesAndReceipts) {
+  EXPECT_EQ(load_ledger(path_).value(), Lsn{5});
+  EXPECT_EQ(loaded_.get_balance(7), 70);
+  EXPECT_EQ(loaded_.get_balance(3), 5);
+  for (uint64_t id = 1; id <= 5; ++id) EXPECT_EQ(loaded_.find_receipt(id), source_.find_receipt(id));
+}
+
+TEST_F(DatabaseTest, DeletesOnlyReceiptsBelowWindow) {
+  write_transactions({{kIdWindowSize + 4, 7, TransactionKind::kPayout, 1}}, Lsn{6});
+  ASSERT_TRUE(load_ledger(path_));
+  EXPECT_EQ(loaded_.find_receipt(2), std::nullopt);
+  EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));
+}
+
+TEST_F(DatabaseTest, KeepsPreviousCheckpointAfterFailedWrite) {
+  modify_database("CREATE TRIGGER fault BEFORE UPDATE ON checkpoint BEGIN SELECT RAISE(FAIL, 'fault'); END");
+  const LedgerEntry entry{{5, 7, TransactionKind::kPayout, 1}, 71};
+  EXPECT_FALSE(Database::open_for_writing(path_).value().write_checkpoint({&entry, 1}, Lsn{6}));
+  EXPECT_EQ(load_ledger(path_).value(), Lsn{5});
+  EXPECT_EQ(loaded_.get_balance(7), 70);
+}
+
+TEST_F(DatabaseTest, RefusesSecondWriterButAllowsCopy) {
+  const auto instance = Database::open_for_writing(path_);
+  ASSERT_TRUE(instance);
+  EXPECT_FALSE(Database::open_for_writing(path_));
+  const std::string copy_path = directory_ + "/it's a copy.db";
+  ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(copy_path));
+  EXPECT_EQ(load_ledger(copy_path).value(), Lsn{5});
+  EXPECT_FALSE(Database::open_for_reading(copy_path).value().copy_checkpoint(path_));
+}
+
+class DamagedDatabaseTest : public DatabaseTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(DamagedDatabaseTest, ReportsCorruption) {
+  modify_database(GetParam().c_str());
+  const auto lsn = load_ledger(path_);
+  ASSERT_FALSE(lsn);
+  EXPECT_EQ(lsn.error().code, ErrorCode::kCorruption);
+}
+
+INSTANTIATE_TEST_SUITE_P(Modifications, DamagedDatabaseTest,
+                         testing::Values("UPDATE accounts SET balance = 75 - balance",
+                                         "UPDATE accounts SET player = -player",
+                                         "DELETE FROM accounts WHERE player = 3",
+                                         "INSERT INTO receipts SELECT highest_id + 10, array FROM receipts"));
+
+}  // namespace
+}  // namespace rwal::wallet

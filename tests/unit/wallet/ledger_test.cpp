@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+#include "wallet/audit.h"
+
+namespace rwal::wallet {
+namespace {
+
+constexpr uint32_t kPlayer = 7;
+
+class LedgerTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(execute_payout(1, 100)); }
+
+  Result<LedgerEntry> execute_payout(uint64_t id, int64_t amount) {
+    return ledger_.execute_transaction({id, kPlayer, TransactionKind::kPayout, amount});
+  }
+
+  Result<AcknowledgmentCounts> check_text(const std::string& text) {
+    std::istringstream input(text);
+    return check_acknowledgments(ledger_, input);
+  }
+
+  Ledger ledger_;
+};
+
+std::optional<ErrorCode> get_error_code(const auto& result) {
+  return result ? std::nullopt : std::optional(result.error().code);
+}
+
+TEST_F(LedgerTest, DeclinesOverdraftAndRemembersIt) {
+  ASSERT_TRUE(ledger_.execute_transaction({2, kPlayer, TransactionKind::kBet, 101}));
+  ASSERT_TRUE(ledger_.execute_transaction({3, kPlayer, TransactionKind::kBet, 100}));
+  EXPECT_EQ(ledger_.find_receipt(2), (Receipt{2, Receipt::kDeclined}));
+  EXPECT_EQ(ledger_.find_receipt(3), (Receipt{3, 0}));
+}
+
+TEST_F(LedgerTest, ExecutesEachIdOnce) {
+  EXPECT_EQ(get_error_code(execute_payout(1, 5)), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(ledger_.get_balance(kPlayer), 100);
+}
+
+TEST_F(LedgerTest, RejectsIdBelowWindow) {
+  ASSERT_TRUE(execute_payout(1 + kIdWindowSize, 1));
+  EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
+  EXPECT_TRUE(execute_payout(2, 1));
+  ASSERT_TRUE(execute_payout(2 * kIdWindowSize, 1));
+  EXPECT_EQ(ledger_.find_receipt(1), std::nullopt);
+  EXPECT_EQ(get_error_code(execute_payout(1, 100)), ErrorCode::kExpired);
+}
+
+TEST_F(LedgerTest, RejectsFieldsOutOfRange) {
+  EXPECT_EQ(get_error_code(execute_payout(2, -1)), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code(execute_payout(2, kMaxAmount + 1)), ErrorCode::kInvalidArgument);
+  EXPECT_FALSE(ledger_.execute_transaction({2, kPlayerCount, TransactionKind::kDeposit, 1}));
+}
+
+TEST_F(LedgerTest, ExecutesRevertedIdAgain) {
+  ledger_.revert_entry(execute_payout(2, 50).value());
+  EXPECT_EQ(execute_payout(2, 1).value().balance, 101);
+}
+
+TEST_F(LedgerTest, RejectsReplayOfDuplicateOrWrongBalance) {
+  const LedgerEntry entry{{2, kPlayer, TransactionKind::kPayout, 5}, 105};
+  EXPECT_TRUE(ledger_.replay_entry(entry));
+  EXPECT_EQ(get_error_code(ledger_.replay_entry({entry.transaction, 110})), ErrorCode::kCorruption);
+  EXPECT_EQ(get_error_code(ledger_.replay_entry({{3, kPlayer, TransactionKind::kBet, 5}, 99})),
+            ErrorCode::kCorruption);
+}
+
+TEST_F(LedgerTest, FindsAcknowledgmentsDespiteFormattingAndPartialLastLine) {
+  EXPECT_EQ(check_text(format_acknowledgment({1, 100})).value().found_count, 1U);
+  EXPECT_EQ(check_text("\uFEFF1 100\r\n\r\n1 10").value().found_count, 1U);
+}
+
+TEST_F(LedgerTest, RejectsLostAlteredOrMalformedAcknowledgment) {
+  EXPECT_EQ(get_error_code(check_text("2 100\n")), ErrorCode::kCorruption);
+  EXPECT_EQ(get_error_code(check_text("1 101\n")), ErrorCode::kCorruption);
+  EXPECT_EQ(get_error_code(check_text("1 100 x\n")), ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace rwal::wallet
