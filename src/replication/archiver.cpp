@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "replication/retention.h"
+
 namespace rwal {
 
 void Archiver::advance(Role role, const Peer* primary) {
@@ -79,7 +81,11 @@ void Archiver::assign_uploader() {
 void Archiver::start_upload_if_due() {
   const LogPosition& start = select_later(uploaded_end_, get_unarchived_start());
   const LogPosition& end = select_earlier(log_.get_committed_end(), log_.get_durable_end());
-  if (end.lsn <= start.lsn) partial_upload_time_ = context_.now + context_.options.archive_interval;
+  // Each upload causes a control record, so those alone are uploaded only when they could fill a segment.
+  const bool is_idle =
+      end.batch_index <= start.batch_index ||
+      (end.lsn == start.lsn && estimate_remaining_space(log_.get_storage().segment_bytes, start, end) > 0);
+  if (is_idle) partial_upload_time_ = context_.now + context_.options.archive_interval;
   const bool is_object_full = end.offset >= start.offset + context_.options.archive_object_bytes;
   if (is_uploading_ || (!is_object_full && context_.now < partial_upload_time_)) return;
   is_uploading_ = true;

@@ -29,6 +29,10 @@ class MemoryFileSystem::MemoryFile final : public File {
 
 void MemoryFileSystem::lose_power() {
   names_ = {names_[random_() % names_.size()]};
+  clear_failure();
+}
+
+void MemoryFileSystem::clear_failure() {
   remaining_operation_count_.reset();
   has_failed_ = false;
 }

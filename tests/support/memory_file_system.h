@@ -21,6 +21,8 @@ class MemoryFileSystem final : public FileSystem {
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   /// Undoes a random suffix of the unsynced changes of names, and ends a failure.
   void lose_power();
+  /// Ends a failure as a restart of the process does: unsynced names stay.
+  void clear_failure();
   /// Writes that grow all files beyond `capacity_bytes` fail with kNoSpace.
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
 
