@@ -111,6 +111,11 @@ class TcpTransport final : public Transport {
     return {};
   }
 
+  std::optional<TlsContext> get_tls_context() override {
+    const std::lock_guard lock(mutex_);
+    return tls_context_;
+  }
+
   void stop() override {
     for (const auto& thread : threads_) thread->stop();
   }
@@ -143,11 +148,6 @@ class TcpTransport final : public Transport {
   NetworkThread& select_outgoing_thread(const std::string& address) {
     const std::lock_guard lock(mutex_);
     return get_peer_thread(address_indexes_.try_emplace(address, address_indexes_.size()).first->second);
-  }
-
-  std::optional<TlsContext> get_tls_context() {
-    const std::lock_guard lock(mutex_);
-    return tls_context_;
   }
 
   void accept_connection() {

@@ -10,6 +10,8 @@
 
 namespace rwal {
 
+struct TlsContext;
+
 struct NetworkEvent {
   ConnectionId connection = 0;
   /// An error is the disconnect event. Its code is kPermissionDenied if a certificate was rejected.
@@ -72,6 +74,8 @@ class Transport : public Network {
 
   /// Reads the files of `TransportOptions::tls` again, for later connections. An error changes nothing.
   virtual Result<void> reload_certificates() = 0;
+  /// Returns the certificates that new connections use, or nothing without TLS.
+  virtual std::optional<TlsContext> get_tls_context() = 0;
   /// Joins the network threads, so the caller must not be one. The handler is not called afterwards.
   virtual void stop() = 0;
 };

@@ -1,3 +1,4 @@
+find_package(prometheus-cpp REQUIRED)
 find_package(spdlog REQUIRED)
 rwal_add_library(server PUBLIC rwal_config rwal_net rwal_replication
-                 PRIVATE rwal_archive rwal_metadata rwal_storage spdlog::spdlog)
+                 PRIVATE rwal_archive rwal_metadata rwal_storage prometheus-cpp::core spdlog::spdlog)

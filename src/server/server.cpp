@@ -9,6 +9,7 @@
 #include "io/posix_file_system.h"
 #include "server/archive_service.h"
 #include "server/metadata_service.h"
+#include "server/metrics_server.h"
 #include "server/storage_service.h"
 
 namespace rwal {
@@ -114,7 +115,7 @@ class Server final : private NodeObserver {
         transport_(std::move(resources.transport)),
         disk_(std::move(resources.data_directory), config.disk_model.flush_delay,
               config.disk_model.bandwidth),
-        storage_(driver_, logger, [](Duration) {}),
+        storage_(driver_, logger, std::bind_front(&NodeMetrics::record_flush, &metrics_)),
         metadata_(std::move(resources.etcd), driver_),
         archive_(create_archive_service(std::move(resources.archive))),
         driver_(options_, {*transport_, storage_, metadata_, *this, archive_.get()}, *transport_) {}
@@ -126,10 +127,17 @@ class Server final : private NodeObserver {
                                                       .random_seed = generate_random_seed()}));
     // Until here connections are refused, so clients and peers do not wait for a node that is recovering.
     RWAL_RETURN_IF_ERROR(transport_->listen(node.listen_address));
+    if (!node.metrics_address.empty()) {
+      RWAL_ASSIGN_OR_RETURN(metrics_server_,
+                            MetricsServer::create(
+                                node.metrics_address, [this] { return transport_->get_tls_context(); },
+                                metrics_, [this] { return driver_.get_status(); }));
+    }
     log_event(Severity::kInfo,
               fmt::format("serving log_id={:016x} on address={}", options_.log_id, node.listen_address));
     storage_.start_node();
     transport_->start_accepting();
+    if (metrics_server_) metrics_server_->start_accepting();
     if (archive_) archive_->start_marker_check(*this);
     run_tick_loop();
   }
@@ -159,8 +167,9 @@ class Server final : private NodeObserver {
   void log_event(Severity severity, std::string_view message) override {
     logger_.log_event(severity, message);
   }
-  void record_committed_batch(uint64_t /*byte_count*/, uint64_t /*commit_count*/,
-                              Duration /*latency*/) override {}
+  void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) override {
+    metrics_.record_committed_batch(byte_count, commit_count, latency);
+  }
 
   std::unique_ptr<ArchiveService> create_archive_service(std::unique_ptr<ObjectStore> store) {
     if (!store) return nullptr;
@@ -213,11 +222,13 @@ class Server final : private NodeObserver {
   const NodeOptions options_;
   Logger& logger_;
   const std::unique_ptr<Transport> transport_;
+  NodeMetrics metrics_;
   DiskModel disk_;
   StorageService storage_;
   MetadataService metadata_;
   const std::unique_ptr<ArchiveService> archive_;
   NodeDriver driver_;
+  std::unique_ptr<MetricsServer> metrics_server_;
   TaskThread reload_thread_{"rwal-reload"};  ///< File I/O must not delay the heartbeats of the main thread.
 };
 

@@ -1,0 +1,154 @@
+#include "server/metrics.h"
+
+#include <prometheus/client_metric.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+
+namespace rwal {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricFamily;
+using prometheus::MetricType;
+using Families = std::vector<MetricFamily>;
+using Labels = std::vector<ClientMetric::Label>;
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+/// Returns a sample for either a gauge or a counter.
+ClientMetric make_sample(auto value, Labels labels = {}) {
+  ClientMetric sample;
+  sample.label = std::move(labels);
+  sample.gauge.value = sample.counter.value = static_cast<double>(value);
+  return sample;
+}
+
+MetricFamily make_gauge(const char* name, const char* help, auto value) {
+  return {name, help, MetricType::Gauge, {make_sample(value)}};
+}
+
+MetricFamily make_counter(const char* name, const char* help, uint64_t value) {
+  return {name, help, MetricType::Counter, {make_sample(value)}};
+}
+
+Families collect_unlabeled_metrics(const NodeStatus& status) {
+  return {
+      make_gauge("rwal_epoch", "The active epoch.", status.active ? status.active->epoch.value : 0),
+      make_gauge("rwal_writable", "1 on a primary that accepts commits.", status.is_writable),
+      make_gauge("rwal_can_fail_over", "1 on a primary whose log survives the loss of any node.",
+                 status.can_fail_over),
+      make_gauge("rwal_synchronized", "1 if this node keeps up with the primary.", status.is_synchronized),
+      make_gauge("rwal_problems", "Problems that `rwal status` describes.", status.problems.size()),
+      make_gauge("rwal_first_lsn", "The first lsn of the live log.", status.first_lsn.value),
+      make_gauge("rwal_durable_lsn", "The last lsn that this node has flushed.", status.durable_lsn.value),
+      make_gauge("rwal_commit_lsn", "The last lsn that is known to be committed.", status.commit_lsn.value),
+      make_gauge("rwal_archived_lsn", "The last lsn that two nodes have seen in the archive.",
+                 status.archived_lsn.value),
+      make_gauge("rwal_archive_overridden", "1 while commits may be discarded unarchived.",
+                 status.is_archive_overridden),
+      make_gauge("rwal_checkpoint_requested", "1 while consumers are asked to checkpoint.",
+                 status.is_checkpoint_requested),
+      make_gauge("rwal_log_budget_bytes", "The log_budget setting.", status.log_budget),
+      make_gauge("rwal_log_used_bytes", "The size of the live log.", status.used_bytes),
+      make_gauge("rwal_log_held_bytes", "The part of the live log that may not be recycled.",
+                 status.held_bytes),
+      make_gauge("rwal_log_until_full_seconds", "Estimated time until commits are refused with log_full.",
+                 status.seconds_until_full.value_or(kInfinity)),
+      make_gauge("rwal_lag_bytes", "Committed on the primary, but not durable on this node.",
+                 status.lag_bytes),
+      make_gauge("rwal_intake_queue_bytes", "Received commits that have no lsn yet.", status.intake_bytes),
+      make_gauge("rwal_uncommitted_bytes", "Batches that wait for the flushes of both members.",
+                 status.uncommitted_bytes),
+      make_gauge("rwal_writers", "Connected writers.", status.writer_count),
+      make_gauge("rwal_readers", "Connected readers.", status.reader_count),
+      make_counter("rwal_confirmed_commits_total", "Commits that this node confirmed.",
+                   status.confirmed_count),
+      make_counter("rwal_truncations_total", "Truncations of an uncommitted tail.", status.truncation_count),
+      make_counter("rwal_reseeds_total", "Replacements of the whole local log.", status.reseed_count),
+      make_counter("rwal_repairs_total", "Repairs of a damaged range.", status.repair_count),
+  };
+}
+
+MetricFamily collect_node_info(const NodeStatus& status) {
+  Labels labels{{"node", status.node},
+                {"rack", status.rack},
+                {"role", std::string(get_role_name(status.role))},
+                {"log_id", fmt::format("{:016x}", status.log_id)}};
+  return {"rwal_node_info",
+          "The identity and the role of this node.",
+          MetricType::Gauge,
+          {make_sample(1, std::move(labels))}};
+}
+
+MetricFamily collect_consumers(const NodeStatus& status) {
+  MetricFamily family{"rwal_consumer_lsn", "The checkpoint of each consumer.", MetricType::Gauge};
+  for (const Consumer& consumer : status.consumers) {
+    family.metric.push_back(make_sample(consumer.lsn.value, {{"consumer", consumer.name}}));
+  }
+  return family;
+}
+
+MetricFamily collect_refusals(std::map<ErrorCode, uint64_t> counts) {
+  // rate() misses the first increase of a series that did not exist before.
+  for (const ErrorCode reason : {ErrorCode::kOverloaded, ErrorCode::kLogFull, ErrorCode::kTooLarge,
+                                 ErrorCode::kUnavailable, ErrorCode::kWriterFenced, ErrorCode::kNoSpace}) {
+    counts.try_emplace(reason, 0);
+  }
+  MetricFamily family{"rwal_refused_commits_total", "Commits that this node refused.", MetricType::Counter};
+  for (const auto& [reason, count] : counts) {
+    family.metric.push_back(make_sample(count, {{"reason", std::string(get_error_name(reason))}}));
+  }
+  return family;
+}
+
+}  // namespace
+
+void LockFreeHistogram::record_value(uint64_t value) {
+  const size_t index = value == 0 ? 0 : std::bit_width((value - 1) / first_bound_);
+  counts_.at(std::min(index, kBoundCount)).fetch_add(1, std::memory_order_relaxed);
+  sum_.fetch_add(value, std::memory_order_relaxed);
+}
+
+ClientMetric LockFreeHistogram::collect_metric(double divisor) const {
+  ClientMetric metric;
+  metric.histogram.sample_sum = static_cast<double>(sum_) / divisor;
+  for (size_t index = 0; index <= kBoundCount; ++index) {
+    metric.histogram.sample_count += counts_.at(index);
+    const double bound =
+        index < kBoundCount ? static_cast<double>(first_bound_ << index) / divisor : kInfinity;
+    metric.histogram.bucket.push_back({metric.histogram.sample_count, bound});
+  }
+  return metric;
+}
+
+void NodeMetrics::record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) {
+  batch_bytes_.record_value(byte_count);
+  batch_commits_.record_value(commit_count);
+  commit_latency_.record_value(latency.count());
+}
+
+void NodeMetrics::record_flush(Duration latency) { flush_latency_.record_value(latency.count()); }
+
+std::string NodeMetrics::format_metrics(const NodeStatus& status) const {
+  Families families = collect_unlabeled_metrics(status);
+  families.insert(families.end(), {collect_node_info(status), collect_consumers(status),
+                                   collect_refusals(status.refusal_counts)});
+  const auto add_histogram = [&](const char* name, const char* help, const LockFreeHistogram& histogram,
+                                 double divisor) {
+    families.push_back({name, help, MetricType::Histogram, {histogram.collect_metric(divisor)}});
+  };
+  add_histogram("rwal_commit_latency_seconds",
+                "From the arrival of a batch's oldest commit to its confirmation.", commit_latency_,
+                Duration::period::den);
+  add_histogram("rwal_flush_latency_seconds", "The duration of a flush.", flush_latency_,
+                Duration::period::den);
+  add_histogram("rwal_batch_bytes", "The size of a committed batch.", batch_bytes_, 1);
+  add_histogram("rwal_batch_commits", "The number of commits in a committed batch.", batch_commits_, 1);
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+}  // namespace rwal

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <string>
+
+#include "format/node_status.h"
+
+namespace prometheus {
+struct ClientMetric;
+}
+
+namespace rwal {
+
+/// A histogram whose bucket bounds double. prometheus::Histogram is not used because it shares a mutex
+/// between recording and collection, so a scrape could delay a commit.
+class LockFreeHistogram {
+ public:
+  explicit LockFreeHistogram(uint64_t first_bound) : first_bound_(first_bound) {}
+
+  void record_value(uint64_t value);
+  /// Divides the bounds and the sum by `divisor`.
+  [[nodiscard]] prometheus::ClientMetric collect_metric(double divisor) const;
+
+ private:
+  static constexpr size_t kBoundCount = 17;
+
+  uint64_t first_bound_;
+  std::array<std::atomic<uint64_t>, kBoundCount + 1> counts_{};
+  std::atomic<uint64_t> sum_ = 0;
+};
+
+/// The Prometheus metrics of one node. All methods are thread-safe and take no lock.
+class NodeMetrics {
+ public:
+  void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency);
+  void record_flush(Duration latency);
+
+  /// Returns the recorded samples and `status` in the Prometheus text format.
+  [[nodiscard]] std::string format_metrics(const NodeStatus& status) const;
+
+ private:
+  static constexpr Duration kFirstLatencyBound = std::chrono::microseconds(125);
+
+  LockFreeHistogram commit_latency_{kFirstLatencyBound.count()};
+  LockFreeHistogram flush_latency_{kFirstLatencyBound.count()};
+  LockFreeHistogram batch_bytes_{128};
+  LockFreeHistogram batch_commits_{1};
+};
+
+}  // namespace rwal

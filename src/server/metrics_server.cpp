@@ -1,0 +1,132 @@
+#include "server/metrics_server.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+#include "net/connection.h"
+#include "net/thread.h"
+
+namespace rwal {
+namespace {
+
+namespace beast = boost::beast;
+namespace http = beast::http;
+using HttpRequest = http::request<http::empty_body>;
+using HttpResponse = http::response<http::string_body>;
+
+constexpr size_t kMaxConnectionCount = 256;
+constexpr auto kConnectionTimeout = std::chrono::seconds(5);
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
+
+HttpResponse make_response(http::status status, std::string body) {
+  HttpResponse response;
+  response.result(status);
+  response.set(http::field::content_type, "text/plain; version=0.0.4; charset=utf-8");
+  response.keep_alive(false);
+  response.body() = std::move(body);
+  response.prepare_payload();
+  return response;
+}
+
+/// Each connection carries one request.
+class BeastMetricsServer final : public MetricsServer {
+ public:
+  BeastMetricsServer(TlsSource get_tls_context, const NodeMetrics& metrics, StatusSource get_status)
+      : get_tls_context_(std::move(get_tls_context)), metrics_(metrics), get_status_(std::move(get_status)) {}
+
+  ~BeastMetricsServer() override {
+    context_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  Result<uint16_t> listen(const std::string& address) { return open_listener(acceptor_, address); }
+
+  void start_accepting() override {
+    asio::co_spawn(context_, accept_connections(), asio::detached);
+    thread_ = start_thread("rwal-metrics", [this] { context_.run(); });
+  }
+
+ private:
+  asio::awaitable<void> accept_connections() {
+    while (true) {
+      SystemError error;
+      Socket socket = co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
+      if (error) {
+        asio::steady_timer timer(context_, kAcceptRetryDelay);
+        co_await timer.async_wait(asio::use_awaitable);
+      } else if (connection_count_ < kMaxConnectionCount) {
+        ++connection_count_;
+        // A timeout, a failed handshake or a malformed request is an exception that only closes the socket.
+        asio::co_spawn(context_, serve_connection(std::move(socket)),
+                       [this](const std::exception_ptr&) { --connection_count_; });
+      }
+    }
+  }
+
+  asio::awaitable<void> serve_connection(Socket socket) {
+    beast::tcp_stream stream(std::move(socket));
+    stream.expires_after(kConnectionTimeout);
+    const std::optional<TlsContext> tls = get_tls_context_();
+    if (!tls) co_return co_await serve_request(stream, true);
+    asio::ssl::stream<beast::tcp_stream&> tls_stream(stream, SSL_new(tls->handle.get()));
+    co_await tls_stream.async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
+    const auto identity =
+        read_identity(SSL_get0_peer_certificate(tls_stream.native_handle()), ErrorCode::kPermissionDenied);
+    const bool is_authorized = identity && identity->log_name == tls->identity.log_name;
+    co_await serve_request(tls_stream, is_authorized);
+    co_await tls_stream.async_shutdown(asio::use_awaitable);
+  }
+
+  template <typename Stream>
+  asio::awaitable<void> serve_request(Stream& stream, bool is_authorized) {
+    beast::flat_buffer buffer;
+    HttpRequest request;
+    co_await http::async_read(stream, buffer, request, asio::use_awaitable);
+    const HttpResponse response =
+        is_authorized ? handle_request(request)
+                      : make_response(http::status::forbidden, "the certificate has no role in this log\n");
+    co_await http::async_write(stream, response, asio::use_awaitable);
+  }
+
+  [[nodiscard]] HttpResponse handle_request(const HttpRequest& request) const {
+    if (request.method() != http::verb::get)
+      return make_response(http::status::method_not_allowed, "expected GET\n");
+    const auto path = request.target().substr(0, request.target().find('?'));
+    if (path != "/metrics" && path != "/livez" && path != "/readyz") {
+      return make_response(http::status::not_found, "expected /metrics, /livez or /readyz\n");
+    }
+    const NodeStatus status = get_status_();
+    if (path == "/metrics") return make_response(http::status::ok, metrics_.format_metrics(status));
+    return make_response(
+        path == "/livez" || status.is_synchronized ? http::status::ok : http::status::service_unavailable,
+        fmt::format("role={} synchronized={}\n", get_role_name(status.role), status.is_synchronized));
+  }
+
+  TlsSource get_tls_context_;
+  const NodeMetrics& metrics_;
+  StatusSource get_status_;
+  size_t connection_count_ = 0;
+  asio::io_context context_;
+  Acceptor acceptor_{context_.get_executor()};
+  std::thread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MetricsServer>> MetricsServer::create(const std::string& address,
+                                                             TlsSource get_tls_context,
+                                                             const NodeMetrics& metrics,
+                                                             StatusSource get_status) {
+  auto server =
+      std::make_unique<BeastMetricsServer>(std::move(get_tls_context), metrics, std::move(get_status));
+  RWAL_RETURN_IF_ERROR(server->listen(address));
+  return server;
+}
+
+}  // namespace rwal
