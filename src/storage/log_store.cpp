@@ -73,7 +73,7 @@ StorageState LogStore::get_state() const {
   StorageState state{.durable_end = end_, .segment_bytes = segment_bytes_, .flush_count = flush_count_};
   pool_.describe_space(state);
   state.capacity_bytes += segments_.size() * segment_bytes_;
-  if (!segments_.empty() && segments_.back().file != nullptr)
+  if (!segments_.empty() && segments_.back().file != nullptr && !segments_.back().is_sealed)
     state.free_bytes += segment_bytes_ - segments_.back().end_offset;
   // One block stays free for a truncation.
   state.free_bytes = subtract_saturating(state.free_bytes, kBlockBytes);
@@ -124,7 +124,8 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
   };
   std::vector<Frame> flush;
   if (!segments_.empty() && segments_.back().start.batch_index <= start.batch_index &&
-      segments_.back().end_offset < segment_bytes_ && !must_leave_current_segment()) {
+      segments_.back().end_offset < segment_bytes_ && !segments_.back().is_sealed &&
+      !must_leave_current_segment()) {
     flush = plan_in(segments_.back());
   }
   std::optional<Segment> new_segment;

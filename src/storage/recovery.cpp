@@ -131,6 +131,8 @@ Result<RecoveredLog> recover_log(FileSystem& files, const StoredSnapshot& stored
     scan_start = next->index.empty() ? IndexEntry{0, next->start} : next->index.back();
     next->end_offset = scan_start.file_offset;
   }
+  // The stored index of an earlier segment lacks the flushes that followed the snapshot.
+  std::for_each(segments.begin(), next, [](Segment& segment) { segment.index.clear(); });
   TailReplay replay(scan_start.start, snapshot.applied, handler);
   for (const auto first = next; next != segments.end(); ++next) {
     if (next->end_offset == 0 && !replay.truncate_to(next->start)) break;
@@ -151,7 +153,10 @@ Result<RecoveredLog> recover_log(FileSystem& files, const StoredSnapshot& stored
   }
   segments.erase(next, segments.end());
   // A segment without a valid flush is started again, with a new nonce.
-  if (!segments.empty() && segments.back().end_offset == 0) segments.pop_back();
+  if (!segments.empty() && segments.back().end_offset == 0) {
+    segments.pop_back();
+    if (!segments.empty()) segments.back().is_sealed = true;
+  }
   if (log.end.batch_index < snapshot.trimmed.batch_index) {
     segments.clear();
     log.end = snapshot.trimmed;

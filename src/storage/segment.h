@@ -30,6 +30,8 @@ struct Segment : SegmentRecord {
   /// All frames are before this offset. The next flush of the current segment goes here.
   uint64_t end_offset = 0;
   bool is_damaged = false;
+  /// The segment's successor was lost or torn. It takes no flush, because `end_offset` may be unknown.
+  bool is_sealed = false;
 
   /// Adds `flush`, which followed the log's end `previous_end`, to the index.
   void index_flush(std::span<const Frame> flush, const LogPosition& previous_end);
