@@ -1,0 +1,7 @@
+rwal_add_library(simulation PUBLIC rwal_replication rwal_storage rwal_test_support rwal_archive rwal_client)
+target_include_directories(rwal_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+add_executable(rwal-simulate tool/main.cpp)
+target_link_libraries(rwal-simulate PRIVATE rwal_simulation)
+
+add_subdirectory(test)

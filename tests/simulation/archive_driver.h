@@ -1,0 +1,27 @@
+#pragma once
+
+#include "archive/archive_reader.h"
+#include "simulation/storage_driver.h"
+
+namespace rwal::simulation {
+
+/// Runs the production archive code for one node process, after a random delay.
+class ArchiveDriver final : public ArchivePort {
+ public:
+  ArchiveDriver(const PortOwner& owner, StorageDriver& storage);
+
+  void upload_range(const LogPosition& start, const LogPosition& end) override;
+  void verify_range(const LogPosition& start, const LogPosition& end) override;
+  void read_batches(uint64_t read_id, const ReadRequest& request) override;
+
+ private:
+  void post_call(Action call);
+
+  PortOwner owner_;
+  StorageDriver& storage_;
+  ObjectStore& store_;
+  const NodeOptions& options_;
+  ArchiveReader reader_;
+};
+
+}  // namespace rwal::simulation

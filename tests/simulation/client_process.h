@@ -1,0 +1,39 @@
+#pragma once
+
+#include "client/client_core.h"
+#include "client/request_session.h"
+#include "simulation/world.h"
+
+namespace rwal::simulation {
+
+/// An application on its own host, which uses the production client sessions.
+class ClientProcess : public Process {
+ public:
+  ClientProcess(World& world, const std::string& host_name);
+
+  void handle_message(ConnectionId connection, Message message) override;
+  void handle_disconnect(ConnectionId connection) override { core_.handle_disconnect(connection); }
+
+ protected:
+  /// Makes the application's next calls. Returns the delay before the following step.
+  virtual Duration run_step() = 0;
+
+  /// Sends `body` to the primary, with a random timeout.
+  void send_request(
+      RequestBody body, RequestSession::ResponseCallback callback = [](const auto&) {});
+  TimePoint draw_deadline();
+  [[nodiscard]] World& get_world() const { return world_; }
+  [[nodiscard]] ClientCore& get_core() { return core_; }
+
+ private:
+  void begin_events() override { core_.begin_events(world_.get_time()); }
+  void finish_events() override;
+  void schedule_step(Duration delay);
+
+  World& world_;
+  ClientCore core_;
+  RequestSession requests_{core_};
+  TimePoint wakeup_time_;
+};
+
+}  // namespace rwal::simulation

@@ -1,0 +1,42 @@
+#include "simulation/cluster.h"
+
+#include <algorithm>
+
+#include "simulation/describe.h"
+
+namespace rwal::simulation {
+namespace {
+
+constexpr Duration kLivenessTimeout = 30s;
+
+std::deque<NodeHost> create_hosts(World& world) {
+  std::deque<NodeHost> hosts;
+  for (const auto& [node, rack] : world.scenario.racks) hosts.emplace_back(world, node);
+  return hosts;
+}
+
+}  // namespace
+
+Cluster::Cluster(World& simulated_world) : world(simulated_world), hosts(create_hosts(world)) {
+  for (size_t index = 0; index < world.scenario.writer_count; ++index) {
+    writers.emplace_back(world, fmt::format("writer{}", index + 1),
+                         world.random.draw_bool(0.4) ? "engine" : "");
+  }
+}
+
+NodeHost& Cluster::get_host(std::string_view node) {
+  return *std::find_if(hosts.begin(), hosts.end(),
+                       [&](const NodeHost& host) { return host.get_node() == node; });
+}
+
+void Cluster::wait_until(std::string_view failure, const std::function<bool()>& is_done) {
+  for (const TimePoint deadline = world.get_time() + kLivenessTimeout; world.get_time() < deadline;) {
+    if (is_done()) return;
+    world.scheduler.run_for(50ms);
+  }
+  std::string message(failure);
+  for (const NodeHost& host : hosts) message += "\n  " + describe(host.get_status());
+  throw Violation(message);
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,59 @@
+#include "simulation/consumer_client.h"
+
+namespace rwal::simulation {
+
+Duration ConsumerClient::run_step() {
+  World& world = get_world();
+  if (!reader_ || reader_->has_result()) {
+    open_reader(checkpoint_lsn_ + 1);
+  } else if (world.random.draw_bool(0.03)) {
+    open_reader(Lsn{world.random.draw_integer(1, next_lsn_.value)});
+  }
+  if (world.get_time() >= hold_end_) checkpoint_lsn_ = std::max(checkpoint_lsn_, get_read_lsn());
+  if (confirmed_checkpoint_lsn_ < checkpoint_lsn_) {
+    send_request(AdvanceCheckpoint{{"audit", checkpoint_lsn_}},
+                 [this, lsn = std::optional(checkpoint_lsn_)](const Result<ResponseBody>& response) {
+                   if (response) confirmed_checkpoint_lsn_ = std::max(confirmed_checkpoint_lsn_, lsn);
+                 });
+  }
+  // As the only consumer, the second one could release what this one needs.
+  if (confirmed_checkpoint_lsn_) change_second_consumer();
+  return world.random.draw_duration(20ms, 600ms);
+}
+
+void ConsumerClient::change_second_consumer() {
+  Random& random = get_world().random;
+  if (random.draw_bool(0.1)) {
+    send_request(AdvanceCheckpoint{{"backup", Lsn{random.draw_integer(0, get_read_lsn().value)}}});
+  } else if (random.draw_bool(0.25)) {
+    send_request(ConsumerRemovalRecord{"backup"});
+  }
+}
+
+void ConsumerClient::open_reader(Lsn from_lsn) {
+  next_lsn_ = from_lsn;
+  reader_.emplace(get_core(), ReaderOptions{.from_lsn = from_lsn});
+  reader_->set_observer([this] { read_commits(); });
+}
+
+void ConsumerClient::read_commits() {
+  World& world = get_world();
+  const Result<std::vector<Batch>> batches = reader_->take_batches();
+  if (!batches) {
+    require(batches.error().code == ErrorCode::kTrimmed && next_lsn_ <= checkpoint_lsn_ &&
+                !world.scenario.has_archive,
+            "retention: reading lsn={} failed at checkpoint_lsn={}: {}", next_lsn_, checkpoint_lsn_,
+            batches.error().message);
+    return world.count_event("read.trimmed");
+  }
+  for (const Batch& batch : *batches) {
+    Lsn lsn = batch.get_header().first_lsn;
+    require(lsn <= next_lsn_ && next_lsn_ <= batch.get_end().lsn,
+            "one_order: a reader received first_lsn={} at next_lsn={}", lsn, next_lsn_);
+    for (const CommitKey key : list_commit_keys(batch))
+      world.history.record_read(std::exchange(lsn, lsn + 1), key);
+    next_lsn_ = lsn;
+  }
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "client/reader_session.h"
+#include "simulation/client_process.h"
+
+namespace rwal::simulation {
+
+/// Follows the log, checkpoints what it has read, and sometimes reads again from an earlier lsn.
+class ConsumerClient final : public ClientProcess {
+ public:
+  explicit ConsumerClient(World& world) : ClientProcess(world, "consumer") {}
+
+  /// A zero `duration` releases the checkpoint.
+  void hold_checkpoint(Duration duration) { hold_end_ = get_world().get_time() + duration; }
+  [[nodiscard]] Lsn get_read_lsn() const { return next_lsn_ - 1; }
+
+ private:
+  Duration run_step() override;
+  void change_second_consumer();
+  void open_reader(Lsn from_lsn);
+  void read_commits();
+
+  std::optional<ReaderSession> reader_;
+  Lsn next_lsn_{1};
+  Lsn checkpoint_lsn_;  ///< The highest one sent.
+  std::optional<Lsn> confirmed_checkpoint_lsn_;
+  TimePoint hold_end_;
+};
+
+}  // namespace rwal::simulation

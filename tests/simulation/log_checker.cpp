@@ -1,0 +1,199 @@
+#include "simulation/log_checker.h"
+
+#include <algorithm>
+
+namespace rwal::simulation {
+
+LogChecker::LogChecker(const std::map<std::string, std::string>& racks, bool has_archive,
+                       HistoryChecker& history)
+    : has_archive_(has_archive), history_(history) {
+  BatchState* root = &batches_[{}];
+  committed_.push_back(root);
+  for (const auto& [node, rack] : racks)
+    nodes_.emplace(node, NodeState{rack, 1U << nodes_.size(), root, root});
+}
+
+void LogChecker::record_submitted_command(const std::string& node, const StorageCommand& command) {
+  NodeState& state = nodes_.at(node);
+  require(!state.is_stop_expected || !holds_any_of<AppendBatch, TruncateLog>(command),
+          "stop_rule: node={} changes its log", node);
+  if (const auto* append = std::get_if<AppendBatch>(&command)) {
+    state.submitted = &add_batch(*state.submitted, append->batch);
+  } else if (const auto* truncation = std::get_if<TruncateLog>(&command)) {
+    for (; state.submitted->end.batch_index > truncation->end.batch_index;
+         state.submitted = state.submitted->parent) {
+      state.submitted->holder_mask &= ~state.mask;
+    }
+    state.durable = &find_ancestor(*state.durable, truncation->end.batch_index);
+  } else if (const auto* save = std::get_if<SaveSnapshot>(&command)) {
+    const LogPosition& trimmed = save->snapshot.trimmed;
+    commit_batch(node, get_batch(save->snapshot.applied.get_rank()));
+    require(trimmed.lsn <= trimmed_lsn_, "retention: node={} recycles lsn={} above trimmed_lsn={}", node,
+            trimmed.lsn, trimmed_lsn_);
+    if (state.submitted->end.batch_index < trimmed.batch_index) {
+      state.submitted = &get_batch(trimmed.get_rank());
+      state.durable = &get_batch({});
+    }
+  }
+}
+
+void LogChecker::record_durable_end(const std::string& node, const LogPosition& end) {
+  NodeState& state = nodes_.at(node);
+  state.durable = &get_batch(end.get_rank());
+  while (!is_prefix(*state.durable, *state.submitted)) state.durable = state.durable->parent;
+  for (BatchState* batch = state.durable; batch != nullptr && (batch->holder_mask & state.mask) == 0;
+       batch = batch->parent) {
+    batch->holder_mask |= state.mask;
+  }
+}
+
+void LogChecker::record_recovery(const std::string& node, const LogPosition& end, bool is_disk_intact) {
+  NodeState& state = nodes_.at(node);
+  state.submitted = &get_batch(end.get_rank());
+  require(!is_disk_intact || is_prefix(*state.durable, *state.submitted),
+          "recovery: node={} recovered epoch={} batch_index={} without its durable epoch={} batch_index={}",
+          node, end.epoch, end.batch_index, state.durable->end.epoch, state.durable->end.batch_index);
+  record_durable_end(node, end);
+  state.fence_epoch = reserved_epoch_;
+}
+
+void LogChecker::record_sent_message(const std::string& node, const Message& message) {
+  check_role(node, message);
+  if (const auto* confirmed = std::get_if<CommitsConfirmed>(&message)) {
+    for (const SequenceRun& run : confirmed->runs) commit_lsn(node, run.first_lsn + run.commit_count - 1);
+  } else if (const auto* opened = std::get_if<WriterOpened>(&message)) {
+    commit_lsn(node, opened->end_lsn);
+  } else if (const auto* read = std::get_if<ReadBatches>(&message)) {
+    for (const Batch& batch : read->batches) commit_batch(node, get_batch(batch.get_end().get_rank()));
+  } else if (const auto* stream = std::get_if<StreamBatches>(&message)) {
+    commit_batch(node, find_ancestor(*nodes_.at(node).submitted, stream->commit_batch_index));
+  } else if (const auto* response = std::get_if<Response>(&message)) {
+    if (const auto* lsn = std::get_if<Lsn>(&response->body)) commit_lsn(node, *lsn);
+    if (const auto* outcome = std::get_if<Outcome>(&response->body)) commit_lsn(node, outcome->lsn);
+  }
+}
+
+void LogChecker::record_swap(const EpochRecord& previous, const EpochRecord& current) {
+  require(current.reserved_epoch >= previous.reserved_epoch, "activation: reserved_epoch={} replaces {}",
+          current.reserved_epoch, previous.reserved_epoch);
+  reserved_epoch_ = current.reserved_epoch;
+  if (current.active == previous.active) return;
+  const ActiveEpoch active = current.active.value_or(ActiveEpoch{});
+  require(active.epoch == previous.reserved_epoch && active.epoch > active_epoch_,
+          "activation: epoch={} is activated at reserved_epoch={} active_epoch={}", active.epoch,
+          previous.reserved_epoch, active_epoch_);
+  active_epoch_ = active.epoch;
+  commit_batch(active.primary.node, get_batch({active.epoch, active.start_batch_index}));
+}
+
+LogChecker::BatchState& LogChecker::find_ancestor(BatchState& batch, BatchIndex index) {
+  BatchState* ancestor = &batch;
+  while (ancestor->end.batch_index > index) ancestor = ancestor->parent;
+  return *ancestor;
+}
+
+bool LogChecker::is_prefix(const BatchState& prefix, BatchState& batch) {
+  return &find_ancestor(batch, prefix.end.batch_index) == &prefix;
+}
+
+LogChecker::BatchState& LogChecker::get_batch(Rank rank) {
+  const auto batch = batches_.find(rank);
+  require(batch != batches_.end(), "two_copies: no node has stored epoch={} batch_index={}", rank.first,
+          rank.second);
+  return batch->second;
+}
+
+LogChecker::BatchState& LogChecker::add_batch(BatchState& parent, const Batch& batch) {
+  const LogPosition end = batch.get_end();
+  require(batch.is_successor_of(parent.end), "one_order: epoch={} batch_index={} does not continue the log",
+          end.epoch, end.batch_index);
+  const auto [position, is_new] = batches_.try_emplace(end.get_rank(), BatchState{end, &parent});
+  BatchState& state = position->second;
+  require(state.end == end, "one_primary: two batches have epoch={} batch_index={}", end.epoch,
+          end.batch_index);
+  if (!is_new) return state;
+
+  state.commits = list_commit_keys(batch);
+  for (std::string_view entries = batch.get_entries(); !entries.empty();) {
+    const Entry entry = consume_entry(entries);
+    if (entry.is_control_record()) state.control_records.push_back(decode_control_record(entry).value());
+  }
+  return state;
+}
+
+void LogChecker::check_role(const std::string& node, const Message& message) {
+  NodeState& state = nodes_.at(node);
+  if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
+    require(heartbeat->role != Role::kStopped || state.is_stop_expected,
+            "stop_rule: node={} stops although the design's assumptions hold", node);
+    state.fence_epoch = std::max(state.fence_epoch, heartbeat->fence_epoch);
+  } else if (const auto* fenced = std::get_if<Fenced>(&message)) {
+    state.fence_epoch = std::max(state.fence_epoch, fenced->epoch);
+  } else if (const auto* ack = std::get_if<StreamAck>(&message)) {
+    require(ack->epoch >= state.fence_epoch, "fence: node={} acknowledges epoch={} after fence_epoch={}",
+            node, ack->epoch, state.fence_epoch);
+  }
+}
+
+void LogChecker::commit_lsn(const std::string& node, Lsn lsn) {
+  BatchState* batch = nodes_.at(node).submitted;
+  require(lsn <= batch->end.lsn, "two_copies: node={} reports lsn={} beyond its log", node, lsn);
+  while (batch->parent != nullptr && batch->parent->end.lsn >= lsn) batch = batch->parent;
+  commit_batch(node, *batch);
+}
+
+void LogChecker::commit_batch(std::string_view node, BatchState& batch) {
+  std::vector<const BatchState*> new_batches;
+  const BatchState* ancestor = &batch;
+  for (; ancestor->end.batch_index.value >= committed_.size(); ancestor = ancestor->parent) {
+    new_batches.push_back(ancestor);
+  }
+  // Activation commits the new epoch's first batch, so this also rejects a fenced primary's confirmations.
+  const BatchState* expected = committed_[ancestor->end.batch_index.value];
+  require(ancestor == expected,
+          "one_history: node={} commits batch_index={} of epoch={}, but that of epoch={} is committed", node,
+          ancestor->end.batch_index, ancestor->end.epoch, expected->end.epoch);
+  require(new_batches.empty() || batch.end.epoch == active_epoch_,
+          "one_primary: node={} commits batch_index={} of epoch={} at active_epoch={}", node,
+          batch.end.batch_index, batch.end.epoch, active_epoch_);
+  std::reverse(new_batches.begin(), new_batches.end());
+  for (const BatchState* new_batch : new_batches) {
+    check_two_racks(node, *new_batch);
+    committed_.push_back(new_batch);
+    for (const CommitKey key : new_batch->commits) history_.record_commit(key);
+    for (const ControlRecord& record : new_batch->control_records) apply_control_record(record);
+  }
+}
+
+void LogChecker::check_two_racks(std::string_view node, const BatchState& batch) const {
+  std::string_view rack;
+  for (const auto& [name, state] : nodes_) {
+    if ((batch.holder_mask & state.mask) == 0) continue;
+    if (!rack.empty() && rack != state.rack) return;
+    rack = state.rack;
+  }
+  throw Violation(fmt::format("two_copies: node={} commits epoch={} batch_index={} with holder_mask={:b}",
+                              node, batch.end.epoch, batch.end.batch_index, batch.holder_mask));
+}
+
+void LogChecker::apply_control_record(const ControlRecord& record) {
+  if (const auto* checkpoint = std::get_if<CheckpointRecord>(&record)) {
+    consumers_[checkpoint->consumer] = checkpoint->lsn;
+  } else if (const auto* removal = std::get_if<ConsumerRemovalRecord>(&record)) {
+    consumers_.erase(removal->consumer);
+  } else if (const auto* archive = std::get_if<ArchiveRecord>(&record)) {
+    archived_lsn_ = archive->end.lsn;
+  } else if (const auto* trim = std::get_if<TrimRecord>(&record);
+             trim != nullptr && trim->end.lsn > trimmed_lsn_) {
+    trimmed_lsn_ = trim->end.lsn;
+    require(has_archive_ ? trimmed_lsn_ <= archived_lsn_ : !consumers_.empty(),
+            "retention: trimmed_lsn={} with archived_lsn={} consumer_count={}", trimmed_lsn_, archived_lsn_,
+            consumers_.size());
+  }
+  for (const auto& [consumer, lsn] : consumers_) {
+    require(has_archive_ || trimmed_lsn_ <= lsn, "retention: trimmed_lsn={} exceeds lsn={} of consumer={}",
+            trimmed_lsn_, lsn, consumer);
+  }
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "format/message.h"
+#include "format/storage_messages.h"
+#include "simulation/history_checker.h"
+
+namespace rwal::simulation {
+
+/// Derives the committed log from what nodes store, send and write to etcd, and checks P1 to P3 and
+/// retention. A batch counts as committed when any node first acts as if it were. Each method throws
+/// `Violation`.
+class LogChecker {
+ public:
+  /// `racks` has the rack of each node, by name.
+  LogChecker(const std::map<std::string, std::string>& racks, bool has_archive, HistoryChecker& history);
+
+  void record_submitted_command(const std::string& node, const StorageCommand& command);
+  void record_durable_end(const std::string& node, const LogPosition& end);
+  /// A disk that no fault has damaged must still hold every batch that was durable on it.
+  void record_recovery(const std::string& node, const LogPosition& end, bool is_disk_intact);
+  void record_sent_message(const std::string& node, const Message& message);
+  void record_swap(const EpochRecord& previous, const EpochRecord& current);
+
+  /// From now on `node` may stop, and may not append or truncate.
+  void expect_stop(const std::string& node) { nodes_.at(node).is_stop_expected = true; }
+  [[nodiscard]] LogPosition get_submitted_end(const std::string& node) const {
+    return nodes_.at(node).submitted->end;
+  }
+
+ private:
+  using Rank = std::pair<Epoch, BatchIndex>;
+
+  /// A vertex in the tree of all batches that were ever appended. The root is the empty log.
+  struct BatchState {
+    LogPosition end;
+    BatchState* parent = nullptr;
+    std::vector<CommitKey> commits;
+    std::vector<ControlRecord> control_records;
+    /// A bit for each node that flushed the batch and has not truncated it. Disk faults do not clear it.
+    uint32_t holder_mask = 0;
+  };
+
+  struct NodeState {
+    std::string rack;
+    uint32_t mask = 0;
+    BatchState* submitted = nullptr;
+    BatchState* durable = nullptr;  ///< The last batch that is durable and is not being truncated.
+    Epoch fence_epoch;  ///< The highest one that any incarnation announced or found reserved at its start.
+    bool is_stop_expected = false;
+  };
+
+  static BatchState& find_ancestor(BatchState& batch, BatchIndex index);
+  static bool is_prefix(const BatchState& prefix, BatchState& batch);
+  BatchState& get_batch(Rank rank);
+  BatchState& add_batch(BatchState& parent, const Batch& batch);
+  void check_role(const std::string& node, const Message& message);
+  void commit_lsn(const std::string& node, Lsn lsn);
+  void commit_batch(std::string_view node, BatchState& batch);
+  void check_two_racks(std::string_view node, const BatchState& batch) const;
+  void apply_control_record(const ControlRecord& record);
+
+  bool has_archive_;
+  HistoryChecker& history_;
+  std::map<std::string, NodeState> nodes_;
+  std::map<Rank, BatchState> batches_;
+  std::vector<const BatchState*> committed_;  ///< By batch index.
+  Epoch reserved_epoch_;
+  Epoch active_epoch_;
+  std::map<std::string, Lsn> consumers_;
+  Lsn archived_lsn_;
+  Lsn trimmed_lsn_;
+};
+
+}  // namespace rwal::simulation

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "simulation/node_process.h"
+
+namespace rwal::simulation {
+
+/// A machine with one disk and a supervisor that restarts its node `downtime` after each exit.
+class NodeHost {
+ public:
+  NodeHost(World& world, std::string node);
+
+  void kill_process(Duration downtime);
+  void cut_power(Duration downtime);
+  /// Kills the process or cuts the power in the middle of one of the next storage calls.
+  void crash_at_file_operation(Duration downtime);
+  void request_shutdown(Duration downtime);
+  void pause_process(Duration duration);
+  /// Resumes or restarts the node, and ends the disk's temporary faults.
+  void heal();
+
+  /// Returns the status of a starting node while no process runs.
+  [[nodiscard]] NodeStatus get_status() const;
+  /// Returns false from a disk fault until a copy of the disk recovers the running node's whole log.
+  bool is_log_intact();
+  [[nodiscard]] const std::string& get_node() const { return node_; }
+  [[nodiscard]] size_t get_index() const { return index_; }
+  [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+
+ private:
+  void start_process();
+  void handle_exit();
+
+  World& world_;
+  std::string node_;
+  size_t index_;
+  SimulatedDisk disk_;
+  std::vector<std::unique_ptr<NodeProcess>> processes_;
+  NodeProcess* process_ = nullptr;  ///< The running one.
+  uint64_t restart_id_ = 0;         ///< Only the restart that was scheduled last takes place.
+  std::optional<Duration> exit_downtime_;
+};
+
+}  // namespace rwal::simulation

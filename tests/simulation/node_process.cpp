@@ -1,0 +1,65 @@
+#include "simulation/node_process.h"
+
+namespace rwal::simulation {
+
+NodeProcess::NodeProcess(World& world, size_t host_index, const NodeOptions& options, SimulatedDisk& disk,
+                         const Action& handle_exit)
+    : Process(world, world.network, host_index),
+      world_(world),
+      name_(options.node),
+      handle_exit_(handle_exit),
+      storage_({world, *this, node_}, name_, disk, handle_exit),
+      archive_({world, *this, node_}, storage_),
+      node_(options, {*this, storage_, *this, *this, world.scenario.has_archive ? &archive_ : nullptr}) {}
+
+void NodeProcess::start() {
+  storage_.start_node();
+  world_.network.listen(*this);
+  schedule_tick();
+}
+
+void NodeProcess::kill() {
+  terminate();
+  storage_.interrupt_commands();
+}
+
+void NodeProcess::request_shutdown() {
+  post_event([this] { node_.handle_shutdown_request(); });
+}
+
+void NodeProcess::send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) {
+  world_.log_checker.record_sent_message(name_, message);
+  Process::send_with_priority(connection, message, priority);
+}
+
+void NodeProcess::handle_message(ConnectionId connection, Message message) {
+  node_.handle_message(connection, std::move(message));
+}
+
+void NodeProcess::finish_events() {
+  node_.finish_events();
+  if (node_.can_exit()) handle_exit_();
+}
+
+void NodeProcess::swap_record(uint64_t request_id, int64_t expected_revision, const EpochRecord& record) {
+  submit_metadata_request(request_id, SimulatedEtcd::Swap{expected_revision, record});
+}
+
+void NodeProcess::log_event(Severity /*severity*/, std::string_view message) {
+  world_.trace("{} logs: {}", name_, message);
+}
+
+void NodeProcess::submit_metadata_request(uint64_t request_id, std::optional<SimulatedEtcd::Swap> swap) {
+  world_.etcd.submit_request(*this, std::move(swap), [this, request_id](const Result<MetadataReply>& reply) {
+    node_.handle_metadata_result(request_id, reply);
+  });
+}
+
+void NodeProcess::schedule_tick() {
+  post_event_after(world_.scenario.node_options.get_tick_interval(), [this] {
+    node_.handle_tick();
+    schedule_tick();
+  });
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "simulation/archive_driver.h"
+#include "simulation/storage_driver.h"
+
+namespace rwal::simulation {
+
+/// One incarnation of a node: the production `Node`, wired to the simulated ports.
+class NodeProcess final : public Process, private MetadataPort, private NodeObserver {
+ public:
+  /// `handle_exit` runs when the process ends by itself, and must call `kill`.
+  NodeProcess(World& world, size_t host_index, const NodeOptions& options, SimulatedDisk& disk,
+              const Action& handle_exit);
+
+  void start();
+  void kill();
+  void request_shutdown();
+  [[nodiscard]] NodeStatus get_status() const { return node_.get_status(); }
+
+  [[nodiscard]] LogPosition get_durable_end() const { return storage_.get_durable_end(); }
+
+  void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override;
+  void handle_message(ConnectionId connection, Message message) override;
+  void handle_disconnect(ConnectionId connection) override { node_.handle_disconnect(connection); }
+
+ private:
+  void begin_events() override { node_.begin_events(world_.get_time()); }
+  void finish_events() override;
+  void read_record(uint64_t request_id) override { submit_metadata_request(request_id, std::nullopt); }
+  void swap_record(uint64_t request_id, int64_t expected_revision, const EpochRecord& record) override;
+  void log_event(Severity severity, std::string_view message) override;
+  void record_committed_batch(uint64_t /*byte_count*/, uint64_t /*commit_count*/,
+                              Duration /*latency*/) override {}
+
+  void submit_metadata_request(uint64_t request_id, std::optional<SimulatedEtcd::Swap> swap);
+  void schedule_tick();
+
+  World& world_;
+  std::string name_;
+  Action handle_exit_;
+  StorageDriver storage_;
+  ArchiveDriver archive_;
+  Node node_;
+};
+
+}  // namespace rwal::simulation

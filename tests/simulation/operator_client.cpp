@@ -1,0 +1,20 @@
+#include "simulation/operator_client.h"
+
+namespace rwal::simulation {
+
+void OperatorClient::request_switchover(const std::string& node) {
+  post_event([this, node] { send_request(StartSwitchover{node}); });
+}
+
+Duration OperatorClient::run_step() {
+  World& world = get_world();
+  const Lsn observed_lsn = world.history.get_observed_lsn();
+  send_request(GetCommitLsn{}, [&world, observed_lsn](const Result<ResponseBody>& response) {
+    if (!response) return;
+    world.history.record_commit_lsn(observed_lsn, std::get<Lsn>(*response));
+    world.count_event("read.commit_lsn");
+  });
+  return world.random.draw_duration(20ms, 300ms);
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "format/network.h"
+#include "simulation/context.h"
+
+namespace rwal::simulation {
+
+class SimulatedNetwork;
+
+/// One run of a program on a host: an event loop that can be paused and terminated. Scheduled actions refer
+/// to the object, so it lives until the simulation ends.
+class Process : public Network {
+ public:
+  Process(Context& context, SimulatedNetwork& network, size_t host_index)
+      : context_(context), network_(network), host_index_(host_index) {}
+
+  ConnectionId connect(const std::string& address) override;
+  void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override;
+  void close(ConnectionId connection) override;
+
+  /// Runs `event` in the next iteration of the event loop, unless the process terminates first.
+  void post_event(Action event);
+  void post_event_after(Duration delay, Action event);
+  /// A zero `duration` resumes the process.
+  void pause_for(Duration duration);
+  void terminate();
+
+  [[nodiscard]] bool is_running() const { return is_running_; }
+  [[nodiscard]] size_t get_host_index() const { return host_index_; }
+  /// Returns the end of the last pause.
+  [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
+
+  virtual void handle_message(ConnectionId connection, Message message) = 0;
+  virtual void handle_disconnect(ConnectionId connection) = 0;
+
+ protected:
+  /// These two calls enclose the events of one iteration.
+  virtual void begin_events() = 0;
+  virtual void finish_events() = 0;
+
+ private:
+  void run_iteration();
+
+  Context& context_;
+  SimulatedNetwork& network_;
+  size_t host_index_;
+  bool is_running_ = true;
+  TimePoint resume_time_;
+  std::vector<Action> posted_events_;
+  std::vector<Action> current_events_;
+};
+
+}  // namespace rwal::simulation

@@ -1,0 +1,37 @@
+#include "simulation/scenario.h"
+
+namespace rwal::simulation {
+
+Scenario draw_scenario(Random& random) {
+  Scenario scenario;
+  NodeOptions& options = scenario.node_options;
+  const auto node_count = random.draw_element<uint64_t>({2, 3, 3, 3, 3, 3, 4, 5});
+  const uint64_t rack_count = random.draw_bool(0.7) ? node_count : random.draw_integer(2, node_count);
+  for (uint64_t index = 0; index < node_count; ++index) {
+    const std::string node = fmt::format("n{}", index + 1);
+    options.nodes.push_back({.node = node, .address = node});
+    scenario.racks[node] = fmt::format("rack{}", index % rack_count + 1);
+  }
+  options.log_id = LogId{random.draw_integer(1, UINT32_MAX)};
+  options.standby_count = rack_count > 2 && random.draw_bool(0.3) ? 2 : 1;
+  scenario.segment_bytes = random.draw_element<uint64_t>({32, 32, 32, 64, 64, 128}) * kKiB;
+  options.log_budget = std::max(kMiB, scenario.segment_bytes * random.draw_element<uint64_t>({16, 16, 32}));
+  options.max_commit_bytes = 8 * kKiB;
+  options.max_intake_bytes = random.draw_magnitude(16 * kKiB, kMiB);
+  options.max_cache_bytes = random.draw_magnitude(16 * kKiB, kMiB);
+  options.max_generation_count = random.draw_magnitude(8, 64);
+  options.archive_object_bytes = random.draw_magnitude(16 * kKiB, 128 * kKiB);
+  options.archive_interval = random.draw_duration(100ms, 1s);
+  scenario.has_archive = random.draw_bool(0.4);
+
+  scenario.network_latency = random.draw_duration(20us, 3ms);
+  scenario.flush_latency = random.draw_duration(100us, 4ms);
+  scenario.etcd_latency = random.draw_duration(200us, 10ms);
+
+  scenario.writer_count = random.draw_integer(1, 4);
+  scenario.max_record_bytes = random.draw_magnitude(256, 8000);
+  scenario.max_burst_interval = scenario.writer_count * random.draw_duration(40ms, 400ms);
+  return scenario;
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "replication/node_options.h"
+#include "simulation/context.h"
+
+namespace rwal::simulation {
+
+/// The cluster and the load of one seed.
+struct Scenario {
+  NodeOptions node_options;                  ///< Without the fields that differ between nodes.
+  std::map<std::string, std::string> racks;  ///< By node.
+  uint64_t segment_bytes = 0;
+  bool has_archive = false;
+
+  Duration network_latency{};
+  Duration flush_latency{};
+  Duration etcd_latency{};
+
+  size_t writer_count = 0;
+  uint64_t max_record_bytes = 0;
+  Duration max_burst_interval{};  ///< Of each writer.
+};
+
+Scenario draw_scenario(Random& random);
+
+}  // namespace rwal::simulation

@@ -1,0 +1,54 @@
+#include "simulation/simulated_disk.h"
+
+namespace rwal::simulation {
+
+Duration SimulatedDisk::draw_latency() {
+  const TimePoint now = world_.get_time();
+  const Duration latency = now < slowdown_end_ ? 20ms : world_.scenario.flush_latency;
+  return std::max(Duration{}, stall_end_ - now) + world_.random.draw_duration(latency, 3 * latency);
+}
+
+void SimulatedDisk::fill_for(Duration duration) {
+  files_.set_capacity(files_.get_total_bytes() + world_.random.draw_index(2 * world_.scenario.segment_bytes));
+  world_.scheduler.schedule(duration, [this] { files_.set_capacity(UINT64_MAX); });
+}
+
+void SimulatedDisk::heal() {
+  stall_end_ = slowdown_end_ = {};
+  files_.set_capacity(UINT64_MAX);
+}
+
+void SimulatedDisk::flip_bit() {
+  const std::optional<std::string> name = draw_file_name(world_.random.draw_bool(0.15) ? "snapshot" : "");
+  if (!name || files_.get_bytes(*name).empty()) return;
+  std::string& bytes = files_.get_bytes(*name);
+  // Headers and small batches are at the start of a block.
+  const uint64_t block_offset = round_down_to_block(world_.random.draw_index(bytes.size()));
+  const uint64_t offset = block_offset + world_.random.draw_magnitude(1, kBlockBytes) - 1;
+  bytes[offset] =
+      static_cast<char>(static_cast<uint8_t>(bytes[offset]) ^ (1U << world_.random.draw_index(8)));
+  world_.trace("flipped a bit of file={} at byte_offset={}", *name, offset);
+  is_damaged_ = true;
+}
+
+void SimulatedDisk::delete_segment() {
+  const std::optional<std::string> name = draw_file_name("segment-");
+  if (!name) return;
+  files_.delete_file(*name);
+  world_.trace("deleted file={}", *name);
+  is_damaged_ = true;
+}
+
+void SimulatedDisk::replace_files(const MemoryFileSystem::Image& image) {
+  files_.restore_image(image);
+  is_damaged_ = true;
+}
+
+std::optional<std::string> SimulatedDisk::draw_file_name(std::string_view prefix) {
+  std::vector<std::string> names = files_.list_files().value();
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+  if (names.empty()) return std::nullopt;
+  return names[world_.random.draw_index(names.size())];
+}
+
+}  // namespace rwal::simulation

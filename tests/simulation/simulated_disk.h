@@ -1,0 +1,51 @@
+#pragma once
+
+#include "simulation/world.h"
+#include "support/memory_file_system.h"
+
+namespace rwal::simulation {
+
+/// The files of one host, their latency and their faults. It outlasts the node's processes.
+class SimulatedDisk {
+ public:
+  explicit SimulatedDisk(World& world) : world_(world), files_(world.random.draw_seed()) {}
+
+  [[nodiscard]] MemoryFileSystem& get_files() { return files_; }
+  /// Returns the duration of an operation that starts now.
+  Duration draw_latency();
+
+  /// Also ends a failure.
+  void lose_power() { files_.lose_power(); }
+  /// One of the next `operation_count` changes fails, torn if it is a write, and so do all later ones.
+  void fail_within(uint64_t operation_count) { files_.fail_after(world_.random.draw_index(operation_count)); }
+
+  // Faults that `heal` ends.
+  void stall_for(Duration duration) { stall_end_ = world_.get_time() + duration; }
+  void slow_down_for(Duration duration) { slowdown_end_ = world_.get_time() + duration; }
+  void fill_for(Duration duration);
+  void heal();
+
+  // Faults that lose durable data.
+  void flip_bit();
+  void delete_segment();
+  void save_image() { image_ = files_.save_image(); }
+  void restore_image() { replace_files(image_); }
+  void erase_files() { replace_files({}); }
+
+  /// Returns true from a fault that loses durable data until `clear_damage`.
+  [[nodiscard]] bool is_damaged() const { return is_damaged_; }
+  void clear_damage() { is_damaged_ = false; }
+
+ private:
+  void replace_files(const MemoryFileSystem::Image& image);
+  std::optional<std::string> draw_file_name(std::string_view prefix);
+
+  World& world_;
+  MemoryFileSystem files_;
+  MemoryFileSystem::Image image_;
+  TimePoint stall_end_;
+  TimePoint slowdown_end_;
+  bool is_damaged_ = false;
+};
+
+}  // namespace rwal::simulation

@@ -1,0 +1,173 @@
+#include "simulation/simulated_network.h"
+
+#include <algorithm>
+
+#include "simulation/describe.h"
+
+namespace rwal::simulation {
+
+size_t SimulatedNetwork::add_host(std::string name) {
+  hosts_.push_back({.name = std::move(name)});
+  return hosts_.size() - 1;
+}
+
+ConnectionId SimulatedNetwork::connect(Process& process, const std::string& address) {
+  const auto host = std::find_if(hosts_.begin(), hosts_.end(),
+                                 [&](const Host& candidate) { return candidate.name == address; });
+  require(host != hosts_.end(), "network: no host has address={}", address);
+  const ConnectionId connection = sockets_.size();
+  sockets_.push_back({.host_index = process.get_host_index(), .process = &process, .is_open = true});
+  sockets_.push_back({.host_index = static_cast<size_t>(host - hosts_.begin())});
+  transmit_packet(get_peer(connection), PacketKind::kConnect);
+  return connection;
+}
+
+void SimulatedNetwork::send(ConnectionId connection, const Message& message) {
+  if (!sockets_[connection].is_open) return;
+  encode_frame(message, slices_);
+  SharedBytes frame = slices_.front();
+  if (slices_.size() > 1) {
+    size_t frame_size = 0;
+    for (const SharedBytes& slice : slices_) frame_size += slice.size();
+    std::string bytes;
+    bytes.reserve(frame_size);
+    for (const SharedBytes& slice : slices_) bytes += slice.view();
+    frame = SharedBytes(std::move(bytes));
+  }
+  slices_.clear();
+  transmit_packet(get_peer(connection), PacketKind::kFrame, frame.slice(kFrameHeaderBytes));
+}
+
+void SimulatedNetwork::close(ConnectionId connection) {
+  if (std::exchange(sockets_[connection].is_open, false)) {
+    transmit_packet(get_peer(connection), PacketKind::kClose);
+  }
+}
+
+void SimulatedNetwork::close_all(const Process& process) {
+  for (ConnectionId connection = 0; connection < sockets_.size(); ++connection) {
+    Socket& socket = sockets_[connection];
+    if (socket.process != &process || !socket.is_open) continue;
+    std::list<Packet>& outbound = sockets_[get_peer(connection)].inbound;
+    // The first packet stays, because its delivery is already scheduled.
+    if (!outbound.empty()) outbound.resize(context_.random.draw_integer(1, outbound.size()));
+    if (hosts_[socket.host_index].has_power) close(connection);
+    socket.is_open = false;
+  }
+}
+
+void SimulatedNetwork::block_link(size_t sender_index, size_t receiver_index, Duration duration) {
+  if (sender_index == receiver_index) return;
+  context_.trace("network blocks {}>{} for {}s", hosts_[sender_index].name, hosts_[receiver_index].name,
+                 to_seconds(duration));
+  hosts_[sender_index].blocked_until[receiver_index] = context_.get_time() + duration;
+}
+
+void SimulatedNetwork::reset_connection(size_t host_index) {
+  const auto connection = draw_connection(host_index);
+  if (!connection) return;
+  for (const ConnectionId receiver : {*connection, get_peer(*connection)}) {
+    for (Packet& packet : sockets_[receiver].inbound) packet.kind = PacketKind::kClose;
+    transmit_packet(receiver, PacketKind::kClose);
+  }
+}
+
+void SimulatedNetwork::silence_connection(size_t host_index) {
+  const auto connection = draw_connection(host_index);
+  if (!connection) return;
+  sockets_[*connection].is_silenced = true;
+  sockets_[get_peer(*connection)].is_silenced = true;
+}
+
+void SimulatedNetwork::delay_connection(size_t host_index, Duration duration) {
+  const auto connection = draw_connection(host_index);
+  if (!connection) return;
+  const ConnectionId receiver = context_.random.draw_element({*connection, get_peer(*connection)});
+  sockets_[receiver].delayed_until = context_.get_time() + duration;
+}
+
+void SimulatedNetwork::heal() {
+  for (Host& host : hosts_) host.blocked_until.clear();
+  for (Socket& socket : sockets_) socket.delayed_until = {};
+}
+
+void SimulatedNetwork::transmit_packet(ConnectionId receiver, PacketKind kind, SharedBytes body) {
+  Socket& socket = sockets_[receiver];
+  if (socket.is_silenced) return;
+  const Duration delay = latency_ + Duration(context_.random.draw_index(latency_.count()));
+  if (socket.inbound.empty()) schedule_delivery(receiver, delay);
+  socket.inbound.push_back({kind, context_.get_time() + delay, std::move(body)});
+}
+
+void SimulatedNetwork::schedule_delivery(ConnectionId receiver, Duration delay) {
+  context_.scheduler.schedule(delay, [this, receiver] { deliver_packets(receiver); });
+}
+
+void SimulatedNetwork::deliver_packets(ConnectionId receiver) {
+  if (is_blocked(receiver)) {
+    const Duration retransmission_timeout = context_.random.draw_duration(20ms, 400ms);
+    schedule_delivery(receiver, retransmission_timeout);
+    return;
+  }
+  std::list<Packet>& inbound = sockets_[receiver].inbound;
+  while (!inbound.empty() && inbound.front().arrival_time <= context_.get_time()) {
+    deliver_packet(receiver, std::move(inbound.front()));
+    inbound.pop_front();
+  }
+  if (!inbound.empty()) schedule_delivery(receiver, inbound.front().arrival_time - context_.get_time());
+}
+
+void SimulatedNetwork::deliver_packet(ConnectionId receiver, Packet packet) {
+  Socket& socket = sockets_[receiver];
+  Process* listener = hosts_[socket.host_index].listener;
+  if (packet.kind == PacketKind::kConnect && listener != nullptr && listener->is_running()) {
+    socket.process = listener;
+    socket.is_open = true;
+  } else if (socket.is_open) {
+    socket.process->post_event(
+        [this, receiver, packet = std::move(packet)] { dispatch_packet(receiver, packet); });
+  } else if (packet.kind != PacketKind::kClose) {
+    transmit_packet(get_peer(receiver), PacketKind::kClose);
+  }
+}
+
+void SimulatedNetwork::dispatch_packet(ConnectionId receiver, const Packet& packet) {
+  Socket& socket = sockets_[receiver];
+  if (!socket.is_open) return;
+  const std::string& receiver_name = hosts_[socket.host_index].name;
+  const std::string& sender_name = hosts_[sockets_[get_peer(receiver)].host_index].name;
+  if (packet.kind == PacketKind::kClose) {
+    context_.trace("{}>{} #{} disconnect", sender_name, receiver_name, receiver);
+    socket.is_open = false;
+    socket.process->handle_disconnect(receiver);
+    return;
+  }
+  Result<Message> message = decode_message(packet.body);
+  if (!message) throw Violation("network: " + message.error().message);
+  if (context_.trace_sink) {
+    context_.trace("{}>{} #{} {}", sender_name, receiver_name, receiver, describe(*message));
+  }
+  socket.process->handle_message(receiver, std::move(*message));
+}
+
+bool SimulatedNetwork::is_blocked(ConnectionId receiver) const {
+  const Socket& socket = sockets_[receiver];
+  const auto& blocked_until = hosts_[sockets_[get_peer(receiver)].host_index].blocked_until;
+  const auto link = blocked_until.find(socket.host_index);
+  return !hosts_[socket.host_index].has_power || context_.get_time() < socket.delayed_until ||
+         (link != blocked_until.end() && context_.get_time() < link->second);
+}
+
+std::optional<ConnectionId> SimulatedNetwork::draw_connection(size_t host_index) {
+  std::vector<ConnectionId> connections;
+  for (ConnectionId connection = 0; connection < sockets_.size(); ++connection) {
+    const Socket& socket = sockets_[connection];
+    if (socket.is_open && socket.host_index == host_index) connections.push_back(connection);
+  }
+  if (connections.empty()) return std::nullopt;
+  const ConnectionId connection = connections[context_.random.draw_index(connections.size())];
+  context_.trace("network fault on #{} and #{}", connection, get_peer(connection));
+  return connection;
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <string>
+#include <vector>
+
+#include "simulation/process.h"
+
+namespace rwal::simulation {
+
+/// TCP between simulated hosts. Each message is encoded and decoded as on a real socket.
+class SimulatedNetwork {
+ public:
+  SimulatedNetwork(Context& context, Duration latency) : context_(context), latency_(latency) {}
+
+  /// Returns the index of the new host. `name` is also its address.
+  size_t add_host(std::string name);
+  [[nodiscard]] size_t get_host_count() const { return hosts_.size(); }
+  /// `process` accepts the connections to its host while it is running.
+  void listen(Process& process) { hosts_[process.get_host_index()].listener = &process; }
+
+  ConnectionId connect(Process& process, const std::string& address);
+  void send(ConnectionId connection, const Message& message);
+  void close(ConnectionId connection);
+  /// Closes the sockets of a terminated process. The end of what it sent may be lost.
+  void close_all(const Process& process);
+
+  /// A host without power sends nothing, not even a reset.
+  void set_power(size_t host_index, bool has_power) { hosts_[host_index].has_power = has_power; }
+  /// Drops the packets of one direction. They are retransmitted until they arrive.
+  void block_link(size_t sender_index, size_t receiver_index, Duration duration);
+  /// Each of these three faults affects one random open connection of the host, if it has any.
+  void reset_connection(size_t host_index);
+  void silence_connection(size_t host_index);
+  void delay_connection(size_t host_index, Duration duration);
+  /// Ends all partitions and delays. Silenced connections stay silent.
+  void heal();
+
+ private:
+  enum class PacketKind : uint8_t { kConnect, kFrame, kClose };
+
+  struct Packet {
+    PacketKind kind;
+    TimePoint arrival_time;
+    SharedBytes body;
+  };
+
+  /// One end of a connection. The two ends have the identifiers 2n and 2n + 1.
+  struct Socket {
+    size_t host_index = 0;
+    Process* process = nullptr;  ///< Null until the connection is accepted.
+    bool is_open = false;
+    bool is_silenced = false;
+    TimePoint delayed_until;
+    std::list<Packet> inbound;
+  };
+
+  struct Host {
+    std::string name;
+    Process* listener = nullptr;
+    bool has_power = true;
+    std::map<size_t, TimePoint> blocked_until;  ///< By receiver.
+  };
+
+  static ConnectionId get_peer(ConnectionId connection) { return connection ^ 1U; }
+  void transmit_packet(ConnectionId receiver, PacketKind kind, SharedBytes body = {});
+  void schedule_delivery(ConnectionId receiver, Duration delay);
+  void deliver_packets(ConnectionId receiver);
+  void deliver_packet(ConnectionId receiver, Packet packet);
+  void dispatch_packet(ConnectionId receiver, const Packet& packet);
+  [[nodiscard]] bool is_blocked(ConnectionId receiver) const;
+  std::optional<ConnectionId> draw_connection(size_t host_index);
+
+  Context& context_;
+  Duration latency_;
+  std::vector<Host> hosts_;
+  std::deque<Socket> sockets_{2};  ///< By identifier. The first pair is unused, as identifiers are nonzero.
+  std::vector<SharedBytes> slices_;
+};
+
+}  // namespace rwal::simulation

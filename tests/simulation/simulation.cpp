@@ -1,0 +1,118 @@
+#include "simulation/simulation.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "archive/archive_marker.h"
+#include "simulation/fault_injector.h"
+#include "simulation/faults.h"
+#include "simulation/stop_trial.h"
+
+namespace rwal::simulation {
+namespace {
+
+thread_local std::string crash_message;
+
+void report_crash(int signal_number) {
+  std::ignore = write(STDERR_FILENO, crash_message.data(), crash_message.size());
+  std::ignore = std::signal(signal_number, SIG_DFL);
+}
+
+void require_progress(Cluster& cluster) {
+  const TimePoint start_time = cluster.world.get_time();
+  cluster.wait_until("progress: a writer gets no confirmation", [&] {
+    return std::all_of(cluster.writers.begin(), cluster.writers.end(),
+                       [&](const WriterClient& writer) { return writer.get_progress_time() > start_time; });
+  });
+}
+
+void require_convergence(Cluster& cluster) {
+  const HistoryChecker& history = cluster.world.history;
+  for (WriterClient& writer : cluster.writers) writer.set_load_enabled(false);
+  for (const WriterClient& writer : cluster.writers) {
+    cluster.wait_until("convergence: a commit stays unresolved", [&] { return writer.is_idle(); });
+  }
+  history.check_all_commits_ended();
+  cluster.wait_until("convergence: the reader does not reach the tail",
+                     [&] { return cluster.consumer.get_read_lsn() == history.get_commit_lsn(); });
+  cluster.wait_until("convergence: a node stays unsynchronized or damaged", [&] {
+    return std::all_of(cluster.hosts.begin(), cluster.hosts.end(), [&](NodeHost& host) {
+      const NodeStatus status = host.get_status();
+      return status.is_synchronized && status.commit_lsn == history.get_commit_lsn() &&
+             status.durable_lsn == status.commit_lsn && host.is_log_intact();
+    });
+  });
+  for (WriterClient& writer : cluster.writers) writer.set_load_enabled(true);
+}
+
+void run_phases(World& world) {
+  world.etcd.add_observer(
+      [&world](size_t /*host_index*/, const EpochRecord& previous, const EpochRecord& current) {
+        world.log_checker.record_swap(previous, current);
+        if (previous.active && previous.active != current.active) world.count_event("epoch.changed");
+      });
+  require(write_archive_marker(world.object_store, {world.scenario.node_options.log_id}).has_value(),
+          "archive: writing the marker failed");
+  Cluster cluster(world);
+  FaultInjector injector(cluster);
+  world.scheduler.run_for(world.random.draw_duration(1500ms, 6s));
+  injector.heal();
+  require_progress(cluster);
+  require_convergence(cluster);
+  if (world.random.draw_bool(0.1)) {
+    run_stop_trial(cluster, list_stop_trials()[world.random.draw_index(list_stop_trials().size())]);
+  }
+}
+
+}  // namespace
+
+SimulationResult run_simulation(uint64_t seed, TraceSink trace_sink) {
+  crash_message = fmt::format("seed={} crashed\n", seed);
+  for (const int signal_number : {SIGABRT, SIGFPE, SIGSEGV})
+    std::ignore = std::signal(signal_number, report_crash);
+  World world(seed, std::move(trace_sink));
+  try {
+    run_phases(world);
+  } catch (const std::exception& exception) {
+    return {exception.what(), world.counters};
+  }
+  return {.counters = world.counters};
+}
+
+std::vector<std::string> list_missing_events(const Counters& counters) {
+  std::vector<std::string> names{"archive.read",
+                                 "archive.upload",
+                                 "commit.confirmed",
+                                 "commit.refused.log_full",
+                                 "commit.refused.overloaded",
+                                 "commit.refused.predecessor_failed",
+                                 "commit.refused.unavailable",
+                                 "commit.unknown",
+                                 "epoch.changed",
+                                 "fault.during_epoch_change",
+                                 "fault.late_swap",
+                                 "fault.torn_write",
+                                 "fault.unanswered_swap",
+                                 "read.commit_lsn",
+                                 "read.trimmed",
+                                 "resolution.confirmed",
+                                 "resolution.expired",
+                                 "resolution.refused",
+                                 "store.failure",
+                                 "store.read",
+                                 "store.recycling",
+                                 "store.repair",
+                                 "store.reseed",
+                                 "store.tail_damage",
+                                 "store.truncation",
+                                 "writer.fenced"};
+  for (const Fault& fault : list_faults()) names.emplace_back(fault.event_name);
+  for (const StopTrial& trial : list_stop_trials()) names.emplace_back(trial.event_name);
+  std::erase_if(names,
+                [&](const std::string& name) { return counters.contains(name) && counters.at(name) > 0; });
+  return names;
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "simulation/context.h"
+
+namespace rwal::simulation {
+
+struct SimulationResult {
+  std::string violation;  ///< Empty if every check passed.
+  Counters counters;
+};
+
+/// Runs a cluster under load and faults, heals the faults, and requires progress and convergence. The run
+/// depends only on `seed`. If the process aborts or crashes during it, `seed` is written to standard error.
+SimulationResult run_simulation(uint64_t seed, TraceSink trace_sink = {});
+
+/// Returns the faults, recoveries and stop rules that a set of seeds must reach but that `counters` lacks.
+std::vector<std::string> list_missing_events(const Counters& counters);
+
+}  // namespace rwal::simulation

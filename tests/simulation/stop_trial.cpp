@@ -1,0 +1,101 @@
+#include "simulation/stop_trial.h"
+
+#include <algorithm>
+#include <array>
+
+#include "simulation/describe.h"
+
+namespace rwal::simulation {
+namespace {
+
+using Hosts = std::vector<NodeHost*>;
+
+Hosts list_hosts(Cluster& cluster, bool selects_members) {
+  const ActiveEpoch active = cluster.world.etcd.get_record().active.value_or(ActiveEpoch{});
+  Hosts hosts;
+  for (NodeHost& host : cluster.hosts) {
+    if ((active.find_member(host.get_node()) != nullptr) == selects_members) hosts.push_back(&host);
+  }
+  return hosts;
+}
+
+Hosts replace_member_disks(Cluster& cluster, void (SimulatedDisk::*replace)()) {
+  Hosts members = list_hosts(cluster, /*selects_members=*/true);
+  for (NodeHost* member : members) {
+    member->cut_power(cluster.world.random.draw_duration(1ms, 100ms));
+    (member->get_disk().*replace)();
+  }
+  return members;
+}
+
+Hosts erase_members(Cluster& cluster) { return replace_member_disks(cluster, &SimulatedDisk::erase_files); }
+
+/// Only a spare can tell that the members' logs, which are from the active epoch, lack commits.
+Hosts roll_back_members(Cluster& cluster) {
+  const EpochRecord record = cluster.world.etcd.get_record();
+  const Hosts spares = list_hosts(cluster, /*selects_members=*/false);
+  if (spares.empty()) return {};
+  Lsn image_lsn;
+  for (NodeHost& host : cluster.hosts) {
+    host.get_disk().save_image();
+    image_lsn = std::max(image_lsn, cluster.world.log_checker.get_submitted_end(host.get_node()).lsn);
+  }
+  cluster.wait_until("progress: the spare receives no commit",
+                     [&] { return spares.front()->get_status().commit_lsn > image_lsn; });
+  if (cluster.world.etcd.get_record() != record) return {};
+  return replace_member_disks(cluster, &SimulatedDisk::restore_image);
+}
+
+Hosts restart_with_record(Cluster& cluster, const EpochRecord& record) {
+  cluster.world.etcd.overwrite_record(record);
+  Hosts hosts;
+  for (NodeHost& host : cluster.hosts) {
+    host.cut_power(cluster.world.random.draw_duration(1ms, 100ms));
+    hosts.push_back(&host);
+  }
+  return hosts;
+}
+
+Hosts roll_back_etcd(Cluster& cluster) {
+  return restart_with_record(cluster, {.log_id = cluster.world.etcd.get_record().log_id});
+}
+
+Hosts replace_log_id(Cluster& cluster) {
+  EpochRecord record = cluster.world.etcd.get_record();
+  record.log_id = record.log_id + 1;
+  return restart_with_record(cluster, record);
+}
+
+constexpr auto kTrials = std::to_array<StopTrial>({
+    {"stop.log_before_epoch_start", erase_members, "before start_batch_index"},
+    {"stop.committed_batch_missing", roll_back_members, "committed"},
+    {"stop.epoch_above_reserved", roll_back_etcd, "etcd has reserved_epoch"},
+    {"stop.other_log_id", replace_log_id, "etcd has log_id"},
+});
+
+}  // namespace
+
+std::span<const StopTrial> list_stop_trials() { return kTrials; }
+
+void run_stop_trial(Cluster& cluster, const StopTrial& trial) {
+  World& world = cluster.world;
+  world.trace("starting {}", trial.event_name);
+  const Hosts hosts = trial.inject(cluster);
+  if (hosts.empty()) return;
+  for (const NodeHost* host : hosts) world.log_checker.expect_stop(host->get_node());
+  NodeStatus status;
+  cluster.wait_until(fmt::format("stop_rule: no node stops after {}", trial.event_name), [&] {
+    return std::any_of(hosts.begin(), hosts.end(), [&](const NodeHost* host) {
+      status = host->get_status();
+      return status.role == Role::kStopped;
+    });
+  });
+  const std::string description = describe(status);
+  require(description.find(trial.expected_reason) != std::string::npos,
+          "stop_rule: {} has another reason: {}", trial.event_name, description);
+  // The remaining nodes get the time for their own attempts.
+  world.scheduler.run_for(1500ms);
+  world.count_event(trial.event_name);
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,134 @@
+#include "simulation/storage_driver.h"
+
+#include "simulation/describe.h"
+
+namespace rwal::simulation {
+
+LogStoreOptions draw_store_options(World& world) {
+  const NodeOptions& options = world.scenario.node_options;
+  return {options.log_id, options.log_budget, world.scenario.segment_bytes, world.random.draw_seed()};
+}
+
+void StorageDriver::start_node() {
+  World& world = owner_.world;
+  auto store =
+      LogStore::open(disk_.get_files(), draw_store_options(world), owner_.node.get_recovery_handler());
+  if (!store) return fail_process(store.error());
+  store_ = std::move(*store);
+  const StorageState state = store_->get_state();
+  world.trace("{} recovered epoch={} batch_index={}", node_, state.durable_end.epoch,
+              state.durable_end.batch_index);
+  world.log_checker.record_recovery(node_, state.durable_end, !disk_.is_damaged());
+  if (store_->get_tail_damage()) world.count_event("store.tail_damage");
+  owner_.node.start(world.get_time(), state, store_->get_tail_damage());
+  run_maintenance();
+}
+
+void StorageDriver::interrupt_commands() {
+  if (started_count_ > 0) {
+    disk_.fail_within(3);
+    if (!store_->execute_commands(std::span(commands_).first(started_count_))) {
+      owner_.world.count_event("fault.torn_write");
+    }
+  }
+  disk_.get_files().clear_failure();
+  store_.reset();
+}
+
+Result<std::vector<Batch>> StorageDriver::read_store(const ReadRequest& request) {
+  owner_.world.count_event("store.read");
+  // The node's read size would cover most of a small log, so no transfer would need a second read.
+  const uint64_t max_bytes =
+      std::min(request.max_bytes, owner_.world.random.draw_magnitude(8 * kKiB, 256 * kKiB));
+  Result<std::vector<Batch>> batches = store_->read_batches({request.start, max_bytes});
+  if (!batches) report_state(0);
+  return batches;
+}
+
+void StorageDriver::submit_command(StorageCommand command) {
+  World& world = owner_.world;
+  if (world.trace_sink) world.trace("{} submits {}", node_, describe(command));
+  world.log_checker.record_submitted_command(node_, command);
+  commands_.push_back(std::move(command));
+  if (commands_.size() == 1) world.scheduler.schedule({}, [this] { schedule_commands(); });
+}
+
+void StorageDriver::read_batches(uint64_t read_id, const ReadRequest& request) {
+  owner_.process.post_event_after(disk_.draw_latency(), [this, read_id, request] {
+    owner_.process.post_event_after(disk_.draw_latency(), [this, read_id, batches = read_store(request)] {
+      owner_.node.handle_read_result(read_id, batches);
+    });
+  });
+}
+
+void StorageDriver::repair_range(const DamagedRange& range, std::vector<Batch> batches) {
+  owner_.process.post_event_after(disk_.draw_latency(), [this, range, batches = std::move(batches)] {
+    const Result<void> result = store_->repair_range(range, batches);
+    if (result && batches.back().get_end() == range.end) owner_.world.count_event("store.repair");
+    report_state(0);
+    owner_.process.post_event([this, result] { owner_.node.handle_repair_result(result); });
+  });
+}
+
+void StorageDriver::schedule_commands() {
+  started_count_ = commands_.size();
+  if (started_count_ > 0)
+    owner_.world.scheduler.schedule(disk_.draw_latency(), [this] { execute_commands(); });
+}
+
+void StorageDriver::execute_commands() {
+  if (!owner_.process.is_running()) return;
+  World& world = owner_.world;
+  if (std::holds_alternative<TruncateLog>(commands_.front())) {
+    world.count_event("store.truncation");
+    disk_.save_image();
+  } else if (const auto* save = std::get_if<SaveSnapshot>(&commands_.front())) {
+    const StorageState state = store_->get_state();
+    const BatchIndex trimmed_index = save->snapshot.trimmed.batch_index;
+    if (state.durable_end.batch_index < trimmed_index) world.count_event("store.reseed");
+    for (const LogPosition& end : state.segment_ends) {
+      if (end.batch_index <= trimmed_index) world.count_event("store.recycling");
+    }
+  }
+  const Result<size_t> count =
+      store_->execute_commands(std::span(commands_).first(std::exchange(started_count_, 0)));
+  if (!count) return fail_process(count.error());
+  commands_.erase(commands_.begin(), commands_.begin() + static_cast<ptrdiff_t>(*count));
+  report_state(*count);
+  schedule_commands();
+}
+
+void StorageDriver::run_maintenance() {
+  if (!owner_.process.is_running()) return;
+  World& world = owner_.world;
+  const Result<bool> has_prepared = store_->prepare_step(world.random.draw_magnitude(16 * kKiB, 256 * kKiB));
+  if (!has_prepared) return fail_process(has_prepared.error());
+  // Scrubbing an intact disk finds nothing and would take most of the run time.
+  if (disk_.is_damaged() || world.random.draw_bool(0.1)) {
+    if (const auto scrubbed = store_->scrub_step(); !scrubbed) return fail_process(scrubbed.error());
+  }
+  const uint64_t total_bytes = disk_.get_files().get_total_bytes();
+  require(total_bytes <= world.scenario.node_options.log_budget * 105 / 100,
+          "budget: node={} uses total_bytes={}", node_, total_bytes);
+  report_state(0);
+  world.scheduler.schedule(disk_.draw_latency() + world.random.draw_duration(20ms, 200ms),
+                           [this] { run_maintenance(); });
+}
+
+void StorageDriver::report_state(uint64_t command_count) {
+  StorageState state = store_->get_state();
+  owner_.world.log_checker.record_durable_end(node_, state.durable_end);
+  owner_.process.post_event([this, command_count, state = std::move(state)]() mutable {
+    owner_.node.handle_storage_progress(command_count, std::move(state));
+  });
+}
+
+void StorageDriver::fail_process(const Error& error) {
+  owner_.world.trace("{} logs: {}", node_, error.message);
+  require(disk_.get_files().has_failed() || error.code == ErrorCode::kNoSpace,
+          "storage: node={} fails without an I/O error: {}", node_, error.message);
+  owner_.world.count_event(error.code == ErrorCode::kNoSpace ? "store.no_space_exit" : "store.failure");
+  handle_failure_();
+}
+
+}  // namespace rwal::simulation

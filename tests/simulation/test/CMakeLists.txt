@@ -1,0 +1,1 @@
+rwal_add_test(simulation rwal_simulation)

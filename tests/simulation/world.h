@@ -1,0 +1,23 @@
+#pragma once
+
+#include "simulation/log_checker.h"
+#include "simulation/scenario.h"
+#include "simulation/simulated_etcd.h"
+#include "simulation/simulated_network.h"
+#include "simulation/simulated_object_store.h"
+
+namespace rwal::simulation {
+
+/// Everything outside the nodes and the clients.
+struct World : Context {
+  World(uint64_t seed, TraceSink sink) : Context{Random(seed), std::move(sink)} {}
+
+  const Scenario scenario = draw_scenario(random);
+  SimulatedNetwork network{*this, scenario.network_latency};
+  SimulatedEtcd etcd{*this, scenario.etcd_latency, scenario.node_options.log_id};
+  SimulatedObjectStore object_store{*this};
+  HistoryChecker history;
+  LogChecker log_checker{scenario.racks, scenario.has_archive, history};
+};
+
+}  // namespace rwal::simulation
