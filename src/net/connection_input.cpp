@@ -97,6 +97,7 @@ void Connection::start_connect_timer() {
 }
 
 void Connection::stop_connect_timer() {
+  if (is_established_) return;
   is_established_ = true;
   connect_timer_.cancel();
 }

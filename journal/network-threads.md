@@ -1,0 +1,45 @@
+# Threads of a node
+
+## Problem
+
+The p99 roofline is two flushes, 1.0 ms. A thread wake-up costs tens of microseconds, and a design with one
+core thread puts four of them on each node's part of a commit: socket to core, core to socket, flush to core,
+core to socket.
+
+## Design
+
+There is no core thread. The thread that has an event takes one mutex, runs `Node`, releases the mutex and
+writes the messages that it produced. Reading, checksums, TLS and writing all happen outside the mutex.
+
+| Decision | Reason |
+|---|---|
+| A thread reads all its ready sockets before it calls `Node` once. | One batch and one write to the standby serve the whole group, and groups grow with the load. |
+| Peers are written first, then up to 8 clients. Owner threads write to the other clients and the spare. | Every commit waits for a batch or an acknowledgment. The value 8 is an estimate. |
+| A connection has one active writer, which also sends what others queue meanwhile. | No thread waits for another's write to the replication connection. |
+| A connection moves to a peer thread after `PeerHello`. | Clients and peers share a port, but busy clients must not delay heartbeats. |
+| Asio supplies readiness, connects and timers; reads and writes are direct system calls. | An `async_read` needs a buffer per connection. Waiting for readiness needs one per thread. |
+| TLS transforms bytes in memory, instead of `asio::ssl::stream`. | That stream belongs to one thread and makes a system call per record. Here the flush thread encrypts and sends its own acknowledgment. |
+| A node exits without joining its threads. | They may be blocked on a stalled disk or an upload, and recovery must handle a crash anyway. |
+
+The core-thread design and `asio::ssl::stream` were rejected on paper, and were not built.
+
+## Measurements
+
+These ran on an 8-core virtual machine that was also compiling (load average 8 to 13), with the flush-only
+profile at 250,000 commits/s for 2 s. Each cell gives two alternating runs.
+
+| Variant | p99 in ms, 8 connections | p99 in ms, 64 connections | Primary's cores, 8 connections |
+|---|---|---|---|
+| Two client threads (current) | 8.9, 15.7 | 180, 87 | 1.03, 0.94 |
+| Mutexes spin for 30 us before they sleep | 5.7, 10.0 | 12, 40 | 1.19, 1.03 |
+| Spinning, one client thread | 35.1, 6.5 | 50, 155 | 0.59, 1.13 |
+| The same with 100 us between small groups | 9.6, 5.8 | 29, 403 | 0.63, 1.17 |
+| Spinning, one client thread, 64 inline writes | 424, 12.7 | 1065, 46 | 0.36, 0.75 |
+
+The noise exceeds most differences, so no variant was adopted. Spinning had the lower p99 in all four pairs at
+10-15% more CPU on 8 connections, and is the first to repeat on a quiet machine.
+
+In a profile of the primary on 8 connections, `sendmsg` took 26% of the samples, `futex` 13%, `recv` 12% and
+`epoll_wait` 8%; `memmove` and CRC32C together took 6%. So the number of messages and wake-ups sets the cost,
+more than the bytes do. The guess that a briefly held mutex would rarely put a thread to sleep was wrong: most
+of the `futex` time was mutex contention.
