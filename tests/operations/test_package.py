@@ -1,0 +1,20 @@
+import json
+import subprocess
+
+from deployment import BUILD_DIRECTORY
+
+
+def test_main_job_runs_from_the_extracted_package(deployment):
+    root = deployment.directory / "root"
+    subprocess.check_call(
+        ["cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", deployment.directory])
+    subprocess.check_call(["dpkg-deb", "--extract", *deployment.directory.glob("rwal_*.deb"), root])
+    unit = (root / "usr/lib/systemd/system/rwal@.service").read_text()
+    assert "\nUser=rwal\n" in unit
+    deployment.executable = root / unit.partition("\nExecStart=/")[2].split()[0]
+    assert str(BUILD_DIRECTORY) not in subprocess.check_output(["ldd", deployment.executable], text=True)
+
+    deployment.start_cluster("--tls")
+    output = deployment.run_command("bench", "--rate=5000", "--duration=1s", "--timeout=60s", "--json")
+    report = json.loads(output)
+    assert report["verified_count"] == report["confirmed_count"] == report["offered_count"] > 0
