@@ -47,6 +47,7 @@ class ArrivalSchedule {
 /// The clock of one run.
 class RunClock {
  public:
+  [[nodiscard]] TimePoint get_start() const { return start_; }
   [[nodiscard]] Duration get_time() const { return TimePoint::clock::now() - start_; }
   /// Returns the current time, or nothing after an interruption. A sleep lasts at least 20 us, because a
   /// shorter one costs as much CPU time as spinning.

@@ -20,6 +20,8 @@ constexpr double kRatePerThread = 150'000;
 constexpr double kChurnRatePerThread = 50;
 /// Each generator also has a network thread, and half of the cores are left to local nodes.
 constexpr uint64_t kCoresPerThread = 4;
+constexpr double kRatePerReader = 1'000'000;
+constexpr uint64_t kCoresPerReader = 8;
 
 template <typename Number>
 Result<void> check_range(std::string_view option, Number value, std::type_identity_t<Number> low,
@@ -28,16 +30,18 @@ Result<void> check_range(std::string_view option, Number value, std::type_identi
   return make_error(ErrorCode::kInvalidArgument, "{} {} must be from {} to {}", option, value, low, high);
 }
 
+uint64_t derive_thread_count(const BenchOptions& options, double rate_per_thread, uint64_t max_count) {
+  const auto required_count =
+      static_cast<uint64_t>(std::ceil(options.profile.get_peak_rate() / rate_per_thread));
+  return std::max<uint64_t>(options.outstanding_count != 0 ? max_count : std::min(required_count, max_count),
+                            1);
+}
+
 uint64_t select_thread_count(const BenchOptions& options, uint64_t core_count) {
-  const bool is_closed_loop = options.outstanding_count != 0;
   uint64_t count = options.thread_count;
-  if (count == 0) {
-    count = core_count / kCoresPerThread;
-    const double required_count = std::ceil(options.profile.get_peak_rate() / kRatePerThread);
-    if (!is_closed_loop) count = std::min(count, static_cast<uint64_t>(required_count));
-  }
-  if (is_closed_loop) count = std::min(count, options.outstanding_count);
-  return std::clamp<uint64_t>(count, 1, options.connection_count);
+  if (count == 0) count = derive_thread_count(options, kRatePerThread, core_count / kCoresPerThread);
+  if (options.outstanding_count != 0) count = std::min(count, options.outstanding_count);
+  return std::min(count, options.connection_count);
 }
 
 }  // namespace
@@ -55,6 +59,7 @@ Result<void> validate_bench_options(const BenchOptions& options) {
   }
   RWAL_RETURN_IF_ERROR(check_range("--connections", options.connection_count, 1, kMaxConnectionCount));
   RWAL_RETURN_IF_ERROR(check_range("--threads", options.thread_count, 0, kMaxThreadCount));
+  RWAL_RETURN_IF_ERROR(check_range("--readers", options.reader_count, 0, kMaxThreadCount));
   RWAL_RETURN_IF_ERROR(check_range("--closed-loop", options.outstanding_count, 0, kMaxOutstandingCount));
   RWAL_RETURN_IF_ERROR(check_range("--light-writer-share", options.light_writer_share, 0, 0.5));
   RWAL_RETURN_IF_ERROR(check_range("--churn-rate", options.churn_rate, 0, kMaxChurnRate));
@@ -68,6 +73,11 @@ Result<void> validate_bench_options(const BenchOptions& options) {
                       format_duration(options.timeline_interval), format_duration(min_interval));
   }
   return {};
+}
+
+uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count) {
+  if (options.reader_count != 0) return options.reader_count;
+  return derive_thread_count(options, kRatePerReader, core_count / kCoresPerReader);
 }
 
 std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t core_count) {

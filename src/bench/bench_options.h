@@ -15,6 +15,7 @@ struct BenchOptions {
   PayloadOptions payload;
   uint64_t connection_count = 64;
   uint64_t thread_count = 0;       ///< Zero derives it from the rate and the cores.
+  uint64_t reader_count = 0;       ///< Likewise.
   uint64_t outstanding_count = 0;  ///< If not zero, the load is a closed loop.
   double light_writer_share = 0;
   double churn_rate = 0;
@@ -26,6 +27,8 @@ struct BenchOptions {
 };
 
 Result<void> validate_bench_options(const BenchOptions& options);
+
+uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count);
 
 enum class GeneratorRole : uint8_t {
   kMain,

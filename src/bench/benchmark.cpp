@@ -24,10 +24,9 @@ class BenchRun {
         generators_(generators),
         statistics_(options.timeline_interval, options.timeout),
         light_statistics_(options.timeline_interval, options.timeout),
-        verifier_(reader.get_read_lsn() + 1, writer_count) {}
+        verifier_(reader.start_observing(clock_), writer_count) {}
 
-  BenchSummary execute_run() {
-    reader_.start_following(clock_);
+  BenchSummary execute_run(const std::function<void()>& on_load_end) {
     for (const auto& generator : generators_) generator->start_load(clock_);
     for (bool is_finished = false; !is_finished;) {
       std::this_thread::sleep_for(kCollectionInterval);
@@ -38,6 +37,8 @@ class BenchRun {
     LoadStatistics::clear_progress();
 
     const Duration duration = clock_.get_load_duration(options_.profile);
+    on_load_end();
+
     BenchSummary summary{.load = statistics_.create_summary(duration)};
     if (options_.light_writer_share > 0) summary.light_writer = light_statistics_.create_summary(duration);
     Histogram submit_delays;
@@ -59,15 +60,18 @@ class BenchRun {
       for (const CommitResult& result : generator->take_results()) {
         statistics_.record_sample(result.sample);
         if (is_light) light_statistics_.record_sample(result.sample);
-        if (result.sample.kind == OutcomeKind::kConfirmed) record_confirmation(result, result.lsn);
-        if (result.sample.kind == OutcomeKind::kUnknown) unknown_results_.push_back(result);
+        if (result.sample.kind == OutcomeKind::kConfirmed) {
+          record_confirmation({result.lsn, result.get_key(), result.sample.outcome_time});
+        } else if (result.sample.kind == OutcomeKind::kUnknown) {
+          unknown_results_.push_back(result);
+        }
       }
     }
   }
 
-  void record_confirmation(const CommitResult& result, Lsn lsn) {
-    verifier_.record_confirmation({lsn, result.get_key(), result.sample.outcome_time});
-    max_confirmed_lsn_ = std::max(max_confirmed_lsn_, lsn);
+  void record_confirmation(const Confirmation& confirmation) {
+    verifier_.record_confirmation(confirmation);
+    max_confirmed_lsn_ = std::max(max_confirmed_lsn_, confirmation.lsn);
   }
 
   ResolutionSummary resolve_unknown_commits() {
@@ -84,7 +88,7 @@ class BenchRun {
       switch (outcomes[index].kind) {
         case OutcomeKind::kConfirmed:
           ++summary.confirmed_count;
-          record_confirmation(unknown_results_[index], outcomes[index].lsn);
+          record_confirmation({outcomes[index].lsn, unknown_results_[index].get_key()});
           break;
         case OutcomeKind::kRefused:
           ++summary.refused_count;
@@ -98,16 +102,10 @@ class BenchRun {
     return summary;
   }
 
-  /// Returns when the reader is at the end of the log, or has not advanced for a timeout.
   void wait_for_reader() {
-    const Duration timeout = options_.get_request_timeout();
-    const Lsn end_lsn = client_.get_commit_lsn(timeout).value_or(max_confirmed_lsn_);
-    Duration progress_time = clock_.get_time();
-    for (Lsn read_lsn; read_lsn < end_lsn && clock_.get_time() - progress_time < timeout;) {
-      std::this_thread::sleep_for(kCollectionInterval);
-      const Lsn previous_lsn = std::exchange(read_lsn, reader_.get_read_lsn());
-      collect_events();
-      if (read_lsn != previous_lsn) progress_time = clock_.get_time();
+    const Lsn end_lsn = client_.get_commit_lsn(options_.get_request_timeout()).value_or(max_confirmed_lsn_);
+    if (const auto read = reader_.wait_for_lsn(end_lsn, [this] { collect_events(); }); !read) {
+      fmt::print(stderr, "rwal: unread commits count as missing: {}\n", read.error().message);
     }
   }
 
@@ -125,16 +123,23 @@ class BenchRun {
 
 }  // namespace
 
-Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn) {
-  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options.client, options.get_request_timeout()));
-  RWAL_ASSIGN_OR_RETURN(const auto reader, TailReader::open(options, client, first_lsn));
+Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
+                                   const LoadCallbacks& callbacks) {
+  const uint64_t core_count = std::thread::hardware_concurrency();
+  ClientOptions reader_options = options.client;
+  reader_options.thread_count = select_reader_count(options, core_count);
+  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(reader_options, options.get_request_timeout()));
+  TailReader reader(options, client);
+  RWAL_RETURN_IF_ERROR(reader.catch_up(first_lsn, reader_options.thread_count));
+
   Generators generators;
   size_t writer_count = 0;
-  for (const GeneratorPlan& plan : plan_generators(options, std::thread::hardware_concurrency())) {
+  for (const GeneratorPlan& plan : plan_generators(options, core_count)) {
     RWAL_ASSIGN_OR_RETURN(generators.emplace_back(), LoadGenerator::connect(options, plan));
     writer_count += plan.writer_weights.size();
   }
-  return BenchRun(options, client, *reader, generators, writer_count).execute_run();
+  callbacks.on_load_start();
+  return BenchRun(options, client, reader, generators, writer_count).execute_run(callbacks.on_load_end);
 }
 
 Result<ReplaySummary> measure_replay(const BenchOptions& options) {

@@ -29,9 +29,16 @@ struct BenchSummary {
   std::optional<ReplaySummary> replay;
 };
 
+/// They exclude the opening and closing of writers from a measurement.
+struct LoadCallbacks {
+  std::function<void()> on_load_start;
+  std::function<void()> on_load_end;
+};
+
 /// Offers the load and verifies it. Requires valid `options`. `first_lsn` is the first lsn in the live log.
 /// Does not set `commits_per_flush` and `replay`.
-Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn);
+Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
+                                   const LoadCallbacks& callbacks);
 
 /// Reads all retained commits through one reader.
 Result<ReplaySummary> measure_replay(const BenchOptions& options);

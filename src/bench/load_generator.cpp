@@ -23,6 +23,10 @@ LoadGenerator::LoadGenerator(const BenchOptions& options, GeneratorPlan plan, Cl
 
 LoadGenerator::~LoadGenerator() {
   if (thread_.joinable()) thread_.join();
+  std::ignore = run_in_parallel(connections_.size(), [this](size_t index) {
+    connections_[index] = {};
+    return Result<void>();
+  });
 }
 
 Result<std::unique_ptr<LoadGenerator>> LoadGenerator::connect(const BenchOptions& options,

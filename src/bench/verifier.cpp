@@ -67,7 +67,7 @@ void Verifier::match_confirmation(const Confirmation& confirmation) {
   }
   if (entry->is_in_order) {
     ++summary_.verified_count;
-    reader_lags_.record_latency(entry->observation.time - time);
+    if (time) reader_lags_.record_latency(entry->observation.time - *time);
   } else {
     report_violation(summary_.mismatch_count, lsn, key, "follows a later commit of its writer");
   }

@@ -41,7 +41,7 @@ class ContentChecker {
 struct Confirmation {
   Lsn lsn;
   CommitKey key;
-  Duration time{};
+  std::optional<Duration> time;  ///< Absent if `resolve_commit` gave the confirmation.
 };
 
 struct VerificationSummary {

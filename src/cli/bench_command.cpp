@@ -70,19 +70,26 @@ class BenchCommand : public Command {
                      "After the run, time one reader over all retained commits");
     options.add_option("--threads", bench_.thread_count,
                        "Generator threads; 0 derives them from the rate and the cores");
+    options.add_option("--readers", bench_.reader_count, "Verifying readers; 0 derives them likewise");
     options.add_option("--coalescing-interval", bench_.client.coalescing_interval,
                        "How long a busy client collects commits");
   }
 
   Result<ExitStatus> run() override {
     RWAL_RETURN_IF_ERROR(complete_options());
-    RWAL_ASSIGN_OR_RETURN(const auto initial_status,
+    RWAL_ASSIGN_OR_RETURN(const auto status,
                           query_cluster_status(bench_.client, bench_.get_request_timeout()));
-    RWAL_RETURN_IF_ERROR(check_benchmark_allowed(initial_status));
+    RWAL_RETURN_IF_ERROR(check_benchmark_allowed(status));
 
     install_interruption_handler();
-    RWAL_ASSIGN_OR_RETURN(BenchSummary summary, run_benchmark(bench_, initial_status.log.first_lsn));
-    RWAL_ASSIGN_OR_RETURN(const auto final_status, query_cluster_status(bench_.client, kStatusTimeout));
+    ClusterStatus initial_status;
+    ClusterStatus final_status;
+    const auto query_status = [this] {
+      return query_cluster_status(bench_.client, kStatusTimeout).value_or(ClusterStatus{});
+    };
+    const LoadCallbacks callbacks{[&] { initial_status = query_status(); },
+                                  [&] { final_status = query_status(); }};
+    RWAL_ASSIGN_OR_RETURN(BenchSummary summary, run_benchmark(bench_, status.log.first_lsn, callbacks));
     summary.commits_per_flush = compute_commits_per_flush(initial_status, final_status.log);
     if (measures_replay_) {
       RWAL_ASSIGN_OR_RETURN(summary.replay, measure_replay(bench_));
