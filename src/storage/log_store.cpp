@@ -58,6 +58,7 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   RWAL_RETURN_IF_ERROR(store->pool_.add_unused_files(log));
   store->snapshot_ = stored.snapshot;
   store->segments_ = std::move(log.segments);
+  store->trimmed_ = stored.snapshot.value_or(Snapshot{}).trimmed;
   store->end_ = log.end;
   store->last_segment_sequence_ = log.last_segment_sequence;
   store->tail_damage_ = log.tail_damage;
@@ -80,9 +81,7 @@ StorageState LogStore::get_state() const {
   state.segment_ends.reserve(segments_.size());
   for (size_t index = 0; index + 1 < segments_.size(); ++index) {
     state.segment_ends.push_back(get_segment_end(index));
-    if (segments_[index].is_damaged && !state.damaged_range) {
-      state.damaged_range = {segments_[index].start, get_segment_end(index)};
-    }
+    if (segments_[index].is_damaged && !state.damaged_range) state.damaged_range = find_retained_range(index);
   }
   return state;
 }
@@ -206,7 +205,8 @@ Result<void> LogStore::save_snapshot() {
   RWAL_RETURN_IF_ERROR(snapshot_files_.save(std::move(stored)));
   lock.lock();
   segments_.erase(segments_.begin(), segments_.begin() + std::ssize(released));
-  if (is_reseed) end_ = snapshot.trimmed;
+  trimmed_ = snapshot.trimmed;
+  if (is_reseed) end_ = trimmed_;
   return release_segments(released);
 }
 
@@ -232,6 +232,12 @@ Result<void> LogStore::release_segments(std::span<const Segment> released) {
 
 const LogPosition& LogStore::get_segment_end(size_t index) const {
   return index + 1 < segments_.size() ? segments_[index + 1].start : end_;
+}
+
+std::optional<DamagedRange> LogStore::find_retained_range(size_t index) const {
+  const LogPosition& end = get_segment_end(index);
+  if (end.batch_index <= trimmed_.batch_index) return std::nullopt;
+  return DamagedRange{select_later(segments_[index].start, trimmed_), end};
 }
 
 Segment* LogStore::find_segment(const SegmentId& id) {

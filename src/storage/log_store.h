@@ -67,6 +67,8 @@ class LogStore {
   Result<void> add_segment(Segment segment);
   Result<void> release_segments(std::span<const Segment> released);
   [[nodiscard]] const LogPosition& get_segment_end(size_t index) const;
+  /// Returns the part of a segment that a repair restores. Other nodes may have recycled the trimmed part.
+  [[nodiscard]] std::optional<DamagedRange> find_retained_range(size_t index) const;
   [[nodiscard]] Segment* find_segment(const SegmentId& id);
 
   FileSystem& files_;
@@ -88,6 +90,7 @@ class LogStore {
   /// Never held during I/O. Guards the members below it. Adding or removing a segment needs both mutexes.
   mutable std::mutex mutex_;
   std::deque<Segment> segments_;
+  LogPosition trimmed_;
   LogPosition end_;
   uint64_t flush_count_ = 0;
 

@@ -87,7 +87,7 @@ Result<void> LogStore::replace_segment(const DamagedRange& range, std::span<cons
       const auto has_same_file = [&](const Segment& other) {
         return other.file_number == segments_[index].file_number;
       };
-      if (DamagedRange{segments_[index].start, get_segment_end(index)} == range &&
+      if (find_retained_range(index) == range &&
           std::count_if(segments_.begin(), segments_.end(), has_same_file) == 1) {
         return &segments_[index];
       }

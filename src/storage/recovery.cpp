@@ -67,9 +67,8 @@ Result<RecoveredLog> list_segments(FileSystem& files, const StoredSnapshot& stor
     }
     const auto header = headers.find(record.id.sequence);
     segment.is_damaged = header == headers.end();
-    // A repair has rewritten the file with another nonce and layout.
-    if (!segment.is_damaged && std::exchange(segment.id, header->second.id) != header->second.id)
-      segment.index.clear();
+    // A repair has rewritten the file with another nonce and layout, and without trimmed batches.
+    if (!segment.is_damaged && segment.id != header->second.id) segment = {header->second, segment.file};
   }
   for (auto header = headers.upper_bound(stored.last_segment_sequence); header != headers.end(); ++header) {
     const SegmentRecord& record = header->second;

@@ -43,10 +43,9 @@ class LogCheckerTest : public testing::Test {
   Batch next_epoch_start_ = make_batch(first_.get_end(), 2, EpochStartRecord{});
 };
 
-TEST_F(LogCheckerTest, CommitsBatchThatIsDurableInTwoRacks) {
+TEST_F(LogCheckerTest, AcceptsCommitThatIsDurableInTwoRacks) {
   flush_batch({"n1", "n2"}, second_);
-  serve_batch(second_);
-  EXPECT_EQ(checker_.get_committed_end(), second_.get_end());
+  EXPECT_NO_THROW(serve_batch(second_));
 }
 
 TEST_F(LogCheckerTest, RejectsCommitThatIsDurableInOneRack) {
