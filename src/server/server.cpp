@@ -1,7 +1,5 @@
 #include "server/server.h"
 
-#include <malloc.h>
-
 #include <csignal>
 #include <random>
 
@@ -43,9 +41,6 @@ void configure_process() {
   sigset_t signals = create_handled_signal_set();
   sigaddset(&signals, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  // By default glibc returns large buffers to the kernel, and each batch would fault its pages in again.
-  mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 32 * kMiB);
 }
 
 uint64_t generate_random_seed() {
