@@ -43,7 +43,7 @@ class LogStore {
 
   /// Prewrites up to `max_bytes` of an unused segment. Returns false if there is nothing to do for now.
   Result<bool> prepare_step(uint64_t max_bytes) { return pool_.prepare_step(max_bytes); }
-  /// Looks for deleted files, and verifies the next extent of the log in a cycle.
+  /// Looks for deleted files, and verifies the snapshot and the next extent of the log in a cycle.
   Result<void> scrub_step();
   /// See `StoragePort::repair_range`.
   Result<void> repair_range(const DamagedRange& range, std::span<const Batch> batches);
@@ -61,6 +61,7 @@ class LogStore {
 
   Result<std::vector<Batch>> read_extent_at(ReadStart start);
   Result<void> replace_segment(const DamagedRange& range, std::span<const Batch> batches);
+  Result<void> scrub_snapshot();
   Result<void> find_deleted_files();
 
   // These require `mutex_`.

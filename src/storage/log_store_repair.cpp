@@ -25,8 +25,13 @@ Result<void> write_segment(File& file, std::span<const Frame> flush, uint64_t se
 Result<void> LogStore::scrub_step() {
   RWAL_RETURN_IF_ERROR(find_deleted_files());
   std::unique_lock lock(mutex_);
+  if (segments_.empty() || scrub_index_ >= end_.batch_index) {
+    scrub_index_ = {};
+    lock.unlock();
+    RWAL_RETURN_IF_ERROR(scrub_snapshot());
+    lock.lock();
+  }
   if (segments_.empty()) return {};
-  if (scrub_index_ >= end_.batch_index) scrub_index_ = {};
   scrub_index_ = std::max(scrub_index_, segments_.front().start.batch_index);
   for (size_t index = 0; index < segments_.size(); ++index) {
     if (segments_[index].is_damaged && segments_[index].start.batch_index <= scrub_index_) {
@@ -37,6 +42,16 @@ Result<void> LogStore::scrub_step() {
   // A failed read marks its segment as damaged.
   if (const auto batches = read_extent_at(scrub_index_ + 1)) scrub_index_ = batches->back().get_index();
   return {};
+}
+
+Result<void> LogStore::scrub_snapshot() {
+  if (snapshot_files_.verify_newest()) return {};
+  const std::lock_guard write_lock(write_mutex_);
+  // A snapshot would discard an unrecovered tail, which is kept until the first command.
+  if (snapshot_files_.verify_newest() || (tail_damage_ && !is_modified_)) return {};
+  RWAL_RETURN_IF_ERROR(failure_);
+  snapshot_files_.discard_newest();
+  return failure_ = save_snapshot();
 }
 
 Result<void> LogStore::find_deleted_files() {

@@ -75,6 +75,17 @@ Result<StoredSnapshot> SnapshotFiles::open(FileSystem& files, uint64_t reserved_
   return newest;
 }
 
+Result<void> SnapshotFiles::verify_newest() const {
+  const uint64_t save_count = save_count_;
+  if (save_count == 0) return {};
+  File& file = *files_[save_count % files_.size()];
+  RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, file.get_size());
+  RWAL_ASSIGN_OR_RETURN(const SharedBytes size_field, read_range(file, sizeof(uint32_t), sizeof(uint32_t)));
+  const uint64_t envelope_bytes = 2 * sizeof(uint32_t) + Decoder(size_field).read<uint32_t>();
+  RWAL_RETURN_IF_ERROR(read_envelope<StoredSnapshot>(file, 0, std::min(envelope_bytes, file_bytes)));
+  return {};
+}
+
 Result<void> SnapshotFiles::save(StoredSnapshot stored) {
   stored.save_count = ++save_count_;
   const std::string bytes = encode_envelope(stored);

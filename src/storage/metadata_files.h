@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <optional>
 #include <vector>
 
@@ -35,10 +36,14 @@ class SnapshotFiles {
   /// Returns the newest intact snapshot, or an empty one. Files are prewritten to `reserved_bytes`.
   Result<StoredSnapshot> open(FileSystem& files, uint64_t reserved_bytes);
   Result<void> save(StoredSnapshot stored);
+  /// May run during `save`, which can make it fail.
+  Result<void> verify_newest() const;
+  /// Makes the next `save` overwrite the newest snapshot instead of the older one.
+  void discard_newest() { --save_count_; }
 
  private:
   std::array<std::shared_ptr<File>, 2> files_;
-  uint64_t save_count_ = 0;
+  std::atomic<uint64_t> save_count_ = 0;
 };
 
 }  // namespace rwal

@@ -64,7 +64,7 @@ NodeStatus NodeHost::get_status() const {
 
 bool NodeHost::is_log_intact() {
   if (!disk_.is_damaged()) return true;
-  if (process_ == nullptr) return false;
+  if (process_ == nullptr || disk_.has_deleted_file()) return false;
   MemoryFileSystem copy(0);
   copy.restore_image(disk_.get_files().save_image());
   TrimRecorder handler;

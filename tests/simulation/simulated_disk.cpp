@@ -1,5 +1,7 @@
 #include "simulation/simulated_disk.h"
 
+#include <algorithm>
+
 namespace rwal::simulation {
 
 Duration SimulatedDisk::draw_latency() {
@@ -35,8 +37,15 @@ void SimulatedDisk::delete_segment() {
   const std::optional<std::string> name = draw_file_name("segment-");
   if (!name) return;
   files_.delete_file(*name);
+  deleted_name_ = name;
   world_.trace("deleted file={}", *name);
   is_damaged_ = true;
+}
+
+bool SimulatedDisk::has_deleted_file() {
+  const std::vector<std::string> names = files_.list_files().value();
+  if (std::find(names.begin(), names.end(), deleted_name_) != names.end()) deleted_name_.reset();
+  return deleted_name_.has_value();
 }
 
 void SimulatedDisk::replace_files(const MemoryFileSystem::Image& image) {

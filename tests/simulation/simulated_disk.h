@@ -35,6 +35,8 @@ class SimulatedDisk {
   /// Returns true from a fault that loses durable data until `clear_damage`.
   [[nodiscard]] bool is_damaged() const { return is_damaged_; }
   void clear_damage() { is_damaged_ = false; }
+  /// Until the store has replaced a deleted file, it may flush to it through its open descriptor.
+  bool has_deleted_file();
 
  private:
   void replace_files(const MemoryFileSystem::Image& image);
@@ -43,6 +45,7 @@ class SimulatedDisk {
   World& world_;
   MemoryFileSystem files_;
   MemoryFileSystem::Image image_;
+  std::optional<std::string> deleted_name_;
   TimePoint stall_end_;
   TimePoint slowdown_end_;
   bool is_damaged_ = false;
