@@ -45,6 +45,20 @@ alternating runs on an 8-core virtual machine that other jobs shared. SeaweedFS 
 One request at a time cannot keep up on S3, and three can. A local disk gains nothing. Reads are not prefetched, so on a
 store with a long round trip they will be slower than the peak commit rate.
 
+## In a cluster
+
+Three runs at 250,000 commits/s with `log_budget=1GB`, a held checkpoint and a `file://` archive on ext4. Other jobs kept the load
+average at 8-11 on 8 cores.
+
+| Flush delay | Duration | Archived by the end | Refused with `log_full` |
+|---|---|---|---|
+| 500 us | 15 s | 1.7 GiB | 13% |
+| 500 us | 12 s | 1.7 GiB | none |
+| 0 | 12 s | 1.3 GiB | 7% |
+
+The upload fell behind the log in all three. The guess was that each 256 KiB read of the spare's log waits for a flush of the same
+disk, but the run without a flush delay was no faster. CPU contention may hide the cause; this needs a quiet machine.
+
 ## libcurl 7.88 and SigV4
 
 This version signs the query as it is given and adds no `x-amz-content-sha256` header. The store sorts and encodes the query

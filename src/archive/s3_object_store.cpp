@@ -15,7 +15,8 @@ namespace rwal {
 namespace {
 
 constexpr int64_t kConnectTimeoutSeconds = 5;
-constexpr int64_t kStallTimeoutSeconds = 15;
+/// A SeaweedFS server that has just started delays one PUT by 13 s.
+constexpr int64_t kStallTimeoutSeconds = 30;
 constexpr int64_t kRequestTimeoutSeconds = 120;
 constexpr size_t kMaxKeysPerListing = 1000;
 constexpr size_t kMaxResponseBytes = 32 * kMiB;

@@ -50,7 +50,4 @@ def s3_url(deployment, monkeypatch):
                    "--user", ":".join(credentials.values()), "--request", "PUT",
                    "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
     wait_until(lambda: subprocess.call([*put_command, f"{endpoint}/archive"]) == 0)
-    # The first large object makes SeaweedFS allocate its volumes, which can take seconds.
-    probe_command = [*put_command, "--data-binary", "@-", f"{endpoint}/archive/probe"]
-    wait_until(lambda: subprocess.run(probe_command, input=bytes(2**21)).returncode == 0)
     return "s3://archive/wallet"
