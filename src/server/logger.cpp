@@ -36,7 +36,8 @@ Logger::Logger(const std::string& node)
 
 void Logger::log_event(Severity severity, std::string_view message) {
   static constexpr std::array kLevels = {spdlog::level::info, spdlog::level::warn, spdlog::level::err};
-  logger_->log(kLevels.at(static_cast<size_t>(severity)), escape_log_text(message));
+  const std::shared_lock lock(exit_mutex_, std::try_to_lock);
+  if (lock) logger_->log(kLevels.at(static_cast<size_t>(severity)), escape_log_text(message));
 }
 
 void Logger::log_rate_limited_warning(std::string_view message) {
@@ -53,9 +54,8 @@ void Logger::log_rate_limited_warning(std::string_view message) {
 }
 
 void Logger::exit_process(int exit_status, std::string_view message) {
-  static std::mutex exit_mutex;
-  const std::lock_guard lock(exit_mutex);
   log_event(exit_status == EXIT_SUCCESS ? Severity::kInfo : Severity::kError, message);
+  const std::lock_guard lock(exit_mutex_);
   // Destroying the pool writes the queued lines, which takes forever if standard error is a full pipe.
   const auto drained = std::async(std::launch::async, [this] { thread_pool_.reset(); });
   drained.wait_for(1s);

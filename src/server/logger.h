@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <shared_mutex>
 #include <string>
 
 #include "replication/environment.h"
@@ -30,6 +31,7 @@ class Logger {
   [[noreturn]] void exit_process(int exit_status, std::string_view message);
 
  private:
+  std::shared_mutex exit_mutex_;  ///< Exclusive from the moment `exit_process` destroys `thread_pool_`.
   std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
   std::shared_ptr<spdlog::logger> logger_;
   std::atomic<TimePoint> next_warning_time_{};
