@@ -215,7 +215,7 @@ Result<void> LogStore::discard_unrecovered_tail() {
   RWAL_RETURN_IF_ERROR(save_snapshot());
   if (!tail_damage_ || segments_.empty()) return {};
   const Segment& segment = segments_.back();
-  if (segment.file == nullptr || segment.end_offset == segment_bytes_) return {};
+  if (segment.file == nullptr || segment.is_sealed || segment.end_offset == segment_bytes_) return {};
   return write_padded(*segment.file, segment.end_offset, {}, segment_bytes_ - segment.end_offset);
 }
 

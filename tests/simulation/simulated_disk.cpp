@@ -30,7 +30,7 @@ void SimulatedDisk::flip_bit() {
   bytes[offset] =
       static_cast<char>(static_cast<uint8_t>(bytes[offset]) ^ (1U << world_.random.draw_index(8)));
   world_.trace("flipped a bit of file={} at byte_offset={}", *name, offset);
-  is_damaged_ = true;
+  condition_ = Condition::kDamaged;
 }
 
 void SimulatedDisk::delete_segment() {
@@ -39,7 +39,7 @@ void SimulatedDisk::delete_segment() {
   files_.delete_file(*name);
   deleted_name_ = name;
   world_.trace("deleted file={}", *name);
-  is_damaged_ = true;
+  condition_ = Condition::kDamaged;
 }
 
 bool SimulatedDisk::has_deleted_file() {
@@ -50,7 +50,7 @@ bool SimulatedDisk::has_deleted_file() {
 
 void SimulatedDisk::replace_files(const MemoryFileSystem::Image& image) {
   files_.restore_image(image);
-  is_damaged_ = true;
+  condition_ = Condition::kDamaged;
 }
 
 std::optional<std::string> SimulatedDisk::draw_file_name(std::string_view prefix) {

@@ -33,12 +33,15 @@ class SimulatedDisk {
   void erase_files() { replace_files({}); }
 
   /// Returns true from a fault that loses durable data until `clear_damage`.
-  [[nodiscard]] bool is_damaged() const { return is_damaged_; }
-  void clear_damage() { is_damaged_ = false; }
+  [[nodiscard]] bool is_damaged() const { return condition_ == Condition::kDamaged; }
+  [[nodiscard]] bool was_ever_damaged() const { return condition_ != Condition::kNeverDamaged; }
+  void clear_damage() { condition_ = Condition::kRestored; }
   /// Until the store has replaced a deleted file, it may flush to it through its open descriptor.
   bool has_deleted_file();
 
  private:
+  enum class Condition : uint8_t { kNeverDamaged, kDamaged, kRestored };
+
   void replace_files(const MemoryFileSystem::Image& image);
   std::optional<std::string> draw_file_name(std::string_view prefix);
 
@@ -48,7 +51,7 @@ class SimulatedDisk {
   std::optional<std::string> deleted_name_;
   TimePoint stall_end_;
   TimePoint slowdown_end_;
-  bool is_damaged_ = false;
+  Condition condition_ = Condition::kNeverDamaged;
 };
 
 }  // namespace rwal::simulation

@@ -117,6 +117,8 @@ void StorageDriver::run_maintenance() {
 
 void StorageDriver::report_state(uint64_t command_count) {
   StorageState state = store_->get_state();
+  require(disk_.was_ever_damaged() || !(state.damaged_range || store_->get_tail_damage()),
+          "storage: node={} reports damage on an intact disk", node_);
   owner_.world.log_checker.record_durable_end(node_, state.durable_end);
   owner_.process.post_event([this, command_count, state = std::move(state)]() mutable {
     owner_.node.handle_storage_progress(command_count, std::move(state));

@@ -1,0 +1,30 @@
+# The model's nine bugs in the C++ code
+
+A simulator that passes says little until it is known to fail on real bugs. Each bug of `spec/epoch_change.pml` was put
+into a copy of one source file, one at a time, and `rwal-simulate` ran from seed 1 at commit 054909d. The unmodified code
+passes these seeds. Any change to the code or the simulator changes the seed numbers.
+
+| # | Bug | Change in `src/replication` | Check | First three failing seeds |
+|---|---|---|---|---|
+| 1 | Confirm without the standby | `Shipper::get_replicated_index` returns the local durable index | `two_copies` | 1, 2, 3 |
+| 2 | Confirm before activation | `Replica::advance_commit_path` commits once the epoch start is replicated | `one_primary` | 1, 2, 3 |
+| 3 | A restarted node is continuous | `is_log_selectable` ignores incarnations | `stop_rule` | 1, 2, 10 |
+| 4 | The fence is not reloaded | `Replica::start_at_fence` uses the log's last epoch | `fence` | 136, 165, 466 |
+| 5 | Activate without comparing | `EpochChange::finish_activation` repeats the swap at the new revision | `activation` | 95, 331, 397 |
+| 6 | Confirm without the local flush | `Shipper::get_replicated_index` returns the standby's index | `two_copies` | 1, 2, 3 |
+| 7 | Activate before synchronizing | `EpochChange::activate_if_synchronized` waits only for its own disk | `two_copies` | 1, 2, 3 |
+| 8 | Rank logs by length only | `is_log_selectable` compares `batch_index` without the epoch | `stop_rule` | 188, 190, 1105 |
+| 9 | Acknowledge before the flush | `Follower::send_ack_if_due` sends the log's end | `two_copies` | 1, 2, 3 |
+
+## Bugs that first escaped
+
+- **Bug 4** passed 3,000 seeds, even with a check that a node acknowledges nothing below a fence that it has announced.
+  The check now also counts the `reserved_epoch` at the node's start. It detects the broken rule; no seed showed a lost
+  commit. Acknowledgments count only from the incarnation that the epoch names, which is a second defense.
+- **Bug 8** passed 3,000 seeds, even with old disks that were combined with a power loss on all nodes. It needs an old disk
+  whose uncommitted tail is longer than the new epoch's log, which holds only for the first few batches of that epoch.
+  The fault `reverted_truncation` now strikes at the activation: all nodes restart, and the standby gets back the disk that it
+  had before its truncation.
+
+With bugs 3 and 8, these seeds end in a node's own stop rule before a commit is lost. The simulator fails any seed in which a
+node stops while the design's assumptions hold.

@@ -1,0 +1,60 @@
+# The deterministic simulator
+
+## Problem
+
+The promises must hold when faults overlap and when they strike within the milliseconds of an epoch change. Tests on real
+processes reach few such cases and cannot replay them.
+
+`tests/simulation` runs the production `Node`, `LogStore`, archive code and client sessions in one thread, over a simulated
+clock, network, file system, etcd and object store. A seed selects the cluster, the load and the fault mix. It runs 1.5 to 6 s of
+faults, heals them, and requires progress, convergence and repair. One seed in ten then exceeds the design's assumptions to
+trigger a stop rule.
+
+```sh
+build/bin/rwal-simulate --seed 1 --count 100000 --jobs 4   # fails on a violation, or if an event never occurs
+build/bin/rwal-simulate --seed 68 --trace                  # replays one seed
+```
+
+## Decisions
+
+- **The checker keeps its own log.** It records every batch that any node appends, as a tree, and which disks flushed it. A batch
+  is committed when a node first acts as if it were: it confirms, serves, announces or snapshots it, or etcd activates its
+  epoch. Checking only what clients receive would miss a confirmation with one copy unless that copy was then lost. Five of
+  the [seeded bugs](seeded-bugs.md) fail this way on the first seed.
+- **Faults aim at epoch changes.** Up to 80% of etcd writes trigger a fault within the next few round trips. Two thirds of the
+  seeds use only a subset of the faults, so that those repeat.
+- **One lost copy at a time.** After a bit flip, a deleted segment, or an old or empty disk, no other disk loses data until the
+  node is synchronized and a copy of its disk recovers its whole log.
+- **A crash interrupts a storage call.** The call in progress runs with a failure at a random file operation, which tears a write.
+
+Seeds 30,001 to 31,000 at commit 054909d used 20 ms of CPU each, and averaged 257 confirmed commits and 3.9 epoch changes. The
+profile is flat: `memmove` 12%, allocation about 15%, nothing else above 5%.
+
+## Violations
+
+| Check | Cause | Fix |
+|---|---|---|
+| Assertion in a repair | After the last segment was lost, its unscanned predecessor became current at offset 0, and the next flush overwrote it. | Such a segment is sealed. |
+| `convergence` | A snapshot stored the index of the then current segment. Recovery used it without scanning, so an intact segment looked damaged. | Recovery drops the indexes of segments that it skips. |
+| `convergence` | A damaged segment began before the trim position. Peers had recycled that prefix, so the repair never finished. | A repair starts at the trim position. |
+| `convergence` | A flipped bit in the newest snapshot stayed unrepaired on an idle log. | The scrub verifies and rewrites it. |
+| `progress` | Control records without commits were never archived. With their padding they filled a standby, and `log_full` was permanent. | They are uploaded once they could fill a segment. |
+
+The first fix was incomplete and 4,000 seeds did not show it: the store still zeroed the sealed segment, and the cluster then
+repaired it from a peer. The reduced test in `store_damage_test.cpp` found that. Repair hides damage that the store itself causes, so
+the simulator now fails if a disk that no fault has damaged reports damage. Damage that spreads on a damaged disk remains undetected.
+
+Three failures were errors in the simulator:
+
+- A spare appended batches that were in transit when a stop trial began. Only the nodes that must stop are now checked.
+- The reading consumer had not registered before a second consumer released its commits.
+- A deleted, unused segment counted as restored before the store had noticed. The store then flushed to the unlinked file. The
+  window is real, and is the same as for a deleted current segment: it lasts until the next scrub step.
+
+## Not covered
+
+- Threads, sockets, TLS, the etcd adapter and the real file system. Each storage call is atomic with respect to the others.
+- Read errors, `rwal recover` and `restore`, adding and removing nodes, and the archive override.
+- Latency targets, and availability while a partition lasts.
+- In the stop trial with old member disks, the candidate stops first. A spare's refusal to truncate a committed batch is not
+  triggered separately.
