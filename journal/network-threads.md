@@ -43,3 +43,7 @@ In a profile of the primary on 8 connections, `sendmsg` took 26% of the samples,
 `epoll_wait` 8%; `memmove` and CRC32C together took 6%. So the number of messages and wake-ups sets the cost,
 more than the bytes do. The guess that a briefly held mutex would rarely put a thread to sleep was wrong: most
 of the `futex` time was mutex contention.
+
+With 10,000 connections each commit needs its own read and write. Of 100,000 commits/s offered (load average 6 to
+9), two client threads confirmed 94,000 and 70,000 per second, and four confirmed 65,000 and 73,000. More threads
+did not help while the cores were shared.
