@@ -40,13 +40,14 @@ profile is flat: `memmove` 12%, allocation about 15%, nothing else above 5%.
 | `convergence` | A flipped bit in the newest snapshot stayed unrepaired on an idle log. | The scrub verifies and rewrites it. |
 | `progress` | Control records without commits were never archived. With their padding they filled a standby, and `log_full` was permanent. | They are uploaded once they could fill a segment. |
 
-The first fix was incomplete and 4,000 seeds did not show it: the store still zeroed the sealed segment, and the cluster then
+The first fix was incomplete and 9,000 seeds did not show it: the store still zeroed the sealed segment, and the cluster then
 repaired it from a peer. The reduced test in `store_damage_test.cpp` found that. Repair hides damage that the store itself causes, so
 the simulator now fails if a disk that no fault has damaged reports damage. Damage that spreads on a damaged disk remains undetected.
 
-Three failures were errors in the simulator:
+Four failures were errors in the simulator:
 
 - A spare appended batches that were in transit when a stop trial began. Only the nodes that must stop are now checked.
+- The fault injector replaced a disk image after healing, so a stop trial restored a disk that was not old.
 - The reading consumer had not registered before a second consumer released its commits.
 - A deleted, unused segment counted as restored before the store had noticed. The store then flushed to the unlinked file. The
   window is real, and is the same as for a deleted current segment: it lasts until the next scrub step.
@@ -56,5 +57,3 @@ Three failures were errors in the simulator:
 - Threads, sockets, TLS, the etcd adapter and the real file system. Each storage call is atomic with respect to the others.
 - Read errors, `rwal recover` and `restore`, adding and removing nodes, and the archive override.
 - Latency targets, and availability while a partition lasts.
-- In the stop trial with old member disks, the candidate stops first. A spare's refusal to truncate a committed batch is not
-  triggered separately.

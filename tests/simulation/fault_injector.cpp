@@ -38,8 +38,8 @@ void FaultInjector::heal() {
 }
 
 void FaultInjector::schedule_fault() {
-  if (is_healed_) return;
   world_.scheduler.schedule(world_.random.draw_duration(5ms, max_fault_interval_), [this] {
+    if (is_healed_) return;
     if (world_.random.draw_bool(0.15)) draw_host().get_disk().save_image();
     inject_random_fault(draw_host());
     schedule_fault();

@@ -28,8 +28,8 @@ void LogChecker::record_submitted_command(const std::string& node, const Storage
   } else if (const auto* save = std::get_if<SaveSnapshot>(&command)) {
     const LogPosition& trimmed = save->snapshot.trimmed;
     commit_batch(node, get_batch(save->snapshot.applied.get_rank()));
-    require(trimmed.lsn <= trimmed_lsn_, "retention: node={} recycles lsn={} above trimmed_lsn={}", node,
-            trimmed.lsn, trimmed_lsn_);
+    require(are_commits_lost_ || trimmed.lsn <= trimmed_lsn_,
+            "retention: node={} recycles lsn={} above trimmed_lsn={}", node, trimmed.lsn, trimmed_lsn_);
     if (state.submitted->end.batch_index < trimmed.batch_index) {
       state.submitted = &get_batch(trimmed.get_rank());
       state.durable = &get_batch({});
@@ -143,6 +143,7 @@ void LogChecker::commit_lsn(const std::string& node, Lsn lsn) {
 }
 
 void LogChecker::commit_batch(std::string_view node, BatchState& batch) {
+  if (are_commits_lost_) return;
   std::vector<const BatchState*> new_batches;
   const BatchState* ancestor = &batch;
   for (; ancestor->end.batch_index.value >= committed_.size(); ancestor = ancestor->parent) {

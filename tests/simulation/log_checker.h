@@ -27,6 +27,8 @@ class LogChecker {
 
   /// From now on `node` may stop, and may not append or truncate.
   void expect_stop(const std::string& node) { nodes_.at(node).is_stop_expected = true; }
+  /// Ends the checks of the committed log, after a fault that the members cannot detect.
+  void accept_lost_commits() { are_commits_lost_ = true; }
   [[nodiscard]] LogPosition get_submitted_end(const std::string& node) const {
     return nodes_.at(node).submitted->end;
   }
@@ -73,6 +75,7 @@ class LogChecker {
   std::map<std::string, Lsn> consumers_;
   Lsn archived_lsn_;
   Lsn trimmed_lsn_;
+  bool are_commits_lost_ = false;
 };
 
 }  // namespace rwal::simulation

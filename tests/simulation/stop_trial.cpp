@@ -30,20 +30,40 @@ Hosts replace_member_disks(Cluster& cluster, void (SimulatedDisk::*replace)()) {
 
 Hosts erase_members(Cluster& cluster) { return replace_member_disks(cluster, &SimulatedDisk::erase_files); }
 
+/// Waits until every node has flushed a commit that no node holds yet.
+void wait_for_new_commit(Cluster& cluster) {
+  Lsn end_lsn;
+  for (const NodeHost& host : cluster.hosts) {
+    end_lsn = std::max(end_lsn, cluster.world.log_checker.get_submitted_end(host.get_node()).lsn);
+  }
+  for (const NodeHost& host : cluster.hosts) {
+    cluster.wait_until("progress: a node receives no commit",
+                       [&] { return host.get_status().durable_lsn > end_lsn; });
+  }
+}
+
 /// Only a spare can tell that the members' logs, which are from the active epoch, lack commits.
 Hosts roll_back_members(Cluster& cluster) {
   const EpochRecord record = cluster.world.etcd.get_record();
-  const Hosts spares = list_hosts(cluster, /*selects_members=*/false);
-  if (spares.empty()) return {};
-  Lsn image_lsn;
-  for (NodeHost& host : cluster.hosts) {
-    host.get_disk().save_image();
-    image_lsn = std::max(image_lsn, cluster.world.log_checker.get_submitted_end(host.get_node()).lsn);
-  }
-  cluster.wait_until("progress: the spare receives no commit",
-                     [&] { return spares.front()->get_status().commit_lsn > image_lsn; });
+  if (list_hosts(cluster, /*selects_members=*/false).empty()) return {};
+  for (NodeHost& host : cluster.hosts) host.get_disk().save_image();
+  // The second commit's batch records on the spare's disk that the first one is committed.
+  wait_for_new_commit(cluster);
+  wait_for_new_commit(cluster);
   if (cluster.world.etcd.get_record() != record) return {};
   return replace_member_disks(cluster, &SimulatedDisk::restore_image);
+}
+
+/// Without the spares, the members start an epoch that lacks commits. A spare must not truncate its copy.
+Hosts roll_back_members_without_spares(Cluster& cluster) {
+  if (roll_back_members(cluster).empty()) return {};
+  cluster.world.log_checker.accept_lost_commits();
+  for (WriterClient& writer : cluster.writers) writer.terminate();
+  cluster.consumer.terminate();
+  cluster.operator_client.terminate();
+  Hosts spares = list_hosts(cluster, /*selects_members=*/false);
+  for (NodeHost* spare : spares) spare->cut_power(2s);
+  return spares;
 }
 
 Hosts restart_with_record(Cluster& cluster, const EpochRecord& record) {
@@ -68,7 +88,8 @@ Hosts replace_log_id(Cluster& cluster) {
 
 constexpr auto kTrials = std::to_array<StopTrial>({
     {"stop.log_before_epoch_start", erase_members, "before start_batch_index"},
-    {"stop.committed_batch_missing", roll_back_members, "committed"},
+    {"stop.committed_batch_missing", roll_back_members, "is committed"},
+    {"stop.committed_batch_truncation", roll_back_members_without_spares, "lacks committed"},
     {"stop.epoch_above_reserved", roll_back_etcd, "etcd has reserved_epoch"},
     {"stop.other_log_id", replace_log_id, "etcd has log_id"},
 });

@@ -8,7 +8,7 @@ namespace rwal::simulation {
 namespace {
 
 TEST(SimulationTest, FixedSeedsPassAndReachEveryEvent) {
-  constexpr uint64_t kSeedCount = 300;
+  constexpr uint64_t kSeedCount = 600;
   Counters totals;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const SimulationResult result = run_simulation(seed);
