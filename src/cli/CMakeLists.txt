@@ -8,7 +8,7 @@ list(REMOVE_ITEM support_sources ${program_sources})
 add_library(rwal_cli_support STATIC ${support_sources})
 target_link_libraries(rwal_cli_support PRIVATE simdjson::simdjson)
 foreach(library config format io net storage replication client metadata archive server bench)
-  target_link_libraries(rwal_cli_support PUBLIC $<TARGET_NAME_IF_EXISTS:rwal_${library}>)
+  target_link_libraries(rwal_cli_support PUBLIC rwal_${library})
 endforeach()
 
 add_executable(rwal_cli ${program_sources})

@@ -11,6 +11,7 @@ namespace {
 
 /// Input arrives without pacing, so a larger buffer would only let commits time out in it.
 constexpr size_t kMaxBufferedBytes = 16 * kMiB;
+constexpr Duration kReconnectInterval = std::chrono::seconds(1);
 
 class AppendCommand : public Command {
  public:
@@ -23,32 +24,46 @@ class AppendCommand : public Command {
   }
 
   Result<ExitStatus> run() override {
-    RWAL_ASSIGN_OR_RETURN(ClientOptions options, connection_.get_client_options());
-    options.max_buffered_bytes = kMaxBufferedBytes;
     OutcomePrinter printer;
-    RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options, connection_.get_timeout()));
-    RWAL_ASSIGN_OR_RETURN(Writer writer,
-                          client.open_writer({.name = writer_name_}, connection_.get_timeout()));
+    Result<Writer> writer = open_writer();
+    if (!writer) {
+      if (writer.error().code == ErrorCode::kInvalidArgument) return make_error(writer.error());
+      report_failure(writer.error());
+    }
     RWAL_RETURN_IF_ERROR(submit_lines(writer, printer));
     RWAL_ASSIGN_OR_RETURN(const uint64_t unconfirmed_count, printer.finish_output());
-    if (unconfirmed_count == 0) return ExitStatus::kSuccess;
+    if (unconfirmed_count == 0) return writer ? ExitStatus::kSuccess : ExitStatus::kFailure;
     fmt::print(stderr, "rwal: not every commit was confirmed: unconfirmed_count={}\n", unconfirmed_count);
     return ExitStatus::kFailure;
   }
 
  private:
-  Result<void> submit_lines(Writer& writer, OutcomePrinter& printer) const {
+  [[nodiscard]] Result<Writer> open_writer() const {
+    RWAL_ASSIGN_OR_RETURN(ClientOptions options, connection_.get_client_options());
+    options.max_buffered_bytes = kMaxBufferedBytes;
+    RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options, connection_.get_timeout()));
+    // An anonymous writer finishes opening within the timeout of its first commit.
+    return client.open_writer({.name = writer_name_},
+                              writer_name_.empty() ? Timeout{} : connection_.get_timeout());
+  }
+
+  /// While `writer` is an error, it is the reason with which each line is refused.
+  Result<void> submit_lines(Result<Writer>& writer, OutcomePrinter& printer) const {
     LineReader input(STDIN_FILENO, kMaxLineBytes);
     CommitLineParser parser;
-    std::optional<Error> predecessor_error;
+    TimePoint retry_time = TimePoint::clock::now() + kReconnectInterval;
     while (true) {
       RWAL_ASSIGN_OR_RETURN(const auto line, input.read_line());
       if (!line) return {};
       RWAL_ASSIGN_OR_RETURN(const uint64_t index, printer.reserve_index());
-      if (predecessor_error) {
-        printer.set_outcome(index, {.kind = OutcomeKind::kRefused, .reason = *predecessor_error});
+      if (!writer && writer_name_.empty() && TimePoint::clock::now() >= retry_time) {
+        writer = open_writer();
+        retry_time = TimePoint::clock::now() + kReconnectInterval;
+      }
+      if (!writer) {
+        printer.set_outcome(index, {.kind = OutcomeKind::kRefused, .reason = writer.error()});
       } else if (const auto records = parser.parse_line(*line)) {
-        writer.submit_commit(*records, connection_.get_timeout(), [&printer, index](const Outcome& outcome) {
+        writer->submit_commit(*records, connection_.get_timeout(), [&printer, index](const Outcome& outcome) {
           printer.set_outcome(index, outcome);
         });
       } else {
@@ -56,7 +71,7 @@ class AppendCommand : public Command {
                                          records.error().message);
         printer.set_outcome(index, {.kind = OutcomeKind::kRefused, .reason = error});
         report_failure(error);
-        if (!writer_name_.empty()) predecessor_error = Error{ErrorCode::kPredecessorFailed, error.message};
+        if (!writer_name_.empty()) writer = make_error({ErrorCode::kPredecessorFailed, error.message});
       }
     }
   }

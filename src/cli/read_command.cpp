@@ -36,7 +36,10 @@ class ReadCommand : public Command {
  private:
   Result<Lsn> get_last_lsn(Client& client) const {
     if (to_lsn_ || is_following_) return Lsn{to_lsn_.value_or(UINT64_MAX)};
-    return client.get_commit_lsn(connection_.get_timeout());
+    const Result<Lsn> commit_lsn = client.get_commit_lsn(connection_.get_timeout());
+    if (commit_lsn) return *commit_lsn;
+    return make_error(commit_lsn.error().code, "cannot get commit_lsn, the default of --to: {}",
+                      commit_lsn.error().message);
   }
 
   Result<void> print_commits(Reader& reader, Lsn last_lsn) const {
@@ -51,6 +54,10 @@ class ReadCommand : public Command {
       if (commits->empty() && !is_following_) {
         return make_error(ErrorCode::kNotFound, "the committed log ends before lsn={}; --follow waits for it",
                           last_lsn);
+      }
+      if (!commits->empty() && commits->front().lsn > last_lsn) {
+        return make_error(ErrorCode::kTrimmed, "lsn={} is trimmed: first_lsn={}", last_lsn,
+                          commits->front().lsn);
       }
       lines.clear();
       for (const Commit& commit : *commits) {

@@ -35,7 +35,9 @@ std::string format_summary(const ClusterStatus& cluster) {
   const NodeStatus& log = cluster.log;
   std::string space =
       fmt::format("{} held of {}", format_rounded_size(log.held_bytes), format_rounded_size(log.log_budget));
-  if (log.seconds_until_full) space += fmt::format(", full in {:.0f}s", *log.seconds_until_full);
+  if (log.seconds_until_full && *log.seconds_until_full < to_seconds(std::chrono::days(1))) {
+    space += fmt::format(", full in {:.0f}s", *log.seconds_until_full);
+  }
   if (log.is_checkpoint_requested) space += ", checkpoint requested";
   std::vector<Row> rows = {{"log_id", fmt::format("{:016x}", log.log_id)},
                            {"epoch", fmt::to_string(cluster.epoch)},
