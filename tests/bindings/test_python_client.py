@@ -1,15 +1,14 @@
 """The Python package, and through it the C API and the threaded client."""
 
 import asyncio
-import os
 import signal
 
 import pytest
 
 import rwal
+from deployment import NODES
 
 TIMEOUT = 30.0
-NODES = ("n1", "n2", "n3")
 
 
 @pytest.fixture
@@ -18,18 +17,13 @@ def client(config_path):
         yield connected
 
 
-def signal_nodes(config_path, nodes, signal_number):
-    for node in nodes:
-        os.kill(int(config_path.with_name(f"{node}.pid").read_text()), signal_number)
-
-
 @pytest.mark.parametrize("node", NODES)
-def test_commits_appear_once_and_in_order_when_node_is_killed(client, config_path, node):
+def test_commits_appear_once_and_in_order_when_node_is_killed(client, deployment, node):
     commits = [[b"%d" % index, b"", b"\0\xff"] for index in range(20_000)]
 
     def generate_commits():
         yield from commits[:10_000]
-        signal_nodes(config_path, [node], signal.SIGKILL)
+        deployment.kill_node(node)
         yield from commits[10_000:]
 
     reader = client.open_reader(from_lsn=3, to_lsn=len(commits) - 1)
@@ -38,11 +32,11 @@ def test_commits_appear_once_and_in_order_when_node_is_killed(client, config_pat
     assert list(reader) == [rwal.Commit(lsn, records) for lsn, records in enumerate(commits, 1)][2:-1]
 
 
-def test_unknown_outcome_is_resolved_after_its_writer_has_closed(client, config_path):
+def test_unknown_outcome_is_resolved_after_its_writer_has_closed(client, deployment):
     with client.open_writer(timeout=TIMEOUT) as writer:
-        signal_nodes(config_path, NODES, signal.SIGSTOP)
+        deployment.signal_nodes(signal.SIGSTOP, *NODES)
         unknown = writer.commit_records([b"first"], timeout=0.5)
-        signal_nodes(config_path, NODES, signal.SIGCONT)
+        deployment.signal_nodes(signal.SIGCONT, *NODES)
         last_lsn = writer.commit_records([b"second"], TIMEOUT).lsn
     expected_type = {1: rwal.Refused, 2: rwal.Confirmed}[last_lsn]
     assert isinstance(client.resolve_commit(unknown.commit_id, TIMEOUT), expected_type)

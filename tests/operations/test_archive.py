@@ -3,9 +3,7 @@ import subprocess
 
 import pytest
 
-from deployment import BUILD_DIRECTORY, wait_until
-
-NODES = ("n1", "n2", "n3")
+from deployment import BUILD_DIRECTORY, NODES, wait_until
 
 
 def make_records(first_lsn, last_lsn):
@@ -55,8 +53,7 @@ def test_history_beyond_log_budget_is_readable_before_and_after_a_restore(deploy
     assert "ends at lsn=300" in deployment.run_command(*restore, "--dry-run", "--verify-from=299")
     assert "continues at lsn=301" in deployment.run_command(*restore)
     for node in NODES:
-        deployment.start_process(deployment.executable, "serve", "--config=cluster/cluster.toml",
-                                 f"--node={node}", "--set=log_name=restored")
+        deployment.start_node(node, "--set=log_name=restored")
     append_and_archive(deployment, 301, 302)
     assert deployment.get_status()["log_id"] != old_status["log_id"]
     assert_history(deployment, 1, 302)

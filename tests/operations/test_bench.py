@@ -14,8 +14,7 @@ def run_bench(deployment, *options):
 
 
 def start_bench(deployment, *options):
-    return deployment.start_process(deployment.executable, "bench", "--config=cluster/cluster.toml", "--json",
-                                    "--duration=1h", *options, stdout=subprocess.PIPE)
+    return deployment.start_command("bench", "--json", "--duration=1h", *options)
 
 
 def interrupt_bench(process):
@@ -47,9 +46,7 @@ def test_never_releases_foreign_commit(deployment):
     deployment.append_records(["payout"])
     process = start_bench(deployment, "--closed-loop=8", "--record-size=100kB", "--timeout=60s",
                           "--checkpoint-interval=20ms")
-    wait_until(lambda: "log_full" in subprocess.run(
-        [deployment.executable, "append", "--config=cluster/cluster.toml"], cwd=deployment.directory,
-        input='{"records": ["probe"]}\n', capture_output=True, text=True).stdout)
+    wait_until(lambda: "log_full" in deployment.append_records(["probe"], expected_status=None))
     assert interrupt_bench(process)[0] == 0
     assert deployment.read_records("--from=1", "--to=1") == ["payout"]
 

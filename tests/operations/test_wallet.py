@@ -1,7 +1,6 @@
 """Runs instances of `rwal-wallet` through failures, and audits the acknowledged payouts."""
 
 import json
-import os
 import re
 import signal
 import sqlite3
@@ -10,7 +9,7 @@ from contextlib import closing
 
 import pytest
 
-from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from deployment import BUILD_DIRECTORY, NODES, TIMEOUT_SECONDS, wait_until
 
 WALLET = BUILD_DIRECTORY / "bin/rwal-wallet"
 CONFIG_OPTION = "--config=cluster/cluster.toml"
@@ -110,13 +109,10 @@ def test_follower_takes_over_and_fences_paused_engine(deployment):
 def test_recovers_from_unknown_outcomes(deployment):
     instance = Instance(deployment, "a", timeout="1s")
     instance.wait_for_payouts()
-    node_pids = [int(path.read_text()) for path in deployment.directory.glob("cluster/n*.pid")]
-    for pid in node_pids:
-        os.kill(pid, signal.SIGSTOP)
+    deployment.signal_nodes(signal.SIGSTOP, *NODES)
     # When this timeout has expired, so has the engine's shorter one.
     deployment.run_command("consumer", "list", "--timeout=2500ms", expected_status=1)
-    for pid in node_pids:
-        os.kill(pid, signal.SIGCONT)
+    deployment.signal_nodes(signal.SIGCONT, *NODES)
     instance.wait_for_payouts()
     assert instance.stop_load()["unknown_count"] > 0
     assert_audit_passes(deployment, "a.db")
