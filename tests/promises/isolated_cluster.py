@@ -1,0 +1,170 @@
+"""Three nodes, three etcd members and a client, each in its own network namespace.
+
+The calling process must be root in private user, network, mount and PID namespaces. It routes between the hosts.
+"""
+
+import json
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+NODE_NAMES = ("n1", "n2", "n3")
+ETCD_NAMES = ("etcd1", "etcd2", "etcd3")
+ADDRESSES = {name: f"10.0.{index}.5" for index, name in enumerate((*NODE_NAMES, *ETCD_NAMES, "client"), 1)}
+ETCD_ENDPOINTS = [f"https://{ADDRESSES[name]}:2379" for name in ETCD_NAMES]
+LOG_BUDGET = "256MiB"
+FLUSH_DELAY = "500us"
+RECOVERY_TIMEOUT_SECONDS = 60
+
+
+class CheckFailure(Exception):
+    """A process ended without an injected cause, or the cluster did not recover."""
+
+
+def run_command(*arguments, check=True):
+    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True)
+    if check and result.returncode != 0:
+        raise CheckFailure(f"command={result.args} has returncode={result.returncode}: {result.stderr}")
+    return result
+
+
+def create_network():
+    run_command("mount", "-t", "tmpfs", "tmpfs", "/run")
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    for name, address in ADDRESSES.items():
+        gateway = address.removesuffix("5") + "1"
+        for command in (f"netns add {name}", f"link add name {name} up type veth peer name eth0 netns {name}",
+                        f"address add {gateway}/24 dev {name}", f"-n {name} address add {address}/24 dev eth0",
+                        f"-n {name} link set eth0 up", f"-n {name} link set lo up",
+                        f"-n {name} route add default via {gateway}"):
+            run_command("ip", *command.split())
+
+
+class Host:
+    """One restartable process in the network namespace `name`."""
+
+    def __init__(self, name, directory, command):
+        self.name = name
+        self.directory = directory
+        self.command = ["nsenter", f"--net=/run/netns/{name}", *map(str, command)]
+        self.log_path = directory / f"{name}.log"
+        self.disk = Path("/run/disks") / name
+        self.data_directory = self.disk / "data"
+        self.process = None
+        self.may_fail = False
+
+    def start_if_stopped(self):
+        if self.process is not None and self.process.poll() is None:
+            return
+        self.check_exit_status()
+        self.may_fail = False
+        with self.log_path.open("a") as log:
+            self.process = subprocess.Popen(self.command, cwd=self.directory, stdout=log, stderr=log)
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
+
+    def check_exit_status(self):
+        returncode = self.process and self.process.poll()
+        if returncode not in (None, 0, -signal.SIGKILL, -signal.SIGTERM) and not (self.may_fail and returncode == 1):
+            raise CheckFailure(f"{self.name} ended with returncode={returncode}; see {self.log_path}")
+
+
+class IsolatedCluster:
+    """A log with TLS and a file archive. Its disks are in memory; everything else is in `directory`."""
+
+    def __init__(self, binary_directory, directory):
+        self.rwal = binary_directory / "rwal"
+        self.promises_tool = binary_directory / "rwal-promises"
+        self.directory = directory
+        self.config_path = directory / "cluster.toml"
+        self.history_path = directory / "history"
+        self.archive_directory = directory / "archive"
+        self.etcd_members = [Host(name, directory, build_etcd_command(name)) for name in ETCD_NAMES]
+        self.nodes = [Host(name, directory, [self.rwal, "serve", "--config", self.config_path, "--node", name])
+                      for name in NODE_NAMES]
+
+    def create_log(self):
+        create_network()
+        self.archive_directory.mkdir()
+        self.issue_certificates()
+        self.write_config()
+        for host in self.nodes + self.etcd_members:
+            host.disk.mkdir(parents=True)
+            run_command("mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", host.disk)
+        for member in self.etcd_members:
+            member.start_if_stopped()
+        self.run_etcdctl("endpoint", "health")
+        self.run_rwal("init")
+        self.wait_until(is_redundant)
+
+    def issue_certificates(self):
+        directory = f"--directory={self.directory}/certs"
+        run_command(self.rwal, "certs", "init", directory)
+        issue = (self.rwal, "certs", "issue", directory)
+        for name, role in {"admin": "admin", **dict.fromkeys(NODE_NAMES, "node")}.items():
+            run_command(*issue, "--log-name=default", "--role", role, "--name", name)
+        for name in (*ETCD_NAMES, "client"):
+            run_command(*issue, "--role=etcd", "--name", name, "--host", ADDRESSES[name])
+
+    def write_config(self):
+        lines = [f'log_budget = "{LOG_BUDGET}"', f'archive_url = "file://{self.archive_directory}"',
+                 "allow_fault_injection = true", f'disk_model.flush_delay = "{FLUSH_DELAY}"',
+                 "[etcd]", f"endpoints = {json.dumps(ETCD_ENDPOINTS)}", format_tls_setting("certs/etcd", "client"),
+                 "[client]", format_tls_setting("certs", "admin")]
+        for node in self.nodes:
+            lines += [f"[nodes.{node.name}]", f'rack = "{node.name}"', f'address = "{ADDRESSES[node.name]}:7400"',
+                      f'data_directory = "{node.data_directory}"', format_tls_setting("certs", node.name)]
+        self.config_path.write_text("\n".join(lines))
+
+    def run_rwal(self, *arguments, check=True):
+        return run_command(self.rwal, *arguments, "--config", self.config_path, check=check)
+
+    def run_etcdctl(self, *arguments):
+        certificates = self.directory / "certs/etcd"
+        return run_command("etcdctl", f"--endpoints={','.join(ETCD_ENDPOINTS)}", f"--cacert={certificates}/ca.crt",
+                           f"--cert={certificates}/client.crt", f"--key={certificates}/client.key",
+                           f"--dial-timeout={RECOVERY_TIMEOUT_SECONDS}s",
+                           f"--command-timeout={RECOVERY_TIMEOUT_SECONDS}s", *arguments).stdout
+
+    def wait_until(self, predicate):
+        """Restarts stopped processes, like a service manager, until `predicate` accepts the status."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        while True:
+            for host in self.etcd_members + self.nodes:
+                host.start_if_stopped()
+            result = self.run_rwal("status", "--json", "--timeout=300ms", check=False)
+            if result.returncode == 0 and predicate(status := json.loads(result.stdout)):
+                return status
+            if time.monotonic() > deadline:
+                raise CheckFailure(f"{predicate.__name__} is false after {RECOVERY_TIMEOUT_SECONDS} s: "
+                                   f"{result.stdout}{result.stderr}")
+            time.sleep(0.02)
+
+
+def is_writable(status):
+    return status["writable"]
+
+
+def is_redundant(status):
+    return is_writable(status) and status["can_fail_over"] and all(node["synchronized"] for node in status["nodes"])
+
+
+def format_tls_setting(directory, name):
+    return (f'tls = {{ ca_file = "{directory}/ca.crt", certificate_file = "{directory}/{name}.crt", '
+            f'key_file = "{directory}/{name}.key" }}')
+
+
+def build_etcd_command(name):
+    """Uses the settings of docs/operations.md."""
+    url = f"https://{ADDRESSES[name]}"
+    peers = ",".join(f"{peer}=https://{ADDRESSES[peer]}:2380" for peer in ETCD_NAMES)
+    tls_options = ("client-cert-auth", "trusted-ca-file=certs/etcd/ca.crt", f"cert-file=certs/etcd/{name}.crt",
+                   f"key-file=certs/etcd/{name}.key")
+    return ["etcd", f"--name={name}", f"--data-dir=/run/disks/{name}/data", f"--initial-cluster={peers}",
+            f"--listen-client-urls={url}:2379", f"--advertise-client-urls={url}:2379",
+            f"--listen-peer-urls={url}:2380", f"--initial-advertise-peer-urls={url}:2380",
+            "--heartbeat-interval=25", "--election-timeout=250", "--pre-vote",
+            *(prefix + option for prefix in ("--", "--peer-") for option in tls_options)]

@@ -1,0 +1,1 @@
+rwal_add_test(promises rwal_promises)

@@ -1,0 +1,17 @@
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+
+def test_promises_hold_under_random_faults(tmp_path):
+    # The tolerance allows for a machine that runs other tests.
+    result = subprocess.run(
+        [sys.executable, Path(__file__).with_name("run_check.py"), "--faults=30", "--clusters=1",
+         "--rate=10000", "--burst-rate=40000", "--timeout-tolerance=5s", f"--parent-directory={tmp_path}"],
+        stdout=subprocess.PIPE)
+    summary = json.loads(result.stdout)
+    assert summary["violations"] == []
+    assert summary["fault_count"] >= 30
+    for name in ("confirmed", "read_commits", "disk_commits", "commit_lsn_calls", "named_writer_starts"):
+        assert summary["counts"][name] > 0

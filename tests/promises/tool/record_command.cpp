@@ -1,0 +1,101 @@
+#include <csignal>
+#include <thread>
+
+#include "cli/cluster_options.h"
+#include "cli/command.h"
+#include "promises/recorded_readers.h"
+#include "promises/recorded_writers.h"
+
+namespace rwal::promises {
+namespace {
+
+constexpr size_t kWriterCount = 8;
+constexpr size_t kResolverCount = 8;
+
+/// Returns a set of SIGTERM and SIGINT. Threads that start later inherit the mask.
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+Result<void> flush_until_signal(HistoryWriter& history, const sigset_t& signals) {
+  RWAL_RETURN_IF_ERROR(write_output("recording\n"));
+  const timespec interval{.tv_nsec = 100'000'000};
+  while (sigtimedwait(&signals, nullptr, &interval) < 0) RWAL_RETURN_IF_ERROR(history.flush_events());
+  return {};
+}
+
+class RecordCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    connection_.declare_options(options);
+    options.add_option("--history", history_path_, "History file to append to").set_required();
+    options.add_option("--node", nodes_, "Node that gets its own tail reader");
+    options.add_option("--rate", load_.rate, "Commits per second between bursts");
+    options.add_option("--burst-rate", load_.burst_rate, "Commits per second in a burst");
+    options.add_option("--seed", load_.seed, "Selects arrivals and payloads");
+  }
+
+  Result<ExitStatus> run() override {
+    if (load_.rate == 0 || load_.burst_rate == 0)
+      return make_error(ErrorCode::kInvalidArgument, "--rate and --burst-rate must be at least 1");
+    const sigset_t signals = block_stop_signals();
+    RWAL_ASSIGN_OR_RETURN(ClientOptions options, connection_.get_client_options());
+    RWAL_ASSIGN_OR_RETURN(Client read_client, Client::connect(options, connection_.get_timeout()));
+    RWAL_ASSIGN_OR_RETURN(const Lsn commit_lsn, read_client.get_commit_lsn(connection_.get_timeout()));
+    if (commit_lsn != Lsn{})
+      return make_error(ErrorCode::kInvalidArgument, "the log must be empty, but commit_lsn={}", commit_lsn);
+    RWAL_ASSIGN_OR_RETURN(Client heavy_client, Client::connect(options, connection_.get_timeout()));
+    options.max_buffered_bytes = 4 * kMiB;
+    RWAL_ASSIGN_OR_RETURN(Client light_client, Client::connect(options, connection_.get_timeout()));
+    std::vector<Writer> anonymous_writers;
+    for (size_t index = 0; index < kWriterCount; ++index) {
+      Client& client = index < kWriterCount / 2 ? heavy_client : light_client;
+      RWAL_ASSIGN_OR_RETURN(Writer writer, client.open_writer({.refuses_when_buffer_full = true}));
+      anonymous_writers.push_back(std::move(writer));
+    }
+
+    HistoryWriter history(history_path_);
+    RecordedReaders readers(history, read_client);
+    RecordedWriters writers(history, load_);
+    std::jthread reference_reader([&] { readers.run_reference_reader(); });
+    std::vector<std::jthread> resolvers;
+    while (resolvers.size() < kResolverCount)
+      resolvers.emplace_back(std::bind_front(&RecordedWriters::run_resolver, &writers), read_client);
+    std::vector<std::jthread> threads;
+    threads.emplace_back(std::bind_front(&RecordedWriters::run_anonymous_writers, &writers),
+                         std::move(anonymous_writers));
+    threads.emplace_back(std::bind_front(&RecordedWriters::run_named_writers, &writers), light_client);
+    threads.emplace_back(std::bind_front(&RecordedReaders::run_random_reader, &readers), load_.seed);
+    threads.emplace_back(std::bind_front(&RecordedReaders::run_commit_lsn_poller, &readers));
+    threads.emplace_back(std::bind_front(&RecordedReaders::run_checkpointer, &readers));
+    for (const std::string& node : nodes_)
+      threads.emplace_back(std::bind_front(&RecordedReaders::run_tail_reader, &readers), node);
+
+    const Result<void> flush_result = flush_until_signal(history, signals);
+    threads.clear();
+    resolvers.clear();
+    readers.reread_log();
+    reference_reader.join();
+    RWAL_RETURN_IF_ERROR(flush_result);
+    RWAL_RETURN_IF_ERROR(history.flush_events());
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  ConnectionOptions connection_;
+  std::string history_path_;
+  std::vector<std::string> nodes_;
+  LoadOptions load_;
+};
+
+const CommandRegistration kRegistration("record",
+                                        "Load an empty test log and record its history until SIGTERM",
+                                        make_command<RecordCommand>);
+
+}  // namespace
+}  // namespace rwal::promises
