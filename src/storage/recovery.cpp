@@ -127,6 +127,7 @@ Result<RecoveredLog> recover_log(FileSystem& files, const StoredSnapshot& stored
   IndexEntry scan_start{0, snapshot.trimmed};
   if (next != segments.begin()) {
     --next;
+    while (!next->index.empty() && !next->index.back().starts_flush) next->index.pop_back();
     scan_start = next->index.empty() ? IndexEntry{0, next->start} : next->index.back();
     next->end_offset = scan_start.file_offset;
   }

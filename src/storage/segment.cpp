@@ -19,7 +19,7 @@ void Segment::index_flush(std::span<const Frame> flush, const LogPosition& previ
   }
   for (const Frame& frame : flush) {
     if (frame.header.file_offset >= index.back().file_offset + kExtentBytes) {
-      index.push_back({frame.header.file_offset, frame.header.start});
+      index.push_back({frame.header.file_offset, frame.header.start, &frame == &flush.front()});
     }
   }
   end_offset = flush.back().header.get_next_offset();

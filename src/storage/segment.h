@@ -15,6 +15,7 @@ namespace rwal {
 struct IndexEntry {
   uint64_t file_offset = 0;
   LogPosition start;
+  bool starts_flush = true;  ///< Reads can start at any frame, but a scan only at the first of a flush.
 };
 
 /// What a snapshot records about a segment.

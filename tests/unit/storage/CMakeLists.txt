@@ -1,0 +1,1 @@
+rwal_add_test(storage rwal_storage rwal_test_support)
