@@ -52,6 +52,7 @@ class Host:
         self.disk = Path("/run/disks") / name
         self.data_directory = self.disk / "data"
         self.process = None
+        self.output_offset = 0
         self.may_fail = False
 
     def start_if_stopped(self):
@@ -61,6 +62,11 @@ class Host:
         self.may_fail = False
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(self.command, cwd=self.directory, stdout=log, stderr=log)
+
+    def read_new_output(self):
+        output = self.log_path.read_text()[self.output_offset:]
+        self.output_offset += len(output)
+        return output
 
     def kill_process(self):
         self.process.kill()

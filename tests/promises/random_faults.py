@@ -12,7 +12,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from isolated_cluster import ADDRESSES, ETCD_NAMES, FLUSH_DELAY, LOG_BUDGET, is_redundant, is_writable, run_command
+from isolated_cluster import (ADDRESSES, ETCD_NAMES, FLUSH_DELAY, LOG_BUDGET, CheckFailure, is_redundant,
+                              is_writable, run_command)
 
 OVERLAPPING_FAULTS = (
     "kill", "terminate", "pause", "power_loss", "failed_flush", "disk_stall", "slow_disk", "full_disk", "switchover",
@@ -33,13 +34,14 @@ class FaultInjector:
         self.random = random.Random(seed)
         self.counts = Counter()
         self.status = cluster.wait_until(is_redundant)
-        self.damaged_lsn = 0
+        # The node with injected damage, until the log is recycled beyond `damaged_lsn`.
+        self.damaged_node = self.damaged_lsn = None
         self.slow_nodes = []
 
     def run_round(self):
         """Injects one to four overlapping faults, removes them in random order, and waits for a primary."""
         kinds = self.random.sample(OVERLAPPING_FAULTS, self.random.randint(1, 4))
-        if self.random.random() < 0.25 and self.status["first_lsn"] > self.damaged_lsn:
+        if self.random.random() < 0.25 and self.damaged_node is None:
             self.status = self.cluster.wait_until(is_redundant)
             first_kind = self.random.choice(DATA_LOSS_FAULTS + EXCLUSIVE_FAULTS)
             kinds = [first_kind] if first_kind in EXCLUSIVE_FAULTS else [first_kind, *kinds[1:]]
@@ -64,6 +66,16 @@ class FaultInjector:
             self.restore_disk_model(self.slow_nodes.pop())
         print(f"{time.time():.3f} removed", flush=True)
         self.status = self.cluster.wait_until(is_writable)
+        self.check_damage_reports()
+
+    def check_damage_reports(self):
+        """Another node usually repairs what a faulty recovery discards, so the history would not show it."""
+        for node in self.cluster.nodes:
+            if "is damaged" in node.read_new_output() and node is not self.damaged_node:
+                raise CheckFailure(f"{node.name} reports damage that was not injected; see {node.log_path}")
+        self.damaged_lsn = self.damaged_lsn or self.status["commit_lsn"]
+        if all((node.get("first_lsn") or 0) > self.damaged_lsn for node in self.status["nodes"]):
+            self.damaged_node = None
 
     def change_disk_model(self, node, *options):
         return self.cluster.run_rwal("inject", "--node", node.name, "--timeout=300ms", *options, check=False).returncode == 0
@@ -161,7 +173,7 @@ class FaultInjector:
         yield
 
     def select_segment(self, node):
-        self.damaged_lsn = self.status["commit_lsn"]
+        self.damaged_node, self.damaged_lsn = node, None
         return self.random.choice(sorted(node.data_directory.glob("segment*[0-9]")))
 
     def inject_total_power_loss(self, node):

@@ -53,7 +53,9 @@ def check_cluster(arguments):
     while injector.counts.total() * arguments.clusters < arguments.faults:
         injector.run_round()
         recorder.check_exit_status()
-    cluster.wait_until(lambda status: is_redundant(status) and status["first_lsn"] > injector.damaged_lsn)
+    while injector.damaged_node:
+        injector.run_faults([])
+    cluster.wait_until(is_redundant)
     injector.run_faults(["total_power_loss"])
     status = cluster.wait_until(is_redundant)
     recorder.process.terminate()
