@@ -64,7 +64,8 @@ Result<ClusterStatus> query_cluster_status(const ClientOptions& options, Duratio
   if (client.error().code == ErrorCode::kInvalidArgument) return make_error(client.error());
   return ClusterStatus{
       .problems = {{"No node answered: " + client.error().message,
-                    "Check the addresses and certificates, or start the nodes with `rwal serve`."}}};
+                    "Check the addresses and certificates, or start the nodes with `rwal serve`."}},
+      .connect_error = client.error()};
 }
 
 }  // namespace rwal

@@ -22,6 +22,7 @@ struct ClusterStatus {
   std::string primary;  ///< Empty unless the primary of `epoch` answered in that role.
   std::vector<std::string> standbys;
   std::vector<Problem> problems;
+  std::optional<Error> connect_error;  ///< Set if no node answered.
 };
 
 /// Discovers the nodes and queries them in parallel. Each of the two steps takes at most `timeout`.

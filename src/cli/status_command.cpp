@@ -26,8 +26,7 @@ class StatusCommand : public Command {
       RWAL_RETURN_IF_ERROR(
           write_output(prints_json_ ? format_status_json(cluster) : format_status_table(cluster)));
       if (!is_watching_) {
-        if (cluster.nodes.empty())
-          return make_error({ErrorCode::kUnavailable, cluster.problems[0].description});
+        if (cluster.connect_error) return make_error(*cluster.connect_error);
         return ExitStatus::kSuccess;
       }
       std::this_thread::sleep_for(std::chrono::seconds(1));
