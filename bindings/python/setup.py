@@ -1,6 +1,5 @@
 """Builds librwal with CMake and adds it to the package."""
 
-import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -13,10 +12,9 @@ class BuildLibrary(build_ext):
     def run(self) -> None:
         build_directory = Path(self.build_temp).resolve()
         install_directory = build_directory / "install"
-        job_count = str(len(os.sched_getaffinity(0)))
         for arguments in (
             ["-S", ".", "-B", str(build_directory), "-G", "Ninja", "-DCMAKE_BUILD_TYPE=Release"],
-            ["--build", str(build_directory), "--parallel", job_count],
+            ["--build", str(build_directory)],
             ["--install", str(build_directory), "--prefix", str(install_directory), "--strip"],
         ):
             subprocess.run(["cmake", *arguments], check=True)

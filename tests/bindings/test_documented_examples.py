@@ -1,4 +1,4 @@
-"""Runs the examples of docs/clients.md against the installed library and the installed wheel."""
+"""Runs the examples of docs/clients.md with each documented way to obtain the library."""
 
 import os
 import re
@@ -9,13 +9,19 @@ from pathlib import Path
 
 import pytest
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+from deployment import BUILD_DIRECTORY, SOURCE_DIRECTORY
+
 CMAKE_PROJECT = """
 cmake_minimum_required(VERSION 3.25)
 project(example CXX)
-find_package(rwal REQUIRED)
+{}
 add_executable(example example.cpp)
 target_link_libraries(example rwal::rwal)
+"""
+FETCH_COMMANDS = """
+include(FetchContent)
+FetchContent_Declare(rwal GIT_REPOSITORY file://{} GIT_TAG main)
+FetchContent_MakeAvailable(rwal)
 """
 
 
@@ -27,21 +33,50 @@ def run_command(*command, **variables):
     return subprocess.check_output(command, env=os.environ | variables, text=True)
 
 
-@pytest.fixture
-def install_prefix(tmp_path, monkeypatch):
+@pytest.fixture(autouse=True)
+def set_build_environment(tmp_path, monkeypatch):
+    """All builds are below CCACHE_BASEDIR, so later tests and later runs reuse their object files."""
     monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("CMAKE_CXX_COMPILER_LAUNCHER", "ccache")
+    monkeypatch.setenv("CMAKE_BUILD_PARALLEL_LEVEL", "3")
+    monkeypatch.setenv("CCACHE_BASEDIR", str(tmp_path))
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.delenv("RWAL_LIBRARY")
+
+
+@pytest.fixture
+def install_prefix(tmp_path):
     prefix = tmp_path / "prefix"
-    run_command("cmake", "--install", SOURCE_DIRECTORY / "build", "--component", "client", "--prefix", prefix)
+    run_command("cmake", "--install", BUILD_DIRECTORY, "--component", "client", "--prefix", prefix)
     return prefix
 
 
-def test_cpp_example_builds_with_find_package(install_prefix, config_path):
+@pytest.fixture
+def repository(tmp_path):
+    """Returns a new git repository whose branch `main` holds the working tree."""
+    path = shutil.copytree(SOURCE_DIRECTORY, tmp_path / "repository",
+                           ignore=shutil.ignore_patterns(".*", "build", "build-*", "__pycache__"))
+    for arguments in ("init", "--initial-branch=main"), ("add", "."), ("commit", "--message=Copy"):
+        run_command("git", "-C", path, "-c", "user.name=test", "-c", "user.email=", *arguments)
+    return path
+
+
+def run_cpp_example(config_path, dependency_commands, *cmake_options):
     [example] = read_examples("cpp")
     Path("example.cpp").write_text(example)
-    Path("CMakeLists.txt").write_text(CMAKE_PROJECT)
-    run_command("cmake", "-B", "build", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={install_prefix}")
+    Path("CMakeLists.txt").write_text(CMAKE_PROJECT.format(dependency_commands))
+    run_command("cmake", "-B", "build", "-G", "Ninja", *cmake_options)
     run_command("cmake", "--build", "build")
-    assert run_command("build/example", config_path) == "lsn 1\n"
+    return run_command("build/example", config_path)
+
+
+def test_cpp_example_builds_with_find_package(install_prefix, config_path):
+    prefix_option = f"-DCMAKE_PREFIX_PATH={install_prefix}"
+    assert run_cpp_example(config_path, "find_package(rwal REQUIRED)", prefix_option) == "lsn 1\n"
+
+
+def test_cpp_example_builds_with_fetch_content(repository, config_path):
+    assert run_cpp_example(config_path, FETCH_COMMANDS.format(repository)) == "lsn 1\n"
 
 
 def test_c_example_builds_with_pkg_config(install_prefix, config_path):
@@ -53,17 +88,14 @@ def test_c_example_builds_with_pkg_config(install_prefix, config_path):
     assert run_command("./example", config_path, LD_LIBRARY_PATH=package_file.parents[1]) == "lsn 1\n"
 
 
-def test_python_examples_run_from_wheel(tmp_path, monkeypatch, config_path):
-    # setuptools builds inside the source tree.
-    source_copy = shutil.copytree(
-        SOURCE_DIRECTORY, tmp_path / "source", ignore=shutil.ignore_patterns(".*", "build", "build-*")
-    )
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.delenv("RWAL_LIBRARY")
-    pip = sys.executable, "-m", "pip"
-    run_command(*pip, "wheel", "--no-index", "--no-build-isolation", source_copy / "bindings/python")
-    shutil.rmtree(source_copy)
-    run_command(*pip, "install", "--no-index", "--target", "packages", *tmp_path.glob("*.whl"))
-    blocking_example, asyncio_example = read_examples("python")
-    for example, expected_line in (blocking_example, "lsn 3 [b'bet 2']"), (asyncio_example, "lsn 4 [b'bet']"):
-        assert expected_line in run_command(sys.executable, "-c", example, config_path, PYTHONPATH="packages")
+def test_python_examples_run_from_wheel_and_from_git_url(repository, config_path):
+    def run_pip(*arguments):
+        run_command(sys.executable, "-m", "pip", *arguments, "--no-index", "--no-build-isolation")
+
+    run_pip("wheel", repository / "bindings/python")
+    run_pip("install", "--target=from_wheel", *Path().glob("*.whl"))
+    run_pip("install", "--target=from_git", f"git+file://{repository}#subdirectory=bindings/python")
+    shutil.rmtree(repository)
+    last_lines = [run_command(sys.executable, "-c", example, config_path, PYTHONPATH=target).splitlines()[-1]
+                  for target in ("from_wheel", "from_git") for example in read_examples("python")]
+    assert last_lines == ["lsn 3 [b'bet 2']", "lsn 5 [b'payout']", "lsn 8 [b'bet 2']", "lsn 10 [b'payout']"]
