@@ -51,7 +51,12 @@ Result<std::optional<HistoryObject>> find_history_object(ObjectStore& store, Log
 }  // namespace
 
 Result<ArchiveReader::Chunk> ArchiveReader::download_chunk(const ReadStart& start) {
-  RWAL_ASSIGN_OR_RETURN(const auto object, find_history_object(store_, log_id_, start));
+  RWAL_ASSIGN_OR_RETURN(auto object, find_history_object(store_, log_id_, start));
+  // The mount may have returned between the listing and the marker check. The second listing has a
+  // successful marker check on both sides.
+  if (!object || is_before_object(start, object->name)) {
+    RWAL_ASSIGN_OR_RETURN(object, find_history_object(store_, log_id_, start));
+  }
   if (!object) return Chunk();
   RWAL_ASSIGN_OR_RETURN(const ObjectHeader header, read_object_header(store_, object->name));
   const auto chunk_index = std::ranges::count_if(

@@ -49,6 +49,10 @@ Result<void> BatchCursor::finish_read() {
   Result<std::vector<Batch>> batches = std::move(**std::exchange(read_, nullptr));
   // A trim overtook the read of the store; the next read selects its source again.
   if (!batches && !is_reading_archive_ && is_within(next_, log_->get_state().trimmed)) return {};
+  // A client takes kLogMismatch and kPermissionDenied as final, but here they concern this node's archive
+  // access.
+  if (!batches && is_reading_archive_ && batches.error().code != ErrorCode::kTrimmed)
+    batches.error().code = ErrorCode::kUnavailable;
   RWAL_ASSIGN_OR_RETURN(buffer_, std::move(batches));
   std::erase_if(buffer_, [&](const Batch& batch) { return batch.get_index() > read_limit_; });
   std::reverse(buffer_.begin(), buffer_.end());

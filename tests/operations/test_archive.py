@@ -59,6 +59,17 @@ def test_history_beyond_log_budget_is_readable_before_and_after_a_restore(deploy
     assert_history(deployment, 1, 302)
 
 
+def test_archive_outage_is_a_transient_error_for_readers(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    append_and_archive(deployment, 1, 150)
+    append_and_archive(deployment, 151, 300)
+    unmounted_archive = (deployment.directory / "archive").rename(deployment.directory / "unmounted")
+    assert "unavailable" in deployment.run_command("read", "--from=1", "--to=1", "--timeout=1s",
+                                                   expected_status=1)
+    unmounted_archive.rename(deployment.directory / "archive")
+    assert_history(deployment, 1, 300)
+
+
 def test_outage_discards_nothing_until_the_override(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
     mount_point = deployment.directory / "archive"

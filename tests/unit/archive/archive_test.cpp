@@ -59,7 +59,13 @@ class InstrumentedStore : public MemoryObjectStore {
     if (offset > 0) downloaded_batch_bytes += size;
     return MemoryObjectStore::read_object(key, offset, size);
   }
+  Result<std::vector<std::string>> list_keys(const std::string& prefix, const std::string& start_after,
+                                             size_t max_count) override {
+    if (std::exchange(is_next_listing_empty, false)) return {};
+    return MemoryObjectStore::list_keys(prefix, start_after, max_count);
+  }
 
+  bool is_next_listing_empty = false;
   int64_t puts_until_failure = -1;
   std::string failing_key;
   uint64_t read_count = 0;
@@ -178,6 +184,12 @@ TEST_F(ArchiveTest, ScanFindsNoObjectAfterOneWhoseUploadFailed) {
   options_.max_objects_in_flight = 3;
   EXPECT_FALSE(upload_prefix(0, 300));
   EXPECT_THAT(scan_positions().value(), testing::IsEmpty());
+}
+
+TEST_F(ArchiveTest, DoesNotReportTrimmedWhenMountReturnsAfterListing) {
+  ASSERT_TRUE(upload_prefix(0, 10));
+  store_.is_next_listing_empty = true;
+  EXPECT_TRUE(read_batch(Lsn{1}));
 }
 
 TEST_F(ArchiveTest, FailsWithoutTheMarker) {
