@@ -14,6 +14,8 @@ constexpr size_t kScratchBytes = 64 * kKiB;
 // These limits bound the memory of a group, and the wait of its first event.
 constexpr size_t kMaxGroupBytes = 512 * kKiB;
 constexpr size_t kMaxGroupOperations = 64;
+/// Writes and TLS handshakes are long operations that add no input bytes.
+constexpr Duration kMaxGroupDuration = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -77,8 +79,9 @@ void NetworkThread::run_loop() {
   wait_for_timer();
   while (!is_stopped_) {
     size_t operation_count = context_.run_one();
+    const TimePoint deadline = TimePoint::clock::now() + kMaxGroupDuration;
     while (operation_count < kMaxGroupOperations && group_bytes_ < kMaxGroupBytes &&
-           context_.poll_one() > 0) {
+           TimePoint::clock::now() < deadline && context_.poll_one() > 0) {
       ++operation_count;
     }
     deliver_group();

@@ -193,5 +193,24 @@ TEST(TransportTest, AcceptsAgainAfterDescriptorsWereExhausted) {
   EXPECT_THAT(warning, testing::HasSubstr("Too many open files"));
 }
 
+TEST(NetworkThreadTest, DeliversWakeupBetweenLongOperations) {
+  int operation_count = 0;
+  bool is_woken = false;
+  std::promise<int> count_at_wakeup;
+  std::function<void()> run_long_operation;
+  const auto transport = Transport::create({}, [&](EventGroup&) {
+                           is_woken = true;
+                           count_at_wakeup.set_value(operation_count);
+                         }).value();
+  run_long_operation = [&] {
+    if (++operation_count == 1) transport->request_wakeup(TimePoint::clock::now());
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    if (!is_woken) transport->post_task(run_long_operation);
+  };
+  transport->post_task(run_long_operation);
+  EXPECT_LT(count_at_wakeup.get_future().get(), 32);
+  transport->stop();
+}
+
 }  // namespace
 }  // namespace rwal
