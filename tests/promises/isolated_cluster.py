@@ -1,6 +1,6 @@
 """Three nodes, three etcd members and a client, each in its own network namespace.
 
-The calling process must be root in private user, network, mount and PID namespaces. It routes between the hosts.
+The calling process must be root in private user, network, mount and PID namespaces. It is the router.
 """
 
 import json
@@ -35,7 +35,8 @@ def create_network():
     for name, address in ADDRESSES.items():
         gateway = address.removesuffix("5") + "1"
         for command in (f"netns add {name}", f"link add name {name} up type veth peer name eth0 netns {name}",
-                        f"address add {gateway}/24 dev {name}", f"-n {name} address add {address}/24 dev eth0",
+                        f"address add {gateway}/24 dev {name}",
+                        f"-n {name} address add {address}/24 dev eth0",
                         f"-n {name} link set eth0 up", f"-n {name} link set lo up",
                         f"-n {name} route add default via {gateway}"):
             run_command("ip", *command.split())
@@ -74,14 +75,16 @@ class Host:
 
     def check_exit_status(self):
         returncode = self.process and self.process.poll()
-        if returncode not in (None, 0, -signal.SIGKILL, -signal.SIGTERM) and not (self.may_fail and returncode == 1):
+        is_injected_failure = self.may_fail and returncode == 1
+        if returncode not in (None, 0, -signal.SIGKILL, -signal.SIGTERM) and not is_injected_failure:
             raise CheckFailure(f"{self.name} ended with returncode={returncode}; see {self.log_path}")
 
 
 class IsolatedCluster:
     """A log with TLS and a file archive. Its disks are in memory; everything else is in `directory`."""
 
-    def __init__(self, binary_directory, directory):
+    def __init__(self, binary_directory, directory, admin_timeout):
+        self.admin_timeout = admin_timeout
         self.rwal = binary_directory / "rwal"
         self.promises_tool = binary_directory / "rwal-promises"
         self.directory = directory
@@ -89,8 +92,8 @@ class IsolatedCluster:
         self.history_path = directory / "history"
         self.archive_directory = directory / "archive"
         self.etcd_members = [Host(name, directory, build_etcd_command(name)) for name in ETCD_NAMES]
-        self.nodes = [Host(name, directory, [self.rwal, "serve", "--config", self.config_path, "--node", name])
-                      for name in NODE_NAMES]
+        serve_command = (self.rwal, "serve", "--config", self.config_path, "--node")
+        self.nodes = [Host(name, directory, [*serve_command, name]) for name in NODE_NAMES]
 
     def create_log(self):
         create_network()
@@ -118,10 +121,12 @@ class IsolatedCluster:
     def write_config(self):
         lines = [f'log_budget = "{LOG_BUDGET}"', f'archive_url = "file://{self.archive_directory}"',
                  "allow_fault_injection = true", f'disk_model.flush_delay = "{FLUSH_DELAY}"',
-                 "[etcd]", f"endpoints = {json.dumps(ETCD_ENDPOINTS)}", format_tls_setting("certs/etcd", "client"),
+                 "[etcd]", f"endpoints = {json.dumps(ETCD_ENDPOINTS)}",
+                 format_tls_setting("certs/etcd", "client"),
                  "[client]", format_tls_setting("certs", "admin")]
         for node in self.nodes:
-            lines += [f"[nodes.{node.name}]", f'rack = "{node.name}"', f'address = "{ADDRESSES[node.name]}:7400"',
+            lines += [f"[nodes.{node.name}]", f'rack = "{node.name}"',
+                      f'address = "{ADDRESSES[node.name]}:7400"',
                       f'data_directory = "{node.data_directory}"', format_tls_setting("certs", node.name)]
         self.config_path.write_text("\n".join(lines))
 
@@ -130,7 +135,8 @@ class IsolatedCluster:
 
     def run_etcdctl(self, *arguments):
         certificates = self.directory / "certs/etcd"
-        return run_command("etcdctl", f"--endpoints={','.join(ETCD_ENDPOINTS)}", f"--cacert={certificates}/ca.crt",
+        return run_command("etcdctl", f"--endpoints={','.join(ETCD_ENDPOINTS)}",
+                           f"--cacert={certificates}/ca.crt",
                            f"--cert={certificates}/client.crt", f"--key={certificates}/client.key",
                            f"--dial-timeout={RECOVERY_TIMEOUT_SECONDS}s",
                            f"--command-timeout={RECOVERY_TIMEOUT_SECONDS}s", *arguments).stdout
@@ -141,7 +147,7 @@ class IsolatedCluster:
         while True:
             for host in self.etcd_members + self.nodes:
                 host.start_if_stopped()
-            result = self.run_rwal("status", "--json", "--timeout=300ms", check=False)
+            result = self.run_rwal("status", "--json", "--timeout", self.admin_timeout, check=False)
             if result.returncode == 0 and predicate(status := json.loads(result.stdout)):
                 return status
             if time.monotonic() > deadline:
@@ -155,7 +161,8 @@ def is_writable(status):
 
 
 def is_redundant(status):
-    return is_writable(status) and status["can_fail_over"] and all(node["synchronized"] for node in status["nodes"])
+    are_all_synchronized = all(node["synchronized"] for node in status["nodes"])
+    return is_writable(status) and status["can_fail_over"] and are_all_synchronized
 
 
 def format_tls_setting(directory, name):
@@ -167,8 +174,8 @@ def build_etcd_command(name):
     """Uses the settings of docs/operations.md."""
     url = f"https://{ADDRESSES[name]}"
     peers = ",".join(f"{peer}=https://{ADDRESSES[peer]}:2380" for peer in ETCD_NAMES)
-    tls_options = ("client-cert-auth", "trusted-ca-file=certs/etcd/ca.crt", f"cert-file=certs/etcd/{name}.crt",
-                   f"key-file=certs/etcd/{name}.key")
+    tls_options = ("client-cert-auth", "trusted-ca-file=certs/etcd/ca.crt",
+                   f"cert-file=certs/etcd/{name}.crt", f"key-file=certs/etcd/{name}.key")
     return ["etcd", f"--name={name}", f"--data-dir=/run/disks/{name}/data", f"--initial-cluster={peers}",
             f"--listen-client-urls={url}:2379", f"--advertise-client-urls={url}:2379",
             f"--listen-peer-urls={url}:2380", f"--initial-advertise-peer-urls={url}:2380",

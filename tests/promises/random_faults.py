@@ -16,9 +16,9 @@ from isolated_cluster import (ADDRESSES, ETCD_NAMES, FLUSH_DELAY, LOG_BUDGET, Ch
                               is_writable, run_command)
 
 OVERLAPPING_FAULTS = (
-    "kill", "terminate", "pause", "power_loss", "failed_flush", "disk_stall", "slow_disk", "full_disk", "switchover",
-    "partition", "one_way_partition", "partial_partition", "client_partition", "etcd_partition", "packet_loss",
-    "etcd_kill", "etcd_pause", "archive_outage", "certificate_reload")
+    "kill", "terminate", "pause", "power_loss", "failed_flush", "disk_stall", "slow_disk", "full_disk",
+    "switchover", "partition", "one_way_partition", "partial_partition", "client_partition", "etcd_partition",
+    "packet_loss", "etcd_kill", "etcd_pause", "archive_outage", "certificate_reload")
 # These start only while all three copies are intact, because the promises assume one lost disk at a time.
 DATA_LOSS_FAULTS = ("empty_disk", "old_disk", "corruption", "deleted_segment")
 # These start likewise, and run alone.
@@ -49,9 +49,9 @@ class FaultInjector:
 
     def run_faults(self, kinds):
         active_faults = []
+        member_weights = {**dict.fromkeys(self.status["standbys"], 2), self.status["primary"]: 3}
+        weights = [member_weights.get(node.name, 1) for node in self.cluster.nodes]
         for kind in kinds:
-            weights = [3 if node.name == self.status["primary"] else 2 if node.name in self.status["standbys"] else 1
-                       for node in self.cluster.nodes]
             node = self.random.choices(self.cluster.nodes, weights)[0]
             print(f"{time.time():.3f} {kind} node={node.name} primary={self.status['primary']}", flush=True)
             fault = getattr(self, f"inject_{kind}")(node)
@@ -77,8 +77,12 @@ class FaultInjector:
         if all((node.get("first_lsn") or 0) > self.damaged_lsn for node in self.status["nodes"]):
             self.damaged_node = None
 
+    def try_command(self, *arguments):
+        result = self.cluster.run_rwal(*arguments, "--timeout", self.cluster.admin_timeout, check=False)
+        return result.returncode == 0
+
     def change_disk_model(self, node, *options):
-        return self.cluster.run_rwal("inject", "--node", node.name, "--timeout=300ms", *options, check=False).returncode == 0
+        return self.try_command("inject", "--node", node.name, *options)
 
     def restore_disk_model(self, node):
         def is_disk_model_restored(_status):
@@ -111,7 +115,7 @@ class FaultInjector:
 
     def inject_switchover(self, node):
         target = self.random.choice(self.list_other_nodes(node))
-        yield self.cluster.run_rwal("switchover", "--to", target.name, "--timeout=300ms", check=False).returncode == 0
+        yield self.try_command("switchover", "--to", target.name)
 
     def inject_repeated_failover(self, _node):
         for _ in range(3):
@@ -180,16 +184,18 @@ class FaultInjector:
         """Cuts the power of all nodes while one disk lags, and records each member's disk by itself."""
         self.change_disk_model(node, f"--flush-delay={self.random.randint(1, 200)}ms")
         with ThreadPoolExecutor() as executor:
-            list(executor.map(lambda target: self.change_disk_model(target, "--power-loss"), self.cluster.nodes))
+            list(executor.map(self.change_disk_model, self.cluster.nodes, itertools.repeat("--power-loss")))
         time.sleep(0.1)
         for target in self.cluster.nodes:
             target.kill_process()
         record = json.loads(self.cluster.run_etcdctl("get", "/rwal/logs/default", "--print-value-only"))
-        member_names = [member["node"] for member in (record["active"]["primary"], *record["active"]["standbys"])]
+        active = record["active"]
+        member_names = [member["node"] for member in (active["primary"], *active["standbys"])]
         for member in (target for target in self.cluster.nodes if target.name in member_names):
             copy = shutil.copytree(member.data_directory, "/run/disk-copy")
-            run_command(self.cluster.promises_tool, "scan", "--history", self.cluster.history_path, "--directory", copy,
-                        "--log-id", int(record["log_id"], 16), "--log-budget", LOG_BUDGET)
+            run_command(self.cluster.promises_tool, "scan", "--history", self.cluster.history_path,
+                        "--directory", copy, "--log-id", int(record["log_id"], 16),
+                        "--log-budget", LOG_BUDGET)
             shutil.rmtree(copy)
         yield
 
@@ -226,7 +232,7 @@ class FaultInjector:
 
     def inject_packet_loss(self, node):
         """Limits the link to less than the load, with a short queue that overflows."""
-        run_command("tc", "qdisc", "add", "dev", node.name, "root", *"tbf rate 50mbit burst 70k limit 70k".split())
+        run_command(*f"tc qdisc add dev {node.name} root tbf rate 50mbit burst 70k limit 70k".split())
         yield
         run_command("tc", "qdisc", "delete", "dev", node.name, "root")
 

@@ -25,15 +25,17 @@ FINAL_READ_TIMEOUT_SECONDS = 300
 
 
 def parse_arguments():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--binary-directory", type=Path, default=Path(__file__).parents[2] / "build/bin",
                         help="location of rwal and rwal-promises")
-    parser.add_argument("--parent-directory", default="/var/tmp", help="location of archives, histories and logs")
+    parser.add_argument("--parent-directory", default="/var/tmp", help="location of the output files")
     parser.add_argument("--faults", type=int, default=1000, help="minimum total over all clusters")
     parser.add_argument("--clusters", type=int, default=2, help="clusters that run in parallel")
     parser.add_argument("--rate", type=int, default=20_000, help="commits per second between bursts")
     parser.add_argument("--burst-rate", type=int, default=250_000, help="commits per second in a burst")
     parser.add_argument("--timeout-tolerance", default="250ms", help="allowed delay of an outcome")
+    parser.add_argument("--admin-timeout", default="300ms", help="of status, inject and switchover")
     parser.add_argument("--seed", type=int, default=1, help="seed of the first cluster")
     parser.add_argument("--cluster-directory", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -41,12 +43,13 @@ def parse_arguments():
 
 def check_cluster(arguments):
     """Runs inside the namespaces, and writes report.json."""
-    cluster = IsolatedCluster(arguments.binary_directory.resolve(), arguments.cluster_directory)
+    cluster = IsolatedCluster(arguments.binary_directory.resolve(), arguments.cluster_directory,
+                              arguments.admin_timeout)
     cluster.create_log()
     recorder = Host("client", cluster.directory, [
         cluster.promises_tool, "record", "--config", cluster.config_path, "--history", cluster.history_path,
-        "--timeout=30s", "--rate", arguments.rate, "--burst-rate", arguments.burst_rate, "--seed", arguments.seed,
-        *(f"--node={name}" for name in NODE_NAMES)])
+        "--timeout=30s", "--rate", arguments.rate, "--burst-rate", arguments.burst_rate,
+        "--seed", arguments.seed, *(f"--node={name}" for name in NODE_NAMES)])
     recorder.start_if_stopped()
     cluster.wait_until(lambda status: status["commit_lsn"] > 0)
     injector = FaultInjector(cluster, arguments.seed)
@@ -62,8 +65,9 @@ def check_cluster(arguments):
     recorder.process.wait(FINAL_READ_TIMEOUT_SECONDS)
     for host in (recorder, *cluster.nodes):
         host.check_exit_status()
-    report = json.loads(run_command(cluster.promises_tool, "check", "--history", cluster.history_path, "--archive",
-                                    "--timeout-tolerance", arguments.timeout_tolerance, check=False).stdout)
+    result = run_command(cluster.promises_tool, "check", "--history", cluster.history_path, "--archive",
+                         "--timeout-tolerance", arguments.timeout_tolerance, check=False)
+    report = json.loads(result.stdout)
     report["counts"]["epochs"] = status["epoch"]
     (cluster.directory / "report.json").write_text(json.dumps({**report, "faults": injector.counts}))
 
@@ -88,9 +92,11 @@ def check_all_clusters(arguments):
     with ThreadPoolExecutor(arguments.clusters) as executor:
         reports = list(executor.map(lambda seed: run_in_namespaces(directory / f"seed-{seed}", seed),
                                     range(arguments.seed, arguments.seed + arguments.clusters)))
-    faults, counts = (sum((Counter(report[key]) for report in reports), Counter()) for key in ("faults", "counts"))
+    faults, counts = (sum((Counter(report[key]) for report in reports), Counter())
+                      for key in ("faults", "counts"))
     violations = [violation for report in reports for violation in report["violations"]]
-    print(json.dumps({"violations": violations, "fault_count": faults.total(), "faults": faults, "counts": counts,
+    print(json.dumps({"violations": violations, "fault_count": faults.total(),
+                      "faults": faults, "counts": counts,
                       "max_timeout_overrun_ms": max(report["max_timeout_overrun_ms"] for report in reports),
                       "seconds": round(time.monotonic() - start_time)}, sort_keys=True))
     if violations:

@@ -5,10 +5,11 @@ from pathlib import Path
 
 
 def test_promises_hold_under_random_faults(tmp_path):
-    # The tolerance allows for a machine that runs other tests.
+    # The tolerance and the timeout allow for a machine that runs other tests.
     result = subprocess.run(
         [sys.executable, Path(__file__).with_name("run_check.py"), "--faults=30", "--clusters=1",
-         "--rate=10000", "--burst-rate=40000", "--timeout-tolerance=5s", f"--parent-directory={tmp_path}"],
+         "--rate=10000", "--burst-rate=40000", "--timeout-tolerance=5s", "--admin-timeout=2s",
+         f"--parent-directory={tmp_path}"],
         stdout=subprocess.PIPE)
     summary = json.loads(result.stdout)
     assert summary["violations"] == []
