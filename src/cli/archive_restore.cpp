@@ -3,16 +3,9 @@
 #include <algorithm>
 
 #include "archive/archive_marker.h"
-#include "storage/log_store.h"
 
 namespace rwal {
 namespace {
-
-class EmptyLogHandler : public RecoveryHandler {
- public:
-  Result<void> restore_snapshot(const Snapshot& /*snapshot*/) override { return {}; }
-  void replay_batch(const Batch& /*batch*/) override {}
-};
 
 bool is_restored(const ControlRecord& record) {
   return std::holds_alternative<EpochStartRecord>(record) ||
@@ -73,14 +66,13 @@ Result<ArchivedHistory> replay_archive(ArchiveReader& reader, BatchIndex first_i
   return history;
 }
 
-Result<void> create_restored_store(FileSystem& files, LogId log_id, uint64_t log_budget,
-                                   const LogState& state) {
-  EmptyLogHandler handler;
-  const LogStoreOptions options{.log_id = log_id, .log_budget = log_budget, .random_seed = log_id.value};
-  RWAL_ASSIGN_OR_RETURN(const auto store, LogStore::open(files, options, handler));
-  const StorageCommand command = SaveSnapshot{create_snapshot(state)};
-  RWAL_RETURN_IF_ERROR(store->execute_commands({&command, 1}));
-  return {};
+std::string format_archived_history(LogId log_id, const ArchivedHistory& history) {
+  std::string text;
+  for (const LsnRange& gap : history.gaps)
+    text += fmt::format("gap: lsn={} to lsn={} is not in the archive\n", gap.first, gap.last);
+  return text +
+         fmt::format("the history of log_id={:016x} ends at lsn={}; later commits are not in the archive\n",
+                     log_id, history.state.end.lsn);
 }
 
 }  // namespace rwal

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "archive/archive_reader.h"
-#include "io/file_system.h"
 #include "replication/log_state.h"
 
 namespace rwal {
@@ -23,8 +22,7 @@ struct ArchivedHistory {
 /// Verifies the archived batches from `first_index` on. Fails with kNotFound if there is none.
 Result<ArchivedHistory> replay_archive(ArchiveReader& reader, BatchIndex first_index);
 
-/// Creates a log that continues from `state`. `files` must hold no log.
-Result<void> create_restored_store(FileSystem& files, LogId log_id, uint64_t log_budget,
-                                   const LogState& state);
+/// Returns one line for each gap and one for the end.
+std::string format_archived_history(LogId log_id, const ArchivedHistory& history);
 
 }  // namespace rwal

@@ -2,6 +2,7 @@
 #include "cli/archive_restore.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "cli/forced_recovery.h"
 #include "io/posix_file_system.h"
 #include "metadata/etcd_store.h"
 #include "storage/metadata_files.h"
@@ -50,10 +51,7 @@ class RestoreCommand : public Command {
       first_index = batches.front().get_index();
     }
     RWAL_ASSIGN_OR_RETURN(const ArchivedHistory history, replay_archive(reader, first_index));
-    for (const LsnRange& gap : history.gaps)
-      fmt::print("gap: lsn={} to lsn={} is not in the archive\n", gap.first, gap.last);
-    fmt::print("the history of log_id={:016x} ends at lsn={}; later commits are not in the archive\n",
-               source_id, history.state.end.lsn);
+    fmt::print("{}", format_archived_history(source_id, history));
     return history.state;
   }
 
@@ -74,12 +72,12 @@ class RestoreCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const LogState state, verify_history(store, source_id));
     const LogId log_id = generate_log_id();
     RWAL_RETURN_IF_ERROR(write_archive_marker(store, {log_id, ParentLog{source_id, state.end}}));
-    RWAL_RETURN_IF_ERROR(create_restored_store(*files, log_id, config.log_budget, state));
+    RWAL_RETURN_IF_ERROR(
+        execute_offline_command(*files, log_id, config.log_budget, SaveSnapshot{create_snapshot(state)}));
     // The record comes last, because nodes can start as soon as it exists.
-    const ActiveEpoch active{.epoch = state.end.epoch,
-                             .start_batch_index = state.history.back().start_batch_index,
-                             .primary = {.node = node_}};
-    RWAL_ASSIGN_OR_RETURN(const MetadataReply reply, etcd.create_record({log_id, active.epoch, active}));
+    RWAL_ASSIGN_OR_RETURN(
+        const MetadataReply reply,
+        etcd.create_record({log_id, state.end.epoch, create_single_member_epoch(node_, state)}));
     if (!reply.is_swapped) return make_existing_log_error(config, reply);
     fmt::print("created log {:?} with log_id={:016x}, which continues at lsn={}; start all nodes now\n",
                config.log_name, log_id, state.end.lsn + 1);

@@ -74,8 +74,8 @@ class PosixFile final : public File {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(fs::path path, std::shared_ptr<PosixFile> directory)
-      : path_(std::move(path)), directory_(std::move(directory)) {}
+  PosixFileSystem(fs::path path, std::shared_ptr<PosixFile> directory, int open_flags)
+      : path_(std::move(path)), directory_(std::move(directory)), open_flags_(open_flags) {}
 
   Result<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
@@ -86,7 +86,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {
-    RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path_ / name, O_RDWR | O_CREAT));
+    RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path_ / name, open_flags_));
     // tmpfs before Linux 6.6 rejects O_DIRECT. RWF_DSYNC makes writes durable without it.
     if (fcntl(file->get_descriptor(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
       return make_system_error("enable direct I/O for", path_ / name);
@@ -109,6 +109,7 @@ class PosixFileSystem final : public FileSystem {
  private:
   fs::path path_;
   std::shared_ptr<PosixFile> directory_;
+  int open_flags_;
 };
 
 Result<void> create_directory_durably(const fs::path& path) {
@@ -121,15 +122,17 @@ Result<void> create_directory_durably(const fs::path& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> open_data_directory(const fs::path& directory) {
-  RWAL_RETURN_IF_ERROR(create_directory_durably(fs::absolute(directory)));
+Result<std::unique_ptr<FileSystem>> open_data_directory(const fs::path& directory, AccessMode mode) {
+  const bool is_writable = mode == AccessMode::kReadWrite;
+  if (is_writable) RWAL_RETURN_IF_ERROR(create_directory_durably(fs::absolute(directory)));
   RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(directory, O_RDONLY | O_DIRECTORY));
   if (flock(file->get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return make_system_error("lock", directory);
     return make_error(ErrorCode::kAlreadyExists, "data_directory={} is locked by another process",
                       directory.string());
   }
-  return std::make_unique<PosixFileSystem>(directory, std::move(file));
+  return std::make_unique<PosixFileSystem>(directory, std::move(file),
+                                           is_writable ? O_RDWR | O_CREAT : O_RDONLY);
 }
 
 }  // namespace rwal

@@ -6,7 +6,11 @@
 
 namespace rwal {
 
-/// Creates `directory` if it is missing, and locks it against other processes while the result exists.
-Result<std::unique_ptr<FileSystem>> open_data_directory(const std::filesystem::path& directory);
+enum class AccessMode : uint8_t { kReadOnly, kReadWrite };
+
+/// Locks `directory` against other processes while the result exists. kReadWrite creates it if it is missing.
+/// With kReadOnly, files can be neither created nor written.
+Result<std::unique_ptr<FileSystem>> open_data_directory(const std::filesystem::path& directory,
+                                                        AccessMode mode = AccessMode::kReadWrite);
 
 }  // namespace rwal

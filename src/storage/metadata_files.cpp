@@ -10,6 +10,7 @@ namespace {
 
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kNewIdentityName = "identity.new";
+constexpr std::array kSnapshotNames{"snapshot-0", "snapshot-1"};
 
 /// Returns: u32 CRC32C of the body, u32 body size, body. The body is the u32 format version and `value`.
 template <typename Value>
@@ -59,18 +60,28 @@ Result<void> write_identity(FileSystem& files, const StoreIdentity& identity) {
   return rename_durably(files, kNewIdentityName, kIdentityName);
 }
 
-Result<StoredSnapshot> SnapshotFiles::open(FileSystem& files, uint64_t reserved_bytes) {
+Result<StoredSnapshot> read_newest_snapshot(FileSystem& files) {
+  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
   StoredSnapshot newest;
-  for (size_t index = 0; index < files_.size(); ++index) {
-    RWAL_ASSIGN_OR_RETURN(files_[index], files.open_file(fmt::format("snapshot-{}", index)));
-    RWAL_ASSIGN_OR_RETURN(const uint64_t size, files_[index]->get_size());
-    if (size == 0 && reserved_bytes > 0)
-      RWAL_RETURN_IF_ERROR(write_padded(*files_[index], 0, {}, reserved_bytes));
-    auto stored = read_envelope<StoredSnapshot>(*files_[index], 0, round_down_to_block(size));
+  for (const char* name : kSnapshotNames) {
+    if (std::find(names.begin(), names.end(), name) == names.end()) continue;
+    RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(name));
+    RWAL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+    auto stored = read_envelope<StoredSnapshot>(*file, 0, round_down_to_block(size));
     if (!stored && stored.error().code != ErrorCode::kCorruption) return make_error(stored.error());
     if (stored && stored->save_count > newest.save_count) newest = std::move(*stored);
   }
+  return newest;
+}
+
+Result<StoredSnapshot> SnapshotFiles::open(FileSystem& files, uint64_t reserved_bytes) {
+  RWAL_ASSIGN_OR_RETURN(StoredSnapshot newest, read_newest_snapshot(files));
   save_count_ = newest.save_count;
+  for (size_t index = 0; index < files_.size(); ++index) {
+    RWAL_ASSIGN_OR_RETURN(files_[index], files.open_file(kSnapshotNames[index]));
+    RWAL_ASSIGN_OR_RETURN(const uint64_t size, files_[index]->get_size());
+    if (size == 0) RWAL_RETURN_IF_ERROR(write_padded(*files_[index], 0, {}, reserved_bytes));
+  }
   RWAL_RETURN_IF_ERROR(files.sync_directory());
   return newest;
 }

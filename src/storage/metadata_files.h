@@ -30,10 +30,13 @@ struct StoredSnapshot {
   LogPosition durable_end;  ///< The log is damaged if it ends before this committed position.
 };
 
+/// Returns the newest intact snapshot, or an empty one. Writes nothing.
+Result<StoredSnapshot> read_newest_snapshot(FileSystem& files);
+
 /// Two files that are overwritten in turn, so that saving is one flush and a torn write loses nothing.
 class SnapshotFiles {
  public:
-  /// Returns the newest intact snapshot, or an empty one. Files are prewritten to `reserved_bytes`.
+  /// Returns `read_newest_snapshot`. New files are prewritten to `reserved_bytes`.
   Result<StoredSnapshot> open(FileSystem& files, uint64_t reserved_bytes);
   Result<void> save(StoredSnapshot stored);
   /// May run during `save`, which can make it fail.

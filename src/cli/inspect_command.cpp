@@ -1,0 +1,55 @@
+#include "archive/object_catalog.h"
+#include "cli/offline_command.h"
+#include "cli/text_output.h"
+
+namespace rwal {
+namespace {
+
+/// Describes the objects of `log_id` itself. A binary search finds the last one without listing them all.
+Result<std::string> describe_archived_range(ObjectStore& store, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto first, find_object(store, log_id, BatchIndex{1}));
+  if (!first) return "no objects";
+  ObjectName last = *first;
+  for (uint64_t step = uint64_t{1} << 62U; step > 0; step /= 2) {
+    RWAL_ASSIGN_OR_RETURN(const auto later, find_object(store, log_id, last.last_batch_index + step));
+    last = later.value_or(last);
+  }
+  return fmt::format("first_lsn={} last_lsn={}", first->first_lsn, last.last_lsn);
+}
+
+class InspectCommand : public OfflineCommand {
+  Result<ExitStatus> run_on_archive(ObjectStore& store) override {
+    RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
+    if (markers.empty())
+      return make_error(ErrorCode::kNotFound, "the archive holds no log; check the URL and its mount");
+    for (const auto& [log_id, parent] : markers) {
+      RWAL_ASSIGN_OR_RETURN(std::string text, describe_archived_range(store, log_id));
+      if (parent)
+        text += fmt::format(" parent_log_id={:016x} inherited_lsn={}", parent->log_id, parent->end.lsn);
+      fmt::print("log_id={:016x} {}\n", log_id, text);
+    }
+    return ExitStatus::kSuccess;
+  }
+
+  Result<ExitStatus> run_on_directory(const StoredLog& log) override {
+    fmt::print("log_id={:016x} format_version={} segment_bytes={}\n", log.identity.log_id,
+               kStorageFormatVersion, log.identity.segment_bytes);
+    fmt::print("last_epoch={} last_batch_index={} tail_damaged={}\n", log.end.epoch, log.end.batch_index,
+               log.is_tail_damaged);
+    fmt::print("first_lsn={} last_lsn={} highest_known_lsn={} archived_lsn={}\n\n", log.state.trimmed.lsn + 1,
+               log.end.lsn, log.state.end.lsn, log.state.archived.lsn);
+    for (const auto& [segment, end] : log.segments) {
+      fmt::print("{} first_lsn={} last_lsn={} batch_bytes={}\n", format_segment_name(segment.file_number),
+                 segment.start.lsn + 1, end.lsn, end.offset - segment.start.offset);
+    }
+    fmt::print("\n{}\n{}", format_consumers_table(log.state.list_consumers()),
+               format_history_table(log.state.history));
+    return ExitStatus::kSuccess;
+  }
+};
+
+const CommandRegistration kRegistration("inspect", "Describe a data directory or an archive, offline",
+                                        make_command<InspectCommand>);
+
+}  // namespace
+}  // namespace rwal
