@@ -37,6 +37,7 @@ void LocalLog::replay_batch(const Batch& batch) {
 void LocalLog::finish_recovery(const StorageState& storage, std::optional<TailDamage> tail_damage) {
   storage_ = storage;
   tail_damage_ = tail_damage;
+  was_tail_damaged_ = tail_damage.has_value();
   durable_end_ = storage.durable_end;
   if (end_ != durable_end_) reset_cache(durable_end_);
   save_snapshot_if_due();

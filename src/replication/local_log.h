@@ -32,6 +32,7 @@ class LocalLog final : public RecoveryHandler {
   /// Call when the log again holds every committed batch.
   void clear_tail_damage() { tail_damage_.reset(); }
 
+  [[nodiscard]] bool has_repaired_tail() const { return was_tail_damaged_ && !tail_damage_; }
   [[nodiscard]] const LogPosition& get_end() const { return end_; }
   [[nodiscard]] const LogPosition& get_durable_end() const { return durable_end_; }
   /// The state can be ahead of the log's end while the node catches up.
@@ -69,6 +70,7 @@ class LocalLog final : public RecoveryHandler {
   LogPosition durable_end_;
   StorageState storage_;
   std::optional<TailDamage> tail_damage_;
+  bool was_tail_damaged_ = false;
 
   std::deque<Batch> cache_;
   LogPosition cache_start_;
