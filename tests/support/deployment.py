@@ -6,9 +6,10 @@ import select
 import signal
 import subprocess
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = SOURCE_DIRECTORY / "build"
@@ -16,8 +17,12 @@ TIMEOUT_SECONDS = 90
 NODES = ("n1", "n2", "n3")
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 # Each pytest worker has 50 ports for `rwal dev`, followed by 10 for one other service.
-BASE_PORT = int(os.environ.get("RWAL_TEST_BASE_PORT", "13500")) + 60 * WORKER_INDEX
-SERVICE_PORT = BASE_PORT + 50
+CLUSTER_PORT_COUNT = 50
+PORT_COUNT = 60
+BASE_PORT = int(os.environ.get("RWAL_TEST_BASE_PORT", "13500")) + PORT_COUNT * WORKER_INDEX
+SERVICE_PORT = BASE_PORT + CLUSTER_PORT_COUNT
+
+JsonObject = dict[str, Any]
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -38,47 +43,65 @@ def format_commit_line(*records: str) -> str:
     return json.dumps({"records": records}) + "\n"
 
 
-def parse_json_lines(text: str) -> list[dict]:
+def parse_json_lines(text: str) -> list[JsonObject]:
     return [json.loads(line) for line in text.split("\n") if line]
 
 
+def list_members(status: JsonObject) -> list[str]:
+    return [status["primary"], *status["standbys"]]
+
+
+def get_node_status(status: JsonObject, node: str) -> JsonObject:
+    return next(entry for entry in status["nodes"] if entry["node"] == node)
+
+
+def has_problem(status: JsonObject, text: str) -> bool:
+    return any(text in problem["description"] for problem in status["problems"])
+
+
 class Deployment:
-    def __init__(self, directory: Path, exit_stack: ExitStack) -> None:
+    def __init__(self, directory: Path, exit_stack: ExitStack, base_port: int = BASE_PORT) -> None:
         self.directory = directory
         self.config_path = directory / "cluster/cluster.toml"
         self.executable = BUILD_DIRECTORY / "bin/rwal"
+        self.base_port = base_port
+        self._command_prefix: list[str] = []
         self._exit_stack = exit_stack
 
-    def start_process(self, *command, **options) -> subprocess.Popen:
+    def start_process(self, *command: str | Path, **options: Any) -> subprocess.Popen[Any]:
+        command = (*self._command_prefix, *command)
         process = self._exit_stack.enter_context(subprocess.Popen(command, cwd=self.directory, **options))
         self._exit_stack.callback(process.kill)
         return process
 
-    def start_cluster(self, *options: str) -> subprocess.Popen:
+    def start_cluster(self, *options: str) -> subprocess.Popen[str]:
         process = self.start_process(
-            self.executable, "dev", "--directory=cluster", f"--base-port={BASE_PORT}",
+            self.executable, "dev", "--directory=cluster", f"--base-port={self.base_port}",
             "--set=log_budget=256MiB", *options, stdout=subprocess.PIPE, text=True)
         self._exit_stack.callback(process.wait)
         self._exit_stack.callback(process.terminate)
-        assert any(line.startswith("ready") for line in process.stdout)
+        assert process.stdout and any(line.startswith("ready") for line in process.stdout)
         return process
 
-    def start_command(self, *arguments: str) -> subprocess.Popen:
+    def start_command(self, *arguments: str) -> subprocess.Popen[str]:
         """Starts `rwal` with the cluster's configuration, and with text pipes for its input and output."""
         return self.start_process(self.executable, *arguments, f"--config={self.config_path}",
                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
 
-    def start_node(self, node: str, *options: str) -> subprocess.Popen:
-        process = self.start_command("serve", f"--node={node}", *options)
+    def start_node(self, node: str, *options: str, launcher: Sequence[str] = ()) -> subprocess.Popen[str]:
+        """`launcher` is a command that executes its remaining arguments."""
+        with self.config_path.with_name(f"{node}.log").open("a") as log:
+            process = self.start_process(*launcher, self.executable, "serve", f"--config={self.config_path}",
+                                         f"--node={node}", *options, stdout=log, stderr=log)
         self.config_path.with_name(f"{node}.pid").write_text(str(process.pid))
         return process
 
     def run_executable(
         self, *arguments: str, input_text: str = "", expected_status: int | None = 0
-    ) -> subprocess.CompletedProcess:
+    ) -> subprocess.CompletedProcess[str]:
         """Runs `rwal` with exactly `arguments`. An `expected_status` of None accepts any exit status."""
-        result = subprocess.run([self.executable, *arguments], cwd=self.directory, input=input_text,
-                                capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        result = subprocess.run([*self._command_prefix, self.executable, *arguments], cwd=self.directory,
+                                input=input_text, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
         assert expected_status in (None, result.returncode), (
             f"{arguments}: exit_status={result.returncode}\n{result.stderr}{result.stdout[-1000:]}")
         return result
@@ -89,8 +112,39 @@ class Deployment:
                                      expected_status=expected_status)
         return result.stdout + result.stderr if expected_status else result.stdout
 
-    def get_status(self) -> dict:
-        return json.loads(self.run_command("status", "--json", "--timeout=30s"))
+    def get_status(self) -> JsonObject:
+        return parse_json_lines(self.run_command("status", "--json", "--timeout=30s"))[0]
+
+    def wait_for_status(self, predicate: Callable[[JsonObject], object]) -> JsonObject:
+        """Returns the first status that `predicate` accepts. Does not wait for silent nodes."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            output = self.run_command("status", "--json", expected_status=None)
+            for status in filter(predicate, parse_json_lines(output)):
+                return status
+            assert time.monotonic() < deadline, f"unexpected status after {TIMEOUT_SECONDS} s: {output}"
+            time.sleep(0.05)
+
+    def wait_until_synchronized(self) -> dict[str, str]:
+        """Waits until the log is writable and all nodes are synchronized. Returns the node of each role."""
+        status = self.wait_for_status(
+            lambda status: status["writable"] and all(node["synchronized"] for node in status["nodes"]))
+        return {node["role"]: node["node"] for node in status["nodes"]}
+
+    def wait_until_replaced(self, node: str) -> JsonObject:
+        """Waits for a writable epoch of which `node` is not a member."""
+        return self.wait_for_status(lambda status: status["writable"] and node not in list_members(status))
+
+    def wait_for_commits(self, commit_count: int) -> JsonObject:
+        """Waits until other processes have made `commit_count` more commits."""
+        expected_lsn = self.wait_for_status(lambda status: status["writable"])["commit_lsn"] + commit_count
+        return self.wait_for_status(lambda status: status["commit_lsn"] >= expected_lsn)
+
+    def inject_fault(self, node: str, *options: str) -> None:
+        self.run_command("inject", f"--node={node}", "--timeout=60s", *options)
+
+    def get_data_directory(self, node: str) -> Path:
+        return self.config_path.with_name(node)
 
     def get_pid(self, process_name: str) -> int:
         return int(self.config_path.with_name(f"{process_name}.pid").read_text())
@@ -99,12 +153,17 @@ class Deployment:
         for node in nodes:
             os.kill(self.get_pid(node), signal_number)
 
-    def kill_node(self, node: str, signal_number: int = signal.SIGKILL) -> None:
-        """Returns once the process has exited."""
+    @contextmanager
+    def expect_exit(self, node: str) -> Iterator[None]:
+        """Waits at the end of the block until the process has exited."""
         descriptor = os.pidfd_open(self.get_pid(node))
         self._exit_stack.callback(os.close, descriptor)
-        signal.pidfd_send_signal(descriptor, signal_number)
+        yield
         assert select.select([descriptor], [], [], TIMEOUT_SECONDS)[0], f"node={node} has not exited"
+
+    def kill_node(self, node: str, signal_number: int = signal.SIGKILL) -> None:
+        with self.expect_exit(node):
+            self.signal_nodes(signal_number, node)
 
     def append_records(self, records: list[str], expected_status: int | None = 0) -> str:
         lines = "".join(map(format_commit_line, records))

@@ -1,0 +1,71 @@
+"""A confirmed or readable commit is on the disks of both members."""
+
+import json
+import select
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from deployment import NODES, format_commit_line, get_node_status, wait_until
+from node_faults import cut_power, pause_process, stall_disk
+
+ROLE_PAIRS = [("primary", "standby"), ("standby", "primary")]
+
+
+@pytest.mark.parametrize("held_role, flushing_role", ROLE_PAIRS)
+def test_nothing_is_confirmed_or_readable_while_a_flush_is_held(deployment, held_role, flushing_role):
+    deployment.start_cluster("--set=failure_timeout=2s")
+    writer = deployment.start_command("append", "--timeout=80s")
+    writer.stdin.write(format_commit_line("first"))
+    assert json.loads(writer.stdout.readline()) == {"outcome": "confirmed", "lsn": 1}
+    roles = deployment.wait_until_synchronized()
+    # Without etcd, the spare cannot replace the stalled member.
+    with pause_process(deployment, "etcd1"), stall_disk(deployment, roles[held_role]):
+        writer.stdin.write(format_commit_line("second"))
+        deployment.wait_for_status(
+            lambda status: get_node_status(status, roles[flushing_role])["durable_lsn"] == 2)
+        readers = [deployment.start_command("read", f"--node={node}", "--from=2", "--to=2", "--timeout=1s")
+                   for node in NODES]
+        assert [reader.stdout.read() for reader in readers] == ["", "", ""]
+        assert select.select([writer.stdout], [], [], 0)[0] == []
+        assert deployment.get_status()["commit_lsn"] == 1
+    assert json.loads(writer.stdout.readline()) == {"outcome": "confirmed", "lsn": 2}
+    for node in NODES:
+        assert deployment.read_records(f"--node={node}") == ["first", "second"]
+
+
+@pytest.mark.parametrize("keeps_other_disks", [True, False])
+@pytest.mark.parametrize("slow_role, fast_role", ROLE_PAIRS)
+def test_confirmed_commits_survive_power_loss_on_all_nodes(
+    deployment, run_checked_load, slow_role, fast_role, keeps_other_disks
+):
+    with run_checked_load("--set=failure_timeout=2s"), ExitStack() as power_losses:
+        roles = deployment.wait_until_synchronized()
+        with pause_process(deployment, "etcd1"):
+            deployment.inject_fault(roles[slow_role], "--flush-delay=300ms")
+            deployment.wait_for_commits(200)
+            for role in slow_role, fast_role, "spare":
+                power_losses.enter_context(cut_power(deployment, roles[role]))
+        if not keeps_other_disks:
+            for role in fast_role, "spare":
+                shutil.rmtree(deployment.get_data_directory(roles[role]))
+
+
+def test_each_write_to_the_data_directory_is_synchronous(deployment):
+    """The disk model assumes this, so a modelled power loss cannot show it."""
+    deployment.start_cluster("--nodes=2")
+    deployment.kill_node("n2")
+    shutil.rmtree(deployment.get_data_directory("n2"))
+    trace_path = deployment.directory / "trace"
+    deployment.start_node("n2", launcher=[
+        "strace", "--daemonize", "--follow-forks", "--decode-fds=path", "--string-limit=0",
+        "--successful-only", "--trace=/write", f"--output={trace_path}"])
+    deployment.append_records(["payout"])
+
+    def list_writes(name_prefix):
+        path_prefix = f"<{deployment.get_data_directory('n2')}/{name_prefix}"
+        return [line for line in trace_path.read_text().split("\n")[:-1] if path_prefix in line]
+
+    wait_until(lambda: list_writes("segment-"))
+    assert [line for line in list_writes("") if "RWF_DSYNC" not in line] == []
