@@ -39,7 +39,8 @@ class BenchRun {
     const Duration duration = clock_.get_load_duration(options_.profile);
     on_load_end();
 
-    BenchSummary summary{.load = statistics_.create_summary(duration)};
+    BenchSummary summary{.load = statistics_.create_summary(duration),
+                         .start_time = std::chrono::system_clock::now() - clock_.get_time()};
     if (options_.light_writer_share > 0) summary.light_writer = light_statistics_.create_summary(duration);
     Histogram submit_delays;
     for (const auto& generator : generators_) submit_delays.merge_histogram(generator->get_submit_delays());

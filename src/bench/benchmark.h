@@ -27,6 +27,7 @@ struct BenchSummary {
   VerificationSummary verification;
   std::optional<double> commits_per_flush;
   std::optional<ReplaySummary> replay;
+  std::chrono::system_clock::time_point start_time;  ///< Time zero of the timeline.
 };
 
 /// They exclude the opening and closing of writers from a measurement.

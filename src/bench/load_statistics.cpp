@@ -30,15 +30,22 @@ void GapTracker::record_time(Duration time) {
   bucket = {std::min(bucket.first_time, time), std::max(bucket.last_time, time)};
 }
 
-Duration GapTracker::get_max_gap(Duration end_time) const {
+std::vector<Duration> GapTracker::list_max_gaps(Duration end_time) const {
   GapTracker closed = *this;
   while (!closed.buckets_.empty()) closed.close_oldest_bucket();
-  return std::max(closed.max_closed_gap_, end_time - closed.last_closed_time_);
+  closed.record_gap(end_time);
+  return closed.max_gaps_;
+}
+
+void GapTracker::record_gap(Duration end_time) {
+  const size_t index = end_time / interval_;
+  if (index >= max_gaps_.size()) max_gaps_.resize(index + 1);
+  max_gaps_[index] = std::max(max_gaps_[index], end_time - last_closed_time_);
 }
 
 void GapTracker::close_oldest_bucket() {
   if (const Bucket& bucket = buckets_.front(); bucket.first_time <= bucket.last_time) {
-    max_closed_gap_ = std::max(max_closed_gap_, bucket.first_time - last_closed_time_);
+    record_gap(bucket.first_time);
     last_closed_time_ = bucket.last_time;
   }
   buckets_.pop_front();
@@ -47,7 +54,8 @@ void GapTracker::close_oldest_bucket() {
 
 LoadStatistics::LoadStatistics(Duration timeline_interval, Duration timeout)
     : max_open_count_((timeout + kMaxRecordingDelay) / timeline_interval + 2),
-      totals_{.timeline_interval = timeline_interval} {}
+      totals_{.timeline_interval = timeline_interval},
+      confirmation_gaps_(timeline_interval) {}
 
 void LoadStatistics::record_sample(const LoadSample& sample) {
   const Duration outcome_latency = sample.outcome_time - sample.arrival_time;
@@ -104,7 +112,11 @@ LoadSummary LoadStatistics::create_summary(Duration duration) const {
   summary.confirmed_per_second =
       static_cast<double>(summary.confirmed_count) / to_seconds(std::max(duration, last_confirmation_time_));
   summary.latency = latencies_.get_percentiles();
-  summary.max_confirmation_gap = confirmation_gaps_.get_max_gap(last_arrival_time_);
+  const std::vector<Duration> max_gaps = confirmation_gaps_.list_max_gaps(last_arrival_time_);
+  summary.max_confirmation_gap = std::ranges::max(max_gaps);
+  for (size_t index = 0; index < std::min(max_gaps.size(), summary.timeline.size()); ++index) {
+    summary.timeline[index].max_confirmation_gap = max_gaps[index];
+  }
   size_t index = summary.timeline.size() - open_histograms_.size();
   for (const Histogram& histogram : open_histograms_) {
     summary.timeline[index++].latency = histogram.get_percentiles();

@@ -18,9 +18,10 @@ struct LoadSample {
 
 struct TimelineInterval {
   Duration start_time{};
-  uint64_t offered_count = 0;    ///< Arrivals in the interval.
-  uint64_t confirmed_count = 0;  ///< Confirmations in the interval.
-  Percentiles latency;           ///< Of the arrivals.
+  uint64_t offered_count = 0;       ///< Arrivals in the interval.
+  uint64_t confirmed_count = 0;     ///< Confirmations in the interval.
+  Percentiles latency;              ///< Of the arrivals.
+  Duration max_confirmation_gap{};  ///< Of the gaps that end in the interval.
 };
 
 struct LoadSummary {
@@ -37,12 +38,14 @@ struct LoadSummary {
   std::vector<TimelineInterval> timeline;
 };
 
-/// Finds the longest gap between times that are recorded slightly out of order. Exact above 250 us.
+/// Finds the longest gaps between times that are recorded slightly out of order. Exact above 250 us.
 class GapTracker {
  public:
+  explicit GapTracker(Duration interval) : interval_(interval) {}
+
   void record_time(Duration time);
-  /// Includes the gaps after time zero and before `end_time`.
-  [[nodiscard]] Duration get_max_gap(Duration end_time) const;
+  /// Returns the longest gap that ends in each interval, with those after time zero and before `end_time`.
+  [[nodiscard]] std::vector<Duration> list_max_gaps(Duration end_time) const;
 
  private:
   struct Bucket {
@@ -51,11 +54,13 @@ class GapTracker {
   };
 
   void close_oldest_bucket();
+  void record_gap(Duration end_time);
 
+  Duration interval_;
   std::deque<Bucket> buckets_;
   size_t closed_count_ = 0;
   Duration last_closed_time_{};
-  Duration max_closed_gap_{};
+  std::vector<Duration> max_gaps_;
 };
 
 /// Aggregates samples. Only the timeline's rows grow with the length of the run. Not thread-safe.

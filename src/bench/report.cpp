@@ -48,6 +48,7 @@ Json create_load_json(const LoadSummary& summary) {
         {{"start_seconds", to_seconds(interval.start_time)},
          {"offered_per_second", compute_rate(interval.offered_count, summary.timeline_interval)},
          {"confirmed_per_second", compute_rate(interval.confirmed_count, summary.timeline_interval)},
+         {"max_confirmation_gap_ms", convert_to_milliseconds(interval.max_confirmation_gap)},
          {"latency_ms", create_percentiles_json(interval.latency)}});
   }
   return {{"offered_count", summary.offered_count},
@@ -79,6 +80,7 @@ std::string format_load_text(const LoadSummary& summary) {
 std::string format_bench_json(const BenchSummary& summary) {
   const VerificationSummary& verification = summary.verification;
   Json json = create_load_json(summary.load);
+  json["start_unix_seconds"] = to_seconds(summary.start_time.time_since_epoch());
   json["commits_per_flush"] = summary.commits_per_flush ? Json(*summary.commits_per_flush) : Json();
   json["verified_count"] = verification.verified_count;
   json["missing_count"] = verification.missing_count;

@@ -32,12 +32,12 @@ TEST(HistogramTest, OmitsPercentilesThatIncludeInfiniteLatency) {
 }
 
 TEST(GapTrackerTest, FindsLongestGapAmongUnorderedTimes) {
-  GapTracker tracker;
+  GapTracker tracker(seconds(30));
   for (const int time : {10, 500, 200, 30, 510}) tracker.record_time(milliseconds(time));
-  EXPECT_EQ(tracker.get_max_gap(milliseconds(510)), milliseconds(300));
-  EXPECT_EQ(tracker.get_max_gap(milliseconds(2510)), seconds(2));
+  EXPECT_EQ(tracker.list_max_gaps(milliseconds(510)), std::vector<Duration>{milliseconds(300)});
+  EXPECT_EQ(tracker.list_max_gaps(milliseconds(2510)), std::vector<Duration>{seconds(2)});
   tracker.record_time(milliseconds(60'510));
-  EXPECT_EQ(tracker.get_max_gap({}), seconds(60));
+  EXPECT_EQ(tracker.list_max_gaps({}), (std::vector<Duration>{milliseconds(300), {}, seconds(60)}));
 }
 
 TEST(LoadStatisticsTest, CountsEachKindOfOutcome) {
