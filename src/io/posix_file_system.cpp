@@ -81,7 +81,9 @@ class PosixFileSystem final : public FileSystem {
     std::vector<std::string> names;
     std::error_code error;
     for (const auto& entry : fs::directory_iterator(path_, error)) names.push_back(entry.path().filename());
-    if (error) return make_system_error("list", path_, error.value());
+    // A removed directory is empty: the store must notice that its open files have no names.
+    if (error && error != std::errc::no_such_file_or_directory)
+      return make_system_error("list", path_, error.value());
     return names;
   }
 

@@ -23,6 +23,7 @@ uint64_t derive_file_count(uint64_t log_budget, uint64_t segment_bytes) {
 
 LogStore::LogStore(FileSystem& files, const LogStoreOptions& options, uint64_t segment_bytes)
     : files_(files),
+      log_id_(options.log_id),
       segment_bytes_(segment_bytes),
       pool_(files, segment_bytes, derive_file_count(options.log_budget, segment_bytes)),
       random_(options.random_seed),
@@ -51,9 +52,7 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   std::unique_ptr<LogStore> store(new LogStore(files, options, segment_bytes));
   RWAL_ASSIGN_OR_RETURN(store->probe_file_, files.open_file("probe"));
   RWAL_RETURN_IF_ERROR(write_padded(*store->probe_file_, 0, {}, kBlockBytes));
-  RWAL_ASSIGN_OR_RETURN(
-      const StoredSnapshot stored,
-      store->snapshot_files_.open(files, round_up_to_block(std::min(segment_bytes / 4, 8 * kMiB))));
+  RWAL_ASSIGN_OR_RETURN(const StoredSnapshot stored, store->snapshot_files_.open(files, segment_bytes));
   RWAL_ASSIGN_OR_RETURN(RecoveredLog log, recover_log(files, stored, segment_bytes, handler));
   RWAL_RETURN_IF_ERROR(store->pool_.add_unused_files(log));
   store->snapshot_ = stored.snapshot;

@@ -58,11 +58,14 @@ class LogStore {
   [[nodiscard]] bool must_leave_current_segment() const;
   Result<void> save_snapshot();
   Result<void> discard_unrecovered_tail();
+  /// Such a tail is kept until the first command. A snapshot would discard it.
+  [[nodiscard]] bool has_unrecovered_tail() const { return tail_damage_ && !is_modified_; }
 
   Result<std::vector<Batch>> read_extent_at(ReadStart start);
   Result<void> replace_segment(const DamagedRange& range, std::span<const Batch> batches);
   Result<void> scrub_snapshot();
   Result<void> find_deleted_files();
+  Result<void> restore_metadata_files();
 
   // These require `mutex_`.
   Result<void> add_segment(Segment segment);
@@ -73,6 +76,7 @@ class LogStore {
   [[nodiscard]] Segment* find_segment(const SegmentId& id);
 
   FileSystem& files_;
+  const LogId log_id_;
   const uint64_t segment_bytes_;
   SegmentPool pool_;
   std::optional<TailDamage> tail_damage_;

@@ -47,8 +47,7 @@ Result<void> LogStore::scrub_step() {
 Result<void> LogStore::scrub_snapshot() {
   if (snapshot_files_.verify_newest()) return {};
   const std::lock_guard write_lock(write_mutex_);
-  // A snapshot would discard an unrecovered tail, which is kept until the first command.
-  if (snapshot_files_.verify_newest() || (tail_damage_ && !is_modified_)) return {};
+  if (snapshot_files_.verify_newest() || has_unrecovered_tail()) return {};
   RWAL_RETURN_IF_ERROR(failure_);
   snapshot_files_.discard_newest();
   return failure_ = save_snapshot();
@@ -61,6 +60,11 @@ Result<void> LogStore::find_deleted_files() {
   for (const Segment& segment : segments_) deleted.insert(segment.file_number);
   lock.unlock();
   RWAL_ASSIGN_OR_RETURN(const auto names, files_.list_files());
+  if (!has_metadata_files(names)) {
+    const std::lock_guard write_lock(write_mutex_);
+    if (failure_ && !has_unrecovered_tail()) failure_ = restore_metadata_files();
+    RWAL_RETURN_IF_ERROR(failure_);
+  }
   for (const std::string& name : names) {
     if (const auto file_number = parse_segment_name(name)) deleted.erase(*file_number);
   }
@@ -71,6 +75,12 @@ Result<void> LogStore::find_deleted_files() {
     if (pool_.take_file(file_number)) RWAL_RETURN_IF_ERROR(pool_.return_file({file_number}));
   }
   return {};
+}
+
+Result<void> LogStore::restore_metadata_files() {
+  RWAL_RETURN_IF_ERROR(write_identity(files_, {log_id_, segment_bytes_}));
+  RWAL_RETURN_IF_ERROR(snapshot_files_.open(files_, segment_bytes_));
+  return save_snapshot();
 }
 
 Result<void> LogStore::repair_range(const DamagedRange& range, std::span<const Batch> batches) {

@@ -12,6 +12,10 @@ constexpr const char* kIdentityName = "identity";
 constexpr const char* kNewIdentityName = "identity.new";
 constexpr std::array kSnapshotNames{"snapshot-0", "snapshot-1"};
 
+bool has_name(const std::vector<std::string>& names, std::string_view name) {
+  return std::find(names.begin(), names.end(), name) != names.end();
+}
+
 /// Returns: u32 CRC32C of the body, u32 body size, body. The body is the u32 format version and `value`.
 template <typename Value>
 std::string encode_envelope(const Value& value) {
@@ -39,7 +43,7 @@ Result<Value> read_envelope(File& file, uint64_t offset, uint64_t size) {
 
 Result<std::optional<StoreIdentity>> read_identity(FileSystem& files) {
   RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
-  if (std::find(names.begin(), names.end(), kIdentityName) == names.end()) {
+  if (!has_name(names, kIdentityName)) {
     if (std::none_of(names.begin(), names.end(), parse_segment_name)) return std::nullopt;
     return make_error(ErrorCode::kCorruption, "the data directory has segments but no identity file");
   }
@@ -64,7 +68,7 @@ Result<StoredSnapshot> read_newest_snapshot(FileSystem& files) {
   RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
   StoredSnapshot newest;
   for (const char* name : kSnapshotNames) {
-    if (std::find(names.begin(), names.end(), name) == names.end()) continue;
+    if (!has_name(names, name)) continue;
     RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(name));
     RWAL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
     auto stored = read_envelope<StoredSnapshot>(*file, 0, round_down_to_block(size));
@@ -74,7 +78,13 @@ Result<StoredSnapshot> read_newest_snapshot(FileSystem& files) {
   return newest;
 }
 
-Result<StoredSnapshot> SnapshotFiles::open(FileSystem& files, uint64_t reserved_bytes) {
+bool has_metadata_files(const std::vector<std::string>& names) {
+  return std::ranges::all_of(std::array{kIdentityName, kSnapshotNames[0], kSnapshotNames[1]},
+                             [&](const char* name) { return has_name(names, name); });
+}
+
+Result<StoredSnapshot> SnapshotFiles::open(FileSystem& files, uint64_t segment_bytes) {
+  const uint64_t reserved_bytes = round_up_to_block(std::min(segment_bytes / 4, 8 * kMiB));
   RWAL_ASSIGN_OR_RETURN(StoredSnapshot newest, read_newest_snapshot(files));
   save_count_ = newest.save_count;
   for (size_t index = 0; index < files_.size(); ++index) {

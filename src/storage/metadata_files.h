@@ -33,11 +33,14 @@ struct StoredSnapshot {
 /// Returns the newest intact snapshot, or an empty one. Writes nothing.
 Result<StoredSnapshot> read_newest_snapshot(FileSystem& files);
 
+/// Returns true if `names` includes the identity and both snapshot files.
+bool has_metadata_files(const std::vector<std::string>& names);
+
 /// Two files that are overwritten in turn, so that saving is one flush and a torn write loses nothing.
 class SnapshotFiles {
  public:
-  /// Returns `read_newest_snapshot`. New files are prewritten to `reserved_bytes`.
-  Result<StoredSnapshot> open(FileSystem& files, uint64_t reserved_bytes);
+  /// Returns `read_newest_snapshot`. New files are prewritten to a quarter of `segment_bytes`.
+  Result<StoredSnapshot> open(FileSystem& files, uint64_t segment_bytes);
   Result<void> save(StoredSnapshot stored);
   /// May run during `save`, which can make it fail.
   Result<void> verify_newest() const;

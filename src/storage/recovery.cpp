@@ -43,10 +43,34 @@ class TailReplay {
   std::deque<Batch> batches_;
 };
 
+/// Returns true if a flush after the first one of `file` belongs to the segment with `sequence`.
+Result<bool> has_later_flush(File& file, uint64_t sequence, uint64_t segment_bytes) {
+  RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes, read_range(file, 0, segment_bytes));
+  for (uint64_t offset = kBlockBytes; offset < segment_bytes; offset += kBlockBytes) {
+    const auto header = parse_frame_header(bytes.view().substr(offset), offset);
+    if (header && header->segment.sequence == sequence && header->flush_offset == offset) return true;
+  }
+  return false;
+}
+
+/// A damaged first header hides a segment. If that is the newest one, no gap in the log reveals it.
+Result<void> find_hidden_segment(std::span<File* const> candidates, uint64_t segment_bytes,
+                                 RecoveredLog& log) {
+  for (File* file : candidates) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_newest,
+                          has_later_flush(*file, log.last_segment_sequence + 1, segment_bytes));
+    if (!is_newest) continue;
+    ++log.last_segment_sequence;
+    log.tail_damage.emplace();
+  }
+  return {};
+}
+
 /// Returns the snapshot's segments followed by those that were started later.
 Result<RecoveredLog> list_segments(FileSystem& files, const StoredSnapshot& stored, uint64_t segment_bytes) {
   RecoveredLog log{.last_segment_sequence = stored.last_segment_sequence};
   std::map<uint64_t, SegmentRecord> headers;  // By sequence.
+  std::vector<File*> unidentified_files;
   RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
   for (const std::string& name : names) {
     const auto file_number = parse_segment_name(name);
@@ -58,6 +82,8 @@ Result<RecoveredLog> list_segments(FileSystem& files, const StoredSnapshot& stor
     RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes, read_range(*file, 0, kFrameHeaderSize));
     if (const auto header = parse_frame_header(bytes.view(), 0)) {
       headers[header->segment.sequence] = {*file_number, header->segment, header->start};
+    } else if (bytes.view().find_first_not_of('\0') != std::string_view::npos) {
+      unidentified_files.push_back(file.get());
     }
   }
   for (const SegmentRecord& record : stored.segments) {
@@ -78,6 +104,7 @@ Result<RecoveredLog> list_segments(FileSystem& files, const StoredSnapshot& stor
     log.segments.push_back({record, log.unused_files[record.file_number]});
     log.last_segment_sequence = record.id.sequence;
   }
+  RWAL_RETURN_IF_ERROR(find_hidden_segment(unidentified_files, segment_bytes, log));
   return log;
 }
 

@@ -1,0 +1,88 @@
+#include <gtest/gtest.h>
+
+#include "unit/storage/store_model.h"
+
+namespace rwal {
+namespace {
+
+class LogStoreTest : public testing::Test, protected StoreModel {
+ protected:
+  LogStoreTest() { expect_recovery(); }
+
+  void fill_log() {
+    while (store->get_state().free_bytes > 0) ASSERT_TRUE(append_batches(1));
+  }
+};
+
+TEST_F(LogStoreTest, WritesConsecutiveAppendsAndSegmentRollAsOneOperation) {
+  prepare_segments();
+  ASSERT_TRUE(append_through(8));
+  files.fail_after(1);
+  EXPECT_TRUE(append_batches(50));
+  EXPECT_EQ(store->get_state().segment_ends, std::vector{get_position(8)});
+}
+
+TEST_F(LogStoreTest, SavesSnapshotAndRecyclesWithOneOperation) {
+  fill_log();
+  files.fail_after(1);
+  EXPECT_TRUE(save_snapshot(100, 20));
+  EXPECT_EQ(store->get_state().free_bytes, 2 * options.segment_bytes);
+}
+
+TEST_F(LogStoreTest, ReadsByLsnAndRejectsPositionsOutsideTheLog) {
+  ASSERT_TRUE(append_through(20) && save_snapshot(20, 8));
+  EXPECT_EQ(store->read_batches({Lsn{11}})->front().get_end(), get_position(11));
+  EXPECT_EQ(store->read_batches({Lsn{9}, kMiB})->size(), 12);
+  EXPECT_EQ(store->read_batches({Lsn{8}}).error().code, ErrorCode::kTrimmed);
+  EXPECT_EQ(store->read_batches({Lsn{21}}).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(LogStoreTest, RefusesDirectoryOfAnotherLogWithoutChangingIt) {
+  const auto image = files.save_image();
+  options.log_id = LogId{2};
+  EXPECT_EQ(open_store().error().code, ErrorCode::kLogMismatch);
+  EXPECT_TRUE(files.save_image() == image);
+}
+
+TEST_F(LogStoreTest, ChangesLogIdByRewritingOnlyTheIdentity) {
+  ASSERT_TRUE(append_through(20));
+  options.log_id = LogId{2};
+  ASSERT_TRUE(write_identity(files, {options.log_id, options.segment_bytes}));
+  expect_recovery();
+}
+
+TEST_F(LogStoreTest, KeepsSnapshotThatIsBeyondTheLog) {
+  ASSERT_TRUE(append_through(10) && save_snapshot(30, 5));
+  expect_recovery();
+}
+
+TEST_F(LogStoreTest, ReducesCapacityWhileFileSystemIsFull) {
+  const uint64_t capacity_bytes = store->get_state().capacity_bytes;
+  files.set_capacity(files.get_total_bytes() + 5 * options.segment_bytes / 2);
+  prepare_segments();
+  EXPECT_TRUE(store->get_state().is_file_system_full);
+  EXPECT_EQ(store->get_state().capacity_bytes, 3 * options.segment_bytes);
+  files.set_capacity(0);
+  fill_log();
+  expect_recovery();
+  ASSERT_TRUE(save_snapshot(20, 8) && append_through(30));
+
+  files.set_capacity(UINT64_MAX);
+  prepare_segments();
+  EXPECT_FALSE(store->get_state().is_file_system_full);
+  EXPECT_EQ(store->get_state().capacity_bytes, capacity_bytes);
+  expect_recovery();
+}
+
+TEST_F(LogStoreTest, ShrinksToLoweredBudgetAsSegmentsAreRecycled) {
+  ASSERT_TRUE(append_through(100));
+  options.log_budget = 7 * options.segment_bytes;
+  EXPECT_EQ(open_store().error().code, ErrorCode::kInvalidArgument);
+  options.log_budget = 8 * options.segment_bytes;
+  ASSERT_TRUE(open_store());
+  ASSERT_TRUE(save_snapshot(100, 100) && append_through(110) && save_snapshot(110, 110));
+  expect_recovery();
+}
+
+}  // namespace
+}  // namespace rwal
