@@ -21,6 +21,8 @@ from trials import Trial
 BYTES_PER_COMMIT = 780
 SAMPLE_INTERVAL_SECONDS = 0.25
 REPORT_TIMEOUT_SECONDS = 300
+# The longest timeline that `rwal bench` accepts. SIGTERM ends the load after the last trial.
+MAX_INTERVAL_COUNT = 100_000
 
 
 @dataclass(frozen=True)
@@ -120,8 +122,8 @@ def run_scenario(scenario: Scenario, options: RunOptions, base_port: int) -> Sce
             deployment.inject_fault(deployment.wait_until_synchronized()[role], f"--bandwidth={bandwidth}")
         peak_usage = exit_stack.enter_context(monitor_peak_usage(deployment))
         bench = deployment.start_command(
-            "bench", f"--rate={options.rate}", "--duration=1h", "--json",
-            f"--timeline-interval={scenario.timeline_interval}", *scenario.bench_options)
+            "bench", f"--rate={options.rate}", "--json", f"--timeline-interval={scenario.interval_ms}ms",
+            f"--duration={MAX_INTERVAL_COUNT * scenario.interval_ms}ms", *scenario.bench_options)
         deployment.wait_for_commits(1)
         trials = [execute_trial(scenario, deployment, options.time_scale)
                   for _ in range(1 if scenario.is_long else options.trial_count)]

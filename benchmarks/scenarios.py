@@ -21,7 +21,7 @@ class Scenario:
     deployment_class: type[Deployment] = Deployment
     cluster_options: tuple[str, ...] = ()
     bench_options: tuple[str, ...] = ()
-    timeline_interval: str = "50ms"
+    interval_ms: int = 50  # Of the timeline.
     archive_scheme: str | None = None
     # Bytes per second for the whole run. A setting would also slow the prewriting of segments.
     bandwidths_by_role: dict[str, int] = field(default_factory=dict)
@@ -71,7 +71,7 @@ def build_scenarios(rate: int) -> dict[str, Scenario]:
         "wipe-spare": Scenario(partial(trials.run_spare_return, node_faults.wipe_disk, 0),
                                ("catch_up", "p99_ratio"), is_long=True),
         "full-log": Scenario(trials.run_full_log, ("failover", "restart", "resume"), is_long=True,
-                             timeline_interval="10ms"),
+                             interval_ms=10),
     }
     for scheme in "file", "s3":
         scenarios[f"archive-{scheme}"] = Scenario(
