@@ -68,6 +68,15 @@ def monitor_peak_usage(deployment: Deployment) -> Iterator[dict[str, float]]:
         thread.join()
 
 
+@contextmanager
+def attach_logs_to_errors(deployment: Deployment) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        error.add_note(deployment.read_node_logs())
+        raise
+
+
 def create_archive(scheme: str, deployment: Deployment, directory: Path) -> str:
     """Returns the URL."""
     if scheme == "file":
@@ -112,6 +121,7 @@ def run_scenario(scenario: Scenario, options: RunOptions, base_port: int) -> Sce
 
     with ExitStack() as exit_stack:
         deployment = scenario.deployment_class(create_directory("/dev/shm"), exit_stack, base_port)
+        exit_stack.enter_context(attach_logs_to_errors(deployment))
         settings = ["log_budget=4GB", *options.settings]
         if scenario.archive_scheme:
             directory = create_directory(options.archive_parent_directory).resolve()

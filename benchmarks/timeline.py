@@ -6,7 +6,7 @@ from statistics import mean, median
 from deployment import JsonObject
 
 BASELINE_SECONDS = 0.5
-# Latency is back to normal at the first run of this many intervals whose p99 is at most twice the baseline.
+# Latency is back to normal at the first run of this many intervals whose p99 is below twice the baseline.
 NORMAL_INTERVAL_COUNT = 4
 
 
@@ -32,7 +32,7 @@ def measure_recovery_ms(intervals: list[JsonObject], baseline_p99_ms: float) -> 
     """Returns the time from the end of the longest gap until latency is back to normal."""
     resumption = max(intervals, key=lambda interval: float(interval["max_confirmation_gap_ms"]))
     for index in range(intervals.index(resumption), len(intervals) - NORMAL_INTERVAL_COUNT + 1):
-        if max(list_p99_latencies(intervals[index:index + NORMAL_INTERVAL_COUNT])) <= 2 * baseline_p99_ms:
+        if max(list_p99_latencies(intervals[index:index + NORMAL_INTERVAL_COUNT])) < 2 * baseline_p99_ms:
             return float(intervals[index]["elapsed_ms"] - resumption["elapsed_ms"])
     return math.inf
 
@@ -42,8 +42,9 @@ def measure_window(report: JsonObject, start_time: float, end_time: float) -> di
     intervals = select_intervals(report, start_time, end_time)
     baseline_intervals = select_intervals(report, start_time - BASELINE_SECONDS, start_time)
     baseline_p99_ms = median(list_p99_latencies(baseline_intervals))
+    is_gap_open = intervals[-1]["confirmed_per_second"] == 0
     return {
-        "gap": max(interval["max_confirmation_gap_ms"] for interval in intervals),
+        "gap": math.inf if is_gap_open else max(row["max_confirmation_gap_ms"] for row in intervals),
         "slowest": max(get_latency_ms(interval, "max") for interval in intervals),
         "recovery": measure_recovery_ms(intervals, baseline_p99_ms),
         "p99_ratio": median(list_p99_latencies(intervals)) / baseline_p99_ms,

@@ -18,10 +18,10 @@ def deployment_class():
 @pytest.fixture
 def deployment(deployment_class):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, ExitStack() as exit_stack:
-        yield deployment_class(Path(directory), exit_stack)
+        deployment = deployment_class(Path(directory), exit_stack)
+        yield deployment
         # pytest shows this output only if the test has failed.
-        for log_path in sorted(Path(directory).glob("cluster/n*.log")):
-            print(f"{log_path.name}:\n{log_path.read_text()[-8000:]}")
+        print(deployment.read_node_logs())
 
 
 @pytest.fixture

@@ -146,6 +146,11 @@ class Deployment:
     def get_data_directory(self, node: str) -> Path:
         return self.config_path.with_name(node)
 
+    def read_node_logs(self) -> str:
+        """Returns the last lines of all nodes, in order of their timestamps."""
+        logs = [path.read_text() for path in self.config_path.parent.glob("n*.log")]
+        return "\n".join(sorted(line for log in logs for line in log.splitlines())[-100:])
+
     def get_pid(self, process_name: str) -> int:
         return int(self.config_path.with_name(f"{process_name}.pid").read_text())
 
