@@ -41,3 +41,17 @@ The medians of C and C++ differ by 1%, which is less than the spread between run
 With 10,000 equally busy writers there is little to coalesce, and the kernel takes 75% of the client's CPU time. The
 reader spends 56% in the kernel and 20% on CRC32C. Receiving and verifying share one thread, so moving the verification
 to the application's thread is the next thing to try. The stub's single sending thread may also limit that figure.
+
+## The C API on a cluster
+
+One writer, a million commits of five 150-byte records, reference profile, nine alternating runs on a busy machine
+(load 10 to 21 on 8 cores):
+
+| | Median commits/s | Range | Median client CPU per commit | Instructions for 300,000 commits |
+|---|---|---|---|---|
+| C++ | 536,000 | 379,000 to 619,000 | 659 ns | 483 million |
+| C | 525,000 | 429,000 to 608,000 | 672 ns | 540 million |
+
+The 190 extra instructions per commit convert the record array and the outcome. Sizing the array once and inlining
+everything removed only 20 of them, so that change was dropped. Casting `rwal_record` to `std::string_view` would remove
+more, but depends on the layout of one standard library.
