@@ -97,8 +97,8 @@ Result<void> store_objects(ObjectStore& store, ObjectEncoder& encoder, const Upl
       auto object = encoder.encode_next_object();
       // A partial object is left to the next call, whose range may complete it.
       remaining_count = object && encoder.has_full_object() ? remaining_count - 1 : 0;
-      uploads.push_back(std::async(policy, upload_object, std::ref(store), std::move(object),
-                                   uploads.empty() ? Upload() : uploads.back()));
+      uploads.emplace_back(std::async(policy, upload_object, std::ref(store), std::move(object),
+                                      uploads.empty() ? Upload() : uploads.back()));
     } else {
       RWAL_ASSIGN_OR_RETURN(durable_end, uploads.front().get());
       uploads.pop_front();

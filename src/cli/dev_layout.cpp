@@ -36,6 +36,7 @@ Result<std::string> generate_config_text(const DevOptions& options) {
                         check_range("--base-port", options.base_port.value_or(7400), 1, 65536 - kPortCount));
 
   std::vector<std::string> endpoints;
+  endpoints.reserve(member_count);
   for (uint64_t index = 0; index < member_count; ++index) {
     endpoints.push_back(format_loopback_url(base_port + kEtcdPortOffset + 2 * index, options.uses_tls));
   }

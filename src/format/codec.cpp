@@ -1,5 +1,7 @@
 #include "format/codec.h"
 
+#include <ranges>
+
 namespace rwal {
 
 size_t Encoder::get_size() const {
@@ -20,9 +22,7 @@ void Encoder::move_to_slices(std::vector<SharedBytes>& slices) && {
 }
 
 std::string Encoder::move_to_string() && {
-  for (auto reference = references_.rbegin(); reference != references_.rend(); ++reference) {
-    buffer_.insert(reference->first, reference->second.view());
-  }
+  for (const auto& [offset, bytes] : std::views::reverse(references_)) buffer_.insert(offset, bytes.view());
   return std::move(buffer_);
 }
 

@@ -94,7 +94,7 @@ Result<CommitsSummary> verify_commits(std::string_view commits) {
       return make_error(ErrorCode::kCorruption, "commit_index={} has body_size={} with remaining_bytes={}",
                         summary.commit_count, header.body_size, commits.size());
     }
-    if (const uint32_t actual = compute_commit_checksum(commits.data(), header.body_size);
+    if (const uint32_t actual = compute_commit_checksum(&commits.front(), header.body_size);
         actual != header.checksum) {
       return make_error(
           ErrorCode::kCorruption,

@@ -171,7 +171,7 @@ void PeerTable::close_connections(Peer& peer) {
 
 bool PeerTable::is_excluded(const std::string& node) const {
   // A removed member stays connected until it has handed its role over.
-  return state_.is_node_removed(node) && !(context_.active && context_.active->find_member(node) != nullptr);
+  return state_.is_node_removed(node) && (!context_.active || context_.active->find_member(node) == nullptr);
 }
 
 }  // namespace rwal
