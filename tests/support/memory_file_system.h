@@ -45,7 +45,7 @@ class MemoryFileSystem final : public FileSystem {
   using Names = std::map<std::string, std::shared_ptr<std::string>>;
 
   Result<void> begin_operation();
-  Names& change_names() { return names_.emplace_back(Names(names_.back())); }
+  Names& change_names() { return names_.emplace_back(names_.back()); }
   Result<void> write(std::string& content, uint64_t offset, std::string_view bytes);
 
   std::mt19937_64 random_;

@@ -34,8 +34,8 @@ class TlsTest : public testing::Test {
     return options;
   }
 
-  static void expect_denial(const TestEndpoint& server, std::optional<TlsOptions> tls, const Message& message,
-                            const std::string& text) {
+  static void expect_denial(const TestEndpoint& server, const std::optional<TlsOptions>& tls,
+                            const Message& message, const std::string& text) {
     TestEndpoint client({.tls = std::move(tls)});
     client.connect_and_send(server, message);
     expect_error(client.take_error(), ErrorCode::kPermissionDenied, text);
