@@ -1,5 +1,7 @@
 #include "net/tls.h"
 
+#include <openssl/x509v3.h>
+
 #include <array>
 
 namespace rwal {
@@ -20,6 +22,16 @@ std::string read_subject_field(const X509* certificate, int field_id) {
 Result<void> check_loaded(int status, std::string_view key, const std::string& path) {
   if (status == 1) return {};
   return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", key, path, take_openssl_error());
+}
+
+/// OpenSSL otherwise fills this cache during the first handshakes, and publishes it with atomic operations
+/// that ThreadSanitizer cannot see in an uninstrumented library.
+void cache_authority_extensions(const SSL_CTX* context) {
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    if (X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index)))
+      X509_get_extension_flags(certificate);
+  }
 }
 
 }  // namespace
@@ -47,6 +59,7 @@ Result<TlsContext> load_tls_context(const TlsOptions& options,
   const auto& [ca_file, certificate_file, key_file] = options;
   ERR_clear_error();
   RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_load_verify_file(context, ca_file.c_str()), "ca_file", ca_file));
+  cache_authority_extensions(context);
   RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()),
                                     "certificate_file", certificate_file));
   RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM),

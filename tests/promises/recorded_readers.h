@@ -24,7 +24,7 @@ class RecordedReaders {
   /// Releases what the reference reader has recorded.
   void run_checkpointer(const std::stop_token& stop);
 
-  /// Reads every retained or archived commit again. Requires that no commit is in flight.
+  /// Reads every unreleased or archived commit again. Requires that no commit is in flight.
   void reread_log();
 
  private:
