@@ -36,7 +36,7 @@ class TlsTest : public testing::Test {
 
   static void expect_denial(const TestEndpoint& server, const std::optional<TlsOptions>& tls,
                             const Message& message, const std::string& text) {
-    TestEndpoint client({.tls = std::move(tls)});
+    TestEndpoint client({.tls = tls});
     client.connect_and_send(server, message);
     expect_error(client.take_error(), ErrorCode::kPermissionDenied, text);
   }
