@@ -98,9 +98,11 @@ Result<void> EpochChange::check_record(const EpochRecord& record) const {
 
 void EpochChange::handle_read_record(const MetadataReply& reply) {
   const Epoch reserved_epoch = reply.record.reserved_epoch;
-  if (replica_.get_role() == Role::kStarting) replica_.start_at_fence(reserved_epoch);
-  // Another node has just reserved an epoch: let it finish.
-  if (reserved_epoch > std::max(seen_reserved_epoch_, replica_.get_fence())) {
+  if (replica_.get_role() == Role::kStarting) {
+    replica_.start_at_fence(reserved_epoch);
+  } else if (reserved_epoch > std::max(seen_reserved_epoch_, context_.get_active_epoch())) {
+    // Another node has just reserved an epoch: let it finish. It may fence this node before its heartbeat
+    // shows that it is a candidate.
     delay_next_attempt(context_.options.failure_timeout / 2);
   }
   seen_reserved_epoch_ = std::max(seen_reserved_epoch_, reserved_epoch);

@@ -142,3 +142,10 @@ def test_stall_of_all_disks_changes_no_epoch(deployment, run_checked_load):
                 stalls.enter_context(stall_disk(deployment, roles[role]))
             assert_log_is_unavailable(deployment, "a flush has been pending")
         assert deployment.wait_for_commits(200)["epoch"] == epoch
+
+
+def test_each_switchover_takes_exactly_one_epoch(deployment, run_checked_load):
+    with run_checked_load("--set=failure_timeout=2s"):
+        initial_epoch = deployment.get_status()["epoch"]
+        for epoch in range(initial_epoch + 1, initial_epoch + 51):
+            assert deployment.run_command("switchover", "--timeout=60s").endswith(f" of epoch {epoch}\n")
