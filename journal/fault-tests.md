@@ -1,0 +1,38 @@
+# Fault tests
+
+## Problem
+
+The simulator replaces sockets, files, threads and etcd. The random promise check runs real processes, but removes its
+faults within a second and then checks safety. Neither shows that real processes do the documented thing while a fault
+lasts: replace the member, refuse with the right reason, or change nothing.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Oracle | A new recorder and checker; the verifier of `rwal bench`; `rwal-promises` | `rwal-promises`. It was written first and independently, has a reader on each node, and has tests that it rejects bad histories. It imports nothing from the fault tests. |
+| Partitions | A proxy; network namespaces with nftables | Namespaces. Nodes advertise their own addresses, so clients would bypass a proxy. A user namespace needs no privileges, and its size-limited tmpfs gives a real ENOSPC. |
+| Keeping a stalled member in its role | A long `failure_timeout`; two nodes; pausing etcd | Pausing etcd. It depends on no clock, and the spare is checked too. |
+| Benchmark trials | One `rwal bench` per trial; one per scenario | One per scenario, cut into trials by its timeline. Each start of `rwal bench` first reads the retained log. |
+
+## Mutation trial
+
+Each change was built by itself, and `tests/fault/test_durability.py` was run once on it. The table counts failed cases.
+
+| Change | Held flush (2) | Power loss, all disks kept (2) | Power loss, only the slow member's disk kept (2) | System call trace (1) |
+|---|---|---|---|---|
+| `get_replicated_index` ignores the standby | 1 | 0 | 1 | 0 |
+| `get_replicated_index` ignores the primary | 1 | 0 | 1 | 0 |
+| `DiskModel::write` returns without a flush | 2 | 2 | 2 | 0 |
+| `pwritev2` without `RWF_DSYNC` | 0 | 0 | 0 | 1 |
+
+Power loss on all nodes does not by itself detect a confirmation on one copy: the restart selects the longer log. The
+test therefore also deletes the other disks. No modelled fault detects a missing real sync, because the disk model decides
+what a power loss drops. That needs the `strace` test, which covers file writes but not directory syncs.
+
+## Product bugs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `rwal switchover` timed out in 1 of 159 calls on two busy CPUs | The old primary handled the fence before the candidate's heartbeat. It saw no epoch change in progress, reserved the next epoch and took its role back. | A node backs off from another node's new, inactive reservation even if that has already fenced it. The first attempt marked a fence's sender as the candidate; 2 of 181 calls still failed, since `StartStream` also fences and uses another connection. Now 0 of 400 fail. |
+| `repair_count` stayed 0 after a start on a damaged segment, so no alert fired | Recovery cuts the log and the node copies the rest, which bypasses the repairer. | The copied tail counts as one repair. |
