@@ -68,7 +68,7 @@ bool Connection::prepare_output() {
   unsent_account_.add_bytes(-std::exchange(writing_cost_, 0));
   const bool is_open = is_stream_started_ && !close_reason_;
   // A client without TLS receives its rejection as plaintext.
-  const bool is_encrypted = tls_ && !(kind_ == Kind::kUnidentified && tls_->is_remote_plaintext());
+  const bool is_encrypted = tls_ && (kind_ != Kind::kUnidentified || !tls_->is_remote_plaintext());
   {
     const std::lock_guard lock(queue_mutex_);
     if (is_open && (!is_encrypted || tls_->can_encrypt()))
