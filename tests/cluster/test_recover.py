@@ -52,7 +52,7 @@ def flip_bit(path, offset):
 
 def test_recovery_from_a_stale_node_needs_confirmation_and_fences_old_clients(deployment):
     deployment.start_cluster("--tls")
-    old_client = deployment.start_command("append", "--timeout=60s")
+    old_client = deployment.start_command("append", "--timeout=10s")
     old_client.stdin.write(format_commit_line("kept"))
     assert "confirmed" in old_client.stdout.readline()
     assert "locked" in deployment.run_command("recover", "--node=n1", expected_status=1)

@@ -10,6 +10,8 @@ class MemoryFileSystem::MemoryFile final : public File {
       : files_(files), content_(std::move(content)) {}
 
   Result<void> read(uint64_t offset, std::span<char> buffer) override {
+    if (files_.read_count_++ == files_.failing_read_index_)
+      return make_error(ErrorCode::kIoError, "injected read failure");
     if (offset + buffer.size() > content_->size()) {
       return make_error(ErrorCode::kIoError, "read at byte_offset={} exceeds file_bytes={}", offset,
                         content_->size());

@@ -19,6 +19,9 @@ class MemoryFileSystem final : public FileSystem {
   /// changes after it until `lose_power`.
   void fail_after(uint64_t operation_count) { remaining_operation_count_ = operation_count; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  /// Lets `read_count` more reads succeed, and fails only the next one.
+  void fail_read_after(uint64_t read_count) { failing_read_index_ = read_count_ + read_count; }
+  [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   /// Undoes a random suffix of the unsynced changes of names, and ends a failure.
   void lose_power();
   /// Ends a failure as a restart of the process does: unsynced names stay.
@@ -53,6 +56,8 @@ class MemoryFileSystem final : public FileSystem {
   std::vector<Names> names_{1};
   std::optional<uint64_t> remaining_operation_count_;
   bool has_failed_ = false;
+  uint64_t read_count_ = 0;
+  std::optional<uint64_t> failing_read_index_;
   uint64_t capacity_bytes_ = UINT64_MAX;
 };
 

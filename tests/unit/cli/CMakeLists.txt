@@ -1,1 +1,1 @@
-rwal_add_test(cli rwal_cli_support)
+rwal_add_test(cli rwal_cli_support rwal_test_support)

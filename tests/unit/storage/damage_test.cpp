@@ -74,6 +74,26 @@ TEST_F(DamageTest, ReportsDamagedHeaderOfNewestSegmentOnlyUntilFirstCommand) {
   expect_recovery();
 }
 
+TEST_F(DamageTest, NeverTreatsReadErrorAsEndOfLog) {
+  ASSERT_TRUE(append_through(20) && save_snapshot(5));
+  const uint64_t previous_read_count = files.get_read_count();
+  ASSERT_TRUE(open_store());
+  const uint64_t recovery_read_count = files.get_read_count() - previous_read_count;
+  // The first read is that of the identity, which has a second copy.
+  for (uint64_t read_count = 1; read_count < recovery_read_count; ++read_count) {
+    files.fail_read_after(read_count);
+    EXPECT_FALSE(open_store()) << "read_count=" << read_count;
+  }
+  expect_recovery();
+}
+
+TEST_F(DamageTest, RepairsSegmentAfterReadError) {
+  ASSERT_TRUE(append_through(10));
+  files.fail_read_after(0);
+  EXPECT_EQ(store->read_batches({BatchIndex{1}}).error().code, ErrorCode::kIoError);
+  expect_repair(0, 8);
+}
+
 TEST_F(DamageTest, ReportsMissingSegmentAfterSnapshot) {
   ASSERT_TRUE(append_through(20));
   files.delete_file(format_segment_name(1));
