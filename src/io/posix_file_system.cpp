@@ -88,7 +88,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {
-    RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path_ / name, open_flags_));
+    RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path_ / name, open_flags_));
     // tmpfs before Linux 6.6 rejects O_DIRECT. RWF_DSYNC makes writes durable without it.
     if (fcntl(file->get_descriptor(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
       return make_system_error("enable direct I/O for", path_ / name);

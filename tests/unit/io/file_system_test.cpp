@@ -78,7 +78,7 @@ class DiskModelTest : public PosixFileSystemTest {
   }
 
   void lose_power_during_write() {
-    const auto write = start_stalled_write();
+    [[maybe_unused]] const auto write = start_stalled_write();
     model_.lose_power();
   }
 
