@@ -3,6 +3,7 @@ project(rwal VERSION 0.1.0 DESCRIPTION "Replicated write-ahead log" LANGUAGES C 
 
 option(RWAL_BUILD_SERVER "Build the rwal command, not only the client library" ${PROJECT_IS_TOP_LEVEL})
 option(RWAL_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(RWAL_BUILD_FUZZERS "Link the fuzz targets with libFuzzer, which needs Clang" OFF)
 
 include(cmake/targets.cmake)
 
