@@ -5,12 +5,11 @@
 #include "cli/commit_line.h"
 #include "cli/line_reader.h"
 #include "cli/outcome_printer.h"
+#include "cli/read_ahead_window.h"
 
 namespace rwal {
 namespace {
 
-/// Input arrives without pacing, so a larger buffer would only let commits time out in it.
-constexpr size_t kMaxBufferedBytes = 16 * kMiB;
 constexpr Duration kReconnectInterval = std::chrono::seconds(1);
 
 class AppendCommand : public Command {
@@ -25,12 +24,13 @@ class AppendCommand : public Command {
 
   Result<ExitStatus> run() override {
     OutcomePrinter printer;
+    ReadAheadWindow window(connection_.get_timeout());
     Result<Writer> writer = open_writer();
     if (!writer) {
       if (writer.error().code == ErrorCode::kInvalidArgument) return make_error(writer.error());
       report_failure(writer.error());
     }
-    RWAL_RETURN_IF_ERROR(submit_lines(writer, printer));
+    RWAL_RETURN_IF_ERROR(submit_lines(writer, printer, window));
     RWAL_ASSIGN_OR_RETURN(const uint64_t unconfirmed_count, printer.finish_output());
     if (unconfirmed_count == 0) return writer ? ExitStatus::kSuccess : ExitStatus::kFailure;
     fmt::print(stderr, "rwal: not every commit was confirmed: unconfirmed_count={}\n", unconfirmed_count);
@@ -40,7 +40,7 @@ class AppendCommand : public Command {
  private:
   [[nodiscard]] Result<Writer> open_writer() const {
     RWAL_ASSIGN_OR_RETURN(ClientOptions options, connection_.get_client_options());
-    options.max_buffered_bytes = kMaxBufferedBytes;
+    options.max_buffered_bytes = ReadAheadWindow::kMaxBytes;
     RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options, connection_.get_timeout()));
     // An anonymous writer finishes opening within the timeout of its first commit.
     return client.open_writer({.name = writer_name_},
@@ -48,7 +48,7 @@ class AppendCommand : public Command {
   }
 
   /// While `writer` is an error, it is the reason with which each line is refused.
-  Result<void> submit_lines(Result<Writer>& writer, OutcomePrinter& printer) const {
+  Result<void> submit_lines(Result<Writer>& writer, OutcomePrinter& printer, ReadAheadWindow& window) const {
     LineReader input(STDIN_FILENO, kMaxLineBytes);
     CommitLineParser parser;
     TimePoint retry_time = TimePoint::clock::now() + kReconnectInterval;
@@ -63,9 +63,15 @@ class AppendCommand : public Command {
       if (!writer) {
         printer.set_outcome(index, {.kind = OutcomeKind::kRefused, .reason = writer.error()});
       } else if (const auto records = parser.parse_line(*line)) {
-        writer->submit_commit(*records, connection_.get_timeout(), [&printer, index](const Outcome& outcome) {
+        window.wait_for_admission();
+        const TimePoint submit_time = TimePoint::clock::now();
+        window.record_submission(line->size(), submit_time);
+        auto handle_outcome = [&printer, &window, index, submit_time,
+                               byte_count = line->size()](const Outcome& outcome) {
+          window.record_outcome(byte_count, outcome.is_confirmed(), submit_time, TimePoint::clock::now());
           printer.set_outcome(index, outcome);
-        });
+        };
+        writer->submit_commit(*records, connection_.get_timeout(), handle_outcome);
       } else {
         const Error error = format_error(records.error().code, "line {}: {}", input.get_line_number(),
                                          records.error().message);

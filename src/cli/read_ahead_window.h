@@ -1,0 +1,39 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/types.h"
+
+namespace rwal {
+
+/// Limits the input that has no outcome to what the log confirms in about a quarter of `timeout`. A commit's
+/// timeout starts when its line is submitted, so more would expire in the client's buffer. Thread-safe.
+class ReadAheadWindow {
+ public:
+  static constexpr uint64_t kMinBytes = 64 * kKiB;
+  static constexpr uint64_t kMaxBytes = 16 * kMiB;
+
+  explicit ReadAheadWindow(Duration timeout) : timeout_(timeout) {}
+
+  /// Returns when the next line may be submitted, unless an outcome arrives earlier. The limit is suspended
+  /// after half of `timeout` without a confirmation, so that an outage does not cost one timeout per window.
+  [[nodiscard]] TimePoint get_admission_time() const;
+  void wait_for_admission();
+
+  void record_submission(uint64_t byte_count, TimePoint now);
+  void record_outcome(uint64_t byte_count, bool is_confirmed, TimePoint submit_time, TimePoint now);
+
+ private:
+  /// Requires `mutex_`.
+  [[nodiscard]] TimePoint compute_admission_time() const;
+
+  const Duration timeout_;
+  mutable std::mutex mutex_;
+  std::condition_variable space_available_;
+  uint64_t window_bytes_ = kMinBytes;
+  uint64_t pending_bytes_ = 0;
+  TimePoint progress_time_;
+};
+
+}  // namespace rwal
