@@ -1,4 +1,5 @@
 #include "cli/admin_calls.h"
+#include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/commit_line.h"
 
@@ -38,8 +39,31 @@ class ReadCommand : public Command {
     if (to_lsn_ || is_following_) return Lsn{to_lsn_.value_or(UINT64_MAX)};
     const Result<Lsn> commit_lsn = client.get_commit_lsn(connection_.get_timeout());
     if (commit_lsn) return *commit_lsn;
-    return make_error(commit_lsn.error().code, "cannot get commit_lsn, the default of --to: {}",
-                      commit_lsn.error().message);
+    RWAL_ASSIGN_OR_RETURN(const Lsn known_lsn, query_highest_commit_lsn());
+    // An empty output would suggest that the range has no commits.
+    if (known_lsn.value < from_lsn_.value_or(1)) {
+      return make_error(commit_lsn.error().code, "cannot get commit_lsn, the default of --to: {}",
+                        commit_lsn.error().message);
+    }
+    fmt::print(
+        stderr,
+        "rwal: warning: reading through lsn={}, but later commits may exist: cannot get commit_lsn: {}\n",
+        known_lsn, commit_lsn.error().message);
+    return known_lsn;
+  }
+
+  /// Returns a lower bound on the log's commit_lsn, from the nodes that the reader may use.
+  [[nodiscard]] Result<Lsn> query_highest_commit_lsn() const {
+    RWAL_ASSIGN_OR_RETURN(const ClientOptions options, connection_.get_client_options());
+    RWAL_ASSIGN_OR_RETURN(const ClusterStatus cluster,
+                          query_cluster_status(options, connection_.get_timeout()));
+    Lsn highest_lsn;
+    for (const auto& [identity, status] : cluster.nodes) {
+      if (status && status->role != Role::kStopped && (node_.empty() || identity.node == node_)) {
+        highest_lsn = std::max(highest_lsn, status->commit_lsn);
+      }
+    }
+    return highest_lsn;
   }
 
   Result<void> print_commits(Reader& reader, Lsn last_lsn) const {

@@ -111,6 +111,18 @@ def test_read_prints_exactly_its_range(deployment):
     assert follower.wait(TIMEOUT_SECONDS) == 0
 
 
+def test_read_without_standby_warns_and_prints_the_known_commits(deployment):
+    roles = deployment.wait_until_synchronized()
+    deployment.append_records(["1", "2"])
+    assert deployment.read_records(f"--node={roles['primary']}") == ["1", "2"]
+    for role in "spare", "standby":
+        deployment.kill_node(roles[role])
+    result = deployment.run_executable("read", f"--config={deployment.config_path}")
+    assert [commit["records"] for commit in parse_json_lines(result.stdout)] == [["1"], ["2"]]
+    assert "warning: reading through lsn=2" in result.stderr
+    assert "cannot get commit_lsn" in deployment.run_command("read", "--from=3", expected_status=1)
+
+
 def test_full_log_accepts_commits_once_no_consumer_holds_it(deployment):
     def advance_checkpoint(consumer, lsn, expected_status=0):
         return deployment.run_command("checkpoint", f"--consumer={consumer}", f"--lsn={lsn}", "--timeout=60s",

@@ -175,5 +175,6 @@ class Deployment:
         return self.run_command("append", "--timeout=60s", input_text=lines, expected_status=expected_status)
 
     def read_records(self, *options: str) -> list[str]:
-        commits = parse_json_lines(self.run_command("read", "--timeout=60s", *options))
-        return [commit["records"][0] for commit in commits]
+        result = self.run_executable("read", "--timeout=60s", *options, f"--config={self.config_path}")
+        assert "warning" not in result.stderr, result.stderr
+        return [commit["records"][0] for commit in parse_json_lines(result.stdout)]
