@@ -133,7 +133,9 @@ Result<void> Sequencer::check_log_space(SpaceClass space_class) const {
   Result<void> result;
   visit_space_reports([&](const std::string& node, const SpaceReport& space) {
     if (space.free_bytes >= required_bytes) return;
-    if (space_class != SpaceClass::kCommit && shipper_->get_epoch().find_member(node) == nullptr) return;
+    // A full spare stops only commits, and the error names it only if no member is full.
+    const bool is_spare = shipper_->get_epoch().find_member(node) == nullptr;
+    if (is_spare && (space_class != SpaceClass::kCommit || !result)) return;
     if (space.oldest_segment_end && retention_.is_released(tail_, *space.oldest_segment_end)) return;
     result = make_error(ErrorCode::kLogFull, "node={} has free_bytes={} of log_budget={}{}: {}", node,
                         space.free_bytes, context_.options.log_budget,
