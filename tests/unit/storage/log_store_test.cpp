@@ -51,6 +51,12 @@ TEST_F(LogStoreTest, ChangesLogIdByRewritingOnlyTheIdentity) {
   expect_recovery();
 }
 
+TEST_F(LogStoreTest, ReadsSegmentThatEndsAtTheSnapshot) {
+  ASSERT_TRUE(append_through(8) && save_snapshot(8) && append_through(10));
+  expect_recovery();
+  expect_batches();
+}
+
 TEST_F(LogStoreTest, KeepsSnapshotThatIsBeyondTheLog) {
   ASSERT_TRUE(append_through(10) && save_snapshot(30, 5));
   expect_recovery();
