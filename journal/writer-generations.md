@@ -12,6 +12,6 @@ The writer table is applied at commit, so truncation needs no undo. The first sk
 in side tables, and missed the case of an open that commits while a fence of the same name is already in the tail. The
 primary now keeps a second copy of the state, applied at append, and defers every answer until its inputs commit.
 
-DESIGN.md has idle writers expire by a control record. The table instead evicts its least recently used quarter when it
+The initial design had idle writers expire by a control record. The table instead evicts its least recently used quarter when it
 exceeds a count. That needs no clock and no log space, so it also works on a full log; forgetting only turns an answer
 into `unknown(expired)`.

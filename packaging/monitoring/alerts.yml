@@ -19,7 +19,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: A consumer or the archive holds most of log_budget.}
       - alert: RwalCommitsRefused
-        expr: sum by (job, reason) (rate(rwal_refused_commits_total{reason=~"overloaded|log_full|no_space|too_large"}[1m])) > 0
+        expr: sum by (job, reason) (rate(rwal_refused_commits_total{reason=~"overloaded|log_full|too_large"}[1m])) > 0
         labels: {severity: warning}
         annotations: {summary: The primary refuses commits.}
       - alert: RwalCannotFailOver

@@ -45,8 +45,6 @@ class LocalLog final : public RecoveryHandler {
   [[nodiscard]] LogState compute_tail_state() const;
   [[nodiscard]] std::vector<EpochBoundary> list_epoch_boundaries() const;
 
-  /// The cache holds the batches after this position.
-  [[nodiscard]] const LogPosition& get_cache_start() const { return cache_start_; }
   /// Returns null unless the batch is in the cache.
   [[nodiscard]] const Batch* find_cached_batch(ReadStart start) const;
 
@@ -73,7 +71,7 @@ class LocalLog final : public RecoveryHandler {
   bool was_tail_damaged_ = false;
 
   std::deque<Batch> cache_;
-  LogPosition cache_start_;
+  LogPosition cache_start_;  ///< The cache holds the batches after this position.
   uint64_t cache_bytes_ = 0;
 
   BatchIndex snapshot_applied_index_;

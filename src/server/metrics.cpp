@@ -95,7 +95,7 @@ MetricFamily collect_consumers(const NodeStatus& status) {
 MetricFamily collect_refusals(std::map<ErrorCode, uint64_t> counts) {
   // rate() misses the first increase of a series that did not exist before.
   for (const ErrorCode reason : {ErrorCode::kOverloaded, ErrorCode::kLogFull, ErrorCode::kTooLarge,
-                                 ErrorCode::kUnavailable, ErrorCode::kWriterFenced, ErrorCode::kNoSpace}) {
+                                 ErrorCode::kUnavailable, ErrorCode::kGenerationClosed}) {
     counts.try_emplace(reason, 0);
   }
   MetricFamily family{"rwal_refused_commits_total", "Commits that this node refused.", MetricType::Counter};
