@@ -21,7 +21,7 @@ but accepted only the first frame of a flush, so it took the intact log for dama
 and the spare both ended at lsn 1,321,383, and only the primary had the log through 1,338,645; the checker reported `missing_copy`.
 On separate machines the next write was unaligned, `O_DIRECT` rejected it, and two nodes failed at every start.
 The simulator's segments are smaller than one frame. Index entries now record whether they start a flush. The storage tests cover
-snapshots and truncations inside large flushes. Peers had repaired 15 reports of a damaged tail, and the client saw none of them, so the driver
+snapshots and truncations inside large flushes. That run logged 15 damaged tails, most of which peers repaired without any effect on the client, so the driver
 now fails on any report of damage that it did not inject.
 
 **2. An archive outage ended readers for good.** A missing mount is `log_mismatch` on the node, and the client takes that code as final.
@@ -44,5 +44,8 @@ shared its machine (load average 11), and the later ones did not. An ASan run be
 ## Not explained
 
 - The gap of 2.3 s. etcd's split vote accounts for about the first second. The primary reserved its epoch after 1.7 s, and needed another 0.6 s to activate it.
-- The log that could not fail over 100 s after the spare's restart, at 31 MB/s. It could once the load had stopped. Copying and scanning a data directory ran at about
-  100 MB/s on those machines, and catch-up shares one read thread with old readers, so read throughput is the first suspect.
+- The log that could not fail over 100 s after the spare's restart, at 31 MB/s. It could once the load had stopped. The first guess, disk reads, did not hold:
+  on other machines of that kind direct reads ran at 0.8-1.3 GB/s, while `ss` showed connections delivering 30-50 MB/s with 2 MB unsent in the socket.
+  The network is the likely limit, but it was not measured on that link.
+- Under TSan, on an otherwise idle machine and after the third fix, 1,474 outcomes were 250-449 ms late. The instrumented build was overloaded (39% refused),
+  which is the likely cause. The tolerance was not raised. An earlier TSan run was ended after its 200 faults, before its history was checked.
