@@ -10,7 +10,7 @@ include(cmake/targets.cmake)
 # Each directory depends only on directories that precede it.
 set(directories base format config net client)
 if(RWAL_BUILD_SERVER)
-  list(APPEND directories io storage replication metadata archive server bench cli)
+  list(APPEND directories io storage replication metadata archive heap server bench cli)
 endif()
 foreach(directory ${directories})
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)

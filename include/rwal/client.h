@@ -26,7 +26,11 @@ struct ClientOptions {
   size_t thread_count = 1;
   /// Limit on the bytes of all commits of this client that have no outcome yet.
   size_t max_buffered_bytes = size_t{256} << 20U;
-  /// An idle network thread sends a commit at once. A busy one collects commits for this long.
+  /// How long a network thread polls before it blocks, while it has work at shorter intervals and no other
+  /// thread needs its core. Zero uses the least CPU and adds a wake-up to each direction.
+  std::chrono::nanoseconds poll_duration = std::chrono::microseconds(200);
+  /// An idle network thread sends a commit at once. A busy one collects commits for this long, and for up to
+  /// 400 us as the commit latency rises from 1 ms to 3 ms.
   std::chrono::nanoseconds coalescing_interval = std::chrono::microseconds(50);
 };
 

@@ -67,7 +67,13 @@ std::optional<Duration> RunClock::wait_until(Duration time) const {
   while (!is_interrupted()) {
     const Duration now = get_time();
     if (now >= time) return now;
-    std::this_thread::sleep_for(std::clamp(time - now, kMinSleep, kMaxSleep));
+    // A sleep overshoots by about 50 us, which counts as latency.
+    static const bool kHasIdleCores = std::thread::hardware_concurrency() >= 16;
+    if (kHasIdleCores && time - now < std::chrono::microseconds(100)) {
+      std::this_thread::yield();
+    } else {
+      std::this_thread::sleep_for(std::clamp(time - now, kMinSleep, kMaxSleep));
+    }
   }
   return std::nullopt;
 }

@@ -17,6 +17,8 @@ constexpr int64_t kMaxTimelineLength = 100'000;
 constexpr Duration kMinTimelineInterval = std::chrono::milliseconds(10);
 
 constexpr double kRatePerThread = 150'000;
+/// A send costs about 10 us, so one thread would delay the commits of many connections.
+constexpr uint64_t kConnectionsPerNetworkThread = 10;
 constexpr double kChurnRatePerThread = 50;
 /// Each generator also has a network thread, and half of the cores are left to local nodes.
 constexpr uint64_t kCoresPerThread = 4;
@@ -82,6 +84,10 @@ uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count) {
 
 std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t core_count) {
   std::vector<GeneratorPlan> plans(select_thread_count(options, core_count), {.profile = options.profile});
+  const uint64_t network_thread_count =
+      std::min(options.connection_count / kConnectionsPerNetworkThread, core_count / kCoresPerThread);
+  for (GeneratorPlan& plan : plans)
+    plan.network_thread_count = std::max<uint64_t>(1, network_thread_count / plans.size());
   double total_weight = 0;
   for (uint64_t rank = 1; rank <= options.connection_count; ++rank) {
     GeneratorPlan& plan = *std::ranges::min_element(plans, {}, &GeneratorPlan::share);

@@ -44,6 +44,7 @@ struct GeneratorPlan {
   uint64_t outstanding_count = 0;  ///< If not zero, it replaces the rate.
   uint32_t first_writer_index = 0;
   std::vector<double> writer_weights;
+  uint64_t network_thread_count = 1;
 };
 
 /// Gives the connections Zipf weights and divides them evenly among threads. Requires valid `options`.

@@ -5,6 +5,7 @@
 #include "bench/load_generator.h"
 #include "bench/parallel.h"
 #include "bench/tail_reader.h"
+#include "heap/heap.h"
 
 namespace rwal {
 namespace {
@@ -127,6 +128,7 @@ class BenchRun {
 Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
                                    const LoadCallbacks& callbacks) {
   const uint64_t core_count = std::thread::hardware_concurrency();
+  prefault_heap(64 * kMiB);
   ClientOptions reader_options = options.client;
   reader_options.thread_count = select_reader_count(options, core_count);
   RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(reader_options, options.get_request_timeout()));

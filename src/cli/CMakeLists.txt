@@ -16,10 +16,3 @@ set_target_properties(rwal_cli PROPERTIES OUTPUT_NAME rwal)
 target_compile_definitions(rwal_cli PRIVATE RWAL_VERSION="${PROJECT_VERSION}" RWAL_PROGRAM="rwal"
                                             RWAL_PROGRAM_DESCRIPTION="a replicated write-ahead log")
 target_link_libraries(rwal_cli PRIVATE rwal_cli_support)
-
-# Batches are allocated and freed by different threads. glibc's per-thread arenas then hold three times the
-# live memory (journal/memory.md). Sanitizers bring their own allocator.
-if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
-  pkg_check_modules(TCMALLOC REQUIRED IMPORTED_TARGET libtcmalloc_minimal)
-  target_link_libraries(rwal_cli PRIVATE PkgConfig::TCMALLOC)
-endif()

@@ -34,6 +34,9 @@ class ClientCore {
 
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] TopologyWatcher& get_watcher() { return watcher_; }
+  /// Returns a moving average of the time from sending a commit to its confirmation.
+  [[nodiscard]] Duration get_commit_latency() const { return commit_latency_; }
+  void record_commit_latency(Duration latency) { commit_latency_ += (latency - commit_latency_) / 16; }
   uint64_t generate_random() { return random_(); }
 
  private:
@@ -44,6 +47,7 @@ class ClientCore {
 
   Network& network_;
   TimePoint now_;
+  Duration commit_latency_{};
   std::mt19937_64 random_;
   std::list<Session*> sessions_;
   std::unordered_map<ConnectionId, Session*> sessions_by_connection_;

@@ -7,6 +7,9 @@ namespace {
 
 constexpr Timeout kMaxTimeout = std::chrono::years(1);
 
+constexpr Duration kUnloadedLatency = std::chrono::milliseconds(1);
+constexpr Duration kMaxAdaptiveInterval = std::chrono::microseconds(400);
+
 thread_local bool is_network_thread = false;
 
 }  // namespace
@@ -22,9 +25,9 @@ void assert_blocking_allowed() {
 
 Result<std::unique_ptr<ClientThread>> ClientThread::start(const ClientOptions& options, LogId log_id) {
   std::unique_ptr<ClientThread> thread(new ClientThread(options.coalescing_interval));
-  RWAL_ASSIGN_OR_RETURN(
-      thread->transport_,
-      Transport::create({.tls = options.tls}, std::bind_front(&ClientThread::handle_events, thread.get())));
+  RWAL_ASSIGN_OR_RETURN(thread->transport_,
+                        Transport::create({.tls = options.tls, .poll_duration = options.poll_duration},
+                                          std::bind_front(&ClientThread::handle_events, thread.get())));
   std::random_device random_device;
   const uint64_t random_seed = std::uniform_int_distribution<uint64_t>()(random_device);
   thread->core_ = std::make_unique<ClientCore>(ClientCoreOptions{options.servers, random_seed, log_id},
@@ -73,7 +76,11 @@ void ClientThread::flush_sources() {
     is_flush_scheduled_ = !flushed_sources_.empty();
   }
   // While commits keep arriving the timer finds them, so that no submitter has to wake this thread.
-  flush_time_ = flushed_sources_.empty() ? kNoDeadline : now_ + coalescing_interval_;
+  // When latency rises with the load, fewer and larger frames raise the node's capacity.
+  const Duration interval =
+      std::max(coalescing_interval_,
+               std::min((core_->get_commit_latency() - kUnloadedLatency) / 5, kMaxAdaptiveInterval));
+  flush_time_ = flushed_sources_.empty() ? kNoDeadline : now_ + interval;
   for (SubmissionSource* source : flushed_sources_) source->flush_submissions();
   flushed_sources_.clear();
 }

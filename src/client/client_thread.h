@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/client_core.h"
+#include "net/adaptive_mutex.h"
 #include "net/transport.h"
 #include "rwal/client.h"
 
@@ -72,7 +73,7 @@ class ClientThread {
   std::unique_ptr<Transport> transport_;
 
   // Guarded by `mutex_`.
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   std::vector<SubmissionSource*> requested_sources_;
   bool is_flush_scheduled_ = false;
 

@@ -64,8 +64,11 @@ std::optional<SubmitCommits> CommitQueue::take_frame(TimePoint now, uint64_t win
                        .commits = {std::move(block), {begin, end}}};
 }
 
-void CommitQueue::sample_latency(TimePoint now) {
-  if (has_sent()) answer_latency_ = std::max(now - sent_.front().send_time, answer_latency_ * 7 / 8);
+Duration CommitQueue::sample_latency(TimePoint now) {
+  if (!has_sent()) return answer_latency_;
+  const Duration latency = now - sent_.front().send_time;
+  answer_latency_ = std::max(latency, answer_latency_ * 7 / 8);
+  return latency;
 }
 
 void CommitQueue::confirm_commits(std::span<const SequenceRun> runs) {

@@ -26,7 +26,8 @@ class CommitQueue {
   std::optional<SubmitCommits> take_frame(TimePoint now, uint64_t window_bytes);
 
   /// Updates the estimate of the answer latency from the oldest sent commit, which is answered at `now`.
-  void sample_latency(TimePoint now);
+  /// Returns that commit's latency.
+  Duration sample_latency(TimePoint now);
   void confirm_commits(std::span<const SequenceRun> runs);
   /// Reports the sent commits through `last_sequence` as unknown, because the log has forgotten their lsns.
   void abandon_commits(uint64_t last_sequence);

@@ -1,5 +1,6 @@
 #include "client/client_impl.h"
 #include "client/writer_session.h"
+#include "net/adaptive_mutex.h"
 
 namespace rwal {
 
@@ -87,7 +88,7 @@ class Writer::Impl final : public ClientThread::SubmissionSource {
   WriterOptions options_;
   std::atomic<Lsn> start_lsn_;
   BufferBudget::Share buffered_bytes_ = 0;
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   CommitChunk chunk_;  ///< Guarded by `mutex_`.
 
   // Used only on the network thread.

@@ -11,6 +11,7 @@ constexpr Duration kRefusedOpenRetryInterval = std::chrono::milliseconds(10);
 
 WriterSession::WriterSession(ClientCore& core, std::string name)
     : Session(core, kWriterPolicy),
+      core_(core),
       name_(std::move(name)),
       open_token_(core.generate_random()),
       queue_(!name_.empty()) {}
@@ -111,7 +112,7 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
 void WriterSession::handle_confirmed(const CommitsConfirmed& confirmed) {
   if (confirmed.generation != queue_.get_generation()) return;
   window_bytes_ = confirmed.window_bytes;
-  queue_.sample_latency(get_time());
+  core_.record_commit_latency(queue_.sample_latency(get_time()));
   queue_.confirm_commits(confirmed.runs);
 }
 

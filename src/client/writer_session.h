@@ -60,6 +60,7 @@ class WriterSession final : public Session {
   [[nodiscard]] bool are_all_outcomes_known() const;
   [[nodiscard]] Error get_timeout_cause() const;
 
+  ClientCore& core_;
   std::string name_;
   uint64_t open_token_;
   CommitChunk chunk_;

@@ -112,6 +112,7 @@ std::vector<Setting> bind_cluster_settings(ClusterConfig& config, const path& ba
       bind_integer("max_connections", config.max_connections, 1, 1'000'000),
       bind_integer("standby_count", config.standby_count, 1, 2),
       bind_integer("network_threads", config.network_threads, 0, 256),
+      bind_duration("poll_duration", config.poll_duration, 0ms, 10ms),
       bind_duration("failure_timeout", config.failure_timeout, 10ms, 1h),
       bind_string("archive_url", config.archive_url, validate_archive_url),
       bind_boolean("allow_insecure_network", config.allow_insecure_network),

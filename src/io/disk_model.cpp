@@ -3,6 +3,7 @@
 #include <csignal>
 #include <cstring>
 #include <random>
+#include <thread>
 
 namespace rwal {
 
@@ -14,7 +15,10 @@ class DiskModel::ModelledFile final : public File {
     return model_.read(*file_, offset, buffer);
   }
   Result<void> write_durably(uint64_t offset, std::string_view bytes) override {
-    return model_.write(*file_, offset, bytes);
+    return model_.write(*file_, offset, {&bytes, 1});
+  }
+  Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) override {
+    return model_.write(*file_, offset, parts);
   }
   Result<uint64_t> get_size() override { return file_->get_size(); }
 
@@ -70,13 +74,13 @@ Result<void> DiskModel::read(File& file, uint64_t offset, std::span<char> buffer
   return {};
 }
 
-Result<void> DiskModel::write(File& file, uint64_t offset, std::string_view bytes) {
+Result<void> DiskModel::write(File& file, uint64_t offset, std::span<const std::string_view> parts) {
   std::shared_lock power_lock(power_mutex_);
-  RWAL_RETURN_IF_ERROR(file.write_durably(offset, bytes));
+  RWAL_RETURN_IF_ERROR(file.write_parts_durably(offset, parts));
   std::unique_lock lock(mutex_);
-  const auto pending = pending_writes_.insert(pending_writes_.end(), {&file, offset, bytes.size()});
+  const auto pending = pending_writes_.insert(pending_writes_.end(), {&file, offset, get_total_size(parts)});
   power_lock.unlock();
-  Result<void> result = wait_for_flush(lock, bytes.size());
+  Result<void> result = wait_for_flush(lock, pending->size);
   pending_writes_.erase(pending);
   return result;
 }
@@ -90,13 +94,17 @@ Result<void> DiskModel::wait_for_flush(std::unique_lock<std::mutex>& lock, uint6
 
 void DiskModel::occupy_device(std::unique_lock<std::mutex>& lock, Duration delay, uint64_t byte_count) {
   if (bandwidth_ != 0) delay += Duration(byte_count * std::nano::den / bandwidth_);
-  TimePoint end_time;
   if (delay > Duration{}) {
-    end_time = idle_time_ = std::max(idle_time_, TimePoint::clock::now()) + delay;
+    const TimePoint end_time = idle_time_ = std::max(idle_time_, TimePoint::clock::now()) + delay;
+    lock.unlock();
+    // A sleep overshoots by tens of microseconds, which would make the modelled disk slower than configured.
+    std::this_thread::sleep_until(end_time - std::chrono::microseconds(50));
+    while (TimePoint::clock::now() < end_time) {
+    }
+    lock.lock();
   }
-  while (TimePoint::clock::now() < std::max(end_time, stall_end_time_)) {
-    stall_changed_.wait_until(lock, TimePoint(std::max(end_time, stall_end_time_)));
-  }
+  while (TimePoint::clock::now() < stall_end_time_)
+    stall_changed_.wait_until(lock, TimePoint(stall_end_time_));
 }
 
 }  // namespace rwal

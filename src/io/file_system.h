@@ -21,6 +21,12 @@ inline std::shared_ptr<char> allocate_blocks(size_t size) {
   return {static_cast<char*>(std::aligned_alloc(kBlockBytes, size)), &std::free};
 }
 
+inline uint64_t get_total_size(std::span<const std::string_view> parts) {
+  uint64_t size = 0;
+  for (const std::string_view part : parts) size += part.size();
+  return size;
+}
+
 /// An open file. It stays usable after its name is removed. Errors are kIoError or kNoSpace.
 class File {
  public:
@@ -29,6 +35,14 @@ class File {
   virtual Result<void> read(uint64_t offset, std::span<char> buffer) = 0;
   /// Returns when `bytes`, and the file's size, are durable.
   virtual Result<void> write_durably(uint64_t offset, std::string_view bytes) = 0;
+  /// Like `write_durably` for the concatenation of `parts`, which need no alignment.
+  virtual Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) {
+    const uint64_t size = get_total_size(parts);
+    const auto buffer = allocate_blocks(size);
+    char* end = buffer.get();
+    for (const std::string_view part : parts) end += part.copy(end, part.size());
+    return write_durably(offset, {buffer.get(), size});
+  }
   virtual Result<uint64_t> get_size() = 0;
 };
 

@@ -1,11 +1,14 @@
 #include "io/posix_file_system.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
+#include <climits>
 #include <system_error>
 
 namespace rwal {
@@ -44,13 +47,19 @@ class PosixFile final : public File {
   }
 
   Result<void> write_durably(uint64_t offset, std::string_view bytes) override {
-    while (!bytes.empty()) {
-      const iovec vector{const_cast<char*>(bytes.data()), bytes.size()};
-      const ssize_t count = pwritev2(descriptor_, &vector, 1, static_cast<off_t>(offset), RWF_DSYNC);
-      if (count < 0) return make_system_error("write", path_);
-      bytes.remove_prefix(count);
-      offset += count;
-    }
+    return write_vectors(offset, {&bytes, 1});
+  }
+
+  Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) override {
+    return is_direct_ ? File::write_parts_durably(offset, parts) : write_vectors(offset, parts);
+  }
+
+  /// tmpfs has no device to bypass, and some file systems reject O_DIRECT. Writes are durable without it.
+  Result<void> enable_direct_io() {
+    struct statfs status {};
+    if (fstatfs(descriptor_, &status) == 0 && status.f_type == TMPFS_MAGIC) return {};
+    is_direct_ = fcntl(descriptor_, F_SETFL, O_DIRECT) == 0;
+    if (!is_direct_ && errno != EINVAL) return make_system_error("enable direct I/O for", path_);
     return {};
   }
 
@@ -68,6 +77,27 @@ class PosixFile final : public File {
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
  private:
+  Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts) {
+    std::vector<iovec> vectors;
+    for (const std::string_view part : parts)
+      vectors.push_back({const_cast<char*>(part.data()), part.size()});
+    for (std::span remaining = vectors; !remaining.empty();) {
+      const ssize_t result = pwritev2(descriptor_, remaining.data(),
+                                      static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX)),
+                                      static_cast<off_t>(offset), RWF_DSYNC);
+      if (result < 0) return make_system_error("write", path_);
+      offset += result;
+      auto count = static_cast<size_t>(result);
+      for (; !remaining.empty() && remaining.front().iov_len <= count; remaining = remaining.subspan(1))
+        count -= remaining.front().iov_len;
+      if (count > 0)
+        remaining.front() = {static_cast<char*>(remaining.front().iov_base) + count,
+                             remaining.front().iov_len - count};
+    }
+    return {};
+  }
+
+  bool is_direct_ = false;
   int descriptor_;
   fs::path path_;
 };
@@ -88,11 +118,8 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {
-    RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path_ / name, open_flags_));
-    // tmpfs before Linux 6.6 rejects O_DIRECT. RWF_DSYNC makes writes durable without it.
-    if (fcntl(file->get_descriptor(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
-      return make_system_error("enable direct I/O for", path_ / name);
-    }
+    RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path_ / name, open_flags_));
+    RWAL_RETURN_IF_ERROR(file->enable_direct_io());
     return file;
   }
 

@@ -6,6 +6,7 @@
 #include <deque>
 #include <mutex>
 
+#include "net/adaptive_mutex.h"
 #include "net/connection_table.h"
 #include "net/frame_reader.h"
 #include "net/network_thread.h"
@@ -31,13 +32,15 @@ std::pair<std::string, std::string> split_address(const std::string& address);
 /// sends what other threads queue meanwhile.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Socket socket, NetworkThread& owner, ConnectionTable& table, const TransportOptions& options);
+  /// `bulk_thread` writes what is too large to be written by the sender.
+  Connection(ConnectionId id, Socket socket, NetworkThread& owner, NetworkThread& bulk_thread,
+             ConnectionTable& table, const TransportOptions& options);
 
-  // One of these starts the input chain. They and `resume_input` run on the owner thread.
+  // One of these starts the input chain. They and `handle_readable` run on the owner thread.
   void start_outgoing(const std::string& address, const std::optional<TlsContext>& tls);
-  /// The connection moves to `peer_thread` after a `PeerHello`.
-  void start_accepted(NetworkThread& peer_thread, const std::optional<TlsContext>& tls);
-  void resume_input();
+  void start_accepted(const std::optional<TlsContext>& tls);
+  /// Reads about `max_bytes` at most, and returns their number.
+  size_t handle_readable(size_t max_bytes);
 
   // The remaining public methods are thread-safe.
 
@@ -55,6 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void reject(const Error& reason);
 
   [[nodiscard]] ConnectionId get_id() const { return id_; }
+  [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] bool is_close_requested() const { return is_close_requested_; }
   [[nodiscard]] bool is_client() const { return kind_ == Kind::kClient; }
   [[nodiscard]] int64_t get_unsent_bytes() const { return unsent_account_.get_bytes(); }
@@ -68,8 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void stop_connect_timer();
   void connect_socket(const std::vector<Tcp::endpoint>& endpoints, const std::optional<TlsContext>& tls);
   void start_stream(const std::optional<TlsContext>& tls);
-  void handle_readable();
-  Result<size_t> read_socket();
+  Result<size_t> read_socket(size_t max_bytes);
   Result<size_t> receive_bytes(std::span<char> buffer);
   Result<void> handle_ciphertext(std::string_view ciphertext);
   Result<void> handle_plaintext(std::string_view plaintext);
@@ -90,22 +93,23 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const ConnectionId id_;
   ConnectionTable& table_;
   const TransportOptions& options_;
-  std::atomic<NetworkThread*> owner_;
+  NetworkThread& owner_;
+  NetworkThread& bulk_thread_;
   std::atomic<Kind> kind_;
   std::atomic<bool> is_close_requested_ = false;
-  ByteAccount partial_frame_account_;
+  alignas(64) ByteAccount partial_frame_account_;
   ByteAccount unsent_account_;
   std::atomic<TimePoint> partial_frame_time_{};
 
   // Used only by the input chain.
-  NetworkThread* peer_thread_ = nullptr;
+
   asio::steady_timer connect_timer_;
   bool is_established_ = false;
   bool is_input_finished_ = false;
   FrameReader frame_reader_;
 
   /// Held for one system call or TLS operation, and never by `queue_message`. Precedes `queue_mutex_`.
-  std::mutex socket_mutex_;
+  AdaptiveMutex socket_mutex_;
   Socket socket_;
   std::string remote_address_;
   bool is_stream_started_ = false;
@@ -114,8 +118,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::deque<SharedBytes> writing_;  ///< Bytes for the socket: ciphertext with TLS.
   int64_t writing_cost_ = 0;         ///< The part of `unsent_account_` that `writing_` holds.
 
-  std::mutex queue_mutex_;
+  AdaptiveMutex queue_mutex_;
   std::deque<SharedBytes> queued_;
+  std::atomic<size_t> queued_bytes_ = 0;
   bool has_new_output_ = false;
   bool has_active_writer_ = false;
 };

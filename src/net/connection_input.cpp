@@ -8,19 +8,15 @@
 namespace rwal {
 namespace {
 
-/// A thread serves its other sockets after it has read this much from one.
-constexpr size_t kMaxReadBytes = 256 * kKiB;
-
-ConnectionId allocate_connection_id() {
-  static std::atomic<ConnectionId> last_id = 0;
-  return ++last_id;
-}
-
 void configure_socket(Socket& socket) {
   const auto set_option = [&](int level, int name, int value) {
     setsockopt(socket.native_handle(), level, name, &value, sizeof value);
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Where BBR is the default, its pacing delays each burst of batches. Reno is always built in and permitted.
+  constexpr std::string_view kCongestionControl = "reno";
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
   // The connection of a machine that has vanished ends after 25 s.
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 10);
@@ -44,16 +40,17 @@ std::pair<std::string, std::string> split_address(const std::string& address) {
   return {host, colon_index == std::string::npos ? "" : address.substr(colon_index + 1)};
 }
 
-Connection::Connection(Socket socket, NetworkThread& owner, ConnectionTable& table,
-                       const TransportOptions& options)
-    : id_(allocate_connection_id()),
+Connection::Connection(ConnectionId id, Socket socket, NetworkThread& owner, NetworkThread& bulk_thread,
+                       ConnectionTable& table, const TransportOptions& options)
+    : id_(id),
       table_(table),
       options_(options),
-      owner_(&owner),
+      owner_(owner),
+      bulk_thread_(bulk_thread),
       kind_(socket.is_open() ? Kind::kUnidentified : Kind::kOutgoing),
       partial_frame_account_(table.open_partial_frame_account()),
       unsent_account_(table.open_unsent_account()),
-      connect_timer_(owner.get_executor()),
+      connect_timer_(owner_.get_executor()),
       socket_(std::move(socket)),
       remote_address_(format_remote_address(socket_)) {
   if (kind_ == Kind::kOutgoing) close_accounts();
@@ -79,8 +76,7 @@ void Connection::start_outgoing(const std::string& address, const std::optional<
   resolver->async_resolve(host, port, Tcp::resolver::numeric_service, std::move(handle_resolved));
 }
 
-void Connection::start_accepted(NetworkThread& peer_thread, const std::optional<TlsContext>& tls) {
-  peer_thread_ = &peer_thread;
+void Connection::start_accepted(const std::optional<TlsContext>& tls) {
   start_connect_timer();
   start_stream(tls);
 }
@@ -122,47 +118,36 @@ void Connection::connect_socket(const std::vector<Tcp::endpoint>& endpoints,
 void Connection::start_stream(const std::optional<TlsContext>& tls) {
   {
     const std::lock_guard lock(socket_mutex_);
-    if (socket_.is_open()) configure_socket(socket_);
+    if (close_reason_) return;
+    configure_socket(socket_);
+    owner_.add_socket(socket_.native_handle(), shared_from_this());
     if (tls)
       tls_ = std::make_unique<TlsSession>(
           *tls, kind_ == Kind::kOutgoing ? TlsSession::Side::kClient : TlsSession::Side::kServer);
     is_stream_started_ = true;
   }
   if (kind_ == Kind::kOutgoing && !tls) stop_connect_timer();
-  resume_input();
 }
 
-void Connection::resume_input() {
-  const std::lock_guard lock(socket_mutex_);
-  if (kind_ == Kind::kPeer && owner_ != peer_thread_ && socket_.is_open()) {
-    // Asio uses the protocol only to open sockets, so IPv4 also serves for an IPv6 descriptor.
-    socket_ = Socket(peer_thread_->get_executor(), Tcp::v4(), socket_.release());
-    owner_ = peer_thread_;
-  }
-  // On a closed socket the wait ends at once, and `receive_bytes` returns `close_reason_`.
-  socket_.async_wait(Socket::wait_read,
-                     [self = shared_from_this()](SystemError) { self->handle_readable(); });
-}
-
-void Connection::handle_readable() {
+size_t Connection::handle_readable(size_t max_bytes) {
   const auto previous_bytes = static_cast<int64_t>(frame_reader_.get_partial_frame_bytes());
-  const Result<size_t> byte_count = read_socket();
+  const Result<size_t> byte_count = read_socket(max_bytes);
   if (!byte_count) {
     if (byte_count.error().code != ErrorCode::kUnavailable) reject(byte_count.error());
-    return finish_input(byte_count.error());
+    finish_input(byte_count.error());
+    return 0;
   }
   const auto partial_bytes = static_cast<int64_t>(frame_reader_.get_partial_frame_bytes());
   if (partial_bytes > 0) partial_frame_time_ = std::chrono::steady_clock::now();
   partial_frame_account_.add_bytes(partial_bytes - previous_bytes);
-  owner_.load()->finish_read(shared_from_this(), *byte_count);
+  return *byte_count;
 }
 
-Result<size_t> Connection::read_socket() {
-  NetworkThread& owner = *owner_;
+Result<size_t> Connection::read_socket(size_t max_bytes) {
   size_t byte_count = 0;
-  while (byte_count < kMaxReadBytes) {
+  while (byte_count < max_bytes) {
     const std::span<char> buffer =
-        tls_ ? owner.get_ciphertext_buffer() : frame_reader_.select_buffer(owner.get_plaintext_buffer());
+        tls_ ? owner_.get_ciphertext_buffer() : frame_reader_.select_buffer(owner_.get_plaintext_buffer());
     RWAL_ASSIGN_OR_RETURN(const size_t size, receive_bytes(buffer));
     const std::string_view bytes(buffer.data(), size);
     RWAL_RETURN_IF_ERROR(tls_ ? handle_ciphertext(bytes) : handle_plaintext(bytes));
@@ -185,7 +170,7 @@ Result<size_t> Connection::receive_bytes(std::span<char> buffer) {
 Result<void> Connection::handle_ciphertext(std::string_view ciphertext) {
   const bool is_handshake = !tls_->get_remote_identity();
   for (size_t size = 1; size > 0;) {
-    const std::span<char> buffer = frame_reader_.select_buffer(owner_.load()->get_plaintext_buffer());
+    const std::span<char> buffer = frame_reader_.select_buffer(owner_.get_plaintext_buffer());
     {
       const std::lock_guard lock(socket_mutex_);
       RWAL_ASSIGN_OR_RETURN(size, tls_->decrypt(ciphertext, buffer));
@@ -209,7 +194,7 @@ Result<void> Connection::handle_plaintext(std::string_view plaintext) {
     Result<Message> message = decode_message(std::move(*body));
     RWAL_RETURN_IF_ERROR(message);
     if (kind_ != Kind::kOutgoing) RWAL_RETURN_IF_ERROR(admit_message(*message));
-    owner_.load()->add_event(shared_from_this(), std::move(message));
+    owner_.add_event(shared_from_this(), std::move(message));
   }
   return {};
 }
@@ -235,9 +220,10 @@ void Connection::finish_input(const Error& reason) {
   close_socket(reason);
   stop_connect_timer();
   table_.remove_connection(id_);
+  owner_.remove_socket(-1, id_);
   if (kind_ == Kind::kUnidentified) return;
-  owner_.load()->add_event(shared_from_this(),
-                           make_error(reason.code, "address={}: {}", remote_address_, reason.message));
+  owner_.add_event(shared_from_this(),
+                   make_error(reason.code, "address={}: {}", remote_address_, reason.message));
 }
 
 int64_t Connection::get_partial_frame_staleness() const {

@@ -29,6 +29,7 @@ void Connection::queue_message(const Message& message) {
 
 void Connection::queue_slice(SharedBytes slice) {
   unsent_account_.add_bytes(std::ssize(slice) + kSliceOverheadBytes);
+  queued_bytes_ += slice.size();
   queued_.push_back(std::move(slice));
 }
 
@@ -49,19 +50,17 @@ void Connection::write_output() {
   for (size_t byte_count = 0;;) {
     const std::lock_guard lock(socket_mutex_);
     if (!prepare_output()) return;
-    if (byte_count >= kMaxWriteBytes) return post_write();
+    if (byte_count >= (bulk_thread_.is_current() ? kMaxWriteBytes : 64 * kKiB)) return post_write();
     const size_t size = send_prepared_output();
     if (size == 0) {
       return socket_.async_wait(Socket::wait_write,
-                                [self = shared_from_this()](SystemError) { self->write_output(); });
+                                [self = shared_from_this()](SystemError) { self->post_write(); });
     }
     byte_count += size;
   }
 }
 
-void Connection::post_write() {
-  asio::post(owner_.load()->get_executor(), [self = shared_from_this()] { self->write_output(); });
-}
+void Connection::post_write() { bulk_thread_.post_write(shared_from_this()); }
 
 bool Connection::prepare_output() {
   if (!writing_.empty()) return true;
@@ -96,6 +95,7 @@ void Connection::take_queued_slices(size_t max_bytes) {
     }
     writing_cost_ += std::ssize(writing_.back());
     max_bytes -= writing_.back().size();
+    queued_bytes_ -= writing_.back().size();
   }
 }
 
@@ -122,7 +122,7 @@ size_t Connection::send_prepared_output() {
 
 void Connection::request_close() {
   is_close_requested_ = true;
-  asio::post(owner_.load()->get_executor(), [self = shared_from_this()] {
+  owner_.post_task([self = shared_from_this()] {
     self->close_socket({ErrorCode::kClosed, "closed locally"});
   });
 }
@@ -137,6 +137,7 @@ void Connection::close_socket(const Error& reason) {
   close_accounts();
   SystemError ignored_error;
   socket_.close(ignored_error);
+  owner_.post_task([self = shared_from_this(), reason] { self->finish_input(reason); });
 }
 
 void Connection::reject(const Error& reason) {

@@ -46,6 +46,11 @@ void ConnectionTable::remove_connection(ConnectionId id) {
   client_ids_.erase(id);
 }
 
+size_t ConnectionTable::get_connection_count() const {
+  const std::lock_guard lock(mutex_);
+  return connections_.size();
+}
+
 std::shared_ptr<Connection> ConnectionTable::find_connection(ConnectionId id) const {
   const std::lock_guard lock(mutex_);
   const auto entry = connections_.find(id);

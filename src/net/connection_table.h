@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "net/adaptive_mutex.h"
 #include "net/transport.h"
 
 namespace rwal {
@@ -45,6 +46,7 @@ class ConnectionTable {
   /// Fails with kOverloaded for a client beyond `max_connections`.
   Result<void> identify_connection(ConnectionId id, bool is_client);
   void remove_connection(ConnectionId id);
+  [[nodiscard]] size_t get_connection_count() const;
   [[nodiscard]] std::shared_ptr<Connection> find_connection(ConnectionId id) const;
   [[nodiscard]] std::vector<std::shared_ptr<Connection>> list_connections() const;
 
@@ -63,7 +65,7 @@ class ConnectionTable {
   std::atomic<int64_t> partial_frame_bytes_ = 0;
   std::atomic<int64_t> unsent_bytes_ = 0;
 
-  mutable std::mutex mutex_;
+  mutable AdaptiveMutex mutex_;
   std::unordered_map<ConnectionId, std::shared_ptr<Connection>> connections_;
   std::set<ConnectionId> unidentified_ids_;
   std::set<ConnectionId> client_ids_;

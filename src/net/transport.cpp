@@ -6,12 +6,15 @@
 #include <map>
 
 #include "net/connection.h"
+#include "net/thread.h"
 
 namespace rwal {
 namespace {
 
-/// A thread writes to this many clients in about the time that another thread needs to wake up.
-constexpr size_t kMaxInlineClientWrites = 8;
+/// The sender writes output up to these sizes itself. That takes about as long as waking another thread.
+constexpr size_t kMaxInlineBytes = 96 * kKiB;
+constexpr size_t kMaxInlineBackgroundBytes = kKiB;
+constexpr size_t kConnectionsPerThread = 16;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
 /// The kernel reduces it to net.core.somaxconn.
 constexpr int kListenBacklog = 65535;
@@ -34,7 +37,7 @@ class TcpTransport final : public Transport {
         handler_(std::move(handler)),
         table_(options_.client_limits),
         threads_(start_threads()),
-        acceptor_(threads_.front()->get_executor()),
+        acceptor_(threads_.back()->get_executor()),
         accept_timer_(acceptor_.get_executor()) {}
 
   ~TcpTransport() override {
@@ -49,8 +52,9 @@ class TcpTransport final : public Transport {
   }
 
   ConnectionId connect(const std::string& address) override {
-    NetworkThread& owner = select_outgoing_thread(address);
-    auto connection = std::make_shared<Connection>(Socket(owner.get_executor()), owner, table_, options_);
+    NetworkThread& owner = *threads_.front();
+    auto connection = std::make_shared<Connection>(allocate_id(0), Socket(owner.get_executor()), owner,
+                                                   select_bulk_thread(address), table_, options_);
     table_.add_outgoing(connection);
     asio::post(owner.get_executor(),
                [connection, address, tls = get_tls_context()] { connection->start_outgoing(address, tls); });
@@ -58,6 +62,11 @@ class TcpTransport final : public Transport {
   }
 
   void send_with_priority(ConnectionId id, const Message& message, SendPriority priority) override {
+    if (const size_t thread_index = id % threads_.size(); thread_index != 0) {
+      // The owner encodes the message, so the connection's memory stays in one core's cache.
+      const std::lock_guard lock(staging_mutex_);
+      return staged_messages_[thread_index].push_back({id, message});
+    }
     const auto connection = table_.find_connection(id);
     if (!connection || connection->is_close_requested()) return;
     connection->queue_message(message);
@@ -65,6 +74,7 @@ class TcpTransport final : public Transport {
   }
 
   void close(ConnectionId id) override {
+    post_staged_messages();
     if (const auto connection = table_.find_connection(id)) connection->request_close();
   }
 
@@ -75,27 +85,26 @@ class TcpTransport final : public Transport {
   }
 
   void flush_output() override {
-    // Nodes come first, because a batch or an acknowledgment delays every waiting commit.
-    thread_local std::vector<std::shared_ptr<Connection>> inline_clients;
-    thread_local std::vector<std::shared_ptr<Connection>> posted_clients;
     std::vector<PendingOutput>& outputs = get_pending_outputs();
-    for (const PendingOutput& output : outputs) {
-      auto connection = acquire_output(output, SendPriority::kCommitPath);
-      if (!connection) continue;
-      if (connection->is_client()) {
-        (inline_clients.size() < kMaxInlineClientWrites ? inline_clients : posted_clients)
-            .push_back(std::move(connection));
-      } else {
-        connection->write_output();
+    const auto write_outputs = [&](SendPriority priority, bool includes_clients) {
+      for (const PendingOutput& output : outputs) {
+        const auto connection = output.priority == priority ? output.connection.lock() : nullptr;
+        if (!connection || (connection->is_client() && !includes_clients) ||
+            !connection->try_acquire_output())
+          continue;
+        if (connection->get_queued_bytes() >
+            (priority == SendPriority::kCommitPath ? kMaxInlineBytes : kMaxInlineBackgroundBytes)) {
+          connection->post_write();
+        } else {
+          connection->write_output();
+        }
       }
-    }
-    for (const auto& connection : posted_clients) connection->post_write();
-    for (const auto& connection : inline_clients) connection->write_output();
-    for (const PendingOutput& output : outputs) {
-      if (const auto connection = acquire_output(output, SendPriority::kBackground)) connection->post_write();
-    }
-    posted_clients.clear();
-    inline_clients.clear();
+    };
+    post_staged_messages();
+    // Nodes come first, because a batch or an acknowledgment delays every waiting commit.
+    write_outputs(SendPriority::kCommitPath, /*includes_clients=*/false);
+    write_outputs(SendPriority::kCommitPath, /*includes_clients=*/true);
+    write_outputs(SendPriority::kBackground, /*includes_clients=*/true);
     outputs.clear();
     table_.enforce_byte_limits();
   }
@@ -121,49 +130,64 @@ class TcpTransport final : public Transport {
   }
 
  private:
-  /// Returns the connection if `output` has `priority` and the caller has become its active writer.
-  static std::shared_ptr<Connection> acquire_output(const PendingOutput& output, SendPriority priority) {
-    auto connection = output.priority == priority ? output.connection.lock() : nullptr;
-    return connection && connection->try_acquire_output() ? connection : nullptr;
-  }
-
   std::vector<std::unique_ptr<NetworkThread>> start_threads() {
     std::vector<std::unique_ptr<NetworkThread>> threads;
-    for (size_t index = 0; index < options_.thread_count + options_.peer_thread_count; ++index) {
-      const std::string name =
-          fmt::format("rwal-{}-{}", index < options_.thread_count ? "net" : "peer", index);
-      threads.push_back(std::make_unique<NetworkThread>(name, handler_, *this));
+    threads.push_back(
+        std::make_unique<NetworkThread>("rwal-handler", handler_, nullptr, *this, options_.poll_duration));
+    for (size_t index = 1; index < options_.thread_count + options_.bulk_thread_count; ++index) {
+      const bool is_bulk = index >= options_.thread_count;
+      threads.push_back(std::make_unique<NetworkThread>(
+          fmt::format("rwal-{}-{}", is_bulk ? "bulk" : "socket", index), handler_, threads.front().get(),
+          *this, is_bulk ? Duration{} : options_.poll_duration));
     }
     return threads;
   }
 
-  NetworkThread& get_client_thread(size_t index) { return *threads_[index % options_.thread_count]; }
+  /// The id determines the thread that owns the connection.
+  ConnectionId allocate_id(size_t thread_index) {
+    static std::atomic<uint64_t> connection_count = 0;
+    return ++connection_count * threads_.size() + thread_index;
+  }
 
-  NetworkThread& get_peer_thread(size_t index) {
-    if (options_.peer_thread_count == 0) return get_client_thread(index);
-    return *threads_[options_.thread_count + index % options_.peer_thread_count];
+  NetworkThread& get_bulk_thread(size_t index) {
+    if (options_.bulk_thread_count == 0) return *threads_.front();
+    return *threads_[options_.thread_count + index % options_.bulk_thread_count];
   }
 
   /// Assigns threads by address, which separates the stream to the standby from the stream to the spare.
-  NetworkThread& select_outgoing_thread(const std::string& address) {
+  NetworkThread& select_bulk_thread(const std::string& address) {
     const std::lock_guard lock(mutex_);
-    return get_peer_thread(address_indexes_.try_emplace(address, address_indexes_.size()).first->second);
+    return get_bulk_thread(address_indexes_.try_emplace(address, address_indexes_.size()).first->second);
+  }
+
+  /// Passing events between threads costs more than a few sockets do, so threads join as connections grow.
+  size_t select_accepting_thread() const {
+    const size_t thread_index = table_.get_connection_count() / kConnectionsPerThread;
+    return thread_index < options_.thread_count
+               ? thread_index
+               : options_.thread_count - 1 - accepted_count_ % std::max<size_t>(1, options_.thread_count - 1);
+  }
+
+  void post_staged_messages() {
+    const std::lock_guard lock(staging_mutex_);
+    for (size_t index = 1; index < staged_messages_.size(); ++index) {
+      if (!staged_messages_[index].empty()) threads_[index]->post_messages(staged_messages_[index]);
+    }
   }
 
   void accept_connection() {
-    acceptor_.async_accept(
-        get_client_thread(accepted_count_).get_executor(), [this](SystemError error, Socket socket) {
-          if (!acceptor_.is_open()) return;
-          if (error) return retry_accept(error);
-          NetworkThread& owner = get_client_thread(accepted_count_);
-          NetworkThread& peer_thread = get_peer_thread(accepted_count_++);
-          auto connection = std::make_shared<Connection>(std::move(socket), owner, table_, options_);
-          table_.add_accepted(connection);
-          asio::post(owner.get_executor(), [connection, &peer_thread, tls = get_tls_context()] {
-            connection->start_accepted(peer_thread, tls);
-          });
-          accept_connection();
-        });
+    const size_t thread_index = select_accepting_thread();
+    NetworkThread& owner = *threads_[thread_index];
+    acceptor_.async_accept(owner.get_executor(), [this, thread_index, &owner](SystemError error,
+                                                                              Socket socket) {
+      if (!acceptor_.is_open()) return;
+      if (error) return retry_accept(error);
+      auto connection = std::make_shared<Connection>(allocate_id(thread_index), std::move(socket), owner,
+                                                     get_bulk_thread(accepted_count_++), table_, options_);
+      table_.add_accepted(connection);
+      owner.post_task([connection, tls = get_tls_context()] { connection->start_accepted(tls); });
+      accept_connection();
+    });
   }
 
   /// After an error such as EMFILE the listening socket stays readable, so an immediate retry would spin.
@@ -176,6 +200,8 @@ class TcpTransport final : public Transport {
   const TransportOptions options_;
   const EventHandler handler_;
   ConnectionTable table_;
+  AdaptiveMutex staging_mutex_;
+  std::vector<std::vector<NetworkThread::AddressedMessage>> staged_messages_{options_.thread_count};
   const std::vector<std::unique_ptr<NetworkThread>> threads_;
 
   Acceptor acceptor_;

@@ -18,7 +18,7 @@ struct NetworkEvent {
   Result<Message> message;
 };
 
-/// The events that one network thread collected from all its ready sockets.
+/// The events that have arrived since the handler last ran.
 class EventGroup {
  public:
   virtual ~EventGroup() = default;
@@ -26,7 +26,7 @@ class EventGroup {
   virtual std::optional<NetworkEvent> take_event() = 0;
 };
 
-/// Runs on the network threads, concurrently if there are several. Must take all events.
+/// Runs on the first network thread. Must take all events.
 using EventHandler = std::function<void(EventGroup&)>;
 
 /// Limits on the accepted connections that have not sent a `PeerHello`. Byte limits apply to their sum.
@@ -37,15 +37,18 @@ struct ClientLimits {
 };
 
 struct TransportOptions {
-  /// Threads for accepted connections. Outgoing connections use them too if `peer_thread_count` is 0.
+  /// The first thread runs the handler and owns the outgoing and the first accepted connections. The others
+  /// read and write further accepted connections.
   size_t thread_count = 1;
-  /// Further threads for outgoing connections and for accepted connections after their `PeerHello`.
-  size_t peer_thread_count = 0;
+  /// Further threads that write large output, such as the stream to a spare.
+  size_t bulk_thread_count = 0;
   std::optional<TlsOptions> tls;
   /// If present, the certificate of `tls` must have this subject.
   std::optional<Identity> identity;
   /// Bounds name resolution, the TCP and TLS handshakes and, on an accepted connection, the first message.
   Duration connect_timeout = std::chrono::seconds(10);
+  /// How long a busy thread polls before it blocks.
+  Duration poll_duration{};
   ClientLimits client_limits;
   /// Receives a description of each rejected connection, on a network thread.
   std::function<void(std::string_view)> log_warning = [](std::string_view) {};
@@ -68,8 +71,8 @@ class Transport : public Network {
   virtual void flush_output() = 0;
   /// Runs `task` on the first network thread.
   virtual void post_task(std::function<void()> task) = 0;
-  /// Calls the handler on the first network thread at `deadline`, even without events. Of several pending
-  /// deadlines only the earliest is kept, so request the next one in each call of the handler.
+  /// Only on the first network thread. Calls the handler at `deadline`, even without events. Of several
+  /// pending deadlines only the earliest is kept, so request the next one in each call of the handler.
   virtual void request_wakeup(TimePoint deadline) = 0;
 
   /// Reads the files of `TransportOptions::tls` again, for later connections. An error changes nothing.

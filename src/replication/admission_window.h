@@ -18,7 +18,8 @@ class AdmissionWindow {
   /// Reports that a batch was committed `latency` after it was formed, and that `uncommitted_bytes` were
   /// then waiting, the batch included.
   void record_latency(uint64_t uncommitted_bytes, Duration latency) {
-    const bool was_queue_short = uncommitted_bytes <= 2 * min_bytes_;
+    // With a larger window, later batches can have shared this batch's flush.
+    const bool was_queue_short = std::max(uncommitted_bytes, bytes_) <= 2 * min_bytes_;
     base_latency_ = std::min(latency, was_queue_short ? kMaxBaseLatency : base_latency_);
     const Duration target = kTargetQueueTime + 2 * base_latency_;
     const double scale = to_seconds(target) / to_seconds(std::max(latency, kMinLatency));
@@ -30,7 +31,7 @@ class AdmissionWindow {
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
 
  private:
-  static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(12);
+  static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(18);
   static constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(100);
   static constexpr Duration kMinLatency = std::chrono::microseconds(1);
 

@@ -37,7 +37,7 @@ DiskHealth DiskMonitor::get_health() const {
   const Duration timeout = context_.options.failure_timeout;
   // The gap between the two thresholds keeps disks that stall or recover together from replacing each other.
   return {.is_stalled = pending_count_ > 0 && context_.now - flush_start_time_ >= timeout,
-          .is_responsive = context_.now - completion_time_ < timeout / 2 && flush_latency_ < timeout / 4,
+          .is_responsive = context_.now - completion_time_ < timeout * 3 / 5 && flush_latency_ < timeout / 4,
           .flush_latency = flush_latency_};
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <list>
-#include <optional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -16,8 +16,8 @@ struct QueuedCommits {
   TimePoint refusal_time;  ///< The last moment at which a refusal still reaches the writer in time.
 };
 
-/// Commits that have no lsn yet. Bounded in bytes, and drained fairly: each connection gets the same number
-/// of bytes per round (deficit round robin), so a light writer does not wait behind a heavy one.
+/// Commits that have no lsn yet. Bounded in bytes, and drained by start-time fair queueing: waiting
+/// connections get equal bytes, and one that uses less than that share is served first.
 class IntakeQueue {
  public:
   explicit IntakeQueue(uint64_t max_bytes) : max_bytes_(max_bytes) {}
@@ -31,21 +31,23 @@ class IntakeQueue {
   std::list<QueuedCommits> remove_connection(ConnectionId connection);
   [[nodiscard]] std::vector<ConnectionId> list_connections_due_by(TimePoint time) const;
 
-  [[nodiscard]] bool empty() const { return round_.empty(); }
+  [[nodiscard]] bool empty() const { return waiting_.empty(); }
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
-  [[nodiscard]] uint64_t get_connection_count() const { return round_.size(); }
+  [[nodiscard]] uint64_t get_connection_count() const { return waiting_.size(); }
 
  private:
   struct Backlog {
     std::list<QueuedCommits> queue;
     uint64_t bytes = 0;
-    uint64_t deficit_bytes = 0;
+    uint64_t start_tag = 0;  ///< The virtual time, in bytes, at which its next frame is due.
   };
 
   const uint64_t max_bytes_;
   uint64_t bytes_ = 0;
-  std::list<Backlog> round_;
-  std::unordered_map<ConnectionId, std::list<Backlog>::iterator> backlogs_;
+  uint64_t virtual_time_ = 0;
+  std::unordered_map<ConnectionId, Backlog> backlogs_;
+  /// The connections that have commits, by `start_tag`.
+  std::set<std::pair<uint64_t, ConnectionId>> waiting_;
 };
 
 }  // namespace rwal

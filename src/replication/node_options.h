@@ -30,7 +30,7 @@ struct NodeOptions {
 
   /// The period of heartbeats and of `Node::handle_tick`.
   [[nodiscard]] Duration get_tick_interval() const {
-    return std::min<Duration>(failure_timeout / 10, std::chrono::milliseconds(25));
+    return std::min<Duration>(failure_timeout / 5, std::chrono::milliseconds(50));
   }
 };
 

@@ -57,7 +57,7 @@ Result<void> WriterService::handle_commits(ConnectionId connection, SubmitCommit
                            options.max_intake_bytes, intake_.get_bytes());
   }
   const Duration timeout = std::clamp<Duration>(commits.timeout, {}, std::chrono::hours(24));
-  const Duration reply_margin = std::min(timeout / 2, 4 * options.get_tick_interval());
+  const Duration reply_margin = std::min(timeout / 2, 3 * options.get_tick_interval());
   intake_.push({connection, std::move(commits), context_.now, context_.now + timeout - reply_margin});
   if (refusal) refuse_queued_commits(connection, *refusal);
   return {};

@@ -2,13 +2,14 @@
 
 #include <mutex>
 
+#include "net/adaptive_mutex.h"
 #include "net/transport.h"
 #include "replication/node.h"
 
 namespace rwal {
 
-/// Makes a `Node` thread-safe. The thread that has an event runs the node itself and then writes the
-/// resulting messages, so no event waits for another thread to wake up.
+/// Makes a `Node` thread-safe. Commit path events all run on the transport's first thread, which keeps the
+/// node's memory in one core's cache. Threads with rarer events run the node themselves.
 class NodeDriver {
  public:
   NodeDriver(NodeOptions options, NodeEnvironment environment, Transport& transport)
@@ -35,6 +36,8 @@ class NodeDriver {
     });
   }
 
+  void post_task(std::function<void()> task) { transport_.post_task(std::move(task)); }
+
   NodeStatus get_status() {
     const std::lock_guard lock(mutex_);
     return node_.get_status();
@@ -46,7 +49,7 @@ class NodeDriver {
   }
 
  private:
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   Node node_;
   Transport& transport_;
 };

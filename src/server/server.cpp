@@ -3,6 +3,7 @@
 #include <csignal>
 #include <random>
 
+#include "heap/heap.h"
 #include "io/disk_model.h"
 #include "io/posix_file_system.h"
 #include "server/archive_service.h"
@@ -58,6 +59,10 @@ Result<LogId> wait_for_log_id(EtcdStore& etcd, Logger& logger) {
   }
 }
 
+uint64_t get_cache_bytes(const ClusterConfig& config) {
+  return std::min(NodeOptions().max_cache_bytes, config.log_budget / 10);
+}
+
 NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& node, LogId log_id) {
   NodeOptions options{.log_id = log_id,
                       .node = node.name,
@@ -69,7 +74,8 @@ NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& n
                       .standby_count = config.standby_count,
                       .log_budget = config.log_budget,
                       .max_commit_bytes = config.max_commit_bytes,
-                      .allows_benchmark = config.allow_benchmark};
+                      .allows_benchmark = config.allow_benchmark,
+                      .max_cache_bytes = get_cache_bytes(config)};
   for (const NodeConfig& member : config.nodes) options.nodes.push_back({member.name, member.address});
   return options;
 }
@@ -83,11 +89,12 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Nod
     logger.log_event(Severity::kWarning, fmt::format("RLIMIT_NOFILE={} reduces max_connections to {}",
                                                      descriptor_limit, max_connections));
   }
-  const size_t default_thread_count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+  const size_t default_thread_count = std::min(1 + std::thread::hardware_concurrency() / 4, 8U);
   return {.thread_count = config.network_threads != 0 ? config.network_threads : default_thread_count,
-          .peer_thread_count = 2,
+          .bulk_thread_count = 2,
           .tls = node.tls,
           .identity = Identity{config.log_name, AccessRole::kNode, node.name},
+          .poll_duration = config.poll_duration,
           .client_limits = {.max_connections = max_connections},
           .log_warning = std::bind_front(&Logger::log_rate_limited_warning, &logger)};
 }
@@ -155,7 +162,11 @@ class Server final : private NodeObserver {
         }
       }
     });
-    if (loses_power) disk_.lose_power();
+    if (loses_power) {
+      // Another thread may own the connection that the response is for.
+      std::this_thread::sleep_for(5ms);
+      disk_.lose_power();
+    }
   }
 
  private:
@@ -235,6 +246,7 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
                       "nodes.{}.tls is required unless allow_insecure_network is set", node.name);
   }
   configure_process();
+  prefault_heap(get_cache_bytes(config) * 5 / 3);
   Logger logger(node.name);
   std::unique_ptr<Server> server;
   RWAL_ASSIGN_OR_RETURN(auto transport,

@@ -66,7 +66,8 @@ size_t StorageService::execute_commands(std::span<const StorageCommand> commands
   if (!command_count)
     logger_.exit_process(EXIT_FAILURE, "cannot write the log: " + command_count.error().message);
   record_flush_(Clock::now() - start_time);
-  report_progress(*command_count);
+  // The next flush must not wait for confirmations to be sent.
+  driver_.post_task([this, count = *command_count] { report_progress(count); });
   return *command_count;
 }
 

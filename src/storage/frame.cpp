@@ -46,20 +46,26 @@ uint64_t get_flush_size(std::span<const Frame> flush) {
   return flush.back().header.get_next_offset() - flush.front().header.file_offset;
 }
 
-void encode_flush(std::span<const Frame> flush, char* output) {
-  char* const end = output + get_flush_size(flush);
-  const auto append_bytes = [&](std::string_view bytes) {
-    output = std::copy(bytes.begin(), bytes.end(), output);
+Result<void> write_flush_part(File& file, std::span<const Frame> flush, uint64_t offset, uint64_t size) {
+  static constexpr std::array<char, kBlockBytes> kPadding{};
+  std::vector<std::string_view> parts;
+  auto add_bytes = [&, skipped_bytes = offset](std::string_view bytes) mutable {
+    const std::string_view part = bytes.substr(std::min(skipped_bytes, bytes.size()), size);
+    skipped_bytes = subtract_saturating(skipped_bytes, bytes.size());
+    size -= part.size();
+    if (!part.empty()) parts.push_back(part);
   };
+  std::vector<std::string> headers;
+  headers.reserve(flush.size());
   for (const Frame& frame : flush) {
     const std::string header = encode_value(frame.header);
     RWAL_ASSERT(kChecksumBytes + header.size() == kFrameHeaderSize, "frame header has size={}",
                 header.size());
-    append_bytes(encode_value(compute_crc32c(header)));
-    append_bytes(header);
-    for (const Batch& batch : frame.batches) append_bytes(batch.get_bytes().view());
+    add_bytes(headers.emplace_back(encode_value(compute_crc32c(header)) + header));
+    for (const Batch& batch : frame.batches) add_bytes(batch.get_bytes().view());
   }
-  std::fill(output, end, 0);
+  add_bytes({kPadding.data(), kPadding.size()});
+  return file.write_parts_durably(flush.front().header.file_offset + offset, parts);
 }
 
 std::optional<FrameHeader> parse_frame_header(std::string_view bytes, uint64_t file_offset) {

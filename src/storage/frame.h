@@ -53,8 +53,8 @@ struct Frame {
 std::vector<Frame> plan_flush(const SegmentId& segment, uint64_t file_offset, uint64_t max_bytes,
                               const LogPosition& start, std::span<const Batch> batches);
 uint64_t get_flush_size(std::span<const Frame> flush);
-/// Writes `get_flush_size(flush)` bytes to `output`.
-void encode_flush(std::span<const Frame> flush, char* output);
+/// Durably writes the `size` bytes of `flush` that start `offset` bytes into it.
+Result<void> write_flush_part(File& file, std::span<const Frame> flush, uint64_t offset, uint64_t size);
 
 /// Returns the header at the start of `bytes` if it is intact and belongs at `file_offset`.
 std::optional<FrameHeader> parse_frame_header(std::string_view bytes, uint64_t file_offset);

@@ -1,6 +1,7 @@
 #include "storage/log_store.h"
 
 #include <algorithm>
+#include <future>
 
 #include "storage/file_access.h"
 
@@ -9,6 +10,19 @@ namespace {
 
 /// Large enough that the fixed cost of a flush takes only a few percent of a disk's bandwidth.
 constexpr uint64_t kMaxFlushBytes = 16 * kMiB;
+
+/// A large flush is written as two concurrent parts, so that the device works on the first while the second
+/// is copied. Recovery accepts only whole flushes, so their order does not matter.
+Result<void> write_whole_flush(File& file, std::span<const Frame> flush) {
+  constexpr uint64_t kMinSplitBytes = 4 * kMiB;
+  const uint64_t size = get_flush_size(flush);
+  if (size < kMinSplitBytes) return write_flush_part(file, flush, 0, size);
+  const uint64_t first_size = round_down_to_block(size / 4);
+  auto second = std::async(std::launch::async,
+                           [&] { return write_flush_part(file, flush, first_size, size - first_size); });
+  RWAL_RETURN_IF_ERROR(write_flush_part(file, flush, 0, first_size));
+  return second.get();
+}
 
 uint64_t derive_segment_bytes(uint64_t log_budget) {
   return round_down_to_block(std::max(std::min(log_budget / 32, 64 * kMiB), log_budget / 1024));
@@ -26,8 +40,7 @@ LogStore::LogStore(FileSystem& files, const LogStoreOptions& options, uint64_t s
       log_id_(options.log_id),
       segment_bytes_(segment_bytes),
       pool_(files, segment_bytes, derive_file_count(options.log_budget, segment_bytes)),
-      random_(options.random_seed),
-      flush_buffer_(allocate_blocks(std::min(segment_bytes, kMaxFlushBytes))) {}
+      random_(options.random_seed) {}
 
 Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogStoreOptions& options,
                                                  RecoveryHandler& handler) {
@@ -134,9 +147,7 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
                 segment_bytes_);
   }
   Segment& segment = new_segment ? *new_segment : segments_.back();
-  encode_flush(flush, flush_buffer_.get());
-  RWAL_RETURN_IF_ERROR(
-      segment.file->write_durably(segment.end_offset, {flush_buffer_.get(), get_flush_size(flush)}));
+  RWAL_RETURN_IF_ERROR(write_whole_flush(*segment.file, flush));
 
   const std::lock_guard lock(mutex_);
   segment.index_flush(flush, std::exchange(end_, flush.back().get_end()));

@@ -18,7 +18,7 @@ struct LogStoreOptions {
   uint64_t random_seed = 0;  ///< Differs at each process start.
 };
 
-/// The log in one data directory. All calls block, and it starts no thread. Each of the three groups of
+/// The log in one data directory. All calls block. Each of the three groups of
 /// methods may be used by one thread at a time; `get_state` by any.
 class LogStore {
  public:
@@ -87,7 +87,6 @@ class LogStore {
   SnapshotFiles snapshot_files_;
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<File> probe_file_;
-  std::shared_ptr<char> flush_buffer_;
   uint64_t last_segment_sequence_ = 0;
   bool is_modified_ = false;
   Result<void> failure_;

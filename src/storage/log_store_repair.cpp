@@ -10,12 +10,12 @@ constexpr const char* kRepairName = "segment.repair";
 
 /// Writes a whole segment in pieces that are small enough for flushes to run between them.
 Result<void> write_segment(File& file, std::span<const Frame> flush, uint64_t segment_bytes) {
-  const auto buffer = allocate_blocks(segment_bytes);
-  encode_flush(flush, buffer.get());
-  std::fill(buffer.get() + get_flush_size(flush), buffer.get() + segment_bytes, 0);
-  const std::string_view bytes(buffer.get(), segment_bytes);
-  for (uint64_t offset = 0; offset < segment_bytes; offset += kExtentBytes) {
-    RWAL_RETURN_IF_ERROR(file.write_durably(offset, bytes.substr(offset, kExtentBytes)));
+  const uint64_t flush_size = get_flush_size(flush);
+  for (uint64_t offset = 0; offset < flush_size; offset += kExtentBytes) {
+    RWAL_RETURN_IF_ERROR(write_flush_part(file, flush, offset, std::min(kExtentBytes, flush_size - offset)));
+  }
+  for (uint64_t offset = flush_size; offset < segment_bytes; offset += kExtentBytes) {
+    RWAL_RETURN_IF_ERROR(write_padded(file, offset, {}, std::min(kExtentBytes, segment_bytes - offset)));
   }
   return {};
 }

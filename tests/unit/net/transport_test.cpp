@@ -103,7 +103,9 @@ TEST(TransportTest, WakesUpAtTheEarliestDeadline) {
                          }).value();
   auto future = wakeup_time.get_future();
   const TimePoint deadline = std::chrono::steady_clock::now() + 5ms;
-  for (const TimePoint time : {deadline + 1h, deadline, deadline + 2h}) transport->request_wakeup(time);
+  transport->post_task([&] {
+    for (const TimePoint time : {deadline + 1h, deadline, deadline + 2h}) transport->request_wakeup(time);
+  });
   ASSERT_EQ(future.wait_for(60s), std::future_status::ready);
   EXPECT_GE(future.get(), deadline);
 }
