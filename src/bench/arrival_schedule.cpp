@@ -5,6 +5,7 @@
 
 #include "bench/interruption.h"
 #include "config/units.h"
+#include "net/thread.h"
 
 namespace rwal {
 namespace {
@@ -68,7 +69,7 @@ std::optional<Duration> RunClock::wait_until(Duration time) const {
     const Duration now = get_time();
     if (now >= time) return now;
     // A sleep overshoots by about 50 us, which counts as latency.
-    static const bool kHasIdleCores = std::thread::hardware_concurrency() >= 16;
+    static const bool kHasIdleCores = get_core_count() >= 16;
     if (kHasIdleCores && time - now < std::chrono::microseconds(100)) {
       std::this_thread::yield();
     } else {

@@ -6,6 +6,7 @@
 #include "bench/parallel.h"
 #include "bench/tail_reader.h"
 #include "heap/heap.h"
+#include "net/thread.h"
 
 namespace rwal {
 namespace {
@@ -127,7 +128,7 @@ class BenchRun {
 
 Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
                                    const LoadCallbacks& callbacks) {
-  const uint64_t core_count = std::thread::hardware_concurrency();
+  const uint64_t core_count = get_core_count();
   prefault_heap(64 * kMiB);
   ClientOptions reader_options = options.client;
   reader_options.thread_count = select_reader_count(options, core_count);

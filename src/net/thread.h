@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sched.h>
 #include <sys/prctl.h>
 
 #include <functional>
@@ -7,6 +8,12 @@
 #include <thread>
 
 namespace rwal {
+
+/// Returns the number of cores that this process may use.
+inline unsigned get_core_count() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
 
 /// Starts a named thread with a timer slack of 1 ns. The default slack adds up to 50 us to each timed wait.
 inline std::thread start_thread(std::string name, std::function<void()> function) {

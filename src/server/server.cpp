@@ -6,6 +6,7 @@
 #include "heap/heap.h"
 #include "io/disk_model.h"
 #include "io/posix_file_system.h"
+#include "net/thread.h"
 #include "server/archive_service.h"
 #include "server/metadata_service.h"
 #include "server/metrics_server.h"
@@ -89,7 +90,7 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Nod
     logger.log_event(Severity::kWarning, fmt::format("RLIMIT_NOFILE={} reduces max_connections to {}",
                                                      descriptor_limit, max_connections));
   }
-  const size_t default_thread_count = std::min(1 + std::thread::hardware_concurrency() / 4, 8U);
+  const size_t default_thread_count = std::min(1 + get_core_count() / 4, 8U);
   return {.thread_count = config.network_threads != 0 ? config.network_threads : default_thread_count,
           .bulk_thread_count = 2,
           .tls = node.tls,
