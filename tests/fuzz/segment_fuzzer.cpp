@@ -29,8 +29,10 @@ void append_flush(std::string& input, const LogPosition& start, std::span<const 
   const size_t offset = input.size();
   const auto flush = plan_flush({.sequence = 1 + offset / kSegmentBytes}, offset % kSegmentBytes, kBlockBytes,
                                 start, batches);
-  input.resize(offset + kBlockBytes);
-  encode_flush(flush, input.data() + offset);
+  MemoryFileSystem files(1);
+  RWAL_ASSERT(write_flush_part(*files.open_file("segment").value(), flush, 0, kBlockBytes),
+              "cannot write the flush at input_offset={}", offset);
+  input += files.get_bytes("segment").substr(offset % kSegmentBytes);
 }
 
 }  // namespace
