@@ -177,7 +177,8 @@ void NetworkThread::wait_for_work() {
     timer_.async_wait([](SystemError) {});
   }
   std::unique_lock lock(inbox_mutex_);
-  is_blocked_ = !has_inbox_items_;
+  // For a deadline in the past, the timer may have expired already.
+  is_blocked_ = !has_inbox_items_ && TimePoint::clock::now() < wakeup_time_;
   if (is_blocked_) {
     lock.unlock();
     context_.run_one();

@@ -214,5 +214,19 @@ TEST(NetworkThreadTest, DeliversWakeupBetweenLongOperations) {
   transport->stop();
 }
 
+TEST(NetworkThreadTest, DeliversRepeatedWakeupsWithEqualDeadlines) {
+  const TimePoint deadline = TimePoint::clock::now();
+  int wakeup_count = 0;
+  std::promise<void> last_wakeup;
+  std::unique_ptr<Transport> transport;
+  transport = Transport::create({}, [&](EventGroup&) {
+                if (++wakeup_count == 10) return last_wakeup.set_value();
+                transport->request_wakeup(deadline);
+              }).value();
+  transport->post_task([&] { transport->request_wakeup(deadline); });
+  EXPECT_EQ(last_wakeup.get_future().wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  transport->stop();
+}
+
 }  // namespace
 }  // namespace rwal
