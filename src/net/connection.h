@@ -102,7 +102,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::atomic<TimePoint> partial_frame_time_{};
 
   // Used only by the input chain.
-
   asio::steady_timer connect_timer_;
   bool is_established_ = false;
   bool is_input_finished_ = false;

@@ -220,7 +220,7 @@ void Connection::finish_input(const Error& reason) {
   close_socket(reason);
   stop_connect_timer();
   table_.remove_connection(id_);
-  owner_.remove_socket(-1, id_);
+  owner_.remove_socket(id_);
   if (kind_ == Kind::kUnidentified) return;
   owner_.add_event(shared_from_this(),
                    make_error(reason.code, "address={}: {}", remote_address_, reason.message));

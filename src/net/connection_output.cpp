@@ -8,8 +8,10 @@
 namespace rwal {
 namespace {
 
-/// The active writer prepares this much at a time, and leaves the rest to the owner thread.
+/// The active writer prepares this much at a time.
 constexpr size_t kMaxWriteBytes = kMiB;
+/// After this much, any other thread leaves the rest to the bulk thread.
+constexpr size_t kMaxInlineWriteBytes = 64 * kKiB;
 /// Smaller, so that decryption overlaps encryption and `socket_mutex_` is held briefly.
 constexpr size_t kMaxEncryptedWriteBytes = 128 * kKiB;
 constexpr size_t kMaxWriteSlices = 256;
@@ -50,7 +52,8 @@ void Connection::write_output() {
   for (size_t byte_count = 0;;) {
     const std::lock_guard lock(socket_mutex_);
     if (!prepare_output()) return;
-    if (byte_count >= (bulk_thread_.is_current() ? kMaxWriteBytes : 64 * kKiB)) return post_write();
+    if (byte_count >= (bulk_thread_.is_current() ? kMaxWriteBytes : kMaxInlineWriteBytes))
+      return post_write();
     const size_t size = send_prepared_output();
     if (size == 0) {
       return socket_.async_wait(Socket::wait_write,
@@ -135,6 +138,7 @@ void Connection::close_socket(const Error& reason) {
   close_reason_ = reason;
   writing_.clear();
   close_accounts();
+  if (is_stream_started_) owner_.deregister_descriptor(socket_.native_handle());
   SystemError ignored_error;
   socket_.close(ignored_error);
   owner_.post_task([self = shared_from_this(), reason] { self->finish_input(reason); });

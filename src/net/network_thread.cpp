@@ -95,9 +95,8 @@ void NetworkThread::add_socket(int descriptor, std::shared_ptr<Connection> conne
   sockets_[id] = std::move(connection);
 }
 
-void NetworkThread::remove_socket(int descriptor, ConnectionId id) {
-  if (descriptor >= 0) epoll_ctl(epoll_.native_handle(), EPOLL_CTL_DEL, descriptor, nullptr);
-  sockets_.erase(id);
+void NetworkThread::deregister_descriptor(int descriptor) {
+  epoll_ctl(epoll_.native_handle(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
 bool NetworkThread::drain_inbox() {

@@ -42,6 +42,9 @@ class NetworkThread final : private EventGroup {
   void post_write(std::shared_ptr<Connection> connection);
   /// Moves from `messages`, which are for sockets of this thread.
   void post_messages(std::vector<AddressedMessage>& messages);
+  /// Must precede the closing of `descriptor`: epoll keeps reporting a socket that a forked child still
+  /// holds.
+  void deregister_descriptor(int descriptor);
   void stop();
   /// After `stop`: completes cancelled operations, and returns false if there were none.
   bool drain_operations();
@@ -54,8 +57,7 @@ class NetworkThread final : private EventGroup {
   void add_event(std::shared_ptr<Connection> connection, Result<Message> message);
   /// Calls `Connection::handle_readable` whenever `descriptor` is readable.
   void add_socket(int descriptor, std::shared_ptr<Connection> connection);
-  /// `descriptor` is -1 if the socket is closed.
-  void remove_socket(int descriptor, ConnectionId id);
+  void remove_socket(ConnectionId id) { sockets_.erase(id); }
 
  private:
   struct Event {

@@ -44,9 +44,12 @@ class TcpTransport final : public Transport {
     TcpTransport::stop();
     SystemError ignored_error;
     acceptor_.close(ignored_error);
-    for (const auto& connection : table_.list_connections())
+    for (const auto& connection : table_.list_connections()) {
       connection->close_socket({ErrorCode::kClosed, "the transport stopped"});
-    // An operation of one thread can own a connection that has moved to another thread's io_context.
+      // `table_` outlives the io_context that the connection's destructor uses.
+      table_.remove_connection(connection->get_id());
+    }
+    // A write in one thread's inbox can own a connection of another thread's io_context.
     while (std::any_of(threads_.begin(), threads_.end(), std::mem_fn(&NetworkThread::drain_operations))) {
     }
   }

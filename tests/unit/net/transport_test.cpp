@@ -68,6 +68,18 @@ TEST(TransportTest, ReportsFailedConnects) {
   expect_error(client.take_error(), ErrorCode::kUnavailable, "cannot resolve");
 }
 
+TEST(TransportTest, DestructorClosesConnectionThatIsNotEstablished) {
+  auto server = std::make_unique<TestEndpoint>();
+  TestEndpoint client;
+  const ConnectionId silent_connection = client.get_transport().connect(server->get_address());
+  client.connect_and_send(*server, WatchTopology{});
+  server->take_message<WatchTopology>();
+  // AddressSanitizer reports a connect timer that outlives its io_context.
+  server.reset();
+  EXPECT_THAT((std::array{client.take_event().connection, client.take_event().connection}),
+              testing::Contains(silent_connection));
+}
+
 TEST(TransportTest, ReportsPortInUse) {
   const TestEndpoint server;
   const auto result = Transport::create({}, [](EventGroup&) {}).value()->listen(server.get_address());
