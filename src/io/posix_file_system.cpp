@@ -118,7 +118,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {
-    RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path_ / name, open_flags_));
+    RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path_ / name, open_flags_));
     RWAL_RETURN_IF_ERROR(file->enable_direct_io());
     return file;
   }
