@@ -5,7 +5,8 @@
 namespace rwal {
 
 Result<SharedBytes> read_range(File& file, uint64_t offset, uint64_t size) {
-  constexpr uint64_t kReadBytes = 128 * kKiB;
+  // A busy device serves one read per flush, so a catch-up gains only if a read is larger than a flush.
+  constexpr uint64_t kReadBytes = 512 * kKiB;
   const uint64_t start_offset = round_down_to_block(offset);
   const uint64_t buffer_size = round_up_to_block(offset + size) - start_offset;
   const auto buffer = allocate_blocks(buffer_size);
