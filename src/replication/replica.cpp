@@ -113,7 +113,8 @@ void Replica::update_synchronization() {
   const Duration tolerance = 2 * context_.options.failure_timeout;
   const Peer* leader = find_leader();
   if (is_primary()) {
-    synchronized_until_ = context_.now + tolerance;
+    // A primary without a standby may have been replaced.
+    if (shipper_->has_standby_stream()) synchronized_until_ = context_.now + tolerance;
   } else if (leader != nullptr && leader->state.role == Role::kPrimary) {
     const std::pair latest_target(leader->state.log.commit_batch_index, leader->heartbeat_time);
     const BatchIndex reached_index =

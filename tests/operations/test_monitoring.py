@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 
 import pytest
 
-from deployment import BASE_PORT, SERVICE_PORT, SOURCE_DIRECTORY, wait_until
+from deployment import BASE_PORT, NODES, SERVICE_PORT, SOURCE_DIRECTORY, wait_until
 
 MONITORING_DIRECTORY = SOURCE_DIRECTORY / "packaging/monitoring"
 RULES_PATH = MONITORING_DIRECTORY / "alerts.yml"
@@ -57,6 +57,20 @@ def test_node_without_a_primary_is_live_but_not_ready(deployment):
     deployment.kill_node("n3")
     wait_until(lambda: get_response("/readyz")[0] == 503)
     assert get_response("/livez")[0] == 200
+
+
+def test_primary_without_a_standby_is_not_ready_but_serves_reads(deployment):
+    deployment.start_cluster()
+    nodes = deployment.wait_until_synchronized()
+    port = METRICS_PORTS[NODES.index(nodes["primary"])]
+    deployment.append_records(["a"])
+    deployment.kill_node(nodes["spare"])
+    deployment.wait_for_status(lambda status: not status["can_fail_over"])
+    deployment.kill_node(nodes["standby"])
+    wait_until(lambda: get_response("/readyz", port)[0] == 503)
+    assert deployment.read_records("--to=1") == ["a"]
+    deployment.start_node(nodes["standby"])
+    wait_until(lambda: get_response("/readyz", port)[0] == 200)
 
 
 def test_tls_requires_a_certificate_of_this_log(deployment):
