@@ -4,6 +4,33 @@
 
 namespace rwal {
 
+void BatchLoader::handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches) {
+  ReadQueue& queue = store_reads_.started.contains(read_id) ? store_reads_ : archive_reads_;
+  *queue.started.extract(read_id).mapped() = std::move(batches);
+  start_reads(queue);
+}
+
+BatchLoader::PendingRead BatchLoader::queue_read(ReadQueue& queue, const ReadRequest& request) {
+  auto read = std::make_shared<PendingRead::element_type>();
+  queue.waiting.emplace_back(request, read);
+  start_reads(queue);
+  return read;
+}
+
+void BatchLoader::start_reads(ReadQueue& queue) {
+  constexpr size_t kMaxStartedReads = 4;
+  std::erase_if(queue.waiting, [](const auto& entry) { return entry.second.expired(); });
+  for (; !queue.waiting.empty() && queue.started.size() < kMaxStartedReads; queue.waiting.pop_front()) {
+    const auto& [request, read] = queue.waiting.front();
+    queue.started[++last_read_id_] = read.lock();
+    if (&queue == &store_reads_) {
+      context_.storage.read_batches(last_read_id_, request);
+    } else {
+      context_.archive->read_batches(last_read_id_, request);
+    }
+  }
+}
+
 Result<const Batch*> BatchCursor::peek_batch(const LogPosition& limit) {
   if (read_ && !read_->has_value()) return nullptr;
   if (read_) RWAL_RETURN_IF_ERROR(finish_read());

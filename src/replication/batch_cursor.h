@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -20,24 +21,26 @@ class BatchLoader {
 
   explicit BatchLoader(NodeContext& context) : context_(context) {}
 
-  PendingRead read_store(const ReadRequest& request) { return start_read(context_.storage, request); }
+  PendingRead read_store(const ReadRequest& request) { return queue_read(store_reads_, request); }
   /// Returns null if there is no archive.
   PendingRead read_archive(const ReadRequest& request) {
-    return context_.archive != nullptr ? start_read(*context_.archive, request) : nullptr;
+    return context_.archive != nullptr ? queue_read(archive_reads_, request) : nullptr;
   }
-  void handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches) {
-    *reads_.extract(read_id).mapped() = std::move(batches);
-  }
+  void handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches);
 
  private:
-  template <typename Port>
-  PendingRead start_read(Port& port, const ReadRequest& request) {
-    port.read_batches(++last_read_id_, request);
-    return reads_[last_read_id_] = std::make_shared<PendingRead::element_type>();
-  }
+  /// Reads wait here rather than in a port, so that those of disconnected readers are dropped.
+  struct ReadQueue {
+    std::deque<std::pair<ReadRequest, PendingRead::weak_type>> waiting;
+    std::map<uint64_t, PendingRead> started;
+  };
+
+  PendingRead queue_read(ReadQueue& queue, const ReadRequest& request);
+  void start_reads(ReadQueue& queue);
 
   NodeContext& context_;
-  std::map<uint64_t, PendingRead> reads_;
+  ReadQueue store_reads_;
+  ReadQueue archive_reads_;
   uint64_t last_read_id_ = 0;
 };
 
