@@ -210,7 +210,10 @@ Result<void> Connection::admit_message(const Message& message) {
   const bool is_peer = std::holds_alternative<PeerHello>(message);
   RWAL_RETURN_IF_ERROR(table_.identify_connection(id_, /*is_client=*/!is_peer));
   kind_ = is_peer ? Kind::kPeer : Kind::kClient;
-  if (is_peer) close_accounts();
+  if (is_peer) {
+    close_accounts();
+    owner_.prioritize_socket(id_);
+  }
   stop_connect_timer();
   return {};
 }

@@ -99,6 +99,11 @@ void NetworkThread::deregister_descriptor(int descriptor) {
   epoll_ctl(epoll_.native_handle(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
+void NetworkThread::prioritize_socket(ConnectionId id) {
+  std::erase_if(peer_ids_, [this](ConnectionId peer_id) { return !sockets_.contains(peer_id); });
+  peer_ids_.push_back(id);
+}
+
 bool NetworkThread::drain_inbox() {
   if (!has_inbox_items_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(inbox_mutex_);
@@ -196,14 +201,18 @@ bool NetworkThread::read_ready_sockets() {
   }
   std::array<epoll_event, kMaxGroupSockets> events{};
   const int ready_count = epoll_wait(epoll_.native_handle(), events.data(), events.size(), 0);
-  for (const epoll_event& event : std::span(events).first(std::max(ready_count, 0))) {
-    const auto socket = sockets_.find(ConnectionId{event.data.u64});
-    if (socket == sockets_.end()) continue;
+  const auto read_socket = [this](ConnectionId id) {
+    const auto socket = sockets_.find(id);
+    if (socket == sockets_.end()) return;
     // The copy keeps the connection alive if it removes itself.
     group_bytes_ +=
         std::shared_ptr(socket->second)
             ->handle_readable(std::max(kScratchBytes, subtract_saturating(kMaxGroupBytes, group_bytes_)));
-  }
+  };
+  for (const epoll_event& event : std::span(events).first(std::max(ready_count, 0)))
+    read_socket(event.data.u64);
+  // Heartbeats must not wait for their turn among thousands of ready clients.
+  if (ready_count == std::ssize(events)) std::ranges::for_each(peer_ids_, read_socket);
   return ready_count > 0;
 }
 

@@ -59,6 +59,9 @@ class NetworkThread final : private EventGroup {
   void add_socket(int descriptor, std::shared_ptr<Connection> connection);
   void remove_socket(ConnectionId id) { sockets_.erase(id); }
 
+  /// Makes every round read this socket, which is a peer's.
+  void prioritize_socket(ConnectionId id);
+
  private:
   struct Event {
     std::shared_ptr<Connection> connection;
@@ -89,6 +92,7 @@ class NetworkThread final : private EventGroup {
   /// Watches all sockets for input. An Asio wait for each socket would cost a system call for each read.
   asio::posix::basic_stream_descriptor<Executor> epoll_;
   std::unordered_map<ConnectionId, std::shared_ptr<Connection>> sockets_;
+  std::vector<ConnectionId> peer_ids_;
   bool is_waiting_for_input_ = false;
 
   asio::steady_timer timer_{context_};
