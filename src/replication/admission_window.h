@@ -31,7 +31,7 @@ class AdmissionWindow {
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
 
  private:
-  static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(18);
+  static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(20);
   static constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(100);
   static constexpr Duration kMinLatency = std::chrono::microseconds(1);
 
