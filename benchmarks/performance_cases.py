@@ -8,14 +8,15 @@ from measurements import NORMAL_RATE, PEAK_RATE, TOURNAMENT_SECONDS, measure_pee
 
 Case = dict[str, Callable[[measurements.MeasurementOptions], measurements.Metrics]]
 
-HIGH_RATE_ARGUMENTS = ("--set=log_budget=2GB", "--checkpoint-interval=200ms")
+WARMUP = "--warmup=500ms"  # As in the peers' load generator.
+HIGH_RATE_ARGUMENTS = (WARMUP, "--set=log_budget=2GB", "--checkpoint-interval=200ms")
 POSTGRES_HIGH_RATE_ENVIRONMENT = ("CONNECTIONS=16", "LINGER_US=300")
 
 
 def build_latency_case(profile: str) -> Case:
     case: Case = {}
     for rate in PEAK_RATE, NORMAL_RATE:
-        case[f"rwal@{rate // 1000}k"] = partial(measure_rwal, profile=profile, rate=rate)
+        case[f"rwal@{rate // 1000}k"] = partial(measure_rwal, profile=profile, rate=rate, arguments=[WARMUP])
         case[f"postgres@{rate // 1000}k"] = partial(measure_peer, profile=profile, rate=rate)
         case[f"minimal@{rate // 1000}k"] = partial(measure_peer, peer="minimal", profile=profile, rate=rate)
     return case
@@ -33,7 +34,7 @@ def build_rates_case() -> Case:
 
 
 def build_saturation_case() -> Case:
-    arguments = (*HIGH_RATE_ARGUMENTS, "--closed-loop=32000", "--threads=8", "--readers=4")
+    arguments = (*HIGH_RATE_ARGUMENTS, "--closed-loop=48000", "--threads=8", "--readers=4")
     case: Case = {
         f"rwal-{profile}": partial(measure_rwal, profile=profile, rate=0, seconds=4, arguments=arguments)
         for profile in ("flush-only", "reference")}
@@ -57,7 +58,7 @@ CASES: dict[str, Case] = {
         "rwal-no-polling": partial(measure_rwal, arguments=["--connections=8", "--set=poll_duration=0s"]),
         "valkey": partial(measure_peer, peer="valkey"),
     },
-    "tls": {"rwal": partial(measure_rwal, arguments=["--tls"])},
+    "tls": {"rwal": partial(measure_rwal, arguments=[WARMUP, "--tls"])},
     "tournament": build_tournament_case("reference"),
     "tournament-1": build_tournament_case("reference", "--connections=1"),
     "tournament-10000": build_tournament_case("reference", "--connections=10000"),

@@ -69,6 +69,10 @@ Result<void> validate_bench_options(const BenchOptions& options) {
   RWAL_RETURN_IF_ERROR(check_range("--min-records", payload.min_record_count, 1, payload.max_record_count));
   RWAL_RETURN_IF_ERROR(
       check_range("--record-size", payload.record_bytes, 1, kMaxPayloadBytes / payload.max_record_count));
+  if (options.warmup >= options.profile.duration) {
+    return make_error(ErrorCode::kInvalidArgument, "--warmup {} must be below --duration {}",
+                      format_duration(options.warmup), format_duration(options.profile.duration));
+  }
   const Duration min_interval = std::max(kMinTimelineInterval, options.profile.duration / kMaxTimelineLength);
   if (options.timeline_interval < min_interval) {
     return make_error(ErrorCode::kInvalidArgument, "--timeline-interval {} must be at least {}",

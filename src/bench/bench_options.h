@@ -20,6 +20,7 @@ struct BenchOptions {
   double light_writer_share = 0;
   double churn_rate = 0;
   Duration checkpoint_interval = std::chrono::seconds(2);  ///< Zero holds the checkpoint.
+  Duration warmup{};
   Duration timeline_interval = std::chrono::seconds(1);
 
   /// A short commit timeout does not apply to the calls that prepare and verify the run.

@@ -24,8 +24,8 @@ class BenchRun {
         client_(client),
         reader_(reader),
         generators_(generators),
-        statistics_(options.timeline_interval, options.timeout),
-        light_statistics_(options.timeline_interval, options.timeout),
+        statistics_(options.timeline_interval, options.timeout, options.warmup),
+        light_statistics_(options.timeline_interval, options.timeout, options.warmup),
         verifier_(reader.start_observing(clock_), writer_count) {}
 
   BenchSummary execute_run(const std::function<void()>& on_load_end) {

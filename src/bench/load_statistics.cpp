@@ -52,8 +52,9 @@ void GapTracker::close_oldest_bucket() {
   ++closed_count_;
 }
 
-LoadStatistics::LoadStatistics(Duration timeline_interval, Duration timeout)
-    : max_open_count_((timeout + kMaxRecordingDelay) / timeline_interval + 2),
+LoadStatistics::LoadStatistics(Duration timeline_interval, Duration timeout, Duration warmup)
+    : warmup_(warmup),
+      max_open_count_((timeout + kMaxRecordingDelay) / timeline_interval + 2),
       totals_{.timeline_interval = timeline_interval},
       confirmation_gaps_(timeline_interval) {}
 
@@ -79,7 +80,7 @@ void LoadStatistics::record_sample(const LoadSample& sample) {
   ++totals_.offered_count;
   totals_.max_outcome_latency = std::max(totals_.max_outcome_latency, outcome_latency);
   last_arrival_time_ = std::max(last_arrival_time_, sample.arrival_time);
-  latencies_.record_latency(latency);
+  if (sample.arrival_time >= warmup_) latencies_.record_latency(latency);
 
   const size_t index = extend_timeline(sample.arrival_time);
   const size_t closed_count = totals_.timeline.size() - open_histograms_.size();

@@ -66,8 +66,9 @@ class GapTracker {
 /// Aggregates samples. Only the timeline's rows grow with the length of the run. Not thread-safe.
 class LoadStatistics {
  public:
-  /// `timeout` bounds how long after its arrival a sample is recorded.
-  LoadStatistics(Duration timeline_interval, Duration timeout);
+  /// `timeout` bounds how long after its arrival a sample is recorded. The overall latency leaves out
+  /// arrivals before `warmup`.
+  LoadStatistics(Duration timeline_interval, Duration timeout, Duration warmup = {});
 
   void record_sample(const LoadSample& sample);
   /// `duration` is the time for which load was offered.
@@ -80,6 +81,7 @@ class LoadStatistics {
   /// Extends the timeline through `time`, and returns the index of its interval.
   size_t extend_timeline(Duration time);
 
+  Duration warmup_;
   size_t max_open_count_;
   LoadSummary totals_;
   Histogram latencies_;

@@ -50,6 +50,7 @@ class BenchCommand : public Command {
     options.add_flag("--json", prints_json_, "Print one JSON object");
     options.add_option("--timeline-interval", bench_.timeline_interval,
                        "Length of each interval of the JSON timeline");
+    options.add_option("--warmup", bench_.warmup, "Initial time that the overall latency leaves out");
     options.add_option("--start-rate", profile.start_rate, "Rate before the step or ramp to --rate");
     options.add_option("--start-duration", profile.start_duration, "Time at --start-rate");
     options.add_option("--ramp-duration", profile.ramp_duration, "Time from --start-rate to --rate");
