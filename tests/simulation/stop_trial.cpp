@@ -20,6 +20,8 @@ Hosts list_hosts(Cluster& cluster, bool selects_members) {
 }
 
 Hosts replace_member_disks(Cluster& cluster, void (SimulatedDisk::*replace)()) {
+  // The new revision fails any activation in transit, which could make a node with an intact disk a member.
+  cluster.world.etcd.overwrite_record(cluster.world.etcd.get_record());
   Hosts members = list_hosts(cluster, /*selects_members=*/true);
   for (NodeHost* member : members) {
     member->cut_power(cluster.world.random.draw_duration(1ms, 100ms));
