@@ -28,6 +28,7 @@ Result<void> LogStore::scrub_step() {
   if (segments_.empty() || scrub_index_ >= end_.batch_index) {
     scrub_index_ = {};
     lock.unlock();
+    RWAL_RETURN_IF_ERROR(repair_identity(files_, {log_id_, segment_bytes_}));
     RWAL_RETURN_IF_ERROR(scrub_snapshot());
     lock.lock();
   }

@@ -39,6 +39,12 @@ Result<Value> read_envelope(File& file, uint64_t offset, uint64_t size) {
   return decode_value<Value>(body.slice(sizeof kStorageFormatVersion));
 }
 
+std::string encode_identity_block(const StoreIdentity& identity) {
+  std::string block = encode_envelope(identity);
+  block.resize(kBlockBytes);
+  return block;
+}
+
 }  // namespace
 
 Result<std::optional<StoreIdentity>> read_identity(FileSystem& files) {
@@ -56,12 +62,21 @@ Result<std::optional<StoreIdentity>> read_identity(FileSystem& files) {
 }
 
 Result<void> write_identity(FileSystem& files, const StoreIdentity& identity) {
-  std::string block = encode_envelope(identity);
-  block.resize(kBlockBytes);
+  const std::string block = encode_identity_block(identity);
   RWAL_ASSIGN_OR_RETURN(const auto file, create_empty_file(files, kNewIdentityName));
   // No other node can repair this file, so it holds two copies.
   RWAL_RETURN_IF_ERROR(write_padded(*file, 0, block + block, 2 * kBlockBytes));
   return rename_durably(files, kNewIdentityName, kIdentityName);
+}
+
+Result<void> repair_identity(FileSystem& files, const StoreIdentity& identity) {
+  const std::string block = encode_identity_block(identity);
+  RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(kIdentityName));
+  for (uint64_t offset = 0; offset < 2 * kBlockBytes; offset += kBlockBytes) {
+    const auto copy = read_range(*file, offset, kBlockBytes);
+    if (!copy || copy->view() != block) RWAL_RETURN_IF_ERROR(write_padded(*file, offset, block, kBlockBytes));
+  }
+  return {};
 }
 
 Result<StoredSnapshot> read_newest_snapshot(FileSystem& files) {

@@ -19,6 +19,8 @@ struct StoreIdentity {
 Result<std::optional<StoreIdentity>> read_identity(FileSystem& files);
 /// Atomically creates or replaces the identity.
 Result<void> write_identity(FileSystem& files, const StoreIdentity& identity);
+/// Overwrites each stored copy that differs from `identity`. A torn write cannot damage the other copy.
+Result<void> repair_identity(FileSystem& files, const StoreIdentity& identity);
 
 struct StoredSnapshot {
   uint64_t save_count = 0;

@@ -65,6 +65,9 @@ NodeStatus NodeHost::get_status() const {
 bool NodeHost::is_log_intact() {
   if (!disk_.is_damaged()) return true;
   if (process_ == nullptr || disk_.has_deleted_file()) return false;
+  const std::string_view identity = disk_.get_files().get_bytes("identity");
+  if (identity.size() != 2 * kBlockBytes || !identity.ends_with(identity.substr(0, kBlockBytes)))
+    return false;
   MemoryFileSystem copy(0);
   copy.restore_image(disk_.get_files().save_image());
   TrimRecorder handler;

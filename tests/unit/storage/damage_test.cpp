@@ -187,6 +187,17 @@ TEST_F(DamageTest, ScrubRestoresDeletedIdentityAndSnapshots) {
   expect_recovery();
 }
 
+TEST_F(DamageTest, ScrubRewritesEitherCopyOfIdentityOnFullFileSystem) {
+  ASSERT_TRUE(append_through(2));
+  files.set_capacity(files.get_total_bytes());
+  const std::string expected = files.get_bytes("identity");
+  for (const uint64_t offset : {uint64_t{0}, uint64_t{kBlockBytes}}) {
+    files.get_bytes("identity")[offset] ^= 1;
+    scrub_log();
+    EXPECT_EQ(files.get_bytes("identity"), expected) << "offset=" << offset;
+  }
+}
+
 TEST_F(DamageTest, NeedsOneIntactCopyOfIdentity) {
   ASSERT_TRUE(append_through(2));
   files.get_bytes("identity").front() ^= 1;
