@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "simulation/context.h"
 #include "unit/archive/memory_object_store.h"
 
@@ -12,8 +14,9 @@ class SimulatedObjectStore final : public MemoryObjectStore {
 
   Result<void> put_object(const std::string& key, std::string_view bytes) override {
     RWAL_RETURN_IF_ERROR(check_availability());
-    require(MemoryObjectStore::put_object(key, bytes).has_value(), "archive: key={} got different bytes",
-            key);
+    const Result<void> result = MemoryObjectStore::put_object(key, bytes);
+    require(result || lost_history_keys_.contains(key), "archive: key={} got different bytes", key);
+    RWAL_RETURN_IF_ERROR(result);
     return check_availability();
   }
 
@@ -31,6 +34,12 @@ class SimulatedObjectStore final : public MemoryObjectStore {
   /// A zero `duration` ends the outage.
   void set_outage(Duration duration) { outage_end_ = context_.get_time() + duration; }
 
+  /// A log that has lost commits may conflict with the existing objects. Such an upload fails.
+  void accept_lost_commits() {
+    const std::vector<std::string> keys = MemoryObjectStore::list_keys("", "", SIZE_MAX).value();
+    lost_history_keys_.insert(keys.begin(), keys.end());
+  }
+
  private:
   Result<void> check_availability() {
     if (context_.get_time() >= outage_end_ || context_.random.draw_bool(0.4)) return {};
@@ -39,6 +48,7 @@ class SimulatedObjectStore final : public MemoryObjectStore {
 
   Context& context_;
   TimePoint outage_end_;
+  std::set<std::string> lost_history_keys_;
 };
 
 }  // namespace rwal::simulation
