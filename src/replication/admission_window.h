@@ -15,17 +15,20 @@ class AdmissionWindow {
         min_bytes_(std::min(256 * kKiB, max_bytes_ / 4)),
         bytes_(max_bytes_ / 4) {}
 
-  /// Reports that a batch was committed `latency` after it was formed, and that `uncommitted_bytes` were
-  /// then waiting, the batch included.
-  void record_latency(uint64_t uncommitted_bytes, Duration latency) {
-    // With a larger window, later batches can have shared this batch's flush.
-    const bool was_queue_short = std::max(uncommitted_bytes, bytes_) <= 2 * min_bytes_;
+  /// Reports that a batch was committed `latency` after it was formed. The window then had `window_bytes`,
+  /// and `uncommitted_bytes` were waiting, the batch included.
+  void record_latency(uint64_t window_bytes, uint64_t uncommitted_bytes, Duration latency) {
+    const bool was_queue_short = std::max(window_bytes, bytes_) <= 2 * min_bytes_;
     base_latency_ = std::min(latency, was_queue_short ? kMaxBaseLatency : base_latency_);
     const Duration target = kTargetQueueTime + 2 * base_latency_;
-    const double scale = to_seconds(target) / to_seconds(std::max(latency, kMinLatency));
-    const uint64_t estimate = std::clamp(
-        static_cast<uint64_t>(static_cast<double>(uncommitted_bytes) * scale), min_bytes_, max_bytes_);
-    bytes_ = latency > target ? std::min(bytes_, estimate) : std::max(bytes_, estimate);
+    const auto scale_bytes = [&](uint64_t byte_count) {
+      const double scale = to_seconds(target) / to_seconds(std::max(latency, kMinLatency));
+      return std::clamp(static_cast<uint64_t>(static_cast<double>(byte_count) * scale), min_bytes_,
+                        max_bytes_);
+    };
+    // A late batch may have shared its flush with a whole window of later ones.
+    bytes_ = latency > target ? std::min(bytes_, scale_bytes(window_bytes))
+                              : std::max(bytes_, scale_bytes(uncommitted_bytes));
   }
 
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }

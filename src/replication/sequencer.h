@@ -51,6 +51,7 @@ class Sequencer {
     BatchIndex index;
     uint64_t byte_count;
     uint64_t commit_count;
+    uint64_t window_bytes;
     uint64_t uncommitted_bytes;
     TimePoint arrival_time;
     TimePoint seal_time;

@@ -46,7 +46,7 @@ std::pair<Duration, double> saturate_window(Duration base_latency, double bandwi
   for (int round = 0; round < 200; ++round) {
     latency = base_latency +
               Duration(static_cast<int64_t>(1e9 * static_cast<double>(window.get_bytes()) / bandwidth));
-    window.record_latency(window.get_bytes(), latency);
+    window.record_latency(window.get_bytes(), window.get_bytes(), latency);
   }
   return {latency, static_cast<double>(window.get_bytes()) / to_seconds(latency)};
 }
@@ -55,6 +55,19 @@ TEST(AdmissionWindowTest, BoundsTheDrainTimeOfALowBandwidthDisk) {
   const auto [latency, rate] = saturate_window(microseconds(1000), 100e6);
   EXPECT_LT(latency, milliseconds(30));
   EXPECT_GT(rate, 90e6);
+}
+
+TEST(AdmissionWindowTest, StaysSteadyWhenAWholeWindowSharesOneFlush) {
+  AdmissionWindow window(4 * kGiB);
+  for (int round = 0; round < 50; ++round) {
+    const uint64_t window_bytes = window.get_bytes();
+    const Duration latency = microseconds(500 + window_bytes / 100);  // 100 MB/s.
+    for (uint64_t byte_count = 64 * kKiB; byte_count <= window_bytes; byte_count += 64 * kKiB) {
+      window.record_latency(window_bytes, byte_count, latency);
+    }
+    ASSERT_GT(window.get_bytes(), kMiB);
+    ASSERT_LT(window.get_bytes(), 3 * kMiB);
+  }
 }
 
 TEST(AdmissionWindowTest, GrowsForAHighLatencyDisk) {
