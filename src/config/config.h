@@ -35,7 +35,6 @@ struct ClusterConfig {
   uint64_t log_budget = 4'000'000'000;
   uint64_t max_commit_bytes = kMiB;
   uint64_t max_connections = 16384;
-  uint64_t standby_count = 1;
   uint64_t network_threads = 0;  ///< 0 derives the count from the number of cores.
   Duration poll_duration = std::chrono::microseconds(200);
   Duration failure_timeout = std::chrono::milliseconds(250);

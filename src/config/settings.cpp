@@ -110,7 +110,6 @@ std::vector<Setting> bind_cluster_settings(ClusterConfig& config, const path& ba
       bind_size("log_budget", config.log_budget, 256 * kMiB, 1024 * kGiB),
       bind_size("max_commit_bytes", config.max_commit_bytes, 1, kMaxCommitBytesLimit),
       bind_integer("max_connections", config.max_connections, 1, 1'000'000),
-      bind_integer("standby_count", config.standby_count, 1, 2),
       bind_integer("network_threads", config.network_threads, 0, 256),
       bind_duration("poll_duration", config.poll_duration, 0ms, 10ms),
       bind_duration("failure_timeout", config.failure_timeout, 10ms, 1h),

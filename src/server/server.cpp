@@ -72,7 +72,6 @@ NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& n
                       .unix_time_offset = std::chrono::system_clock::now().time_since_epoch() -
                                           Clock::now().time_since_epoch(),
                       .failure_timeout = config.failure_timeout,
-                      .standby_count = config.standby_count,
                       .log_budget = config.log_budget,
                       .max_commit_bytes = config.max_commit_bytes,
                       .allows_benchmark = config.allow_benchmark,

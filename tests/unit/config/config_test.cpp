@@ -54,10 +54,10 @@ TEST(ConfigTest, OverrideReplacesValuesAndLists) {
 TEST(ConfigTest, EditedTextKeepsValuesAsData) {
   const std::string url = "file:///a\"\nallow_benchmark = true\n#\\ é=";
   const std::string text =
-      edit_config(append_node_table(""), {"archive_url=" + url, "standby_count=2"}).value();
+      edit_config(append_node_table(""), {"archive_url=" + url, "network_threads=2"}).value();
   const ClusterConfig config = parse_config(text, kPath).value();
   EXPECT_EQ(config.archive_url, url);
-  EXPECT_EQ(config.standby_count, 2U);
+  EXPECT_EQ(config.network_threads, 2U);
   EXPECT_FALSE(config.allow_benchmark);
 }
 
@@ -68,8 +68,8 @@ TEST(ConfigTest, ErrorNamesKeyValueAndLimit) {
       {"log_budget = 1.5", "log_budget: the value is not"},
       {"\nlog_budget = 4GB", "cluster.toml: invalid TOML at line 2"},
       {"max_commit_bytes = 4194305", "max_commit_bytes: 4194305 is outside the range 1B to 4MiB"},
-      {"standby_count = 0", "standby_count: 0 is outside the range 1 to 2"},
-      {"standby_count = 3", "standby_count: 3 is outside"},
+      {"max_connections = 0", "max_connections: 0 is outside the range 1 to 1000000"},
+      {"network_threads = 257", "network_threads: 257 is outside"},
       {"failure_timeout = 250", "failure_timeout: \"250\" is not a duration"},
       {"allow_benchmark = 'yes'", "allow_benchmark: \"yes\" is not true or false"},
       {"log_name = 'a/b'", "log_name: name \"a/b\""},
@@ -90,7 +90,7 @@ TEST(ConfigTest, ErrorNamesKeyValueAndLimit) {
 }
 
 TEST(ConfigTest, ErrorNamesInvalidOverride) {
-  for (const std::string assignment : {"log_budget", "unknown=1", "standby_count=x", "nodes.n1.rack="}) {
+  for (const std::string assignment : {"log_budget", "unknown=1", "network_threads=x", "nodes.n1.rack="}) {
     EXPECT_THAT(get_error_message(append_node_table(""), {assignment}), HasSubstr("--set " + assignment));
   }
 }
