@@ -18,6 +18,12 @@ bool is_in_history(const LogPosition& position, std::span<const EpochBoundary> h
   return next != history.begin() && std::prev(next)->epoch == position.epoch;
 }
 
+/// Until a truncation completes, the store lists ends of discarded batches. A trim must never select one.
+void remove_segment_ends_after(const LogPosition& durable_end, StorageState& storage) {
+  std::vector<LogPosition>& ends = storage.segment_ends;
+  while (!ends.empty() && ends.back().batch_index > durable_end.batch_index) ends.pop_back();
+}
+
 }  // namespace
 
 Result<void> LocalLog::restore_snapshot(const Snapshot& snapshot) {
@@ -72,6 +78,7 @@ Result<void> LocalLog::truncate_to_match(std::span<const EpochBoundary> history)
                old_end_index);
   ++truncation_count_;
   durable_end_ = select_earlier(durable_end_, end_);
+  remove_segment_ends_after(durable_end_, storage_);
   disk_.submit_command(TruncateLog{end_});
   commands_until_truncated_ = disk_.get_pending_count();
   return {};
@@ -94,6 +101,7 @@ void LocalLog::handle_storage_progress(uint64_t command_count, StorageState stor
   storage_ = std::move(storage);
   commands_until_truncated_ = subtract_saturating(commands_until_truncated_, command_count);
   if (commands_until_truncated_ == 0) durable_end_ = storage_.durable_end;
+  remove_segment_ends_after(durable_end_, storage_);
   evict_batches();
 }
 
