@@ -1,24 +1,12 @@
 #include <gtest/gtest.h>
 
 #include "replication/node_components.h"
+#include "unit/replication/null_environment.h"
 
 namespace rwal {
 namespace {
 
-class NullEnvironment : public Network, public StoragePort, public NodeObserver {
-  ConnectionId connect(const std::string& /*address*/) override { return 1; }
-  void send_with_priority(ConnectionId /*connection*/, const Message& /*message*/,
-                          SendPriority /*priority*/) override {}
-  void close(ConnectionId /*connection*/) override {}
-  void submit_command(StorageCommand /*command*/) override {}
-  void read_batches(uint64_t /*read_id*/, const ReadRequest& /*request*/) override {}
-  void repair_range(const DamagedRange& /*range*/, std::vector<Batch> /*batches*/) override {}
-  void log_event(Severity /*severity*/, std::string_view /*message*/) override {}
-  void record_committed_batch(uint64_t /*byte_count*/, uint64_t /*commit_count*/,
-                              Duration /*latency*/) override {}
-};
-
-class EpochChangeTest : public testing::Test, public MetadataPort {
+class EpochChangeTest : public testing::Test, public NullEnvironment {
  protected:
   void read_record(uint64_t request_id) override { read_id_ = request_id; }
   void swap_record(uint64_t /*request_id*/, int64_t /*expected_revision*/,
@@ -38,8 +26,7 @@ class EpochChangeTest : public testing::Test, public MetadataPort {
     propose_epoch(std::nullopt);
   }
 
-  NullEnvironment environment_;
-  NodeComponents node_{{.node = "n1"}, {environment_, environment_, *this, environment_}};
+  NodeComponents node_{{.node = "n1"}, {*this, *this, *this, *this}};
   EpochRecord record_{.reserved_epoch = Epoch{1}};
   uint64_t read_id_ = 0;
 };
