@@ -39,18 +39,41 @@ profile is flat: `memmove` 12%, allocation about 15%, nothing else above 5%.
 | `convergence` | A damaged segment began before the trim position. Peers had recycled that prefix, so the repair never finished. | A repair starts at the trim position. |
 | `convergence` | A flipped bit in the newest snapshot stayed unrepaired on an idle log. | The scrub verifies and rewrites it. |
 | `progress` | Control records without commits were never archived. With their padding they filled a standby, and `log_full` was permanent. | They are uploaded once they could fill a segment. |
+| `storage`, seeds 101291 and 108121 | Nothing rewrote a damaged copy of the identity, so a later bit flip in the other copy kept the node from starting. | The scrub overwrites a damaged copy, and convergence requires it. |
+| `retention`, seed 183558 | While its truncation was pending, a full follower reported the end of a segment in its discarded suffix. The primary committed a trim at that position, which was not in the log and had an unreleased lsn. | `LocalLog` omits segment ends above its durable end. |
 
 The first fix was incomplete and 9,000 seeds did not show it: the store still zeroed the sealed segment, and the cluster then
 repaired it from a peer. The reduced test in `store_damage_test.cpp` found that. Repair hides damage that the store itself causes, so
 the simulator now fails if a disk that no fault has damaged reports damage. Damage that spreads on a damaged disk remains undetected.
 
-Four failures were errors in the simulator:
+Six failures were errors in the simulator:
 
 - A spare appended batches that were in transit when a stop trial began. Only the nodes that must stop are now checked.
 - The fault injector replaced a disk image after healing, so a stop trial restored a disk that was not old.
 - The reading consumer had not registered before a second consumer released its commits.
 - A deleted, unused segment counted as restored before the store had noticed. The store then flushed to the unlinked file. The
   window is real, and is the same as for a deleted current segment: it lasts until the next scrub step.
+- Seed 107360: an activation reached etcd after a stop trial had erased the previous members. A node with an intact log became a
+  member, so no node had to stop. The trial now first increments the record's revision, which fails swaps in transit.
+- Seed 126538: a stop trial rolled both members back past an archived batch, and their new history reused that object's key. The
+  object store refused the upload, as it must. Only objects from before such a rollback may now conflict, and the node gets the error.
+
+## 100,000 seeds
+
+Seeds 100,001 to 200,000 all passed at commit f190aca, in ten runs of 10,000. They averaged 258 confirmed commits and
+3.9 epoch changes. Earlier runs of the same range found the failures that name a seed above, so this is not an independent sample.
+The trim bug occurred once in about 85,000 seeds; bugs of that frequency may remain.
+
+| Rarest events | Count |
+|---|---|
+| `stop.committed_batch_missing` | 1,556 |
+| `stop.committed_batch_truncation` | 1,654 |
+| `stop.log_before_epoch_start` | 2,029 |
+| `stop.other_log_id` | 2,030 |
+| `stop.epoch_above_reserved` | 2,034 |
+| `store.tail_damage` | 4,941 |
+| `store.repair` | 8,264 |
+| `read.trimmed` | 9,772 |
 
 ## Not covered
 
