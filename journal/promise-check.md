@@ -1,7 +1,7 @@
 # The independent promise check
 
 The recorder, checker and fault driver in `tests/promises` were written from the design, the docs and the public headers, by a
-model that had written none of the system and did not read the other checkers. `docs/guarantees.md` has the passing runs.
+model that had written none of the system and did not read the other checkers. `docs/guarantees.md` has the latest run of each kind.
 
 ## Design
 
@@ -49,3 +49,57 @@ shared its machine (load average 11), and the later ones did not. An ASan run be
   The network is the likely limit, but it was not measured on that link.
 - Under TSan, on an otherwise idle machine and after the third fix, 1,474 outcomes were 250-449 ms late. The instrumented build was overloaded (39% refused),
   which is the likely cause. The tolerance was not raised. An earlier TSan run was ended after its 200 faults, before its history was checked.
+
+## Runs before the rewrite of the transport, flush path and intake
+
+| Run | Commit | Faults | Confirmed | Worst timeout overrun | Violations |
+|---|---|---|---|---|---|
+| One machine, seeds 1 and 10 | `0c16237` | 2,007 | 22,349,230 | 58 ms | none |
+| One machine, seed 30 | `2acf0dc` | 1,002 | 13,901,360 | 109 ms | none |
+| TSan | shortly before `2acf0dc`, with its change | 201 | 1,096,620 | 449 ms | `late_outcome` |
+| ASan and UBSan | `657b20c` and the archive outage fix | 202 | 759,503 | 48 ms | none |
+| Separate machines | `657b20c` | 104 | 33,529,608 | 18 ms | none |
+
+The median and worst gaps were 348 and 387 ms for the primary (5 trials), 455 and 550 ms with etcd's leader (12), and 2.5 and 2.9 s for all machines (3).
+
+## Runs after the rewrite
+
+Another model that had written none of the system repeated the check, with the recorder, checker and limits unchanged. This is every run.
+The one-machine run was repeated because `src/` changed.
+
+| Run | Commit | Faults | Confirmed | Worst timeout overrun | Violations |
+|---|---|---|---|---|---|
+| One overloaded machine, seed 1 | `f854e2e` | at least 1,000 | 34,875,239 | 1,061 ms | `incomplete_run`, `late_outcome` |
+| One machine, seed 40 | `f854e2e` | 1,003 | 11,340,324 | 65 ms | none |
+| One machine, seed 50 | `f854e2e` | 1,005 | 10,784,552 | 59 ms | none |
+| Separate machines | `f854e2e` | 120 | 26,550,807 | 12 ms | none |
+| TSan | `061831d` | 202 | 662,682 | 180 ms | none |
+| ASan and UBSan | `061831d` | 202 | 600,004 | 25 ms | none |
+| One machine, seed 1 | `061831d` | 1,003 | 12,757,215 | 94 ms | none |
+| One machine, seed 60 | `0f674e8` | 1,003 | 11,791,293 | 76 ms | none |
+| One machine, seed 70 | `fd677b3` | 1,002 | 11,408,504 | 46 ms | none |
+
+The commits before `f190aca` could commit a trim at a truncated batch. The simulator found that bug, and none of these runs did.
+
+**The failed run** started together with seeds 40 and 50, but shared its 8 cores with builds and simulations, at a load average of 27-83.
+`nice -n -15` did not give it enough CPU; the kernel had autogroup scheduling enabled, under which a nice value applies only within one session ID.
+It took 22 minutes instead of 4. The recorders accumulated 6.3 million unknown outcomes, against 0.1-0.2 million in the other runs, and one was seen
+resolving about 4,000/s, so both exceeded the final timeout of 300 s. 75,038 of 65 million outcomes were late.
+
+The killed recorders left incomplete histories, for which the checker also reports `lost`, `never_submitted` and `unresolved`. The reference readers
+had advanced steadily, but only to lsn 12.1 million of 19.1 and 12.8 million of 18.2, and the open streams had no end events. As a diagnosis, the events above
+those lsns were removed and the end events added. That left `late_outcome`, `unresolved`, and `outcome_count` for the removed outcomes; 23.3 million confirmed
+commits violated no other rule. The other 11.6 million are unchecked.
+
+**Gaps above 1 s on separate machines**, apart from the 40 s in which the disks were scanned and three restarts of all machines that took 2.4-2.9 s:
+
+| Gap | Fault | From the logs |
+|---|---|---|
+| 1.2 s | Power loss on the primary | The new standby had been partitioned until 1.2 s earlier. One epoch was abandoned, and the next took 0.5 s to activate. |
+| 1.4 s | One-way partition of the primary and etcd's leader | etcd had a split vote. The new standby had restarted 2 s earlier, and activation took 0.3 s. |
+| 1.2 s | One-way partition of the standby | The epoch was reserved after 0.7 s, and took 0.6 s to activate with the node from the previous row's partition. |
+| 4.3 s | Power loss on the primary | The spare had just had a partition and a slow disk. It had not become the standby after 3 s, when the next fault partitioned it. |
+| 5.1 s | Power loss on all, for 1.5 s | The primary started 2.3 s after the others, and its etcd member lost its leader twice. The cause is not known. |
+
+Catch-up is the likely cause of the slow activations, but the lag at those times was not recorded. After the run, without load, a plain TCP connection carried
+165 MB/s on one link and 65 MB/s on another, and a spare caught up 620 MB at about 205 MB/s over the first. Each was measured once.
