@@ -56,6 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close_socket(const Error& reason);
   /// Like `close_socket`. On an accepted connection, first logs `reason` and queues `ConnectionRejected`.
   void reject(const Error& reason);
+  /// Calls `reject` on the owner thread, after a pending `start_accepted`: nothing can be sent before that.
+  void post_rejection(const Error& reason);
 
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }

@@ -153,6 +153,10 @@ void Connection::reject(const Error& reason) {
   close_socket(reason);
 }
 
+void Connection::post_rejection(const Error& reason) {
+  owner_.post_task([self = shared_from_this(), reason] { self->reject(reason); });
+}
+
 void Connection::close_accounts() {
   partial_frame_account_.close();
   unsent_account_.close();

@@ -23,9 +23,9 @@ void ConnectionTable::add_accepted(const std::shared_ptr<Connection>& connection
     return;
   const auto oldest = connections_.at(unidentified_ids_.extract(unidentified_ids_.begin()).value());
   lock.unlock();
-  oldest->reject(format_error(ErrorCode::kOverloaded,
-                              "no message arrived, and the node is at max_connections={}",
-                              limits_.max_connections));
+  oldest->post_rejection(format_error(ErrorCode::kOverloaded,
+                                      "no message arrived, and the node is at max_connections={}",
+                                      limits_.max_connections));
 }
 
 Result<void> ConnectionTable::identify_connection(ConnectionId id, bool is_client) {
