@@ -17,3 +17,5 @@ at any file operation, and the code reads top to bottom.
 
 Control work (policy, heartbeats, archive, repair) runs only after a group of events that held something other than
 commits, batches and acknowledgments.
+
+Measurement later reversed the threading choice: see commit-latency.md.
