@@ -103,3 +103,8 @@ commits violated no other rule. The other 11.6 million are unchecked.
 
 Catch-up is the likely cause of the slow activations, but the lag at those times was not recorded. After the run, without load, a plain TCP connection carried
 165 MB/s on one link and 65 MB/s on another, and a spare caught up 620 MB at about 205 MB/s over the first. Each was measured once.
+
+## Open: late outcomes on 7ee76fe
+
+A run of 1,003 faults on an otherwise idle 8-core machine failed: 54 outcomes broke `late_outcome`, up to 274 ms after their
+timeout. No other rule was violated. The cause is not known.
