@@ -50,9 +50,9 @@ typedef Epoch {
   byte primary;
   byte predecessor;                /* the active epoch in the record that the candidate swapped */
   byte fenced, fenced_continuous;  /* the fence replies that step 3 uses */
-  byte standbys;                   /* the nodes whose acknowledgments the leader counts */
+  byte standby_bit;                /* the node whose acknowledgments the leader counts */
   byte acked[REPLICA_COUNT];
-  byte proposed_standbys;          /* of the activation request; 0 until it is sent */
+  byte proposed_standby_bit;       /* of the activation request; 0 until it is sent */
   byte joined;
   byte restarted;                  /* nodes restarted since they joined this epoch */
   bool is_active;
@@ -81,10 +81,10 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
 #define E(n) node[n].fence_epoch
 #define OWN(n) epoch[E(n)]
 #define OLD(n) epoch[OWN(n).predecessor]
-#define IS_MEMBER(e, n) (e != 0 && (epoch[e].primary == n || HAS(epoch[e].proposed_standbys, n)))
+#define IS_MEMBER(e, n) (e != 0 && (epoch[e].primary == n || HAS(epoch[e].proposed_standby_bit, n)))
 
-/* A (primary, standby) pair is fenced by one continuous member, or by both members. */
-#define IS_PAIR_FENCED(n, s) (!HAS(OLD(n).proposed_standbys, s) \
+/* The (primary, standby) pair is fenced by one continuous member, or by both members. */
+#define IS_PAIR_FENCED(n, s) (!HAS(OLD(n).proposed_standby_bit, s) \
   || HAS(OWN(n).fenced_continuous, s) || HAS(OWN(n).fenced_continuous, OLD(n).primary) \
   || (HAS(OWN(n).fenced, s) && HAS(OWN(n).fenced, OLD(n).primary)))
 #define IS_FENCING(n) (node[n].is_leading && OWN(n).length == 0)
@@ -95,9 +95,9 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
 #define CAN_START(n) (IS_SELECTED(n) && (!ENDS_BEFORE_START(n) || bug == BUG_SELECT_LOG_BEFORE_START))
 #define CAN_STOP(n) \
   (IS_SELECTED(n) && (ENDS_BEFORE_START(n) || LACKS_COMMIT_OF(n, left) || LACKS_COMMIT_OF(n, right)))
-#define IS_SYNCED(n, s) (!HAS(OWN(n).standbys, s) || OWN(n).acked[s] >= OWN(n).start_length \
+#define IS_SYNCED(n, s) (!HAS(OWN(n).standby_bit, s) || OWN(n).acked[s] >= OWN(n).start_length \
   || bug == BUG_ACTIVATE_BEFORE_SYNC)
-#define IS_ACK_DUE(n) (node[n].is_following && HAS(OWN(n).standbys, n) && OWN(n).acked[n] < node[n].length)
+#define IS_ACK_DUE(n) (node[n].is_following && HAS(OWN(n).standby_bit, n) && OWN(n).acked[n] < node[n].length)
 
 #define check_confirmed_prefix(e) \
   for (i : 1 .. confirmed_length) { \
@@ -131,9 +131,9 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
   if \
   :: node[n].is_leading -> \
        clear_fence_replies(n); \
-       OWN(n).standbys = 0; OWN(n).acked[0] = 0; OWN(n).acked[1] = 0; OWN(n).acked[2] = 0; \
+       OWN(n).standby_bit = 0; OWN(n).acked[0] = 0; OWN(n).acked[1] = 0; OWN(n).acked[2] = 0; \
        if \
-       :: OWN(n).proposed_standbys == 0 -> OWN(n).joined = 0; OWN(n).restarted = 0 \
+       :: OWN(n).proposed_standby_bit == 0 -> OWN(n).joined = 0; OWN(n).restarted = 0 \
        :: else \
        fi \
   :: else \
@@ -159,10 +159,10 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
   for (i : 0 .. MAX_LENGTH - 1) { OWN(n).stream[i] = node[n].log[i] } \
   OWN(n).length = node[n].length
 
-#define start_epoch(n, standby_mask) \
+#define start_epoch(n, standby) \
   append_entry(n, 0); \
   OWN(n).start_length = OWN(n).length; \
-  OWN(n).standbys = standby_mask; \
+  OWN(n).standby_bit = BIT(standby); \
   OWN(n).joined = BIT(n); \
   clear_fence_replies(n)
 
@@ -187,15 +187,15 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
 #define PEER_STEPS(n, peer) \
   :: d_step { IS_FENCING(n) && IS_MEMBER(OWN(n).predecessor, peer) && E(peer) <= E(n) -> \
        raise_fence(peer, E(n)); record_fence_reply(n, peer); skip } \
-  :: d_step { CAN_START(n) -> start_epoch(n, BIT(peer)) } \
-  :: d_step { node[n].is_leading && !node[n].is_primary && HAS(OWN(n).standbys, peer) && IS_SYNCED(n, peer) \
-              && (OWN(n).is_active || (bug == BUG_CONFIRM_BEFORE_ACTIVATION && OWN(n).proposed_standbys)) -> \
+  :: d_step { CAN_START(n) -> start_epoch(n, peer) } \
+  :: d_step { node[n].is_leading && !node[n].is_primary && HAS(OWN(n).standby_bit, peer) && IS_SYNCED(n, peer) \
+              && (OWN(n).is_active || (bug == BUG_CONFIRM_BEFORE_ACTIVATION && OWN(n).proposed_standby_bit)) -> \
        node[n].is_primary = true; k = OWN(n).start_length; confirm_entries(n, peer); skip } \
-  :: d_step { node[n].is_primary && HAS(OWN(n).standbys, peer) \
+  :: d_step { node[n].is_primary && HAS(OWN(n).standby_bit, peer) \
               && REPLICATED_LENGTH(n, peer) > OWN(n).commit_length -> \
        k = REPLICATED_LENGTH(n, peer); confirm_entries(n, peer); skip } \
   :: d_step { bug == BUG_CHANGE_STANDBY_AFTER_REQUEST && node[n].is_leading && !node[n].is_primary \
-              && OWN(n).proposed_standbys != 0 -> OWN(n).standbys = BIT(peer) }
+              && OWN(n).proposed_standby_bit != 0 -> OWN(n).standby_bit = BIT(peer) }
 
 /* Node n truncates to its common prefix with stream e and starts to follow it, or stops. */
 #define FOLLOW_STEP(n, e) \
@@ -210,7 +210,7 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
        :: else -> \
             check(keeps_known_commits, k >= node[n].commit_length); \
             node[n].is_following = true; \
-            epoch[e].joined = epoch[e].joined | (epoch[e].standbys & BIT(n)); \
+            epoch[e].joined = epoch[e].joined | (epoch[e].standby_bit & BIT(n)); \
             truncate_log(n) \
        fi; skip }
 
@@ -232,14 +232,12 @@ end:
 #if MAX_EPOCH >= 4
   FOLLOW_STEP(n, 4)
 #endif
-  /* Start an epoch with two standbys. */
-  :: d_step { MAX_STANDBYS > 1 && CAN_START(n) -> start_epoch(n, BIT(left) | BIT(right)) }
   /* Stop instead of starting the epoch. */
   :: d_step { CAN_STOP(n) -> check_stop() }
   /* Send the activation request. */
-  :: d_step { node[n].is_leading && OWN(n).length > 0 && OWN(n).proposed_standbys == 0 &&
+  :: d_step { node[n].is_leading && OWN(n).length > 0 && OWN(n).proposed_standby_bit == 0 &&
               node[n].durable_length >= OWN(n).start_length && IS_SYNCED(n, left) && IS_SYNCED(n, right) ->
-       OWN(n).proposed_standbys = OWN(n).standbys }
+       OWN(n).proposed_standby_bit = OWN(n).standby_bit }
   /* Append a commit or, before the activation, a control record. */
   :: d_step { node[n].is_leading && OWN(n).length > 0 && append_count < MAX_APPENDS ->
        append_count++; append_entry(n, append_count) }
@@ -278,7 +276,7 @@ end:
 
 /* An activation request lands at any later time, also after its sender was fenced or restarted. */
 #define ACTIVATE_STEP(e, is_allowed) \
-  :: d_step { is_allowed && e > active_epoch && epoch[e].proposed_standbys != 0 -> \
+  :: d_step { is_allowed && e > active_epoch && epoch[e].proposed_standby_bit != 0 -> \
        for (i : 1 .. epoch[active_epoch].start_length) { \
          check(keeps_earlier_epochs, epoch[e].stream[i - 1] == epoch[active_epoch].stream[i - 1]) } \
        active_epoch = e; \
@@ -301,11 +299,11 @@ init {
     d_step {
       reserved_epoch = 1; active_epoch = 1;
       E(0) = 1; E(1) = 1; E(2) = 1;
-      start_epoch(0, BIT(1));
+      start_epoch(0, 1);
       node[0].durable_length = 1; node[0].is_leading = true; node[0].is_primary = true;
       node[1].log[0] = 8; node[1].length = 1; node[1].durable_length = 1; node[1].is_following = true;
       epoch[1].acked[1] = 1; epoch[1].joined = BIT(0) | BIT(1);
-      epoch[1].proposed_standbys = BIT(1); epoch[1].is_active = true;
+      epoch[1].proposed_standby_bit = BIT(1); epoch[1].is_active = true;
       k = 1; confirm_entries(0, 1); serve_readers(1, 1); skip
     }
 #endif

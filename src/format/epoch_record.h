@@ -20,9 +20,11 @@ struct ActiveEpoch {
   Epoch epoch;
   BatchIndex start_batch_index;
   Member primary;
-  /// Empty only after `rwal recover` or `rwal restore`: the log of `primary.node` alone is then selected.
+  /// One member, or none after `rwal recover` or `rwal restore`: the log of `primary.node` alone is then
+  /// selected.
   std::vector<Member> standbys;
 
+  [[nodiscard]] const Member& get_standby() const { return standbys.at(0); }
   [[nodiscard]] const Member* find_member(const std::string& node) const {
     for (const Member& standby : standbys) {
       if (standby.node == node) return &standby;

@@ -44,6 +44,10 @@ ActiveEpoch decode_active_epoch(const json& value) {
                      .start_batch_index = {value.at("start_batch_index").get<uint64_t>()},
                      .primary = decode_member(value.at("primary"))};
   for (const json& standby : value.at("standbys")) active.standbys.push_back(decode_member(standby));
+  if (active.standbys.size() > 1) {
+    throw std::length_error(
+        fmt::format("standbys has {} members, expected at most 1", active.standbys.size()));
+  }
   return active;
 }
 

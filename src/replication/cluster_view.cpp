@@ -109,13 +109,11 @@ bool ClusterView::has_foreign_epoch_change() const {
 }
 
 bool ClusterView::can_fail_over() const {
-  const std::vector<Member>& standbys = self_.state.active->standbys;
-  return std::all_of(standbys.begin(), standbys.end(), [&](const Member& member) {
-    const NodeView* standby = find_node(member.node);
-    return standby != nullptr && standby->member == member && has_fitness(*standby, Fitness::kHealthy) &&
-           !rank_partners(*standby, Fitness::kHealthy, self_.member.node).empty() &&
-           !rank_partners(self_, Fitness::kHealthy, member.node).empty();
-  });
+  const Member& member = self_.state.active->get_standby();
+  const NodeView* standby = find_node(member.node);
+  return standby != nullptr && standby->member == member && has_fitness(*standby, Fitness::kHealthy) &&
+         !rank_partners(*standby, Fitness::kHealthy, self_.member.node).empty() &&
+         !rank_partners(self_, Fitness::kHealthy, member.node).empty();
 }
 
 bool ClusterView::is_continuous(const NodeView& node) const {

@@ -142,7 +142,7 @@ void EpochChange::select_log() {
   if (const auto result = check_selected_log(); !result) return replica_.stop_node(result.error().message);
   attempt_->step = Step::kSynchronize;
   attempt_->progress_time = context_.now;
-  replica_.lead_epoch(attempt_->record.reserved_epoch, attempt_->plan.standbys, attempt_->plan.cause);
+  replica_.lead_epoch(attempt_->record.reserved_epoch, attempt_->plan.standby, attempt_->plan.cause);
 }
 
 Result<void> EpochChange::check_selected_log() const {
@@ -173,7 +173,7 @@ Result<void> EpochChange::check_selected_log() const {
 // The end of step 4.
 void EpochChange::activate_if_synchronized() {
   const Shipper& shipper = *replica_.find_shipper();
-  const BatchIndex index = shipper.get_synchronized_index();
+  const BatchIndex index = shipper.get_replicated_index();
   if (index >= shipper.get_epoch().start_batch_index) {
     attempt_->step = Step::kActivate;
     request_activation();
@@ -207,12 +207,11 @@ std::string EpochChange::find_obstacle() const {
   if (!replica_.is_running()) return "this node has stopped";
   if (replica_.get_fence() > epoch) return "a later epoch has fenced this node";
   if (is_request_pending_) return {};
-  for (const Member& standby : attempt_->plan.standbys) {
-    const Peer* peer = peers_.find_connected_peer(standby.node);
-    if (peer == nullptr || peer->member != standby || peer->state.role == Role::kStopped ||
-        peer->state.fence_epoch > epoch) {
-      return fmt::format("node={} cannot become the standby", standby.node);
-    }
+  const Member& standby = attempt_->plan.standby;
+  const Peer* peer = peers_.find_connected_peer(standby.node);
+  if (peer == nullptr || peer->member != standby || peer->state.role == Role::kStopped ||
+      peer->state.fence_epoch > epoch) {
+    return fmt::format("node={} cannot become the standby", standby.node);
   }
   if (!is_overdue()) return {};
   return attempt_->step == Step::kFence ? "the fence replies do not select this log"

@@ -8,16 +8,8 @@ namespace {
 constexpr Duration kSlowMemberDelay = std::chrono::seconds(1);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 
-EpochPlan create_plan(std::string cause, const std::vector<const NodeView*>& partners, size_t standby_count) {
-  EpochPlan plan{std::move(cause)};
-  for (const NodeView* partner : partners) {
-    if (plan.standbys.size() == standby_count) break;
-    // The epoch change waits for every standby, so a second one must not delay it.
-    if (plan.standbys.empty() || (partner->state.is_synchronized && partner->state.disk.is_responsive)) {
-      plan.standbys.push_back(partner->member);
-    }
-  }
-  return plan;
+EpochPlan create_plan(std::string cause, const std::vector<const NodeView*>& partners) {
+  return {std::move(cause), partners.empty() ? Member{} : partners.front()->member};
 }
 
 struct DiskFault {
@@ -55,7 +47,8 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   }
   plan_.reset();
   handover_.reset();
-  if (!proposal || (proposal->successor.empty() && proposal->plan.standbys.empty())) return cause_.clear();
+  if (!proposal || (proposal->successor.empty() && proposal->plan.standby.node.empty()))
+    return cause_.clear();
   if (cause_ != proposal->plan.cause) {
     cause_ = proposal->plan.cause;
     cause_time_ = context_.now;
@@ -69,7 +62,7 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
 }
 
 Result<std::string> FailoverPolicy::start_switchover(const ClusterView& view, const std::string& node) {
-  const std::string& name = node.empty() ? context_.active->standbys.front().node : node;
+  const std::string& name = node.empty() ? context_.active->get_standby().node : node;
   if (name == context_.self.node) return name;
   const NodeView* target = view.find_node(name);
   if (target == nullptr || !view.has_fitness(*target, Fitness::kCaughtUp)) {
@@ -93,19 +86,15 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_as_primary(const
   const NodeView& self = view.get_self();
   const ActiveEpoch& active = *context_.active;
   const NodeOptions& options = context_.options;
-  for (const Member& standby : active.standbys) {
-    if (auto proposal = propose_standby_replacement(view, standby)) return proposal;
-  }
+  if (auto proposal = propose_standby_replacement(view, active.get_standby())) return proposal;
   if (auto proposal = propose_switchover(view)) return proposal;
   if (auto proposal = propose_handover(view)) return proposal;
 
-  EpochPlan plan = create_plan("a further standby is available", view.rank_partners(self, Fitness::kCaughtUp),
-                               options.standby_count);
-  if (plan.standbys.size() > active.standbys.size()) return Proposal{plan, kSlowMemberDelay};
   for (const NodeView* node : view.get_nodes()) {
     if (node->state.fence_epoch > active.epoch && view.can_serve(*node)) {
-      plan.cause = fmt::format("{} is fenced above the active epoch", node->member.node);
-      return Proposal{plan, view.is_continuous(*node) ? Duration{} : options.failure_timeout};
+      return Proposal{create_plan(fmt::format("{} is fenced above the active epoch", node->member.node),
+                                  view.rank_partners(self, Fitness::kCaughtUp)),
+                      view.is_continuous(*node) ? Duration{} : options.failure_timeout};
     }
   }
   const LogReport& log = self.state.log;
@@ -113,7 +102,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_as_primary(const
       spare != nullptr && self.state.disk.is_responsive && log.commit_batch_index < log.end.batch_index) {
     // The cause changes with each commit, so the delay expires only if commits have stopped.
     return Proposal{
-        {fmt::format("no standby acknowledges batch_index={}", log.commit_batch_index + 1), {spare->member}},
+        {fmt::format("no standby acknowledges batch_index={}", log.commit_batch_index + 1), spare->member},
         4 * options.failure_timeout};
   }
   return std::nullopt;
@@ -124,8 +113,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_standby_replacem
   const auto propose = [&](std::string_view fault, Fitness fitness, const std::string& excluded_node,
                            Duration delay) {
     return Proposal{create_plan(fmt::format("standby {} {}", member.node, fault),
-                                view.rank_partners(view.get_self(), fitness, excluded_node),
-                                context_.options.standby_count),
+                                view.rank_partners(view.get_self(), fitness, excluded_node)),
                     delay};
   };
   const NodeView* standby = view.find_node(member.node);
@@ -165,7 +153,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_switchover(const
   const NodeView* target = view.find_node(switchover_target_);
   if (target == nullptr || !view.can_serve(*target)) return std::nullopt;
   // A spare first becomes the standby.
-  return Proposal{.plan = {fmt::format("switchover to {}", switchover_target_), {target->member}},
+  return Proposal{.plan = {fmt::format("switchover to {}", switchover_target_), target->member},
                   .successor = view.is_continuous(*target) ? switchover_target_ : ""};
 }
 
@@ -180,8 +168,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_takeover(const C
         !view.is_continuous(self)) {
       return std::nullopt;
     }
-    return Proposal{
-        create_plan(handover->cause, view.rank_partners(self, Fitness::kCaughtUp), options.standby_count)};
+    return Proposal{create_plan(handover->cause, view.rank_partners(self, Fitness::kCaughtUp))};
   }
 
   const auto candidates = view.rank_candidates();
@@ -200,8 +187,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_takeover(const C
       std::any_of(view.get_nodes().begin(), view.get_nodes().end(), [&](const NodeView* node) {
         return node->state.has_leader && node->state.fence_epoch >= self.state.fence_epoch;
       });
-  return Proposal{create_plan(describe_missing_primary(view), view.rank_partners(self, Fitness::kRunning),
-                              options.standby_count),
+  return Proposal{create_plan(describe_missing_primary(view), view.rank_partners(self, Fitness::kRunning)),
                   (position - candidates.begin() + (may_primary_work ? 2 : 0)) * options.failure_timeout};
 }
 

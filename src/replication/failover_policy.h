@@ -2,7 +2,6 @@
 
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "replication/cluster_view.h"
 
@@ -11,10 +10,10 @@ namespace rwal {
 /// An epoch that this node should lead.
 struct EpochPlan {
   std::string cause;
-  std::vector<Member> standbys;
+  Member standby;
 };
 
-/// Decides when this node starts an epoch change, and with which standbys. It affects availability only: any
+/// Decides when this node starts an epoch change, and with which standby. It affects availability only: any
 /// decision is safe.
 class FailoverPolicy {
  public:

@@ -16,7 +16,6 @@ struct NodeOptions {
   Duration unix_time_offset{};     ///< Unix time minus `TimePoint::time_since_epoch()`.
 
   Duration failure_timeout = std::chrono::milliseconds(250);
-  uint64_t standby_count = 1;
   uint64_t log_budget = 0;
   uint64_t max_commit_bytes = kMiB;
   bool allows_benchmark = false;

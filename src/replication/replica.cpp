@@ -24,12 +24,12 @@ void Replica::learn_active_epoch(const std::optional<ActiveEpoch>& active) {
   raise_fence(active->epoch);
 }
 
-void Replica::lead_epoch(Epoch epoch, std::vector<Member> standbys, const std::string& cause) {
+void Replica::lead_epoch(Epoch epoch, const Member& standby, const std::string& cause) {
   RWAL_ASSERT(epoch >= fence_, "epoch={} is below fence_epoch={}", epoch, fence_);
   if (services_) services_->sequencer.seal_batch();
   fence_ = epoch;
   follower_.reset();
-  ActiveEpoch proposal{epoch, log_.get_end().batch_index + 1, context_.self, std::move(standbys)};
+  ActiveEpoch proposal{epoch, log_.get_end().batch_index + 1, context_.self, {standby}};
   BatchBuilder builder;
   builder.add_control_record(
       EpochStartRecord{context_.options.log_id, context_.self.node, proposal.list_standby_names(),

@@ -17,12 +17,10 @@ bool is_log_selectable(const std::optional<ActiveEpoch>& active, const LogPositi
   const Fenced* primary = find_reply(active->primary);
   if (active->standbys.empty()) return primary != nullptr && !primary->log.is_tail_damaged;
   if (primary != nullptr && primary->sender == active->primary) return true;
-  return std::all_of(active->standbys.begin(), active->standbys.end(), [&](const Member& member) {
-    const Fenced* standby = find_reply(member);
-    if (standby == nullptr) return false;
-    return standby->sender == member ||
-           (primary != nullptr && !(primary->log.is_tail_damaged && standby->log.is_tail_damaged));
-  });
+  const Fenced* standby = find_reply(active->get_standby());
+  if (standby == nullptr) return false;
+  return standby->sender == active->get_standby() ||
+         (primary != nullptr && !(primary->log.is_tail_damaged && standby->log.is_tail_damaged));
 }
 
 }  // namespace rwal

@@ -57,40 +57,22 @@ void Shipper::send_batches(uint64_t barrier) {
 }
 
 BatchIndex Shipper::get_replicated_index() const {
-  BatchIndex standby_index;
-  for (const Member& standby : epoch_.standbys) {
-    if (const StreamAck* ack = find_standby_ack(standby)) {
-      standby_index = std::max(standby_index, ack->durable_end.batch_index);
-    }
-  }
-  return std::min(log_.get_durable_end().batch_index, standby_index);
-}
-
-BatchIndex Shipper::get_synchronized_index() const {
-  BatchIndex index = log_.get_durable_end().batch_index;
-  for (const Member& standby : epoch_.standbys) {
-    const StreamAck* ack = find_standby_ack(standby);
-    index = std::min(index, ack != nullptr ? ack->durable_end.batch_index : BatchIndex{});
-  }
-  return index;
+  const StreamAck* ack = find_standby_ack();
+  return ack != nullptr ? std::min(log_.get_durable_end().batch_index, ack->durable_end.batch_index)
+                        : BatchIndex{};
 }
 
 uint64_t Shipper::get_echoed_barrier() const {
-  uint64_t barrier = 0;
-  for (const Member& standby : epoch_.standbys) {
-    if (const StreamAck* ack = find_standby_ack(standby)) barrier = std::max(barrier, ack->barrier);
-  }
-  return barrier;
+  const StreamAck* ack = find_standby_ack();
+  return ack != nullptr ? ack->barrier : 0;
 }
 
 bool Shipper::has_standby_stream() const {
-  return std::any_of(epoch_.standbys.begin(), epoch_.standbys.end(), [&](const Member& standby) {
-    return find_standby_ack(standby) != nullptr && peers_.find_connected_peer(standby.node) != nullptr;
-  });
+  return find_standby_ack() != nullptr && peers_.find_connected_peer(epoch_.get_standby().node) != nullptr;
 }
 
-const StreamAck* Shipper::find_standby_ack(const Member& standby) const {
-  const auto stream = streams_.find(standby.node);
+const StreamAck* Shipper::find_standby_ack() const {
+  const auto stream = streams_.find(epoch_.get_standby().node);
   if (stream == streams_.end() || !stream->second.is_standby()) return nullptr;
   const std::optional<StreamAck>& ack = stream->second.get_ack();
   return ack ? &*ack : nullptr;

@@ -8,7 +8,7 @@
 
 namespace rwal {
 
-/// Ships the log of the epoch that this node leads: to the standbys from the epoch's start, and to the
+/// Ships the log of the epoch that this node leads: to the standby from the epoch's start, and to the
 /// spares from its activation. It exists only while the node's fence equals that epoch.
 class Shipper {
  public:
@@ -19,14 +19,12 @@ class Shipper {
   void update_streams(bool includes_spares);
   void handle_started(ConnectionId connection, const StreamStarted& started);
   void handle_ack(ConnectionId connection, const StreamAck& ack);
-  /// Standbys come first. They echo `barrier`, which never decreases.
+  /// The standby comes first. It echoes `barrier`, which never decreases.
   void send_batches(uint64_t barrier);
 
-  /// The commit rule: returns the last batch that is durable on this node and on a standby.
+  /// The commit rule: returns the last batch that is durable on this node and on the standby.
   [[nodiscard]] BatchIndex get_replicated_index() const;
-  /// Returns the last batch that is durable on this node and on every standby.
-  [[nodiscard]] BatchIndex get_synchronized_index() const;
-  /// Returns the highest barrier that a standby echoed. No later epoch was active when it was sent.
+  /// Returns the highest barrier that the standby echoed. No later epoch was active when it was sent.
   [[nodiscard]] uint64_t get_echoed_barrier() const;
   [[nodiscard]] bool has_standby_stream() const;
 
@@ -37,7 +35,7 @@ class Shipper {
   template <typename Reply>
   void dispatch_reply(ConnectionId connection, const Reply& reply,
                       Result<void> (OutboundStream::*handle)(const Reply&));
-  [[nodiscard]] const StreamAck* find_standby_ack(const Member& standby) const;
+  [[nodiscard]] const StreamAck* find_standby_ack() const;
 
   NodeContext& context_;
   const LocalLog& log_;

@@ -58,7 +58,7 @@ void FaultInjector::aim_at_epoch_change(size_t candidate_index) {
 
 /// Only just after an activation can an old disk hold a longer log than the active epoch does.
 void FaultInjector::aim_at_truncation(const ActiveEpoch& active) {
-  NodeHost& standby = cluster_.get_host(active.standbys.front().node);
+  NodeHost& standby = cluster_.get_host(active.get_standby().node);
   if (standby.get_status().truncation_count == 0 || !world_.random.draw_bool(0.5)) return;
   inject_fault(get_reverted_truncation_fault(), standby);
 }
@@ -82,8 +82,7 @@ void FaultInjector::inject_fault(const Fault& fault, NodeHost& host) {
 NodeHost& FaultInjector::draw_host() {
   const std::optional<ActiveEpoch>& active = world_.etcd.get_record().active;
   if (active && world_.random.draw_bool(0.5)) {
-    return cluster_.get_host(
-        world_.random.draw_element({active->primary.node, active->standbys.front().node}));
+    return cluster_.get_host(world_.random.draw_element({active->primary.node, active->get_standby().node}));
   }
   return cluster_.hosts[world_.random.draw_index(cluster_.hosts.size())];
 }

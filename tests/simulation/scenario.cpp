@@ -13,7 +13,6 @@ Scenario draw_scenario(Random& random) {
     scenario.racks[node] = fmt::format("rack{}", index % rack_count + 1);
   }
   options.log_id = LogId{random.draw_integer(1, UINT32_MAX)};
-  options.standby_count = rack_count > 2 && random.draw_bool(0.3) ? 2 : 1;
   scenario.segment_bytes = random.draw_element<uint64_t>({32, 32, 32, 64, 64, 128}) * kKiB;
   options.log_budget = std::max(kMiB, scenario.segment_bytes * random.draw_element<uint64_t>({16, 16, 32}));
   options.max_commit_bytes = 8 * kKiB;

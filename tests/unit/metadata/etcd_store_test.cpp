@@ -202,6 +202,10 @@ TEST_F(EtcdStoreTest, RejectsValueOfAnotherFormat) {
   EXPECT_EQ(read_after_put("text"), ErrorCode::kCorruption);
   EXPECT_EQ(read_after_put(R"({"version": 1})"), ErrorCode::kCorruption);
   EXPECT_EQ(read_after_put(R"({"version": 2})"), ErrorCode::kUnsupportedVersion);
+  EXPECT_EQ(read_after_put(R"({"version": 1, "write_id": "1", "log_id": "1", "reserved_epoch": 1, "active": {
+    "epoch": 1, "start_batch_index": 1, "primary": {"node": "n1", "incarnation": "1"},
+    "standbys": [{"node": "n2", "incarnation": "2"}, {"node": "n3", "incarnation": "3"}]}})"),
+            ErrorCode::kCorruption);
 }
 
 TEST_F(EtcdStoreTest, AuthenticatesBothSidesWithTls) {
