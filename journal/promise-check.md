@@ -104,7 +104,31 @@ commits violated no other rule. The other 11.6 million are unchecked.
 Catch-up is the likely cause of the slow activations, but the lag at those times was not recorded. After the run, without load, a plain TCP connection carried
 165 MB/s on one link and 65 MB/s on another, and a spare caught up 620 MB at about 205 MB/s over the first. Each was measured once.
 
-## Open: late outcomes on 7ee76fe
+## Late outcomes on 7ee76fe
 
 A run of 1,003 faults on an otherwise idle 8-core machine failed: 54 outcomes broke `late_outcome`, up to 274 ms after their
-timeout. No other rule was violated. The cause is not known.
+timeout. No other rule was violated. All 54 were refusals of one writer, delivered at the same moment. The histories and logs show, in ms after
+a new primary activated its epoch:
+
+| Time | Event |
+|---|---|
+| 14-303 | The network thread of that client, which has four writers, delivers nothing. Its first confirmation follows at 380. |
+| 4-334 | The thread of the process's other writing client, with five writers, has gaps of 129, 127 and 73 ms. |
+| 20-84 | A sleep of 1 ms in the submitting thread takes 64 ms, the longest of the run. |
+| 0-250 | In the other cluster an etcd member and a node are starting. Its submitter sleeps for up to 26 ms. |
+
+So the machine was short of CPU, but not stalled, and each writer was opening a TLS connection to the new primary. The event loop read all ready
+sockets before it delivered a due wakeup. Its limits were bytes and sockets: the time limit of violation 3 had survived the rewrite of the transport only for writes.
+A separate program timed the client's side of four handshakes, from the server's reply on, in 20 trials for each thread:
+
+| Condition | CPU time | Median | Worst | Blocking waits |
+|---|---|---|---|---|
+| One thread | 14 ms | 15 ms | 34 ms | 0 |
+| One thread, eight busy loops for each core | 14 ms | 98 ms | 128 ms | 0 |
+| Three threads, the same load | 11 ms | 87 ms | 142 ms | 0 |
+
+The last row refutes the first guess, a convoy on OpenSSL's locks, of which a handshake takes 3,100. The run has no scheduler trace, so the
+cause is inferred from these timings, and the full 289 ms was not reproduced.
+
+A client's thread now delivers a due wakeup between two sockets, so a timeout waits for one handshake instead of up to 32.
+`DeliversWakeupBetweenSlowSockets` fails without that change. A thread that gets no CPU is still late.

@@ -14,6 +14,8 @@ constexpr size_t kScratchBytes = 64 * kKiB;
 // These limits bound the memory of a group, and the wait of its first event.
 constexpr size_t kMaxGroupBytes = 512 * kKiB;
 constexpr size_t kMaxGroupSockets = 32;
+/// How long a due wakeup waits for further sockets. One read can take milliseconds, for a TLS handshake.
+constexpr Duration kMaxWakeupDelay = std::chrono::milliseconds(1);
 
 constexpr Duration kMaxWriteTime = std::chrono::milliseconds(1);
 /// Other threads stop reading while this much waits for the handler.
@@ -209,8 +211,13 @@ bool NetworkThread::read_ready_sockets() {
         std::shared_ptr(socket->second)
             ->handle_readable(std::max(kScratchBytes, subtract_saturating(kMaxGroupBytes, group_bytes_)));
   };
-  for (const epoll_event& event : std::span(events).first(std::max(ready_count, 0)))
+  const TimePoint start_time = TimePoint::clock::now();
+  for (const epoll_event& event : std::span(events).first(std::max(ready_count, 0))) {
     read_socket(event.data.u64);
+    // A node finishes the round first, because a remaining socket may hold a heartbeat.
+    if (peer_ids_.empty() && TimePoint::clock::now() - std::max(wakeup_time_, start_time) > kMaxWakeupDelay)
+      deliver_group();
+  }
   // Heartbeats must not wait for their turn among thousands of ready clients.
   if (ready_count == std::ssize(events)) std::ranges::for_each(peer_ids_, read_socket);
   return ready_count > 0;

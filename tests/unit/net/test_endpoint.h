@@ -18,6 +18,7 @@ class TestEndpoint {
       : transport_(Transport::create(std::move(options),
                                      [this](EventGroup& group) {
                                        const std::lock_guard lock(mutex_);
+                                       ++group_count_;
                                        while (auto event = group.take_event())
                                          events_.push_back(std::move(*event));
                                        condition_.notify_all();
@@ -30,6 +31,8 @@ class TestEndpoint {
   Transport& get_transport() { return *transport_; }
   [[nodiscard]] uint16_t get_port() const { return port_; }
   [[nodiscard]] std::string get_address() const { return fmt::format("127.0.0.1:{}", port_); }
+  /// Call only on the handler's thread.
+  [[nodiscard]] size_t get_group_count() const { return group_count_; }
 
   ConnectionId connect_and_send(const TestEndpoint& server, const Message& message) {
     const ConnectionId connection = transport_->connect(server.get_address());
@@ -70,6 +73,7 @@ class TestEndpoint {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<NetworkEvent> events_;
+  size_t group_count_ = 0;
   std::unique_ptr<Transport> transport_;
   uint16_t port_;
 };

@@ -25,6 +25,10 @@ class RawClient {
   void connect_and_send(const TestEndpoint& server, std::string_view bytes) const {
     const sockaddr_in address{AF_INET, htons(server.get_port()), {htonl(INADDR_LOOPBACK)}};
     ASSERT_EQ(connect(descriptor_, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    send_bytes(bytes);
+  }
+
+  void send_bytes(std::string_view bytes) const {
     ASSERT_EQ(send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
   }
 
@@ -224,6 +228,28 @@ TEST(NetworkThreadTest, DeliversWakeupBetweenLongOperations) {
   transport->post_task(run_long_operation);
   EXPECT_LT(count_at_wakeup.get_future().get(), 32);
   transport->stop();
+}
+
+TEST(NetworkThreadTest, DeliversWakeupBetweenSlowSockets) {
+  constexpr size_t kClientCount = 4;
+  std::vector<size_t> group_counts;
+  // The warning about an invalid frame delays the reading of a socket, as a TLS handshake does.
+  TestEndpoint server({.log_warning = [&](const auto&) {
+    group_counts.push_back(server.get_group_count());
+    server.get_transport().request_wakeup(TimePoint::clock::now());
+    std::this_thread::sleep_for(2ms);
+  }});
+  std::list<RawClient> clients;
+  while (clients.size() < kClientCount) {
+    clients.emplace_back(server, encode_stream(WatchTopology{}));
+    server.take_message<WatchTopology>();
+  }
+  // Sending from the server's thread makes all sockets ready in the same round.
+  server.get_transport().post_task([&] {
+    for (const RawClient& client : clients) client.send_bytes(encode_frame_header(UINT32_MAX));
+  });
+  for (size_t index = 0; index < kClientCount; ++index) server.take_error();
+  EXPECT_GE(group_counts.back() - group_counts.front(), kClientCount - 1);
 }
 
 TEST(NetworkThreadTest, DeliversRepeatedWakeupsWithEqualDeadlines) {
