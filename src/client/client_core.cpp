@@ -31,6 +31,12 @@ void ClientCore::finish_events() {
   }
 }
 
+void ClientCore::schedule_disconnected_sessions() {
+  for (Session* session : sessions_) {
+    if (!session->is_connected()) session->schedule_advance();
+  }
+}
+
 TimePoint ClientCore::get_next_deadline() const {
   if (!scheduled_sessions_.empty()) return now_;
   return timers_.empty() ? kNoDeadline : timers_.begin()->first;

@@ -31,6 +31,8 @@ class ClientCore {
                          const Error& cause = {ErrorCode::kUnavailable, "connection closed"});
   /// Advances the sessions that had an event or whose deadline has expired.
   void finish_events();
+  /// Makes `finish_events` advance the sessions that have no connection.
+  void schedule_disconnected_sessions();
 
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] TopologyWatcher& get_watcher() { return watcher_; }

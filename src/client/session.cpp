@@ -48,7 +48,8 @@ void Session::connect(NodeAddress peer) {
 
 bool Session::connect_to_primary() {
   if (!is_connected() && !is_in_backoff()) {
-    if (auto primary = get_watcher().find_primary()) connect(std::move(*primary));
+    auto primary = get_watcher().find_primary();
+    if (primary && !get_watcher().is_suspected(*primary)) connect(std::move(*primary));
   }
   return is_connected();
 }
@@ -66,7 +67,8 @@ void Session::disconnect() {
 
 void Session::fail_connection(const Error& cause) {
   disconnect();
-  // The first retry is immediate. Jitter spreads the later ones of many sessions.
+  if (peer_ == core_.reachable_primary_) core_.get_watcher().suspect_node(peer_);
+  // The first retry has no backoff. Jitter spreads the later ones of many sessions.
   delay_retry(backoff_ - Duration(core_.generate_random() % (backoff_.count() / 2 + 1)));
   backoff_ = std::clamp(2 * backoff_, kMinBackoff, policy_.max_backoff);
   last_failure_ = cause;

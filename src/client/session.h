@@ -52,7 +52,8 @@ class Session {
   [[nodiscard]] bool is_connected() const { return connection_ != 0; }
   [[nodiscard]] const NodeAddress& get_peer() const { return peer_; }
   void connect(NodeAddress peer);
-  /// Connects unless connected, in backoff or without a reachable primary. Returns `is_connected()`.
+  /// Connects unless connected, in backoff, or the primary is unreachable or suspected.
+  /// Returns `is_connected()`.
   bool connect_to_primary();
   void send(const Message& message);
   void disconnect();

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/session.h"
+#include "client/client_core.h"
 
 namespace rwal {
 namespace {
@@ -19,6 +19,14 @@ class TopologyWatcher::WatchSession final : public Session {
   WatchSession(TopologyWatcher& watcher, std::string address)
       : Session(watcher.core_, kWatchPolicy), watcher_(watcher), address_(std::move(address)) {}
 
+  void suspect_node() {
+    if (std::exchange(is_node_suspected_, true)) return;
+    probe_time_ = get_time();
+    schedule_advance();
+  }
+
+  [[nodiscard]] bool is_node_suspected() const { return is_node_suspected_; }
+
  private:
   void handle_message(Message& message) override {
     const auto* topology = std::get_if<Topology>(&message);
@@ -32,6 +40,7 @@ class TopologyWatcher::WatchSession final : public Session {
     reset_backoff();
     probe_time_ = get_time() + kProbeInterval;
     watcher_.record_topology(address_, *topology);
+    if (std::exchange(is_node_suspected_, false)) watcher_.core_.schedule_disconnected_sessions();
   }
 
   void handle_connection_failure(const Error& cause) override {
@@ -56,6 +65,7 @@ class TopologyWatcher::WatchSession final : public Session {
   TopologyWatcher& watcher_;
   std::string address_;
   TimePoint probe_time_ = kNoDeadline;
+  bool is_node_suspected_ = false;
 };
 
 TopologyWatcher::TopologyWatcher(ClientCore& core, std::vector<std::string> servers, LogId log_id,
@@ -82,6 +92,12 @@ std::optional<NodeAddress> TopologyWatcher::find_primary() const {
     }
   }
   return std::nullopt;
+}
+
+void TopologyWatcher::suspect_node(const NodeAddress& node) { sessions_.at(node.address)->suspect_node(); }
+
+bool TopologyWatcher::is_suspected(const NodeAddress& node) const {
+  return sessions_.at(node.address)->is_node_suspected();
 }
 
 Error TopologyWatcher::make_unavailable_error(std::string_view summary) const {

@@ -33,6 +33,10 @@ class TopologyWatcher {
   [[nodiscard]] size_t get_max_commit_bytes() const;
   /// Returns the primary of the highest epoch, if it answers and has not given up its role.
   [[nodiscard]] std::optional<NodeAddress> find_primary() const;
+  /// Probes `node`, a result of `find_primary`, and marks it as suspected until it answers. Without this,
+  /// the retries of thousands of sessions would delay the watcher's own events from a failed primary.
+  void suspect_node(const NodeAddress& node);
+  [[nodiscard]] bool is_suspected(const NodeAddress& node) const;
   /// Returns `summary` with the state of each node. The code is kUnavailable, unless no node answers and one
   /// has rejected this client permanently.
   [[nodiscard]] Error make_unavailable_error(std::string_view summary) const;

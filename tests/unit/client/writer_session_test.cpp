@@ -120,6 +120,30 @@ TEST_F(WriterSessionTest, BacksOffWhileConnectionsFail) {
   EXPECT_THAT(connection_count - initial_count, testing::AllOf(testing::Gt(5U), testing::Lt(20U)));
 }
 
+TEST_F(WriterSessionTest, ReconnectsOnlyAfterPrimaryAnswersProbe) {
+  open_and_submit("a");
+  const ConnectionId initial_count = connection_count;
+  auto silent_node = topologies.extract("n1");
+  break_connection();
+  advance_time(300ms);
+  EXPECT_EQ(connection_count, initial_count);
+
+  topologies.insert(std::move(silent_node));
+  publish_topology("n1");
+  EXPECT_EQ(take_message<OpenWriter>().previous_generation, 1U);
+}
+
+TEST_F(WriterSessionTest, ReconnectsWithoutDelayToPrimaryThatAnswers) {
+  open_and_submit("a");
+  break_connection();
+  EXPECT_EQ(take_message<OpenWriter>().previous_generation, 1U);
+
+  topologies.erase("n1");
+  break_connection();
+  promote_node("n2");
+  EXPECT_EQ(get_session_address(), "n2");
+}
+
 TEST_F(WriterSessionTest, NeverResendsOrForgetsUnknownCommit) {
   open_and_submit("");
   submit_commit("a", 10ms);
