@@ -1,5 +1,6 @@
 #include "net/transport.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
@@ -253,6 +254,10 @@ uint64_t raise_file_descriptor_limit() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
+}
+
+void reserve_descriptor_table(uint64_t descriptor_count) {
+  ::close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(descriptor_count - 1)));
 }
 
 }  // namespace rwal

@@ -85,5 +85,8 @@ class Transport : public Network {
 
 /// Raises the process's soft RLIMIT_NOFILE to the hard limit, and returns it.
 uint64_t raise_file_descriptor_limit();
+/// Grows the kernel's descriptor table to `descriptor_count`, which must not exceed RLIMIT_NOFILE. In a
+/// multithreaded process each later doubling would block `accept` for an RCU grace period.
+void reserve_descriptor_table(uint64_t descriptor_count);
 
 }  // namespace rwal

@@ -89,6 +89,7 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Nod
     logger.log_event(Severity::kWarning, fmt::format("RLIMIT_NOFILE={} reduces max_connections to {}",
                                                      descriptor_limit, max_connections));
   }
+  reserve_descriptor_table(std::min(descriptor_limit, max_connections + kReservedDescriptorCount));
   const size_t default_thread_count = std::min(1 + get_core_count() / 4, 8U);
   return {.thread_count = config.network_threads != 0 ? config.network_threads : default_thread_count,
           .bulk_thread_count = 2,

@@ -1,10 +1,12 @@
 """Failures of processes, disks and etcd under load."""
 
 import json
+import re
 import select
 import shutil
 import signal
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -149,3 +151,10 @@ def test_each_switchover_takes_exactly_one_epoch(deployment, run_checked_load):
         initial_epoch = deployment.get_status()["epoch"]
         for epoch in range(initial_epoch + 1, initial_epoch + 51):
             assert deployment.run_command("switchover", "--timeout=60s").endswith(f" of epoch {epoch}\n")
+
+
+def test_standby_can_accept_all_clients_without_growing_its_descriptor_table(deployment):
+    deployment.start_cluster("--set=max_connections=1000")
+    standby = deployment.wait_until_synchronized()["standby"]
+    process_status = Path(f"/proc/{deployment.get_pid(standby)}/status").read_text()
+    assert int(re.search(r"FDSize:\s+(\d+)", process_status)[1]) > 1000
