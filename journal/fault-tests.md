@@ -10,7 +10,8 @@ lasts: replace the member, refuse with the right reason, or change nothing.
 
 | Question | Options | Choice |
 |---|---|---|
-| Oracle | A new recorder and checker; the verifier of `rwal bench`; `rwal-promises` | `rwal-promises`. It was written first and independently, has a reader on each node, and has tests that it rejects bad histories. It imports nothing from the fault tests. |
+| Oracle | A new recorder and checker; the verifier of `rwal bench`; `rwal-promises` | A recorder and checker over the Python client, in `tests/support`. The tests first used `rwal-promises`, but a bug in it would then have escaped both checks. The Python version was written afterwards, to the same rules and workload. |
+| Rates above 2,000/s | The Python writers; `rwal bench` beside them | `rwal bench`, which verifies its own commits. The Python readers, each in its own process, still compare every commit. Eight tests, including all five with such a rate, took 82 s in total against 90 s with `rwal-promises`, and 175 CPU seconds against 108 (one run each, on a shared machine). |
 | Partitions | A proxy; network namespaces with nftables | Namespaces. Nodes advertise their own addresses, so clients would bypass a proxy. A user namespace needs no privileges, and its size-limited tmpfs gives a real ENOSPC. |
 | Keeping a stalled member in its role | A long `failure_timeout`; two nodes; pausing etcd | Pausing etcd. It depends on no clock, and the spare is checked too. |
 | Benchmark trials | One `rwal bench` per trial; one per scenario | One per scenario, cut into trials by its timeline. Each start of `rwal bench` first reads the retained log. |

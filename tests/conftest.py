@@ -6,7 +6,9 @@ from pathlib import Path
 import pytest
 
 import seaweedfs
-from deployment import Deployment
+from deployment import BUILD_DIRECTORY, Deployment
+
+os.environ["RWAL_LIBRARY"] = str(BUILD_DIRECTORY / "bindings/c/librwal.so")
 
 
 @pytest.fixture
