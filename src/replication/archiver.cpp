@@ -30,6 +30,8 @@ void Archiver::advance(Role role, const Peer* primary) {
 
 void Archiver::handle_upload_result(const Result<LogPosition>& uploaded_end) {
   is_uploading_ = false;
+  // Under the override a trim can overtake an upload. The next one starts at the trim position.
+  if (!uploaded_end && uploaded_end.error().code == ErrorCode::kTrimmed) return;
   if (!uploaded_end) return record_error(uploaded_end.error());
   uploaded_end_ = *uploaded_end;
   partial_upload_time_ = context_.now + context_.options.archive_interval;

@@ -19,6 +19,8 @@ void ArchiveDriver::upload_range(const LogPosition& start, const LogPosition& en
         store_, options_.log_id, start, end,
         [this](const ReadRequest& request) { return storage_.read_store(request); }, upload_options);
     if (uploaded_end) owner_.world.count_event("archive.upload");
+    if (!uploaded_end && uploaded_end.error().code == ErrorCode::kTrimmed)
+      owner_.world.count_event("archive.upload_trimmed");
     owner_.node.handle_upload_result(uploaded_end);
   });
 }
@@ -37,7 +39,7 @@ void ArchiveDriver::read_batches(uint64_t read_id, const ReadRequest& request) {
 }
 
 void ArchiveDriver::post_call(Action call) {
-  owner_.process.post_event_after(owner_.world.random.draw_duration(1ms, 50ms), std::move(call));
+  owner_.process.post_event_after(owner_.world.object_store.draw_latency(), std::move(call));
 }
 
 }  // namespace rwal::simulation

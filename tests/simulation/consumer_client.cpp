@@ -41,7 +41,7 @@ void ConsumerClient::read_commits() {
   const Result<std::vector<Batch>> batches = reader_->take_batches();
   if (!batches) {
     require(batches.error().code == ErrorCode::kTrimmed && next_lsn_ <= checkpoint_lsn_ &&
-                !world.scenario.has_archive,
+                world.log_checker.is_discarded(next_lsn_),
             "retention: reading lsn={} failed at checkpoint_lsn={}: {}", next_lsn_, checkpoint_lsn_,
             batches.error().message);
     return world.count_event("read.trimmed");

@@ -81,6 +81,11 @@ void revert_truncation(Target target) {
   target.host.get_disk().restore_image();
 }
 
+void override_archive(Target target) {
+  target.world.object_store.set_outage(4 * target.duration);
+  target.cluster.operator_client.override_archive_for(target.world.random.draw_duration(500ms, 4s));
+}
+
 constexpr Fault kRevertedTruncation{"fault.reverted_truncation", revert_truncation, true};
 
 constexpr auto kFaults = std::to_array<Fault>({
@@ -120,6 +125,7 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"fault.etcd_outage", block_etcd},
     {"fault.archive_outage",
      [](Target target) { target.world.object_store.set_outage(4 * target.duration); }},
+    {"fault.archive_override", override_archive},
     {"fault.held_checkpoint",
      [](Target target) { target.cluster.consumer.hold_checkpoint(8 * target.duration); }},
 });

@@ -184,17 +184,34 @@ void LogChecker::apply_control_record(const ControlRecord& record) {
     consumers_.erase(removal->consumer);
   } else if (const auto* archive = std::get_if<ArchiveRecord>(&record)) {
     archived_lsn_ = archive->end.lsn;
-  } else if (const auto* trim = std::get_if<TrimRecord>(&record);
-             trim != nullptr && trim->end.lsn > trimmed_lsn_) {
-    trimmed_lsn_ = trim->end.lsn;
-    require(has_archive_ ? trimmed_lsn_ <= archived_lsn_ : !consumers_.empty(),
-            "retention: trimmed_lsn={} with archived_lsn={} consumer_count={}", trimmed_lsn_, archived_lsn_,
+  } else if (const auto* change = std::get_if<ArchiveOverrideRecord>(&record)) {
+    is_archive_overridden_ = change->is_enabled;
+  } else if (const auto* trim = std::get_if<TrimRecord>(&record)) {
+    apply_trim(trim->end.lsn);
+  }
+  if (!has_archive_) check_consumers_have_passed(trimmed_lsn_);
+}
+
+void LogChecker::apply_trim(Lsn lsn) {
+  if (const Lsn first_lsn = std::max(archived_lsn_, trimmed_lsn_) + 1; first_lsn <= lsn) {
+    require((!has_archive_ || is_archive_overridden_) && !consumers_.empty(),
+            "retention: trimmed_lsn={} with archived_lsn={} consumer_count={}", lsn, archived_lsn_,
             consumers_.size());
+    check_consumers_have_passed(lsn);
+    discarded_ranges_[lsn] = first_lsn;
   }
-  for (const auto& [consumer, lsn] : consumers_) {
-    require(has_archive_ || trimmed_lsn_ <= lsn, "retention: trimmed_lsn={} exceeds lsn={} of consumer={}",
-            trimmed_lsn_, lsn, consumer);
-  }
+  trimmed_lsn_ = std::max(trimmed_lsn_, lsn);
+}
+
+void LogChecker::check_consumers_have_passed(Lsn trimmed_lsn) const {
+  for (const auto& [consumer, lsn] : consumers_)
+    require(trimmed_lsn <= lsn, "retention: trimmed_lsn={} exceeds lsn={} of consumer={}", trimmed_lsn, lsn,
+            consumer);
+}
+
+bool LogChecker::is_discarded(Lsn lsn) const {
+  const auto range = discarded_ranges_.lower_bound(lsn);
+  return range != discarded_ranges_.end() && range->second <= lsn;
 }
 
 }  // namespace rwal::simulation

@@ -29,6 +29,8 @@ class LogChecker {
   void expect_stop(const std::string& node) { nodes_.at(node).is_stop_expected = true; }
   /// Ends the checks of the committed log, after a fault that the members cannot detect.
   void accept_lost_commits() { are_commits_lost_ = true; }
+  /// Returns true if `lsn` was trimmed before it was recorded as archived.
+  [[nodiscard]] bool is_discarded(Lsn lsn) const;
   [[nodiscard]] LogPosition get_submitted_end(const std::string& node) const {
     return nodes_.at(node).submitted->end;
   }
@@ -64,6 +66,8 @@ class LogChecker {
   void commit_batch(std::string_view node, BatchState& batch);
   void check_two_racks(std::string_view node, const BatchState& batch) const;
   void apply_control_record(const ControlRecord& record);
+  void apply_trim(Lsn lsn);
+  void check_consumers_have_passed(Lsn trimmed_lsn) const;
 
   bool has_archive_;
   HistoryChecker& history_;
@@ -74,7 +78,9 @@ class LogChecker {
   Epoch active_epoch_;
   std::map<std::string, Lsn> consumers_;
   Lsn archived_lsn_;
+  bool is_archive_overridden_ = false;
   Lsn trimmed_lsn_;
+  std::map<Lsn, Lsn> discarded_ranges_;  ///< The first lsn of each range, by its last lsn.
   bool are_commits_lost_ = false;
 };
 

@@ -6,6 +6,12 @@ void OperatorClient::request_switchover(const std::string& node) {
   post_event([this, node] { send_request(StartSwitchover{node}); });
 }
 
+void OperatorClient::override_archive_for(Duration duration) {
+  post_event([this] { send_request(ArchiveOverrideRecord{.is_enabled = true}); });
+  get_world().scheduler.schedule(duration,
+                                 [this] { post_event([this] { send_request(ArchiveOverrideRecord{}); }); });
+}
+
 Duration OperatorClient::run_step() {
   World& world = get_world();
   const Lsn observed_lsn = world.history.get_observed_lsn();

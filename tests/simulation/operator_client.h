@@ -4,12 +4,13 @@
 
 namespace rwal::simulation {
 
-/// Queries the commit lsn and requests switchovers.
+/// Queries the commit lsn and requests switchovers and archive overrides.
 class OperatorClient final : public ClientProcess {
  public:
   explicit OperatorClient(World& world) : ClientProcess(world, "operator") {}
 
   void request_switchover(const std::string& node);
+  void override_archive_for(Duration duration);
 
  private:
   Duration run_step() override;

@@ -31,6 +31,11 @@ class SimulatedObjectStore final : public MemoryObjectStore {
     return MemoryObjectStore::list_keys(prefix, start_after, max_count);
   }
 
+  /// During an outage a call can take long enough for a trim to overtake it.
+  Duration draw_latency() {
+    return context_.random.draw_duration(1ms, context_.get_time() < outage_end_ ? 2000ms : 50ms);
+  }
+
   /// A zero `duration` ends the outage.
   void set_outage(Duration duration) { outage_end_ = context_.get_time() + duration; }
 

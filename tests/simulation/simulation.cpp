@@ -84,6 +84,7 @@ SimulationResult run_simulation(uint64_t seed, TraceSink trace_sink) {
 std::vector<std::string> list_missing_events(const Counters& counters) {
   std::vector<std::string> names{"archive.read",
                                  "archive.upload",
+                                 "archive.upload_trimmed",
                                  "commit.confirmed",
                                  "commit.refused.log_full",
                                  "commit.refused.overloaded",

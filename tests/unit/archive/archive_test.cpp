@@ -86,6 +86,7 @@ class ArchiveTest : public testing::Test {
 
   Result<LogPosition> upload_prefix(size_t start_count, size_t end_count) {
     const auto read_local_batches = [&](const ReadRequest& request) -> Result<Log> {
+      if (local_reads_until_trim_-- == 0) return make_error(ErrorCode::kTrimmed, "injected trim");
       const auto rest = std::span(log_).subspan(std::get<BatchIndex>(request.start).value - 1);
       const auto batches = rest.first(std::min<size_t>(rest.size(), 5));
       return Log(batches.begin(), batches.end());
@@ -147,6 +148,7 @@ class ArchiveTest : public testing::Test {
   auto find_first_object() { return store_.get_objects().lower_bound("00000000000000a1/data/"); }
 
   InstrumentedStore store_;
+  int64_t local_reads_until_trim_ = -1;
   LogId log_id_ = kLogId;
   Log log_ = fork_log({}, 0, 300, 1);
   UploadOptions options_{.object_bytes = kObjectBytes, .max_objects_in_flight = 1};
@@ -206,6 +208,14 @@ TEST_F(ArchiveTest, DoesNotUploadLocalBatchesThatBreakTheChain) {
   log_[1] = fork_log(log_, 0, 2, 2)[1];
   EXPECT_EQ(get_error_code(upload_prefix(0, 3)), ErrorCode::kCorruption);
   expect_history(0);
+}
+
+TEST_F(ArchiveTest, StoresOnlyCompleteObjectsIfTheLocalLogIsTrimmedDuringTheUpload) {
+  local_reads_until_trim_ = 20;
+  const uint64_t uploaded_count = upload_prefix(0, 300).value().batch_index.value;
+  EXPECT_LE(uploaded_count, 100);
+  EXPECT_TRUE(verify_range(0, uploaded_count));
+  expect_history(uploaded_count);
 }
 
 TEST_F(ArchiveTest, VerificationRejectsAnotherHistory) {
