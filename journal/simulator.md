@@ -40,7 +40,7 @@ profile is flat: `memmove` 12%, allocation about 15%, nothing else above 5%.
 | `convergence` | A flipped bit in the newest snapshot stayed unrepaired on an idle log. | The scrub verifies and rewrites it. |
 | `progress` | Control records without commits were never archived. With their padding they filled a standby, and `log_full` was permanent. | They are uploaded once they could fill a segment. |
 | `storage`, seeds 101291 and 108121 | Nothing rewrote a damaged copy of the identity, so a later bit flip in the other copy kept the node from starting. | The scrub overwrites a damaged copy, and convergence requires it. |
-| `retention`, seed 183558 | While its truncation was pending, a full follower reported the end of a segment in its discarded suffix. The primary committed a trim at that position, which was not in the log and had an unreleased lsn. | `LocalLog` omits segment ends above its durable end. |
+| `retention`, seed 183558 | While its truncation was pending, a full follower reported the end of a segment in its discarded suffix. The primary committed a trim at that position, which was not in the log and had an unreleased lsn. | `LocalLog` omits segment ends above its durable end. The primary now also checks a reported trim or archive position against its epoch history. |
 
 The first fix was incomplete and 9,000 seeds did not show it: the store still zeroed the sealed segment, and the cluster then
 repaired it from a peer. The reduced test in `store_damage_test.cpp` found that. Repair hides damage that the store itself causes, so
@@ -78,5 +78,5 @@ The trim bug occurred once in about 85,000 seeds; bugs of that frequency may rem
 ## Not covered
 
 - Threads, sockets, TLS, the etcd adapter and the real file system. Each storage call is atomic with respect to the others.
-- Read errors, `rwal recover` and `restore`, adding and removing nodes, and the archive override.
+- Read errors, `rwal recover` and `restore`, and adding and removing nodes.
 - Latency targets, and availability while a partition lasts.

@@ -11,8 +11,9 @@ constexpr size_t kSegmentsPerSnapshot = 4;
 constexpr uint64_t kCacheOverheadBytes = 256;
 
 /// The last epoch of `history` has no end: its primary may still be appending.
-bool is_in_history(const LogPosition& position, std::span<const EpochBoundary> history) {
-  const auto next = std::partition_point(history.begin(), history.end(), [&](const EpochBoundary& boundary) {
+template <typename History>
+bool is_in_history(const LogPosition& position, const History& history) {
+  const auto next = std::partition_point(history.begin(), history.end(), [&](const auto& boundary) {
     return boundary.start_batch_index <= position.batch_index;
   });
   return next != history.begin() && std::prev(next)->epoch == position.epoch;
@@ -103,6 +104,10 @@ void LocalLog::handle_storage_progress(uint64_t command_count, StorageState stor
   if (commands_until_truncated_ == 0) durable_end_ = storage_.durable_end;
   remove_segment_ends_after(durable_end_, storage_);
   evict_batches();
+}
+
+bool LocalLog::is_committed(const LogPosition& position) const {
+  return position.batch_index <= state_.end.batch_index && is_in_history(position, state_.history);
 }
 
 LogReport LocalLog::get_report() const {

@@ -40,6 +40,8 @@ class LocalLog final : public RecoveryHandler {
   [[nodiscard]] const LogPosition& get_committed_end() const { return select_earlier(state_.end, end_); }
   [[nodiscard]] uint64_t get_uncommitted_bytes() const { return end_.offset - get_committed_end().offset; }
   [[nodiscard]] const StorageState& get_storage() const { return storage_; }
+  /// Also checks the epoch, so `position` may come from a node whose log has diverged.
+  [[nodiscard]] bool is_committed(const LogPosition& position) const;
   [[nodiscard]] LogReport get_report() const;
   /// Returns the state after all batches, committed or not.
   [[nodiscard]] LogState compute_tail_state() const;

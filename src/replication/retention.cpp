@@ -34,7 +34,7 @@ Lsn Retention::get_released_lsn(const LogState& state) const {
 
 bool Retention::is_released(const LogState& state, const LogPosition& end) const {
   if (end.batch_index <= state.trimmed.batch_index) return true;
-  if (end.batch_index > log_.get_state().end.batch_index) return false;
+  if (!log_.is_committed(end)) return false;
   // Batches that hold no retained commit are released even if there is no consumer.
   return is_archive_required(state) ? end.batch_index <= state.archived.batch_index
                                     : end.lsn <= std::max(get_released_lsn(state), state.trimmed.lsn);

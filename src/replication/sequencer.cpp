@@ -87,8 +87,7 @@ void Sequencer::trim_if_requested() {
 
 void Sequencer::record_archived(const LogPosition& verified_end) {
   // A verifier can be ahead of this node only if a later epoch is active.
-  if (verified_end.batch_index > tail_.archived.batch_index &&
-      verified_end.batch_index <= log_.get_committed_end().batch_index) {
+  if (verified_end.batch_index > tail_.archived.batch_index && log_.is_committed(verified_end)) {
     std::ignore = append_record(ArchiveRecord{verified_end}, SpaceClass::kRelease);
   }
 }
