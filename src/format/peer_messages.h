@@ -100,7 +100,8 @@ struct StreamBatches {
 };
 
 struct SpaceReport {
-  uint64_t free_bytes = 0;  ///< After the durable batches.
+  uint64_t free_bytes = 0;      ///< After the durable batches.
+  uint64_t writable_bytes = 0;  ///< The prewritten part of `free_bytes`. Batches in flight must fit in it.
   std::optional<LogPosition> oldest_segment_end;
   /// The trim position that would restore the node's free space, as far as consumers and archive allow.
   std::optional<LogPosition> requested_trim;

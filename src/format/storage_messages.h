@@ -62,6 +62,12 @@ struct StorageState {
   std::vector<LogPosition> segment_ends;
   std::optional<DamagedRange> damaged_range;  ///< The oldest one.
   uint64_t flush_count = 0;                   ///< Flushes of batches since the process started.
+
+  /// Returns the part of `free_bytes` that is prewritten, and can be used even if the file system becomes
+  /// full.
+  [[nodiscard]] uint64_t get_writable_bytes() const {
+    return subtract_saturating(free_bytes, unprepared_bytes);
+  }
 };
 
 /// Recovery found that the log continued durably after `durable_end`, but cannot be replayed. The store keeps

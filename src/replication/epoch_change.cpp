@@ -17,9 +17,9 @@ void EpochChange::advance(const std::optional<EpochPlan>& plan) {
     return;
   }
   if (is_request_pending_ || replica_.get_role() == Role::kStopped) return;
-  const bool has_space =
-      estimate_remaining_space(log_.get_storage().free_bytes, log_.get_durable_end(), log_.get_end()) >=
-      Retention(context_, log_).get_required_space(SpaceClass::kEpochStart);
+  const bool has_space = estimate_remaining_space(log_.get_storage().get_writable_bytes(),
+                                                  log_.get_durable_end(), log_.get_end()) >=
+                         Retention(context_, log_).get_required_space(SpaceClass::kEpochStart);
   if (plan && has_space && context_.now >= attempt_time_)
     return current ? reserve_epoch(*current, *plan) : read_record();
   if (replica_.is_primary() || replica_.find_leader() != nullptr) {

@@ -116,7 +116,7 @@ std::vector<Batch> OutboundStream::collect_batches() {
 }
 
 bool OutboundStream::has_space_for(const Batch& batch) const {
-  return estimate_remaining_space(ack_->space.free_bytes, ack_->durable_end, batch.get_end()) > 0;
+  return estimate_remaining_space(ack_->space.writable_bytes, ack_->durable_end, batch.get_end()) > 0;
 }
 
 }  // namespace rwal

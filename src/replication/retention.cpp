@@ -66,7 +66,9 @@ std::optional<LogPosition> Retention::find_trim_position(uint64_t segment_count)
 
 SpaceReport Retention::create_space_report() const {
   const StorageState& storage = log_.get_storage();
-  SpaceReport report{.free_bytes = storage.free_bytes, .is_file_system_full = storage.is_file_system_full};
+  SpaceReport report{.free_bytes = storage.free_bytes,
+                     .writable_bytes = storage.get_writable_bytes(),
+                     .is_file_system_full = storage.is_file_system_full};
   if (!storage.segment_ends.empty()) report.oldest_segment_end = storage.segment_ends.front();
   const uint64_t low_bytes =
       std::max(storage.capacity_bytes / 8, 3 * get_required_space(SpaceClass::kCommit));

@@ -43,10 +43,11 @@ Lsn Sequencer::append_commits(SubmitCommits commits, TimePoint arrival_time) {
 Result<void> Sequencer::append_record(const ControlRecord& record, SpaceClass space_class) {
   RWAL_RETURN_IF_ERROR(check_log_space(space_class));
   const uint64_t required_bytes = retention_.get_required_space(space_class);
-  if (const uint64_t free_bytes = estimate_member_space(); free_bytes < required_bytes) {
-    return make_error(ErrorCode::kOverloaded,
-                      "free_bytes={} is below required_bytes={} until segments are recycled", free_bytes,
-                      required_bytes);
+  if (const uint64_t writable_bytes = estimate_member_space(); writable_bytes < required_bytes) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "writable_bytes={} is below required_bytes={} until segments are recycled or prewritten",
+        writable_bytes, required_bytes);
   }
   prepare_batch(kKiB, context_.now);
   tail_.apply_record(record, context_.options.max_generation_count);
@@ -160,15 +161,15 @@ void Sequencer::prepare_batch(size_t body_bytes, TimePoint arrival_time) {
 }
 
 uint64_t Sequencer::estimate_member_space() const {
-  uint64_t free_bytes =
-      estimate_remaining_space(log_.get_storage().free_bytes, log_.get_durable_end(), log_.get_end());
+  uint64_t writable_bytes = estimate_remaining_space(log_.get_storage().get_writable_bytes(),
+                                                     log_.get_durable_end(), log_.get_end());
   for (const auto& [node, stream] : shipper_->get_streams()) {
     if (const auto& ack = stream.get_ack(); ack && stream.is_standby()) {
-      free_bytes = std::min(
-          free_bytes, estimate_remaining_space(ack->space.free_bytes, ack->durable_end, log_.get_end()));
+      writable_bytes = std::min(writable_bytes, estimate_remaining_space(ack->space.writable_bytes,
+                                                                         ack->durable_end, log_.get_end()));
     }
   }
-  return subtract_saturating(free_bytes, estimate_segment_usage(builder_.size(), 1));
+  return subtract_saturating(writable_bytes, estimate_segment_usage(builder_.size(), 1));
 }
 
 }  // namespace rwal

@@ -5,8 +5,6 @@
 namespace rwal {
 namespace {
 
-constexpr uint64_t kMaxMeanRunsPerGeneration = 8;
-
 /// Expiry removes a quarter of the entries at a time, so that its cost per entry is constant.
 uint64_t find_lower_quartile(std::vector<uint64_t> values) {
   const auto quartile = values.begin() + std::ssize(values) / 4;

@@ -10,6 +10,8 @@
 
 namespace rwal {
 
+inline constexpr uint64_t kMaxMeanRunsPerGeneration = 8;
+
 /// Appends `run` to `runs`, or extends the last run if both its sequences and its lsns continue.
 void append_run(std::vector<SequenceRun>& runs, const SequenceRun& run);
 

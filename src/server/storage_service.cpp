@@ -8,7 +8,13 @@ using Clock = std::chrono::steady_clock;
 constexpr uint64_t kIdlePrewriteBytes = 4 * kMiB;
 /// Under load a flush can wait behind one step. Smaller steps could not keep up with peak traffic.
 constexpr uint64_t kLoadedPrewriteBytes = 512 * kKiB;
-constexpr uint64_t kMinPreparedSegmentCount = 4;
+/// Each attempt to prewrite on a full file system can write most of a segment before it fails.
+constexpr Duration kNoSpaceRetryInterval = std::chrono::milliseconds(500);
+
+/// Commits use only prewritten space, so this exceeds the reserved space plus the batches in flight.
+uint64_t get_prewrite_target_bytes(const StorageState& state) {
+  return std::min(state.capacity_bytes / 8, 256 * kMiB) + 2 * state.segment_bytes;
+}
 
 }  // namespace
 
@@ -63,6 +69,11 @@ void StorageService::repair_range(const DamagedRange& range, std::vector<Batch> 
 size_t StorageService::execute_commands(std::span<const StorageCommand> commands) {
   const TimePoint start_time = Clock::now();
   const Result<size_t> command_count = store_->execute_commands(commands);
+  if (!command_count && command_count.error().code == ErrorCode::kNoSpace) {
+    logger_.log_rate_limited_warning("waiting for disk space: " + command_count.error().message);
+    std::this_thread::sleep_for(kNoSpaceRetryInterval);
+    return 0;
+  }
   if (!command_count)
     logger_.exit_process(EXIT_FAILURE, "cannot write the log: " + command_count.error().message);
   record_flush_(Clock::now() - start_time);
@@ -85,13 +96,14 @@ void StorageService::run_maintenance_step() {
 bool StorageService::prewrite_if_due() {
   const bool is_under_load = pacer_.is_under_load();
   const StorageState state = store_->get_state();
-  if (is_under_load &&
-      state.free_bytes >= state.unprepared_bytes + kMinPreparedSegmentCount * state.segment_bytes)
+  if (Clock::now() < prewrite_retry_time_ ||
+      (is_under_load && state.get_writable_bytes() >= get_prewrite_target_bytes(state)))
     return false;
   const Result<bool> has_written =
       store_->prepare_step(is_under_load ? kLoadedPrewriteBytes : kIdlePrewriteBytes);
   if (!has_written)
     logger_.exit_process(EXIT_FAILURE, "cannot prewrite a segment: " + has_written.error().message);
+  if (!*has_written && state.is_file_system_full) prewrite_retry_time_ = Clock::now() + kNoSpaceRetryInterval;
   return *has_written;
 }
 

@@ -41,6 +41,7 @@ class StorageService final : public StoragePort {
   std::unique_ptr<LogStore> store_;
   BackgroundPacer pacer_;
   std::atomic<bool> is_maintenance_pending_ = false;
+  TimePoint prewrite_retry_time_;
 
   WorkerThread<StorageCommand> flush_thread_{"rwal-flush",
                                              std::bind_front(&StorageService::execute_commands, this)};

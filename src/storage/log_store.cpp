@@ -24,13 +24,25 @@ Result<void> write_whole_flush(File& file, std::span<const Frame> flush) {
   return second.get();
 }
 
+/// Keeps the caller of `execute_commands` from repeating the call, which kNoSpace would allow.
+Result<void> make_error_fatal(Result<void> result) {
+  if (!result) result.error().code = ErrorCode::kIoError;
+  return result;
+}
+
 uint64_t derive_segment_bytes(uint64_t log_budget) {
   return round_down_to_block(std::max(std::min(log_budget / 32, 64 * kMiB), log_budget / 1024));
 }
 
+/// Holds a state whose writer, consumer and node tables are at their limits, with thousands of epochs. Only
+/// tests use a budget that is too small for that.
+uint64_t derive_snapshot_file_bytes(uint64_t log_budget) {
+  return round_down_to_block(std::min(10 * kMiB, log_budget / 25));
+}
+
 /// Leaves part of the budget for the snapshots, and one segment for a repair.
 uint64_t derive_file_count(uint64_t log_budget, uint64_t segment_bytes) {
-  return subtract_saturating((log_budget - std::min(8 * kMiB, log_budget / 32)) / segment_bytes, 1);
+  return subtract_saturating((log_budget - 2 * derive_snapshot_file_bytes(log_budget)) / segment_bytes, 1);
 }
 
 }  // namespace
@@ -40,7 +52,8 @@ LogStore::LogStore(FileSystem& files, const LogStoreOptions& options, uint64_t s
       log_id_(options.log_id),
       segment_bytes_(segment_bytes),
       pool_(files, segment_bytes, derive_file_count(options.log_budget, segment_bytes)),
-      random_(options.random_seed) {}
+      random_(options.random_seed),
+      snapshot_files_(derive_snapshot_file_bytes(options.log_budget)) {}
 
 Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogStoreOptions& options,
                                                  RecoveryHandler& handler) {
@@ -65,7 +78,7 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   std::unique_ptr<LogStore> store(new LogStore(files, options, segment_bytes));
   RWAL_ASSIGN_OR_RETURN(store->probe_file_, files.open_file("probe"));
   RWAL_RETURN_IF_ERROR(write_padded(*store->probe_file_, 0, {}, kBlockBytes));
-  RWAL_ASSIGN_OR_RETURN(const StoredSnapshot stored, store->snapshot_files_.open(files, segment_bytes));
+  RWAL_ASSIGN_OR_RETURN(const StoredSnapshot stored, store->snapshot_files_.open(files));
   RWAL_ASSIGN_OR_RETURN(RecoveredLog log, recover_log(files, stored, segment_bytes, handler));
   RWAL_RETURN_IF_ERROR(store->pool_.add_unused_files(log));
   store->snapshot_ = stored.snapshot;
@@ -74,8 +87,8 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   store->end_ = log.end;
   store->last_segment_sequence_ = log.last_segment_sequence;
   store->tail_damage_ = log.tail_damage;
-  // A full file system must be known before any space is promised.
-  for (bool has_progress = true; has_progress && store->pool_.list_ready_files().empty();) {
+  // Two segments exceed the space that a node reserves, so it can take commits as soon as it starts.
+  for (bool has_progress = true; has_progress && store->pool_.list_ready_files().size() < 2;) {
     RWAL_ASSIGN_OR_RETURN(has_progress, store->prepare_step(4 * kMiB));
   }
   return store;
@@ -85,6 +98,7 @@ StorageState LogStore::get_state() const {
   const std::lock_guard lock(mutex_);
   StorageState state{.durable_end = end_, .segment_bytes = segment_bytes_, .flush_count = flush_count_};
   pool_.describe_space(state);
+  state.is_file_system_full |= lacks_snapshot_space_;
   state.capacity_bytes += segments_.size() * segment_bytes_;
   if (!segments_.empty() && segments_.back().file != nullptr && !segments_.back().is_sealed)
     state.free_bytes += segment_bytes_ - segments_.back().end_offset;
@@ -100,13 +114,14 @@ StorageState LogStore::get_state() const {
 
 Result<size_t> LogStore::execute_commands(std::span<const StorageCommand> commands) {
   const std::lock_guard write_lock(write_mutex_);
-  RWAL_RETURN_IF_ERROR(failure_);
+  RWAL_RETURN_IF_ERROR(make_error_fatal(failure_));
   if (std::holds_alternative<ProbeDisk>(commands.front())) {
     if (is_modified_ && must_leave_current_segment()) RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
     RWAL_RETURN_IF_ERROR(write_padded(*probe_file_, 0, {}, kBlockBytes));
     return 1;
   }
-  if (!std::exchange(is_modified_, true)) RWAL_RETURN_IF_ERROR(discard_unrecovered_tail());
+  if (!is_modified_) RWAL_RETURN_IF_ERROR(discard_unrecovered_tail());
+  is_modified_ = true;
   if (const auto* truncation = std::get_if<TruncateLog>(&commands.front())) {
     RWAL_RETURN_IF_ERROR(write_flush(truncation->end, {}));
     return 1;
@@ -147,7 +162,8 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
                 segment_bytes_);
   }
   Segment& segment = new_segment ? *new_segment : segments_.back();
-  RWAL_RETURN_IF_ERROR(write_whole_flush(*segment.file, flush));
+  // A failed flush is never repeated, even if a copy-on-write file system reported ENOSPC for it.
+  RWAL_RETURN_IF_ERROR(make_error_fatal(write_whole_flush(*segment.file, flush)));
 
   const std::lock_guard lock(mutex_);
   segment.index_flush(flush, std::exchange(end_, flush.back().get_end()));
@@ -212,8 +228,10 @@ Result<void> LogStore::save_snapshot() {
         [&](const IndexEntry& entry) { return entry.start.batch_index <= stored.durable_end.batch_index; });
   }
   lock.unlock();
-  RWAL_RETURN_IF_ERROR(snapshot_files_.save(std::move(stored)));
+  const Result<void> saved = snapshot_files_.save(std::move(stored));
   lock.lock();
+  lacks_snapshot_space_ = !saved && saved.error().code == ErrorCode::kNoSpace;
+  RWAL_RETURN_IF_ERROR(saved);
   segments_.erase(segments_.begin(), segments_.begin() + std::ssize(released));
   trimmed_ = snapshot.trimmed;
   if (is_reseed) end_ = trimmed_;

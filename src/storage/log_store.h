@@ -31,7 +31,8 @@ class LogStore {
 
   // Flushing.
 
-  /// Executes a nonempty prefix of `commands` and returns its length. After an error, the process must end.
+  /// Executes a nonempty prefix of `commands` and returns its length. After kNoSpace the call may be
+  /// repeated. After any other error, the process must end.
   Result<size_t> execute_commands(std::span<const StorageCommand> commands);
 
   // Reading. Any number of threads may read.
@@ -97,6 +98,7 @@ class LogStore {
   LogPosition trimmed_;
   LogPosition end_;
   uint64_t flush_count_ = 0;
+  bool lacks_snapshot_space_ = false;
 
   BatchIndex scrub_index_;
   std::vector<Batch> repair_batches_;

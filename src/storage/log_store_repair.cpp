@@ -80,7 +80,7 @@ Result<void> LogStore::find_deleted_files() {
 
 Result<void> LogStore::restore_metadata_files() {
   RWAL_RETURN_IF_ERROR(write_identity(files_, {log_id_, segment_bytes_}));
-  RWAL_RETURN_IF_ERROR(snapshot_files_.open(files_, segment_bytes_));
+  RWAL_RETURN_IF_ERROR(snapshot_files_.open(files_));
   return save_snapshot();
 }
 

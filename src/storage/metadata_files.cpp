@@ -98,14 +98,18 @@ bool has_metadata_files(const std::vector<std::string>& names) {
                              [&](const char* name) { return has_name(names, name); });
 }
 
-Result<StoredSnapshot> SnapshotFiles::open(FileSystem& files, uint64_t segment_bytes) {
-  const uint64_t reserved_bytes = round_up_to_block(std::min(segment_bytes / 4, 8 * kMiB));
+Result<StoredSnapshot> SnapshotFiles::open(FileSystem& files) {
   RWAL_ASSIGN_OR_RETURN(StoredSnapshot newest, read_newest_snapshot(files));
   save_count_ = newest.save_count;
   for (size_t index = 0; index < files_.size(); ++index) {
     RWAL_ASSIGN_OR_RETURN(files_[index], files.open_file(kSnapshotNames[index]));
     RWAL_ASSIGN_OR_RETURN(const uint64_t size, files_[index]->get_size());
-    if (size == 0) RWAL_RETURN_IF_ERROR(write_padded(*files_[index], 0, {}, reserved_bytes));
+    const uint64_t offset = round_down_to_block(size);
+    if (offset >= file_bytes_) continue;
+    const Result<void> written = write_padded(*files_[index], offset, {}, file_bytes_ - offset);
+    // A full file system must not keep an existing log from starting.
+    if (!written && (written.error().code != ErrorCode::kNoSpace || newest.save_count == 0))
+      return make_error(written.error());
   }
   RWAL_RETURN_IF_ERROR(files.sync_directory());
   return newest;
@@ -123,9 +127,12 @@ Result<void> SnapshotFiles::verify_newest() const {
 }
 
 Result<void> SnapshotFiles::save(StoredSnapshot stored) {
-  stored.save_count = ++save_count_;
+  stored.save_count = save_count_ + 1;
   const std::string bytes = encode_envelope(stored);
-  return write_padded(*files_[save_count_ % files_.size()], 0, bytes, round_up_to_block(bytes.size()));
+  RWAL_RETURN_IF_ERROR(
+      write_padded(*files_[stored.save_count % files_.size()], 0, bytes, round_up_to_block(bytes.size())));
+  ++save_count_;
+  return {};
 }
 
 }  // namespace rwal

@@ -41,8 +41,11 @@ bool has_metadata_files(const std::vector<std::string>& names);
 /// Two files that are overwritten in turn, so that saving is one flush and a torn write loses nothing.
 class SnapshotFiles {
  public:
-  /// Returns `read_newest_snapshot`. New files are prewritten to a quarter of `segment_bytes`.
-  Result<StoredSnapshot> open(FileSystem& files, uint64_t segment_bytes);
+  explicit SnapshotFiles(uint64_t file_bytes) : file_bytes_(file_bytes) {}
+
+  /// Returns `read_newest_snapshot`, and prewrites both files to `file_bytes`.
+  Result<StoredSnapshot> open(FileSystem& files);
+  /// After a failure, the next call overwrites the same file.
   Result<void> save(StoredSnapshot stored);
   /// May run during `save`, which can make it fail.
   Result<void> verify_newest() const;
@@ -50,6 +53,7 @@ class SnapshotFiles {
   void discard_newest() { --save_count_; }
 
  private:
+  const uint64_t file_bytes_;
   std::array<std::shared_ptr<File>, 2> files_;
   std::atomic<uint64_t> save_count_ = 0;
 };

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from deployment import NODES, get_node_status, has_problem, list_members, parse_json_lines
+from deployment import NODES, Deployment, get_node_status, has_problem, list_members, parse_json_lines
 from isolated_deployment import IsolatedDeployment
 from node_faults import flip_bit, kill_process, restart_all_nodes, wipe_disk
 
@@ -24,7 +24,17 @@ def fill_log(deployment, records):
     return [record for record, outcome in zip(records, outcomes, strict=True) if "lsn" in outcome]
 
 
-def test_failover_and_restart_work_while_the_log_is_full(deployment):
+def start_cluster_on_small_file_systems(deployment):
+    deployment.start_cluster()
+    for node in NODES:
+        with wipe_disk(deployment, node):
+            deployment.resize_file_system(node, 64 * MIB)
+        deployment.wait_until_synchronized()
+
+
+@pytest.mark.parametrize("deployment_class, start_cluster", [
+    (Deployment, Deployment.start_cluster), (IsolatedDeployment, start_cluster_on_small_file_systems)])
+def test_failover_and_restart_work_while_the_log_is_full(deployment, start_cluster):
     def assert_log_is_full():
         """Returns the primary."""
         status = deployment.wait_for_status(lambda status: status["primary"])
@@ -32,7 +42,7 @@ def test_failover_and_restart_work_while_the_log_is_full(deployment):
         assert "log_full" in output and "ledger" in output
         return status["primary"]
 
-    deployment.start_cluster()
+    start_cluster(deployment)
     deployment.run_command("checkpoint", "--consumer=ledger", "--lsn=0", "--timeout=60s")
     records = generate_records(512)
     confirmed_records = fill_log(deployment, records)
@@ -43,7 +53,7 @@ def test_failover_and_restart_work_while_the_log_is_full(deployment):
     assert_log_is_full()
     assert deployment.read_records() == confirmed_records
     deployment.run_command("checkpoint", "--consumer=ledger", f"--lsn={commit_count}", "--timeout=60s")
-    deployment.append_records(records[:64])
+    deployment.append_records(records[:min(64, commit_count // 2)])
 
 
 @pytest.mark.parametrize("stop_node", [kill_process, wipe_disk])
@@ -94,11 +104,7 @@ def test_archive_outage_with_a_failover_discards_nothing(deployment, run_checked
 
 @pytest.mark.parametrize("deployment_class", [IsolatedDeployment])
 def test_full_file_systems_refuse_commits_and_lose_nothing(deployment):
-    deployment.start_cluster()
-    for node in NODES:
-        with wipe_disk(deployment, node):
-            deployment.resize_file_system(node, 64 * MIB)
-        deployment.wait_until_synchronized()
+    start_cluster_on_small_file_systems(deployment)
     records = generate_records(160)
     confirmed_records = fill_log(deployment, records)
     assert has_problem(deployment.get_status(), "the file system is full")

@@ -92,6 +92,11 @@ void StorageDriver::execute_commands() {
   }
   const Result<size_t> count =
       store_->execute_commands(std::span(commands_).first(std::exchange(started_count_, 0)));
+  // A node appends only into prewritten space, so only the loss of a file can leave it without.
+  if (!count && count.error().code == ErrorCode::kNoSpace && disk_.was_ever_damaged()) {
+    world.count_event("store.no_space_retry");
+    return schedule_commands();
+  }
   if (!count) return fail_process(count.error());
   commands_.erase(commands_.begin(), commands_.begin() + static_cast<ptrdiff_t>(*count));
   report_state(*count);
@@ -111,8 +116,12 @@ void StorageDriver::run_maintenance() {
   require(total_bytes <= world.scenario.node_options.log_budget * 105 / 100,
           "budget: node={} uses total_bytes={}", node_, total_bytes);
   report_state(0);
-  world.scheduler.schedule(disk_.draw_latency() + world.random.draw_duration(20ms, 200ms),
-                           [this] { run_maintenance(); });
+  // Like a server under load, it keeps only part of the budget prewritten.
+  const bool is_prewrite_due =
+      *has_prepared && store_->get_state().get_writable_bytes() < world.scenario.node_options.log_budget / 4;
+  world.scheduler.schedule(
+      disk_.draw_latency() + (is_prewrite_due ? Duration{} : world.random.draw_duration(20ms, 200ms)),
+      [this] { run_maintenance(); });
 }
 
 void StorageDriver::report_state(uint64_t command_count) {
@@ -127,9 +136,11 @@ void StorageDriver::report_state(uint64_t command_count) {
 
 void StorageDriver::fail_process(const Error& error) {
   owner_.world.trace("{} logs: {}", node_, error.message);
-  require(disk_.get_files().has_failed() || error.code == ErrorCode::kNoSpace,
+  // Only the creation of the metadata files may fail for lack of space.
+  const bool lacks_files = disk_.is_damaged() || read_newest_snapshot(disk_.get_files())->save_count == 0;
+  require(disk_.get_files().has_failed() || (error.code == ErrorCode::kNoSpace && !store_ && lacks_files),
           "storage: node={} fails without an I/O error: {}", node_, error.message);
-  owner_.world.count_event(error.code == ErrorCode::kNoSpace ? "store.no_space_exit" : "store.failure");
+  owner_.world.count_event(error.code == ErrorCode::kNoSpace ? "store.no_space_at_start" : "store.failure");
   handle_failure_();
 }
 

@@ -67,7 +67,7 @@ TEST_F(LogStoreTest, ReducesCapacityWhileFileSystemIsFull) {
   files.set_capacity(files.get_total_bytes() + 5 * options.segment_bytes / 2);
   prepare_segments();
   EXPECT_TRUE(store->get_state().is_file_system_full);
-  EXPECT_EQ(store->get_state().capacity_bytes, 3 * options.segment_bytes);
+  EXPECT_EQ(store->get_state().capacity_bytes, 4 * options.segment_bytes);
   files.set_capacity(0);
   fill_log();
   expect_recovery();
@@ -78,6 +78,38 @@ TEST_F(LogStoreTest, ReducesCapacityWhileFileSystemIsFull) {
   EXPECT_FALSE(store->get_state().is_file_system_full);
   EXPECT_EQ(store->get_state().capacity_bytes, capacity_bytes);
   expect_recovery();
+}
+
+TEST_F(LogStoreTest, KeepsLastSnapshotUntilOneThatNeedsMoreSpaceIsSaved) {
+  ASSERT_TRUE(append_through(20) && save_snapshot(10, 8));
+  const StorageCommand save = SaveSnapshot{
+      {get_position(20), get_position(16), SharedBytes(std::string(options.segment_bytes, 'x'))}};
+  files.set_capacity(0);
+  EXPECT_EQ(store->execute_commands({&save, 1}).error().code, ErrorCode::kNoSpace);
+  EXPECT_TRUE(store->get_state().is_file_system_full);
+  expect_batches();
+
+  files.set_capacity(UINT64_MAX);
+  const uint64_t save_count = read_newest_snapshot(files)->save_count;
+  ASSERT_TRUE(store->execute_commands({&save, 1}));
+  EXPECT_EQ(read_newest_snapshot(files)->save_count, save_count + 1);
+  EXPECT_FALSE(store->get_state().is_file_system_full);
+}
+
+TEST_F(LogStoreTest, RestartsOnFullFileSystemWithoutExtendingSnapshotFiles) {
+  ASSERT_TRUE(append_through(20));
+  options.log_budget *= 2;
+  files.set_capacity(0);
+  expect_recovery();
+  EXPECT_TRUE(save_snapshot(20, 8));
+}
+
+TEST_F(LogStoreTest, FailsPermanentlyIfDeletedSnapshotCannotBeRestoredOnFullFileSystem) {
+  files.delete_file("snapshot-0");
+  files.set_capacity(0);
+  EXPECT_FALSE(store->scrub_step());
+  const StorageCommand probe = ProbeDisk{};
+  EXPECT_EQ(store->execute_commands({&probe, 1}).error().code, ErrorCode::kIoError);
 }
 
 TEST_F(LogStoreTest, ShrinksToLoweredBudgetAsSegmentsAreRecycled) {
