@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <boost/system/error_code.hpp>
 #include <future>
 #include <list>
 
@@ -205,10 +206,16 @@ TEST(TransportTest, AcceptsAgainAfterDescriptorsWereExhausted) {
   const RawClient client;
   const rlimit exhausted_limit{1, original_limit.rlim_max};
   const std::string stream = encode_stream(WatchTopology{});
+  // UBSan calls pipe() the first time that it checks a dynamic type, so each type is used once beforehand.
+  const RawClient first_client(server, stream);
+  server.take_message<WatchTopology>();
+  const std::string expected_warning =
+      fmt::format("cannot accept a connection: {}",
+                  boost::system::error_code(EMFILE, boost::system::system_category()).message());
   setrlimit(RLIMIT_NOFILE, &exhausted_limit);
   client.connect_and_send(server, stream);
   server.take_message<WatchTopology>();
-  EXPECT_THAT(warning, testing::HasSubstr("Too many open files"));
+  EXPECT_EQ(warning, expected_warning);
 }
 
 TEST(NetworkThreadTest, DeliversWakeupBetweenLongOperations) {
