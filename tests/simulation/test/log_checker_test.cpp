@@ -14,7 +14,8 @@ Batch make_batch(const LogPosition& previous, uint64_t epoch, const ControlRecor
 /// Epoch 1 is active on n1 and n2. n3 shares the rack of n1.
 class LogCheckerTest : public testing::Test {
  protected:
-  LogCheckerTest() {
+  explicit LogCheckerTest(bool has_archive = false)
+      : checker_({{"n1", "a"}, {"n2", "b"}, {"n3", "a"}}, has_archive, history_) {
     flush_batch({"n1", "n2", "n3"}, first_);
     activate_epoch(first_, Epoch{1});
   }
@@ -37,7 +38,7 @@ class LogCheckerTest : public testing::Test {
   }
 
   HistoryChecker history_;
-  LogChecker checker_{{{"n1", "a"}, {"n2", "b"}, {"n3", "a"}}, false, history_};
+  LogChecker checker_;
   Batch first_ = make_batch({}, 1, EpochStartRecord{});
   Batch second_ = make_batch(first_.get_end(), 1, CheckpointRecord{"audit", Lsn{3}});
   Batch next_epoch_start_ = make_batch(first_.get_end(), 2, EpochStartRecord{});
@@ -109,6 +110,31 @@ TEST_F(LogCheckerTest, RejectsTrimAboveConsumer) {
   flush_batch({"n1", "n2"}, second_);
   flush_batch({"n1", "n2"}, trim);
   EXPECT_THAT([&] { serve_batch(trim); }, violates_check("retention"));
+}
+
+class ArchiveLogCheckerTest : public LogCheckerTest {
+ protected:
+  ArchiveLogCheckerTest() : LogCheckerTest(/*has_archive=*/true) { flush_batch({"n1", "n2"}, second_); }
+
+  void commit_record(const ControlRecord& record) {
+    last_ = make_batch(last_.get_end(), 1, record);
+    flush_batch({"n1", "n2"}, last_);
+    serve_batch(last_);
+  }
+
+  Batch last_ = second_;
+};
+
+TEST_F(ArchiveLogCheckerTest, RejectsTrimOfUnarchivedCommit) {
+  EXPECT_THAT([&] { commit_record(TrimRecord{{.lsn = Lsn{3}}}); }, violates_check("retention"));
+}
+
+TEST_F(ArchiveLogCheckerTest, AllowsTrimOnlyThroughConsumerUnderOverride) {
+  commit_record(ArchiveOverrideRecord{.is_enabled = true});
+  commit_record(TrimRecord{{.lsn = Lsn{3}}});
+  EXPECT_TRUE(checker_.is_discarded(Lsn{3}));
+  EXPECT_FALSE(checker_.is_discarded(Lsn{4}));
+  EXPECT_THAT([&] { commit_record(TrimRecord{{.lsn = Lsn{4}}}); }, violates_check("retention"));
 }
 
 }  // namespace
