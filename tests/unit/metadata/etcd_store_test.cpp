@@ -142,7 +142,7 @@ TEST_F(EtcdStoreTest, SwapsOnlyAtExpectedRevisionAndReturnsStoredRecord) {
   const int64_t revision = store.create_record(make_record(0), kTimeout).value().revision;
   const EpochRecord record{
       LogId{UINT64_MAX}, Epoch{5},
-      ActiveEpoch{Epoch{4}, BatchIndex{UINT64_MAX - 1}, {"n\"1", UINT64_MAX - 2}, {{"n2", 1}, {"n3", 2}}}};
+      ActiveEpoch{Epoch{4}, BatchIndex{UINT64_MAX - 1}, {"n\"1", UINT64_MAX - 2}, {{"n2", 1}}}};
   const MetadataReply swapped = store.swap_record(revision, record, kTimeout).value();
   EXPECT_TRUE(swapped.is_swapped);
   EXPECT_GT(swapped.revision, revision);
