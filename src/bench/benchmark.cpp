@@ -129,7 +129,7 @@ class BenchRun {
 Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
                                    const LoadCallbacks& callbacks) {
   const uint64_t core_count = get_core_count();
-  prefault_heap(64 * kMiB);
+  prefault_heap(192 * kMiB);  // Includes the backlog of a failover at 250,000 commits/s.
   ClientOptions reader_options = options.client;
   reader_options.thread_count = select_reader_count(options, core_count);
   RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(reader_options, options.get_request_timeout()));

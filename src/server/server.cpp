@@ -247,7 +247,8 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
                       "nodes.{}.tls is required unless allow_insecure_network is set", node.name);
   }
   configure_process();
-  prefault_heap(get_cache_bytes(config) * 5 / 3);
+  // The cache, and the backlog of a failover. See journal/failover-gap.md.
+  prefault_heap(3 * get_cache_bytes(config));
   Logger logger(node.name);
   std::unique_ptr<Server> server;
   RWAL_ASSIGN_OR_RETURN(auto transport,
