@@ -98,6 +98,8 @@ void Replica::advance_commit_path() {
   if (!shipper_) return;
   if (is_epoch_active_) {
     log_.commit_through(shipper_->get_replicated_index());
+    // After a stall the window must shrink first, or copying a full window would delay the confirmations.
+    services_->sequencer.handle_commit_progress();
     services_->sequencer.trim_if_requested();
     services_->writers.sequence_commits();
   }
@@ -105,7 +107,7 @@ void Replica::advance_commit_path() {
   shipper_->send_batches(services_ ? services_->sequencer.get_barrier() : 0);
   if (is_epoch_active_) {
     services_->writers.confirm_commits();
-    services_->sequencer.handle_commit_progress();
+    services_->sequencer.run_deferred_actions();
   }
 }
 

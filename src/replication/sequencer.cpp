@@ -112,7 +112,10 @@ void Sequencer::handle_commit_progress() {
     context_.observer.record_committed_batch(batch.byte_count, batch.commit_count,
                                              context_.now - batch.arrival_time);
   }
-  while (!deferred_.empty() && deferred_.front().batch_index <= commit_index &&
+}
+
+void Sequencer::run_deferred_actions() {
+  while (!deferred_.empty() && deferred_.front().batch_index <= log_.get_committed_end().batch_index &&
          deferred_.front().barrier <= shipper_->get_echoed_barrier()) {
     deferred_.front().action();
     deferred_.pop_front();

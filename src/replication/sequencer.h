@@ -31,8 +31,10 @@ class Sequencer {
   void defer_action(std::function<void()> action);
   /// Fails with kOverloaded while too many actions are deferred.
   [[nodiscard]] Result<void> check_deferral_limit() const;
-  /// Call in an active epoch after the log's commit position or the echoed barrier may have advanced.
+  /// Call in an active epoch after the log's commit position may have advanced. Resizes the window.
   void handle_commit_progress();
+  /// Call in an active epoch after the log's commit position or the echoed barrier may have advanced.
+  void run_deferred_actions();
 
   /// Returns the bytes of commits that the admission window and the members' free space allow now.
   [[nodiscard]] uint64_t get_admissible_bytes() const;
