@@ -41,4 +41,9 @@ DiskHealth DiskMonitor::get_health() const {
           .flush_latency = flush_latency_};
 }
 
+TimePoint DiskMonitor::get_stall_deadline() const {
+  const TimePoint deadline = flush_start_time_ + context_.options.failure_timeout;
+  return pending_count_ > 0 && context_.now < deadline ? deadline : TimePoint::max();
+}
+
 }  // namespace rwal

@@ -16,6 +16,8 @@ class DiskMonitor {
 
   [[nodiscard]] uint64_t get_pending_count() const { return pending_count_; }
   [[nodiscard]] DiskHealth get_health() const;
+  /// Returns the future time at which the pending flush counts as stalled, or `TimePoint::max()`.
+  [[nodiscard]] TimePoint get_stall_deadline() const;
 
  private:
   NodeContext& context_;

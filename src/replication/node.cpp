@@ -121,6 +121,13 @@ void Node::handle_shutdown_request() {
   components_->is_control_path_due = true;
 }
 
+Duration Node::get_tick_delay() const {
+  const Components& node = *components_;
+  return std::min({node.context.now + node.context.options.get_tick_interval(),
+                   node.peers.get_silence_deadline(), node.disk.get_stall_deadline()}) -
+         node.context.now;
+}
+
 bool Node::can_exit() const { return components_->policy.can_exit(); }
 
 NodeStatus Node::get_status() const { return components_->reporter.create_status(); }

@@ -39,6 +39,9 @@ class Node {
   /// Starts to hand this node's role over, with a deadline. The process may exit once `can_exit` is true.
   void handle_shutdown_request();
 
+  /// Returns the time from the last `handle_tick` to the next, which is shorter if a timeout is about to
+  /// expire.
+  [[nodiscard]] Duration get_tick_delay() const;
   [[nodiscard]] bool can_exit() const;
   [[nodiscard]] NodeStatus get_status() const;
 

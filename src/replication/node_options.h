@@ -27,7 +27,7 @@ struct NodeOptions {
   /// Committed commits are uploaded after this time even if they do not fill an object.
   Duration archive_interval = std::chrono::seconds(5);
 
-  /// The period of heartbeats and of `Node::handle_tick`.
+  /// The longest period of heartbeats and of `Node::handle_tick`.
   [[nodiscard]] Duration get_tick_interval() const {
     return std::min<Duration>(failure_timeout / 5, std::chrono::milliseconds(50));
   }

@@ -120,6 +120,14 @@ bool PeerTable::is_outbound(ConnectionId connection) const {
   });
 }
 
+TimePoint PeerTable::get_silence_deadline() const {
+  TimePoint oldest_time = context_.now;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.heartbeat_connection != 0) oldest_time = std::min(oldest_time, peer.heartbeat_time);
+  }
+  return oldest_time + context_.options.failure_timeout;
+}
+
 std::vector<std::string> PeerTable::list_heard_nodes() const {
   std::vector<std::string> nodes;
   for (const auto& [node, peer] : peers_) {

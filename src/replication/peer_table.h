@@ -50,6 +50,8 @@ class PeerTable {
   [[nodiscard]] const PeerHello* find_hello(ConnectionId connection) const;
   /// Returns true if this node opened `connection` to a peer.
   [[nodiscard]] bool is_outbound(ConnectionId connection) const;
+  /// Returns the first time at which a peer can become silent.
+  [[nodiscard]] TimePoint get_silence_deadline() const;
   [[nodiscard]] std::vector<std::string> list_heard_nodes() const;
   /// Includes this node.
   [[nodiscard]] std::vector<NodeAddress> list_addresses() const;

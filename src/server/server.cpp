@@ -204,16 +204,18 @@ class Server final : private NodeObserver {
   }
 
   [[noreturn]] void run_tick_loop() {
+    Duration tick_delay = options_.get_tick_interval();
     for (TimePoint maintenance_time;;) {
       if (Clock::now() >= maintenance_time) {
         maintenance_time = Clock::now() + kMaintenanceInterval;
         storage_.schedule_maintenance(driver_.get_status().role);
       }
-      const int signal_number = wait_for_signal(options_.get_tick_interval());
+      const int signal_number = wait_for_signal(tick_delay);
       if (signal_number == SIGHUP) reload_thread_.submit_item([this] { reload_certificates(); });
       driver_.deliver_events([&](Node& node) {
         if (is_stop_signal(signal_number)) node.handle_shutdown_request();
         node.handle_tick();
+        tick_delay = node.get_tick_delay();
       });
       if (driver_.can_exit()) logger_.exit_process(EXIT_SUCCESS, "stopped");
     }

@@ -15,7 +15,7 @@ NodeProcess::NodeProcess(World& world, size_t host_index, const NodeOptions& opt
 void NodeProcess::start() {
   storage_.start_node();
   world_.network.listen(*this);
-  schedule_tick();
+  schedule_tick(world_.scenario.node_options.get_tick_interval());
 }
 
 void NodeProcess::kill() {
@@ -55,10 +55,10 @@ void NodeProcess::submit_metadata_request(uint64_t request_id, std::optional<Sim
   });
 }
 
-void NodeProcess::schedule_tick() {
-  post_event_after(world_.scenario.node_options.get_tick_interval(), [this] {
+void NodeProcess::schedule_tick(Duration delay) {
+  post_event_after(delay, [this] {
     node_.handle_tick();
-    schedule_tick();
+    schedule_tick(node_.get_tick_delay());
   });
 }
 

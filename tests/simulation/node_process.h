@@ -33,7 +33,7 @@ class NodeProcess final : public Process, private MetadataPort, private NodeObse
                               Duration /*latency*/) override {}
 
   void submit_metadata_request(uint64_t request_id, std::optional<SimulatedEtcd::Swap> swap);
-  void schedule_tick();
+  void schedule_tick(Duration delay);
 
   World& world_;
   std::string name_;
