@@ -33,6 +33,10 @@ void PeerTable::handle_tick() {
     if (peer.heartbeat_connection != 0 && context_.now - peer.heartbeat_time >= timeout) {
       context_.log(Severity::kWarning, "node={} sent no heartbeat for failure_timeout={}s", node,
                    to_seconds(timeout));
+      // Seconds after a partition, it could deliver stale heartbeats and then its end, which counts as a
+      // failure.
+      context_.network.close(peer.heartbeat_connection);
+      hellos_.erase(peer.heartbeat_connection);
       mark_silent(peer);
     }
     if (peer.is_connected || context_.now >= peer.reconnect_time) {

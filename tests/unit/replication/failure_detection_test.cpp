@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "replication/node.h"
 #include "unit/replication/null_environment.h"
 
@@ -16,10 +18,17 @@ class FailureDetectionTest : public testing::Test, public NullEnvironment {
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) sent_heartbeat_ = *heartbeat;
   }
 
+  void close(ConnectionId connection) override { closed_connections_.insert(connection); }
+
   void SetUp() override {
     node_.start(kStartTime, {}, std::nullopt);
     node_.begin_events(kStartTime + 7ms);
     node_.handle_metadata_result(1, MetadataReply{});
+  }
+
+  void receive_first_heartbeat() {
+    node_.handle_message(kInboundConnection, PeerHello{.sender = {"n2"}, .address = "n2", .receiver = "n1"});
+    node_.handle_message(kInboundConnection, Heartbeat{});
   }
 
   /// Returns the time since the start at which a heartbeat first satisfies `condition`.
@@ -35,15 +44,22 @@ class FailureDetectionTest : public testing::Test, public NullEnvironment {
   }
 
   static constexpr TimePoint kStartTime{1h};
+  static constexpr ConnectionId kInboundConnection = 2;
+  std::set<ConnectionId> closed_connections_;
   Heartbeat sent_heartbeat_;
   Node node_{{.node = "n1", .nodes = {{"n1", "n1"}, {"n2", "n2"}}}, {*this, *this, *this, *this}};
 };
 
 TEST_F(FailureDetectionTest, ReportsSilentPeerExactlyAtFailureTimeout) {
-  node_.handle_message(2, PeerHello{.sender = {"n2"}, .address = "n2", .receiver = "n1"});
-  node_.handle_message(2, Heartbeat{});
+  receive_first_heartbeat();
   EXPECT_EQ(run_ticks_until([](const Heartbeat& heartbeat) { return heartbeat.heard_nodes.empty(); }), 257ms);
   EXPECT_EQ(node_.get_tick_delay(), 50ms);
+}
+
+TEST_F(FailureDetectionTest, ClosesConnectionThatCouldDeliverStaleHeartbeats) {
+  receive_first_heartbeat();
+  run_ticks_until([](const Heartbeat& heartbeat) { return heartbeat.heard_nodes.empty(); });
+  EXPECT_TRUE(closed_connections_.contains(kInboundConnection));
 }
 
 TEST_F(FailureDetectionTest, ReportsStalledProbeExactlyAtFailureTimeout) {
