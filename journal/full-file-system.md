@@ -27,7 +27,8 @@ An earlier single run of the new version had 10.2 and 29 ms; its generator was i
 
 ## Snapshots
 
-Both files are now prewritten to 10 MiB, which costs 2 of 30 segments at the smallest budget and none at the default. Deleting an
+Both files are now prewritten to 10 MiB, which the documented 5% above `log_budget` covers. Taking it from the budget was tried
+first: at the smallest budget that cost 2 of 30 segments, and the log held 186 commits of 1 MiB instead of 200. Deleting an
 unused segment to make space was rejected: it may be needed by batches in flight, and another process can take the space.
 
 The epoch history has no limit until a trim, so a snapshot can still outgrow its file. The flush thread then repeats the command

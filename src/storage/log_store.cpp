@@ -35,14 +35,14 @@ uint64_t derive_segment_bytes(uint64_t log_budget) {
 }
 
 /// Holds a state whose writer, consumer and node tables are at their limits, with thousands of epochs. Only
-/// tests use a budget that is too small for that.
+/// tests use a budget that is too small for that; there the identity and the probe count too.
 uint64_t derive_snapshot_file_bytes(uint64_t log_budget) {
-  return round_down_to_block(std::min(10 * kMiB, log_budget / 25));
+  return round_down_to_block(std::min(10 * kMiB, subtract_saturating(log_budget / 25, 2 * kBlockBytes)));
 }
 
-/// Leaves part of the budget for the snapshots, and one segment for a repair.
+/// Leaves one segment for a repair, and enough that the snapshots exceed the budget by less than 5%.
 uint64_t derive_file_count(uint64_t log_budget, uint64_t segment_bytes) {
-  return subtract_saturating((log_budget - 2 * derive_snapshot_file_bytes(log_budget)) / segment_bytes, 1);
+  return subtract_saturating((log_budget - std::min(8 * kMiB, log_budget / 32)) / segment_bytes, 1);
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ class StoreModel : private RecoveryHandler {
  public:
   /// By default a segment holds eight small flushes, and the log has 14 segments.
   explicit StoreModel(uint64_t seed = 1, uint64_t segment_bytes = 32 * kKiB)
-      : files(seed), options{LogId{1}, 33 * segment_bytes / 2, segment_bytes} {}
+      : files(seed), options{LogId{1}, 16 * segment_bytes, segment_bytes} {}
 
   Result<void> open_store();
   /// Opens the store, and expects every completed change, all batches and no damage.
