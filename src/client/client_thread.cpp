@@ -82,6 +82,7 @@ void ClientThread::flush_sources() {
                std::min((core_->get_commit_latency() - kUnloadedLatency) / 5, kMaxAdaptiveInterval));
   flush_time_ = flushed_sources_.empty() ? kNoDeadline : now_ + interval;
   for (SubmissionSource* source : flushed_sources_) source->flush_submissions();
+  reply_backlog_.record_flush(flushed_sources_.size());
   flushed_sources_.clear();
 }
 
@@ -90,13 +91,15 @@ void ClientThread::handle_events(EventGroup& group) {
   if (!core_) return;
   begin_events();
   while (auto event = group.take_event()) {
+    reply_backlog_.record_event(event->connection);
     if (event->message) {
       core_->handle_message(event->connection, std::move(*event->message));
     } else {
       core_->handle_disconnect(event->connection, event->message.error());
     }
   }
-  if (flush_time_ <= now_) flush_sources();
+  reply_backlog_.finish_group();
+  if (flush_time_ <= now_ && reply_backlog_.allows_flush()) flush_sources();
   finish_events();
 }
 

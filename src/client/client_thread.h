@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/client_core.h"
+#include "client/reply_backlog.h"
 #include "net/adaptive_mutex.h"
 #include "net/transport.h"
 #include "rwal/client.h"
@@ -82,6 +83,7 @@ class ClientThread {
   TimePoint now_;
   TimePoint flush_time_ = kNoDeadline;
   std::vector<SubmissionSource*> flushed_sources_;
+  ReplyBacklog reply_backlog_;
 };
 
 }  // namespace rwal
