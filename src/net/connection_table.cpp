@@ -19,8 +19,8 @@ void ConnectionTable::add_accepted(const std::shared_ptr<Connection>& connection
   std::unique_lock lock(mutex_);
   connections_.emplace(connection->get_id(), connection);
   unidentified_ids_.insert(connection->get_id());
-  if (client_ids_.size() + unidentified_ids_.size() <= limits_.max_connections + kReservedConnectionCount)
-    return;
+  client_count_ = client_ids_.size() + unidentified_ids_.size();
+  if (client_count_ <= limits_.max_connections + kReservedConnectionCount) return;
   const auto oldest = connections_.at(unidentified_ids_.extract(unidentified_ids_.begin()).value());
   lock.unlock();
   oldest->post_rejection(format_error(ErrorCode::kOverloaded,
@@ -44,11 +44,7 @@ void ConnectionTable::remove_connection(ConnectionId id) {
   connections_.erase(id);
   unidentified_ids_.erase(id);
   client_ids_.erase(id);
-}
-
-size_t ConnectionTable::get_connection_count() const {
-  const std::lock_guard lock(mutex_);
-  return connections_.size();
+  client_count_ = client_ids_.size() + unidentified_ids_.size();
 }
 
 std::shared_ptr<Connection> ConnectionTable::find_connection(ConnectionId id) const {
@@ -83,8 +79,8 @@ void ConnectionTable::enforce_limit(const std::atomic<int64_t>& total, uint64_t 
   for (const auto& [score, connection] : candidates) {
     const int64_t byte_count = total;
     if (std::cmp_less_equal(byte_count, limit)) return;
-    connection->reject(format_error(ErrorCode::kOverloaded, "{0}={1} of all clients exceeds max_{0}={2}",
-                                    name, byte_count, limit));
+    connection->post_rejection(format_error(
+        ErrorCode::kOverloaded, "{0}={1} of all clients exceeds max_{0}={2}", name, byte_count, limit));
   }
 }
 

@@ -46,9 +46,9 @@ class ConnectionTable {
   /// Fails with kOverloaded for a client beyond `max_connections`.
   Result<void> identify_connection(ConnectionId id, bool is_client);
   void remove_connection(ConnectionId id);
-  [[nodiscard]] size_t get_connection_count() const;
+  /// Includes the unidentified connections.
+  [[nodiscard]] size_t get_client_count() const { return client_count_; }
   [[nodiscard]] std::shared_ptr<Connection> find_connection(ConnectionId id) const;
-  [[nodiscard]] std::vector<std::shared_ptr<Connection>> list_connections() const;
 
   ByteAccount open_partial_frame_account() { return ByteAccount(partial_frame_bytes_); }
   ByteAccount open_unsent_account() { return ByteAccount(unsent_bytes_); }
@@ -57,15 +57,17 @@ class ConnectionTable {
   void enforce_byte_limits();
 
  private:
+  [[nodiscard]] std::vector<std::shared_ptr<Connection>> list_connections() const;
   /// `get_score` is 0 for a connection that holds none of `total`; the highest score is closed first.
   void enforce_limit(const std::atomic<int64_t>& total, uint64_t limit, std::string_view name,
                      int64_t (Connection::*get_score)() const);
 
   const ClientLimits limits_;
-  std::atomic<int64_t> partial_frame_bytes_ = 0;
+  std::atomic<size_t> client_count_ = 0;
+  alignas(64) std::atomic<int64_t> partial_frame_bytes_ = 0;
   std::atomic<int64_t> unsent_bytes_ = 0;
 
-  mutable AdaptiveMutex mutex_;
+  alignas(64) mutable AdaptiveMutex mutex_;
   std::unordered_map<ConnectionId, std::shared_ptr<Connection>> connections_;
   std::set<ConnectionId> unidentified_ids_;
   std::set<ConnectionId> client_ids_;

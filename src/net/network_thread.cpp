@@ -1,8 +1,10 @@
 #include "net/network_thread.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
 
-#include <boost/asio/post.hpp>
+#include <algorithm>
 
 #include "net/connection.h"
 #include "net/thread.h"
@@ -17,32 +19,45 @@ constexpr size_t kMaxGroupSockets = 32;
 /// How long a due wakeup waits for further sockets. One read can take milliseconds, for a TLS handshake.
 constexpr Duration kMaxWakeupDelay = std::chrono::milliseconds(1);
 
-constexpr Duration kMaxWriteTime = std::chrono::milliseconds(1);
+/// Bounds the writes, and likewise the tasks, of one round.
+constexpr Duration kMaxBacklogTime = std::chrono::milliseconds(1);
 /// Other threads stop reading while this much waits for the handler.
 constexpr size_t kMaxInboxEventBytes = 8 * kMiB;
 constexpr Duration kFullInboxDelay = std::chrono::microseconds(200);
 
 thread_local const NetworkThread* current_thread = nullptr;
 
-template <typename Item>
-void move_items(std::vector<Item>& source, std::vector<Item>& target) {
-  if (target.empty()) return target.swap(source);
-  std::move(source.begin(), source.end(), std::back_inserter(target));
+void move_items(auto& source, auto& target) {
+  std::ranges::move(source, std::back_inserter(target));
   source.clear();
+}
+
+/// Processes and removes the present `items`, for kMaxBacklogTime at most.
+template <typename Item>
+void process_backlog(std::deque<Item>& items, const auto& process_item) {
+  const TimePoint deadline = TimePoint::clock::now() + kMaxBacklogTime;
+  for (size_t count = items.size(); count > 0 && TimePoint::clock::now() < deadline; --count) {
+    process_item(items.front());
+    items.pop_front();
+  }
+}
+
+/// Takes the `result` of a system call that creates a descriptor.
+FileDescriptor check_descriptor(int result) {
+  if (result < 0) throw std::system_error(errno, std::generic_category());
+  return FileDescriptor(result);
 }
 
 }  // namespace
 
-NetworkThread::NetworkThread(std::string name, const EventHandler& handler, NetworkThread* handler_thread,
-                             Transport& transport, Duration poll_duration)
-    : handler_(handler),
-      handler_thread_(handler_thread),
-      transport_(transport),
-      poll_policy_(poll_duration),
-      epoll_(context_, epoll_create1(EPOLL_CLOEXEC)),
+NetworkThread::NetworkThread(Options options)
+    : options_(std::move(options)),
+      epoll_(check_descriptor(epoll_create1(EPOLL_CLOEXEC))),
+      wakeup_event_(check_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
+      poll_policy_(options_.poll_duration),
       plaintext_buffer_(kScratchBytes),
       ciphertext_buffer_(kScratchBytes),
-      thread_(start_thread(std::move(name), [this] { run_loop(); })) {}
+      thread_(start_thread(options_.name, [this] { run_loop(); })) {}
 
 bool NetworkThread::is_current() const { return current_thread == this; }
 
@@ -52,19 +67,21 @@ void NetworkThread::update_inbox(const auto& update) {
   has_inbox_items_.store(true, std::memory_order_relaxed);
   if (!std::exchange(is_blocked_, false)) return;
   lock.unlock();
-  asio::post(context_, [] {});
+  eventfd_write(wakeup_event_.get(), 1);
 }
 
 void NetworkThread::post_task(std::function<void()> task) {
   update_inbox([&] { inbox_.tasks.push_back(std::move(task)); });
 }
 
-void NetworkThread::post_write(std::shared_ptr<Connection> connection) {
-  update_inbox([&] { inbox_.writes.push_back(std::move(connection)); });
+void NetworkThread::stage_write(std::shared_ptr<Connection> connection) {
+  const std::lock_guard lock(staging_mutex_);
+  staged_writes_.push_back(std::move(connection));
 }
 
-void NetworkThread::post_messages(std::vector<AddressedMessage>& messages) {
-  update_inbox([&] { move_items(messages, inbox_.messages); });
+void NetworkThread::post_staged_writes() {
+  const std::lock_guard lock(staging_mutex_);
+  if (!staged_writes_.empty()) update_inbox([this] { move_items(staged_writes_, inbox_.writes); });
 }
 
 void NetworkThread::stop() {
@@ -73,32 +90,27 @@ void NetworkThread::stop() {
   thread_.join();
 }
 
-bool NetworkThread::drain_operations() {
-  context_.restart();
-  const bool has_completed_any = context_.poll() > 0;
-  events_.clear();
-  sockets_.clear();
-  inbox_ = {};
-  return has_completed_any;
-}
-
 void NetworkThread::add_event(std::shared_ptr<Connection> connection, Result<Message> message) {
   events_.push_back({std::move(connection), std::move(message)});
 }
 
-void NetworkThread::add_socket(int descriptor, std::shared_ptr<Connection> connection) {
+Result<void> NetworkThread::add_socket(const FileDescriptor& socket, std::shared_ptr<Connection> connection) {
   const ConnectionId id = connection->get_id();
   epoll_event event{.events = EPOLLIN, .data = {.u64 = id}};
-  if (epoll_ctl(epoll_.native_handle(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
-    return post_task([reason = std::generic_category().message(errno), connection] {
-      connection->close_socket({ErrorCode::kUnavailable, reason});
-    });
-  }
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get(), &event) != 0)
+    return make_error({ErrorCode::kUnavailable, std::generic_category().message(errno)});
   sockets_[id] = std::move(connection);
+  return {};
 }
 
-void NetworkThread::deregister_descriptor(int descriptor) {
-  epoll_ctl(epoll_.native_handle(), EPOLL_CTL_DEL, descriptor, nullptr);
+void NetworkThread::watch_writability(const FileDescriptor& socket, ConnectionId id, bool is_enabled) const {
+  epoll_event event{.events = is_enabled ? EPOLLIN | EPOLLOUT : EPOLLIN, .data = {.u64 = id}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, socket.get(), &event);
+}
+
+void NetworkThread::remove_socket(const FileDescriptor& socket, ConnectionId id) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket.get(), nullptr);
+  sockets_.erase(id);
 }
 
 void NetworkThread::prioritize_socket(ConnectionId id) {
@@ -115,30 +127,22 @@ bool NetworkThread::drain_inbox() {
   lock.unlock();
 
   move_items(drained_.events, events_);
-  for (const auto& [id, message] : drained_.messages) {
-    const auto socket = sockets_.find(id);
-    if (socket == sockets_.end()) continue;
-    socket->second->queue_message(message);
-    if (socket->second->try_acquire_output()) drained_.writes.push_back(socket->second);
+  move_items(drained_.tasks, tasks_);
+  // Nodes come before clients, because a batch or an acknowledgment delays every waiting commit.
+  for (auto& connection : drained_.writes) {
+    const bool is_urgent = !connection->is_client() && !writes_.empty() && writes_.back()->is_client();
+    writes_.insert(is_urgent ? writes_.begin() : writes_.end(), std::move(connection));
   }
-  const TimePoint deadline = TimePoint::clock::now() + kMaxWriteTime;
-  auto write = drained_.writes.begin();
-  for (; write != drained_.writes.end() && TimePoint::clock::now() < deadline; ++write)
-    (*write)->write_output();
-  drained_.writes.erase(drained_.writes.begin(), write);
-  if (!drained_.writes.empty()) {
-    update_inbox([this] {
-      move_items(inbox_.writes, drained_.writes);
-      inbox_.writes.swap(drained_.writes);
-    });
-  }
-  // Tasks come last, so a connection's messages precede its closing.
-  for (const auto& task : drained_.tasks) {
+  drained_.writes.clear();
+  return true;
+}
+
+bool NetworkThread::run_backlog() {
+  if (writes_.empty() && tasks_.empty()) return false;
+  process_backlog(writes_, std::mem_fn(&Connection::write_output));
+  process_backlog(tasks_, [this](const auto& task) {
     if (!is_stopped_) task();
-  }
-  drained_.messages.clear();
-  if (!drained_.tasks.empty()) transport_.flush_output();
-  drained_.tasks.clear();
+  });
   return true;
 }
 
@@ -152,19 +156,15 @@ std::optional<NetworkEvent> NetworkThread::take_event() {
 
 void NetworkThread::run_loop() {
   current_thread = this;
-  const auto work = asio::make_work_guard(context_);
   while (!is_stopped_) {
-    if (poll_policy_.should_poll()) {
-      context_.poll();
-    } else {
-      wait_for_work();
-    }
+    if (writes_.empty() && tasks_.empty() && !poll_policy_.should_poll()) wait_for_work();
     const TimePoint start_time = TimePoint::clock::now();
     bool has_worked = drain_inbox();
+    has_worked |= run_backlog();
     has_worked |= read_ready_sockets();
     has_worked |= deliver_group();
     if (has_worked) {
-      transport_.flush_output();
+      options_.on_round_end();
       poll_policy_.record_work(start_time);
     } else if (poll_policy_.should_poll()) {
       poll_policy_.yield_core();
@@ -174,53 +174,54 @@ void NetworkThread::run_loop() {
 
 void NetworkThread::wait_for_work() {
   poll_policy_.record_block();
-  if (!std::exchange(is_waiting_for_input_, true)) {
-    epoll_.async_wait(asio::posix::descriptor_base::wait_read,
-                      [this](SystemError) { is_waiting_for_input_ = false; });
-  }
-  if (wakeup_time_ != TimePoint::max() && wakeup_time_ != timer_.expiry()) {
-    timer_.expires_at(wakeup_time_);
-    timer_.async_wait([](SystemError) {});
-  }
   std::unique_lock lock(inbox_mutex_);
-  // For a deadline in the past, the timer may have expired already.
-  is_blocked_ = !has_inbox_items_ && TimePoint::clock::now() < wakeup_time_;
-  if (is_blocked_) {
-    lock.unlock();
-    context_.run_one();
-    lock.lock();
-    is_blocked_ = false;
-  } else {
-    lock.unlock();
-    context_.poll();
-  }
+  if (has_inbox_items_) return;
+  is_blocked_ = true;
+  lock.unlock();
+  std::array<pollfd, 2> descriptors{{{wakeup_event_.get(), POLLIN}, {epoll_.get(), POLLIN}}};
+  const timespec timeout = to_timespec(std::max(wakeup_time_ - TimePoint::clock::now(), Duration{}));
+  ppoll(descriptors.data(), descriptors.size(), wakeup_time_ == TimePoint::max() ? nullptr : &timeout,
+        nullptr);
+  if (eventfd_t count = 0; descriptors.front().revents != 0) eventfd_read(wakeup_event_.get(), &count);
+  lock.lock();
+  is_blocked_ = false;
 }
 
 bool NetworkThread::read_ready_sockets() {
-  if (handler_thread_ != nullptr && handler_thread_->inbox_event_bytes_ > kMaxInboxEventBytes) {
+  if (options_.handler_thread != nullptr &&
+      options_.handler_thread->inbox_event_bytes_ > kMaxInboxEventBytes) {
     std::this_thread::sleep_for(kFullInboxDelay);
     return false;
   }
   std::array<epoll_event, kMaxGroupSockets> events{};
-  const int ready_count = epoll_wait(epoll_.native_handle(), events.data(), events.size(), 0);
-  const auto read_socket = [this](ConnectionId id) {
-    const auto socket = sockets_.find(id);
-    if (socket == sockets_.end()) return;
-    // The copy keeps the connection alive if it removes itself.
-    group_bytes_ +=
-        std::shared_ptr(socket->second)
-            ->handle_readable(std::max(kScratchBytes, subtract_saturating(kMaxGroupBytes, group_bytes_)));
-  };
+  const int ready_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   const TimePoint start_time = TimePoint::clock::now();
   for (const epoll_event& event : std::span(events).first(std::max(ready_count, 0))) {
-    read_socket(event.data.u64);
+    const auto connection = find_socket(event.data.u64);
+    if (!connection || connection->try_change_owner()) continue;
+    if ((event.events & EPOLLOUT) != 0) connection->handle_writable();
+    read_socket(*connection);
     // A node finishes the round first, because a remaining socket may hold a heartbeat.
     if (peer_ids_.empty() && TimePoint::clock::now() - std::max(wakeup_time_, start_time) > kMaxWakeupDelay)
       deliver_group();
   }
   // Heartbeats must not wait for their turn among thousands of ready clients.
-  if (ready_count == std::ssize(events)) std::ranges::for_each(peer_ids_, read_socket);
+  if (ready_count == std::ssize(events)) {
+    for (const ConnectionId id : peer_ids_) {
+      if (const auto connection = find_socket(id)) read_socket(*connection);
+    }
+  }
   return ready_count > 0;
+}
+
+std::shared_ptr<Connection> NetworkThread::find_socket(ConnectionId id) const {
+  const auto socket = sockets_.find(id);
+  return socket == sockets_.end() ? nullptr : socket->second;
+}
+
+void NetworkThread::read_socket(Connection& connection) {
+  group_bytes_ +=
+      connection.handle_readable(std::max(kScratchBytes, subtract_saturating(kMaxGroupBytes, group_bytes_)));
 }
 
 bool NetworkThread::deliver_group() {
@@ -229,13 +230,13 @@ bool NetworkThread::deliver_group() {
   } else if (events_.empty()) {
     return false;
   }
-  if (handler_thread_ != nullptr) {
-    handler_thread_->update_inbox([this] {
-      handler_thread_->inbox_event_bytes_ += group_bytes_ + events_.size() * sizeof(Event);
-      move_items(events_, handler_thread_->inbox_.events);
+  if (options_.handler_thread != nullptr) {
+    options_.handler_thread->update_inbox([this] {
+      options_.handler_thread->inbox_event_bytes_ += group_bytes_ + events_.size() * sizeof(Event);
+      move_items(events_, options_.handler_thread->inbox_.events);
     });
   } else {
-    handler_(*this);
+    options_.handler(*this);
     events_.clear();
     next_event_index_ = 0;
   }

@@ -1,53 +1,43 @@
 #pragma once
 
 #include <atomic>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/basic_stream_descriptor.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <span>
 #include <thread>
 #include <unordered_map>
 #include <vector>
 
 #include "net/adaptive_mutex.h"
+#include "net/file_descriptor.h"
 #include "net/poll_policy.h"
 #include "net/transport.h"
 
 namespace rwal {
 
-namespace asio = boost::asio;
-using Executor = asio::io_context::executor_type;
-using SystemError = boost::system::error_code;
-
 class Connection;
 
-/// An event loop. In each round it reads all its ready sockets, passes their events on as one group, and
-/// writes the resulting output.
+/// An event loop. In each round it writes the output of its sockets, runs tasks, reads all ready sockets, and
+/// passes their events on as one group.
 class NetworkThread final : private EventGroup {
  public:
-  struct AddressedMessage {
-    ConnectionId connection;
-    Message message;
+  struct Options {
+    std::string name;
+    Duration poll_duration;
+    EventHandler handler;
+    NetworkThread* handler_thread = nullptr;  ///< Receives the events of a thread without `handler`.
+    std::function<void()> on_round_end;
   };
 
-  /// Calls `handler` itself if `handler_thread` is null, and otherwise passes its events to that thread.
-  NetworkThread(std::string name, const EventHandler& handler, NetworkThread* handler_thread,
-                Transport& transport, Duration poll_duration);
+  /// Throws std::system_error without a descriptor or a thread.
+  explicit NetworkThread(Options options);
   ~NetworkThread() override { stop(); }
 
-  Executor get_executor() { return context_.get_executor(); }
   [[nodiscard]] bool is_current() const;
   void post_task(std::function<void()> task);
-  /// The caller must be the connection's active writer.
-  void post_write(std::shared_ptr<Connection> connection);
-  /// Moves from `messages`, which are for sockets of this thread.
-  void post_messages(std::vector<AddressedMessage>& messages);
-  /// Must precede the closing of `descriptor`: epoll keeps reporting a socket that a forked child still
-  /// holds.
-  void deregister_descriptor(int descriptor);
+  /// Like `schedule_write`, once `post_staged_writes` is called. The thread then wakes up once for all.
+  void stage_write(std::shared_ptr<Connection> connection);
+  void post_staged_writes();
   void stop();
-  /// After `stop`: completes cancelled operations, and returns false if there were none.
-  bool drain_operations();
 
   // The remaining methods are called on this thread.
 
@@ -55,12 +45,17 @@ class NetworkThread final : private EventGroup {
   std::span<char> get_plaintext_buffer() { return plaintext_buffer_; }
   std::span<char> get_ciphertext_buffer() { return ciphertext_buffer_; }
   void add_event(std::shared_ptr<Connection> connection, Result<Message> message);
-  /// Calls `Connection::handle_readable` whenever `descriptor` is readable.
-  void add_socket(int descriptor, std::shared_ptr<Connection> connection);
-  void remove_socket(ConnectionId id) { sockets_.erase(id); }
+  /// Calls `Connection::write_output` in the next round.
+  void schedule_write(std::shared_ptr<Connection> connection) { writes_.push_back(std::move(connection)); }
 
+  /// Calls `Connection::handle_readable` whenever `socket` is readable.
+  Result<void> add_socket(const FileDescriptor& socket, std::shared_ptr<Connection> connection);
+  /// While `is_enabled`, calls `Connection::handle_writable` whenever `socket` is writable.
+  void watch_writability(const FileDescriptor& socket, ConnectionId id, bool is_enabled) const;
   /// Makes every round read this socket, which is a peer's.
   void prioritize_socket(ConnectionId id);
+  /// Must precede the closing of `socket`: epoll keeps reporting a socket that a forked child still holds.
+  void remove_socket(const FileDescriptor& socket, ConnectionId id);
 
  private:
   struct Event {
@@ -69,7 +64,6 @@ class NetworkThread final : private EventGroup {
   };
   struct Inbox {
     std::vector<Event> events;
-    std::vector<AddressedMessage> messages;
     std::vector<std::shared_ptr<Connection>> writes;
     std::vector<std::function<void()>> tasks;
   };
@@ -80,31 +74,33 @@ class NetworkThread final : private EventGroup {
   void wait_for_work();
   // The steps of a round. Each returns false if it had nothing to do.
   bool drain_inbox();
+  bool run_backlog();
   bool read_ready_sockets();
   bool deliver_group();
+  [[nodiscard]] std::shared_ptr<Connection> find_socket(ConnectionId id) const;
+  void read_socket(Connection& connection);
 
-  const EventHandler& handler_;
-  NetworkThread* const handler_thread_;
-  Transport& transport_;
-  PollPolicy poll_policy_;
-  asio::io_context context_{1};
+  const Options options_;
+  /// Asio would need a system call to wait for each read, and a second epoll set.
+  const FileDescriptor epoll_;
+  const FileDescriptor wakeup_event_;
 
-  /// Watches all sockets for input. An Asio wait for each socket would cost a system call for each read.
-  asio::posix::basic_stream_descriptor<Executor> epoll_;
+  alignas(64) PollPolicy poll_policy_;
   std::unordered_map<ConnectionId, std::shared_ptr<Connection>> sockets_;
   std::vector<ConnectionId> peer_ids_;
-  bool is_waiting_for_input_ = false;
-
-  asio::steady_timer timer_{context_};
   TimePoint wakeup_time_ = TimePoint::max();
-
   std::vector<char> plaintext_buffer_;
   std::vector<char> ciphertext_buffer_;
   std::vector<Event> events_;
   size_t next_event_index_ = 0;
   size_t group_bytes_ = 0;
   Inbox drained_;
+  std::deque<std::shared_ptr<Connection>> writes_;
+  std::deque<std::function<void()>> tasks_;
   bool is_stopped_ = false;
+
+  alignas(64) AdaptiveMutex staging_mutex_;  ///< Precedes `inbox_mutex_`.
+  std::vector<std::shared_ptr<Connection>> staged_writes_;
 
   alignas(64) AdaptiveMutex inbox_mutex_;
   Inbox inbox_;

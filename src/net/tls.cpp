@@ -95,7 +95,7 @@ Result<size_t> TlsSession::decrypt(std::string_view& ciphertext, std::span<char>
   }
   input_ = ciphertext;
   size_t size = 0;
-  ERR_clear_error();
+  if (ERR_peek_error() != 0) ERR_clear_error();
   const int status = SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size);
   ciphertext = std::exchange(input_, {});
   if (const int error = SSL_get_error(ssl_.get(), status);

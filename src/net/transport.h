@@ -26,7 +26,7 @@ class EventGroup {
   virtual std::optional<NetworkEvent> take_event() = 0;
 };
 
-/// Runs on the first network thread. Must take all events.
+/// Always runs on the same thread. Must take all events.
 using EventHandler = std::function<void(EventGroup&)>;
 
 /// Limits on the accepted connections that have not sent a `PeerHello`. Byte limits apply to their sum.
@@ -37,11 +37,11 @@ struct ClientLimits {
 };
 
 struct TransportOptions {
-  /// The first thread runs the handler and owns the outgoing and the first accepted connections. The others
-  /// read and write further accepted connections.
-  size_t thread_count = 1;
-  /// Further threads that write large output, such as the stream to a spare.
-  size_t bulk_thread_count = 0;
+  // Threads that take connections from the handler's thread.
+  size_t socket_thread_count = 0;      ///< For clients, once there are many.
+  size_t stream_thread_count = 0;      ///< For connections with a high output rate.
+  size_t background_thread_count = 0;  ///< For connections with `SendPriority::kBackground`. They never poll.
+
   std::optional<TlsOptions> tls;
   /// If present, the certificate of `tls` must have this subject.
   std::optional<Identity> identity;
@@ -56,7 +56,7 @@ struct TransportOptions {
 
 /// `Network` over TCP or mutual TLS. All methods are thread-safe.
 ///
-/// `send` only queues, so it is cheap under a mutex. The same thread must then call `flush_output`, after it
+/// `send` only queues, so it is cheap under a mutex. The sender must then call `flush_output`, after it
 /// has released the mutex. Network threads do so after each call of the handler or of a posted task.
 class Transport : public Network {
  public:
@@ -67,11 +67,11 @@ class Transport : public Network {
   virtual Result<uint16_t> listen(const std::string& address) = 0;
   virtual void start_accepting() = 0;
 
-  /// Writes the messages that the calling thread has queued. Never blocks on a socket.
+  /// Makes the network threads write the queued messages.
   virtual void flush_output() = 0;
-  /// Runs `task` on the first network thread.
+  /// Runs `task` on the handler's thread.
   virtual void post_task(std::function<void()> task) = 0;
-  /// Only on the first network thread. Calls the handler at `deadline`, even without events. Of several
+  /// Only on the handler's thread. Calls the handler at `deadline`, even without events. Of several
   /// pending deadlines only the earliest is kept, so request the next one in each call of the handler.
   virtual void request_wakeup(TimePoint deadline) = 0;
 

@@ -45,6 +45,12 @@ void ReaderService::send_batches(bool is_synchronized) {
   }
 }
 
+SendPriority ReaderService::select_priority() const {
+  // No commit waits for a spare.
+  const bool is_member = context_.active && context_.active->find_member(context_.self.node) != nullptr;
+  return is_member ? SendPriority::kBackground : SendPriority::kCommitPath;
+}
+
 Result<void> ReaderService::serve_subscription(ConnectionId connection, Subscription& subscription,
                                                bool is_synchronized) {
   while (true) {
@@ -56,9 +62,8 @@ Result<void> ReaderService::serve_subscription(ConnectionId connection, Subscrip
     if (batches.empty() && context_.now < subscription.keepalive_time) return {};
     for (const Batch& batch : batches) subscription.sent_bytes += batch.size();
     subscription.keepalive_time = context_.now + kReadKeepaliveInterval;
-    context_.network.send_with_priority(connection,
-                                        ReadBatches{scanned_lsn_, is_synchronized, std::move(batches)},
-                                        SendPriority::kBackground);
+    context_.network.send_with_priority(
+        connection, ReadBatches{scanned_lsn_, is_synchronized, std::move(batches)}, select_priority());
   }
 }
 

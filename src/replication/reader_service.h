@@ -30,6 +30,7 @@ class ReaderService {
     TimePoint keepalive_time;
   };
 
+  [[nodiscard]] SendPriority select_priority() const;
   Result<void> serve_subscription(ConnectionId connection, Subscription& subscription, bool is_synchronized);
 
   NodeContext& context_;

@@ -9,7 +9,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
-#include "net/connection.h"
+#include "net/listener.h"
 #include "net/thread.h"
 
 namespace rwal {
@@ -22,7 +22,6 @@ using HttpResponse = http::response<http::string_body>;
 
 constexpr size_t kMaxConnectionCount = 256;
 constexpr auto kConnectionTimeout = std::chrono::seconds(5);
-constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
 
 HttpResponse make_response(http::status status, std::string body) {
   HttpResponse response;

@@ -33,7 +33,7 @@ sigset_t create_handled_signal_set() {
 /// Returns -1 if no signal arrives.
 int wait_for_signal(Duration timeout) {
   const sigset_t signals = create_handled_signal_set();
-  const timespec interval{timeout / 1s, (timeout % 1s).count()};
+  const timespec interval = to_timespec(timeout);
   return sigtimedwait(&signals, nullptr, &interval);
 }
 
@@ -90,9 +90,11 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Nod
                                                      descriptor_limit, max_connections));
   }
   reserve_descriptor_table(std::min(descriptor_limit, max_connections + kReservedDescriptorCount));
-  const size_t default_thread_count = std::min(1 + get_core_count() / 4, 8U);
-  return {.thread_count = config.network_threads != 0 ? config.network_threads : default_thread_count,
-          .bulk_thread_count = 2,
+  const size_t thread_count =
+      config.network_threads != 0 ? config.network_threads : std::min(1 + get_core_count() / 4, 8U);
+  return {.socket_thread_count = thread_count - 1,
+          .stream_thread_count = 1,
+          .background_thread_count = 2,
           .tls = node.tls,
           .identity = Identity{config.log_name, AccessRole::kNode, node.name},
           .poll_duration = config.poll_duration,
@@ -163,11 +165,12 @@ class Server final : private NodeObserver {
         }
       }
     });
-    if (loses_power) {
+    if (!loses_power) return;
+    transport_->post_task([this] {
       // Another thread may own the connection that the response is for.
       std::this_thread::sleep_for(5ms);
       disk_.lose_power();
-    }
+    });
   }
 
  private:

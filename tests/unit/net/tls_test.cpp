@@ -55,7 +55,9 @@ TEST_P(StreamTest, KeepsTheOrderAndContentOfConcurrentSenders) {
   constexpr uint64_t kSenderCount = 4;
   constexpr uint64_t kMessageCount = 2000;
   const auto make_options = [](const std::string& node) {
-    return TransportOptions{2, 2, GetParam() ? std::optional(issue("node", node)) : std::nullopt};
+    return TransportOptions{.stream_thread_count = 1,
+                            .background_thread_count = 2,
+                            .tls = GetParam() ? std::optional(issue("node", node)) : std::nullopt};
   };
   const auto make_message = [](uint64_t number) {
     return make_payload(number, number % 999 == 0 ? 2 * kMaxClientFrameBytes : (number * number) % 20011);
@@ -76,7 +78,9 @@ TEST_P(StreamTest, KeepsTheOrderAndContentOfConcurrentSenders) {
   }
   for (uint64_t index = 0; index <= kMessageCount; ++index) {
     const NetworkEvent event = server.take_event();
-    server.send_message(event.connection, event.message.value());
+    // Each change of priority moves the connection to another thread.
+    server.send_message(event.connection, event.message.value(),
+                        index % 2 == 0 ? SendPriority::kBackground : SendPriority::kCommitPath);
   }
   peer.take_message<PeerHello>();
   for (uint64_t index = 0; index < kMessageCount; ++index) {

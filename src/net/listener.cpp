@@ -1,0 +1,29 @@
+#include "net/listener.h"
+
+namespace rwal {
+
+Result<uint16_t> open_listener(Acceptor& acceptor, const std::string& address) {
+  constexpr int kListenBacklog = 65535;  // The kernel reduces it to net.core.somaxconn.
+  try {
+    const auto [host, port] = split_address(address);
+    const Tcp::endpoint endpoint =
+        *Tcp::resolver(acceptor.get_executor()).resolve(host, port, Tcp::resolver::numeric_service).begin();
+    acceptor.open(endpoint.protocol());
+    acceptor.set_option(Tcp::acceptor::reuse_address(true));
+    acceptor.bind(endpoint);
+    acceptor.listen(kListenBacklog);
+    return acceptor.local_endpoint().port();
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
+                      error.code().message());
+  }
+}
+
+std::pair<std::string, std::string> split_address(const std::string& address) {
+  const size_t colon_index = address.rfind(':');
+  std::string host = address.substr(0, colon_index);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return {host, colon_index == std::string::npos ? "" : address.substr(colon_index + 1)};
+}
+
+}  // namespace rwal

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/error.h"
+
+namespace rwal {
+
+namespace asio = boost::asio;
+using SystemError = boost::system::error_code;
+using Tcp = asio::ip::tcp;
+using Socket = asio::basic_stream_socket<Tcp, asio::io_context::executor_type>;
+using Acceptor = asio::basic_socket_acceptor<Tcp, asio::io_context::executor_type>;
+
+/// After an error such as EMFILE a listening socket stays readable, so an immediate retry would spin.
+inline constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
+
+/// Binds `acceptor` to HOST:PORT, starts to listen, and returns the port.
+Result<uint16_t> open_listener(Acceptor& acceptor, const std::string& address);
+
+/// Splits HOST:PORT or [HOST]:PORT.
+std::pair<std::string, std::string> split_address(const std::string& address);
+
+}  // namespace rwal

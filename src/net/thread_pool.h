@@ -1,0 +1,39 @@
+#pragma once
+
+#include "net/connection_table.h"
+#include "net/network_thread.h"
+
+namespace rwal {
+
+enum class ConnectionKind : uint8_t { kOutgoing, kUnidentified, kClient, kPeer };
+
+/// What determines the thread of a connection.
+struct ConnectionProfile {
+  ConnectionId id;
+  ConnectionKind kind;
+  SendPriority last_priority = SendPriority::kCommitPath;
+  double output_bytes_per_second = 0;
+};
+
+/// The network threads of a transport, and the assignment of connections to them.
+/// See journal/network-threads.md. Thread-safe.
+class NetworkThreadPool {
+ public:
+  /// Throws std::system_error without a descriptor or a thread.
+  NetworkThreadPool(const TransportOptions& options, EventHandler handler, ConnectionTable& table);
+
+  [[nodiscard]] NetworkThread& get_handler_thread() const { return *threads_.front(); }
+  [[nodiscard]] NetworkThread& select_owner(const ConnectionProfile& connection) const;
+  void post_staged_writes() const;
+  void stop_threads() const;
+
+ private:
+  const TransportOptions& options_;
+  const ConnectionTable& table_;
+  std::vector<std::unique_ptr<NetworkThread>> threads_;  ///< All of them, the handler's first.
+  std::vector<NetworkThread*> socket_threads_;
+  std::vector<NetworkThread*> stream_threads_;
+  std::vector<NetworkThread*> background_threads_;
+};
+
+}  // namespace rwal
