@@ -13,7 +13,7 @@ class AdmissionWindow {
   explicit AdmissionWindow(uint64_t log_budget)
       : max_bytes_(std::min(32 * kMiB, log_budget / 16)),
         min_bytes_(std::min(256 * kKiB, max_bytes_ / 4)),
-        bytes_(max_bytes_ / 4) {}
+        bytes_(std::min(2 * kMiB, max_bytes_ / 4)) {}
 
   /// Reports that a batch was committed `latency` after it was formed. The window then had `window_bytes`,
   /// and `uncommitted_bytes` were waiting, the batch included.

@@ -5,8 +5,9 @@
 namespace rwal {
 namespace {
 
-/// How far a connection that was idle may be behind the virtual time.
-constexpr uint64_t kBurstBytes = 128 * kKiB;
+/// How far a connection that uses less than its share may be behind the virtual time. That advances in steps
+/// of whole frames, so a limit near their size would take away part of the share.
+constexpr uint64_t kBurstBytes = kMiB;
 /// The memory that a queued frame uses beyond its commits.
 constexpr uint64_t kOverheadBytes = 256;
 
@@ -25,7 +26,9 @@ bool IntakeQueue::has_space(ConnectionId connection, uint64_t byte_count, uint64
 }
 
 void IntakeQueue::push(QueuedCommits queued) {
-  Backlog& backlog = backlogs_[queued.connection];
+  // A writer earns no burst by being refused and opening a new generation.
+  Backlog& backlog =
+      backlogs_.try_emplace(queued.connection, Backlog{.start_tag = virtual_time_}).first->second;
   if (backlog.queue.empty()) {
     backlog.start_tag = std::max(backlog.start_tag, subtract_saturating(virtual_time_, kBurstBytes));
     waiting_.emplace(backlog.start_tag, queued.connection);

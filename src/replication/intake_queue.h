@@ -31,6 +31,8 @@ class IntakeQueue {
   std::list<QueuedCommits> remove_connection(ConnectionId connection);
   [[nodiscard]] std::vector<ConnectionId> list_connections_due_by(TimePoint time) const;
 
+  /// Returns true if `pop` would return the commits of a writer that uses less than its share.
+  [[nodiscard]] bool has_light_writer() const { return !empty() && waiting_.begin()->first < virtual_time_; }
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
   [[nodiscard]] uint64_t get_connection_count() const { return waiting_.size(); }

@@ -5,6 +5,7 @@ namespace {
 
 /// A larger batch would delay the start of its shipping and of its flush.
 constexpr uint64_t kTargetBatchBytes = 256 * kKiB;
+constexpr uint64_t kMaxLightWriterReserveBytes = 2 * kMiB;
 constexpr size_t kMaxDeferredCount = 65536;
 
 }  // namespace
@@ -122,10 +123,12 @@ void Sequencer::run_deferred_actions() {
   }
 }
 
-uint64_t Sequencer::get_admissible_bytes() const {
+uint64_t Sequencer::get_admissible_bytes(bool is_light_writer) const {
   if (!shipper_->has_standby_stream()) return 0;
+  const uint64_t reserve_bytes =
+      is_light_writer ? std::min(window_.get_bytes(), kMaxLightWriterReserveBytes) : 0;
   return std::min(
-      subtract_saturating(window_.get_bytes(), log_.get_uncommitted_bytes()),
+      subtract_saturating(window_.get_bytes() + reserve_bytes, log_.get_uncommitted_bytes()),
       subtract_saturating(estimate_member_space(), retention_.get_required_space(SpaceClass::kCommit)) / 2);
 }
 

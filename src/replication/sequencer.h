@@ -37,7 +37,8 @@ class Sequencer {
   void run_deferred_actions();
 
   /// Returns the bytes of commits that the admission window and the members' free space allow now.
-  [[nodiscard]] uint64_t get_admissible_bytes() const;
+  /// Light writers may exceed the window, so that they do not first wait for it to drain.
+  [[nodiscard]] uint64_t get_admissible_bytes(bool is_light_writer) const;
   /// Fails with kLogFull if entries of `space_class` do not fit until a consumer or the archive advances.
   [[nodiscard]] Result<void> check_log_space(SpaceClass space_class) const;
   /// Returns true if a consumer that moves from `old_lsn` to `new_lsn` passes some node's oldest segment.

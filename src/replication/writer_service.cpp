@@ -84,8 +84,10 @@ void WriterService::sequence_commits() {
     }
     return;
   }
-  for (uint64_t admissible_bytes = sequencer_.get_admissible_bytes();
-       admissible_bytes > 0 && !intake_.empty();) {
+  const uint64_t max_bytes = sequencer_.get_admissible_bytes(/*is_light_writer=*/false);
+  const uint64_t max_light_bytes = sequencer_.get_admissible_bytes(/*is_light_writer=*/true);
+  for (uint64_t byte_count = 0;
+       !intake_.empty() && byte_count < (intake_.has_light_writer() ? max_light_bytes : max_bytes);) {
     QueuedCommits queued = intake_.pop();
     const uint64_t generation_id = queued.commits.generation;
     const Generation* generation = sequencer_.get_tail_state().writers.find_generation(generation_id);
@@ -96,8 +98,7 @@ void WriterService::sequence_commits() {
                      format_error(ErrorCode::kGenerationClosed, "generation={} is closed", generation_id));
       continue;
     }
-    admissible_bytes =
-        subtract_saturating(admissible_bytes, sizeof(EntryHeader) + queued.commits.commits.size());
+    byte_count += sizeof(EntryHeader) + queued.commits.commits.size();
     SequenceRun run{queued.commits.first_sequence, queued.commits.summary.commit_count};
     run.first_lsn = sequencer_.append_commits(std::move(queued.commits), queued.arrival_time);
     unconfirmed_.push_back({queued.connection, generation_id, run});
@@ -134,9 +135,7 @@ void WriterService::refuse_overdue_commits(bool has_standby) {
 
 void WriterService::end_writers(const Error& reason) {
   const Message message = WriterEnded{reason};
-  for (const auto& [connection, session] : sessions_) {
-    context_.network.send_with_priority(connection, message, SendPriority::kBackground);
-  }
+  for (const auto& [connection, session] : sessions_) context_.network.send(connection, message);
 }
 
 Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& open) {

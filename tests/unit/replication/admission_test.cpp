@@ -39,6 +39,25 @@ TEST(IntakeQueueTest, KeepsSpaceForALightWriterWhenAHeavyOneIsRefused) {
   EXPECT_EQ(queue.get_bytes(), 0);
 }
 
+TEST(IntakeQueueTest, ServesAWriterJustBelowItsShareFirst) {
+  constexpr ConnectionId kLight = 100;
+  constexpr ConnectionId kHeavyCount = 20;
+  IntakeQueue queue(64 * kMiB);
+  for (int round = 0; round < 100; ++round) {
+    for (ConnectionId heavy = 1; heavy <= kHeavyCount; ++heavy) {
+      if (round % 10 == 0) queue.remove_connection(heavy);  // A refusal.
+      push_frames(queue, heavy, 2, 120 * kKiB);
+    }
+    push_frames(queue, kLight, 200, kKiB);
+    for (int index = 0; index < 200 && round >= 20; ++index) {
+      ASSERT_TRUE(queue.has_light_writer());
+      ASSERT_EQ(queue.pop().connection, kLight);
+    }
+    EXPECT_FALSE(round >= 20 && queue.has_light_writer());
+    while (!queue.empty()) queue.pop();
+  }
+}
+
 /// Returns the latency and the rate in bytes per second at which a saturated window settles.
 std::pair<Duration, double> saturate_window(Duration base_latency, double bandwidth) {
   AdmissionWindow window(4 * kGiB);
