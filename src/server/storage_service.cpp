@@ -11,6 +11,9 @@ constexpr uint64_t kLoadedPrewriteBytes = 512 * kKiB;
 /// Each attempt to prewrite on a full file system can write most of a segment before it fails.
 constexpr Duration kNoSpaceRetryInterval = std::chrono::milliseconds(500);
 
+constexpr int kScrubIntervalFactor = 50;
+constexpr Duration kMaxScrubInterval = std::chrono::seconds(1);
+
 /// Commits use only prewritten space, so this exceeds the reserved space plus the batches in flight.
 uint64_t get_prewrite_target_bytes(const StorageState& state) {
   return std::min(state.capacity_bytes / 8, 256 * kMiB) + 2 * state.segment_bytes;
@@ -86,11 +89,19 @@ void StorageService::run_maintenance_step() {
   if (prewrite_if_due()) {
     maintenance_thread_.submit_item([this] { run_maintenance_step(); });
   } else {
-    if (const auto result = store_->scrub_step(); !result)
-      logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
+    scrub_if_due();
     is_maintenance_pending_ = false;
   }
   report_progress(0);
+}
+
+void StorageService::scrub_if_due() {
+  const TimePoint start_time = Clock::now();
+  if (start_time < scrub_time_) return;
+  if (const auto result = store_->scrub_step(); !result)
+    logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
+  // On a saturated disk a step waits for long flushes, so scrubbing then yields most of its bandwidth.
+  scrub_time_ = start_time + std::min(kScrubIntervalFactor * (Clock::now() - start_time), kMaxScrubInterval);
 }
 
 bool StorageService::prewrite_if_due() {

@@ -31,6 +31,7 @@ class StorageService final : public StoragePort {
  private:
   size_t execute_commands(std::span<const StorageCommand> commands);
   void run_maintenance_step();
+  void scrub_if_due();
   /// Returns true if it has written.
   bool prewrite_if_due();
   void report_progress(uint64_t command_count);
@@ -41,6 +42,7 @@ class StorageService final : public StoragePort {
   std::unique_ptr<LogStore> store_;
   BackgroundPacer pacer_;
   std::atomic<bool> is_maintenance_pending_ = false;
+  TimePoint scrub_time_;
   TimePoint prewrite_retry_time_;
 
   WorkerThread<StorageCommand> flush_thread_{"rwal-flush",
