@@ -62,14 +62,18 @@ void ReaderSession::handle_batches(ReadBatches& message) {
   for (Batch& batch : message.batches) {
     const BatchHeader header = batch.get_header();
     if (next_lsn_ == Lsn{}) next_lsn_ = header.first_lsn;
-    if (header.first_lsn > next_lsn_) {
+    const Lsn end_lsn = header.first_lsn + header.commit_count;
+    // Only the first batch can start before `next_lsn_`, because all nodes have the same batches.
+    if (header.first_lsn > next_lsn_ ||
+        (has_received_batch_ && header.first_lsn < next_lsn_ && end_lsn > next_lsn_)) {
       return fail_connection(format_error(ErrorCode::kProtocolViolation,
-                                          "batch has first_lsn={}, expected at most next_lsn={}",
-                                          header.first_lsn, next_lsn_));
+                                          "batch has first_lsn={}, expected next_lsn={}", header.first_lsn,
+                                          next_lsn_));
     }
     credit_bytes_ -= header.size;
-    if (header.first_lsn + header.commit_count <= next_lsn_) continue;
-    next_lsn_ = header.first_lsn + header.commit_count;
+    if (end_lsn <= next_lsn_) continue;
+    next_lsn_ = end_lsn;
+    has_received_batch_ = true;
     buffered_bytes_ += header.size;
     batches_.push_back(std::move(batch));
     reset_backoff();

@@ -43,6 +43,7 @@ class ReaderSession final : public Session {
   std::vector<Batch> batches_;
   uint64_t buffered_bytes_ = 0;
   int64_t credit_bytes_ = 0;  ///< Granted on this connection and not used. A node may overdraw it.
+  bool has_received_batch_ = false;
   bool is_at_tail_ = false;
   std::optional<Error> error_;
   std::map<std::string, TimePoint> failure_times_;

@@ -14,12 +14,13 @@ class ReaderSessionTest : public SessionFixture {
     messages.clear();
   }
 
-  void deliver_commit(Lsn lsn, size_t size = 1) {
+  void deliver_commit(Lsn lsn, size_t size = 1, size_t commit_count = 1) {
     const std::string record(size, 'a');
     std::string commit;
     append_commit(std::array{Record(record)}, commit);
     BatchBuilder builder;
-    builder.add_entry({.commit_count = 1}, SharedBytes(commit));
+    while (builder.get_commit_count() < commit_count)
+      builder.add_entry({.commit_count = 1}, SharedBytes(commit));
     deliver_message(ReadBatches{lsn, true, {builder.build({.lsn = lsn - 1}, Epoch{1}, {})}});
   }
 
@@ -42,6 +43,13 @@ TEST_F(ReaderSessionTest, LeavesNodeThatIsNotSynchronized) {
 
 TEST_F(ReaderSessionTest, DropsRepeatedBatchAndRejectsGap) {
   for (const uint64_t lsn : {4, 4, 6}) deliver_commit(Lsn{lsn});
+  EXPECT_EQ(reader.take_batches().value().size(), 1U);
+  EXPECT_EQ(take_message<Subscribe>().from_lsn, Lsn{5});
+}
+
+TEST_F(ReaderSessionTest, RejectsBatchThatOverlapsThePreviousOne) {
+  deliver_commit(Lsn{3}, 1, /*commit_count=*/2);
+  deliver_commit(Lsn{4}, 1, /*commit_count=*/2);
   EXPECT_EQ(reader.take_batches().value().size(), 1U);
   EXPECT_EQ(take_message<Subscribe>().from_lsn, Lsn{5});
 }
