@@ -7,8 +7,8 @@ namespace {
 
 constexpr Timeout kMaxTimeout = std::chrono::years(1);
 
-constexpr Duration kUnloadedLatency = std::chrono::milliseconds(1);
-constexpr Duration kMaxAdaptiveInterval = std::chrono::microseconds(400);
+constexpr Duration kUnloadedLatency = std::chrono::microseconds(1300);
+constexpr Duration kMaxAdaptiveInterval = std::chrono::microseconds(600);
 
 thread_local bool is_network_thread = false;
 
@@ -79,7 +79,7 @@ void ClientThread::flush_sources() {
   // When latency rises with the load, fewer and larger frames raise the node's capacity.
   const Duration interval =
       std::max(coalescing_interval_,
-               std::min((core_->get_commit_latency() - kUnloadedLatency) / 5, kMaxAdaptiveInterval));
+               std::min((core_->get_commit_latency() - kUnloadedLatency) / 2, kMaxAdaptiveInterval));
   flush_time_ = flushed_sources_.empty() ? kNoDeadline : now_ + interval;
   for (SubmissionSource* source : flushed_sources_) source->flush_submissions();
   reply_backlog_.record_flush(flushed_sources_.size());
