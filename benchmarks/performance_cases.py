@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
+import client_measurements
 import measurements
 from measurements import NORMAL_RATE, PEAK_RATE, TOURNAMENT_SECONDS, measure_peer, measure_rwal
 
@@ -71,4 +72,9 @@ CASES: dict[str, Case] = {
     "idle": {"rwal": measurements.measure_idle},
     "wallet": {"rwal": measurements.measure_wallet},
     "many-logs": {"rwal": measurements.measure_many_logs},
+    "clients": {
+        "apis": client_measurements.measure_apis,
+        "python": client_measurements.measure_python,
+        "commands": client_measurements.measure_commands,
+    },
 }
