@@ -34,13 +34,22 @@ at 250,000/s with two client threads and no fault:
 | Count events; a busy writer's many replies hide the other sockets | 387, 398 and 2,288 ms; timeouts in two |
 | Count connections (chosen) | 248, 505 and 1,038 ms; timeouts in one |
 
-Wrong guess: listen backlog overflow. `ListenOverflows` stayed at zero in the slow trials at 40,000/s. It did rise in two runs
-at 250,000/s in which all cores were busy, so the operations guide recommends a larger `net.core.somaxconn`. A minimum writer
-window of 8 MB instead of 16 KiB did not remove the tail either.
+Wrong guess: listen backlog overflow. `ListenOverflows` stayed at zero in the slow trials at 40,000/s. It did rise by 600-2,200 in some
+runs at 250,000/s, mostly with four client threads, and those writers waited 1 s. The operations guide therefore sizes `net.core.somaxconn`.
 
 What remains is CPU time. The killed process needs 140-220 ms to close its sockets, and its peers' sockets usually come last.
-Two client threads were busy for 0.8 s with closing, connecting and reopening 10,000 writers. This machine cannot carry
-250,000/s on 10,000 connections even without a fault, and the slowest commit of a failover at that rate was still 1.2-1.7 s.
+Two client threads were busy for 0.8 s with closing, connecting and reopening 10,000 writers. On this machine 250,000/s on
+10,000 connections saturates them even without a fault, and the target is still missed. Slowest commit of that failover:
+
+| Variant | Runs |
+|---|---|
+| Both changes | 1,205, 1,605, 1,695 ms |
+| With the transport's separate thread for connecting (current) | 1,015, 1,102, 1,121 ms |
+| Current, and sockets with a large read are read again out of turn (not kept) | 843, 1,093, 1,201 ms; later 1,078, 1,224, 1,288 ms |
+| The same, and a coalescing interval of up to 50 µs per flushed writer (not kept) | 1,165, 1,381, 1,394 ms |
+
+The extra reads did help with four client threads on the earlier transport, from at least 1.9 s to 1.1-1.5 s: the node's socket threads
+were then saturated, and served the heaviest writer only about every 100 ms. A minimum writer window of 8 MB left that case at 1.6-2.2 s.
 
 ## SIGTERM, kill and switchover
 
