@@ -105,17 +105,18 @@ void Connection::reject(const Error& reason) {
 
 void Connection::close_socket(const Error& reason) {
   if (std::exchange(is_closed_, true)) return;
-  encode_queued_messages();
-  while (prepare_output() && send_prepared_output() > 0) {
-  }
+  write_remaining_output();
   deregister_socket();
   socket_ = {};
   finish_setup();
   close_accounts();
   context_.table.remove_connection(id_);
   if (kind_ == ConnectionKind::kUnidentified) return;
-  get_owner().add_event(shared_from_this(),
-                        make_error(reason.code, "address={}: {}", remote_address_, reason.message));
+  // The inbox can still hold events from the previous owner, which must come first.
+  post_to_owner([this, reason] {
+    get_owner().add_event(shared_from_this(),
+                          make_error(reason.code, "address={}: {}", remote_address_, reason.message));
+  });
 }
 
 void Connection::close_accounts() {

@@ -59,6 +59,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void handle_writable();
   /// On a former owner, only informs the current one.
   void write_output();
+  /// Writes until the socket's buffer is full. Once all network threads have stopped, any thread may call it.
+  void write_remaining_output();
 
  private:
   // Setup, ownership and closing: connection.cpp.

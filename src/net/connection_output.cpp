@@ -39,6 +39,12 @@ void Connection::write_output() {
   }
 }
 
+void Connection::write_remaining_output() {
+  encode_queued_messages();
+  while (prepare_output() && send_prepared_output() > 0) {
+  }
+}
+
 void Connection::handle_writable() {
   is_output_blocked_ = false;
   get_owner().watch_writability(socket_, id_, false);

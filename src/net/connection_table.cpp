@@ -31,11 +31,11 @@ void ConnectionTable::add_accepted(const std::shared_ptr<Connection>& connection
 Result<void> ConnectionTable::identify_connection(ConnectionId id, bool is_client) {
   const std::lock_guard lock(mutex_);
   unidentified_ids_.erase(id);
-  if (!is_client) return {};
-  if (client_ids_.size() >= limits_.max_connections) {
+  if (is_client && client_ids_.size() >= limits_.max_connections) {
     return make_error(ErrorCode::kOverloaded, "the node is at max_connections={}", limits_.max_connections);
   }
-  client_ids_.insert(id);
+  if (is_client) client_ids_.insert(id);
+  client_count_ = client_ids_.size() + unidentified_ids_.size();
   return {};
 }
 

@@ -49,6 +49,7 @@ class ConnectionTable {
   /// Includes the unidentified connections.
   [[nodiscard]] size_t get_client_count() const { return client_count_; }
   [[nodiscard]] std::shared_ptr<Connection> find_connection(ConnectionId id) const;
+  [[nodiscard]] std::vector<std::shared_ptr<Connection>> list_connections() const;
 
   ByteAccount open_partial_frame_account() { return ByteAccount(partial_frame_bytes_); }
   ByteAccount open_unsent_account() { return ByteAccount(unsent_bytes_); }
@@ -57,7 +58,6 @@ class ConnectionTable {
   void enforce_byte_limits();
 
  private:
-  [[nodiscard]] std::vector<std::shared_ptr<Connection>> list_connections() const;
   /// `get_score` is 0 for a connection that holds none of `total`; the highest score is closed first.
   void enforce_limit(const std::atomic<int64_t>& total, uint64_t limit, std::string_view name,
                      int64_t (Connection::*get_score)() const);

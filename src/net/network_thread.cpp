@@ -114,7 +114,8 @@ void NetworkThread::remove_socket(const FileDescriptor& socket, ConnectionId id)
 }
 
 void NetworkThread::prioritize_socket(ConnectionId id) {
-  std::erase_if(peer_ids_, [this](ConnectionId peer_id) { return !sockets_.contains(peer_id); });
+  std::erase_if(peer_ids_,
+                [&](ConnectionId peer_id) { return peer_id == id || !sockets_.contains(peer_id); });
   peer_ids_.push_back(id);
 }
 

@@ -46,8 +46,9 @@ class TcpTransport final : public Transport {
       if (!socket) return options_.log_warning(socket.error().message);
       const auto connection =
           std::make_shared<Connection>(context_, ConnectionKind::kUnidentified, socket->remote_address);
-      table_.add_accepted(connection);
+      // Once it is in the table, another thread can close it, which finishes its setup.
       connection->start_setup();
+      table_.add_accepted(connection);
       connection->attach_socket(socket->descriptor, get_tls_context());
     });
   }
@@ -72,8 +73,11 @@ class TcpTransport final : public Transport {
   }
 
   void stop() override {
-    opener_->stop();
-    threads_.stop_threads();
+    std::call_once(stop_flag_, [this] {
+      opener_->stop();
+      threads_.stop_threads();
+      for (const auto& connection : table_.list_connections()) connection->write_remaining_output();
+    });
   }
 
  private:
@@ -82,6 +86,7 @@ class TcpTransport final : public Transport {
   const std::unique_ptr<SocketOpener> opener_ = SocketOpener::create();
   const NetworkThreadPool threads_;
   const ConnectionContext context_{options_, table_, *opener_, threads_};
+  std::once_flag stop_flag_;
 
   std::mutex mutex_;
   std::optional<TlsContext> tls_context_;

@@ -80,6 +80,7 @@ class Transport : public Network {
   /// Returns the certificates that new connections use, or nothing without TLS.
   virtual std::optional<TlsContext> get_tls_context() = 0;
   /// Joins the network threads, so the caller must not be one. The handler is not called afterwards.
+  /// Then makes one attempt to send what is queued.
   virtual void stop() = 0;
 };
 

@@ -166,9 +166,8 @@ class Server final : private NodeObserver {
       }
     });
     if (!loses_power) return;
-    transport_->post_task([this] {
-      // Another thread may own the connection that the response is for.
-      std::this_thread::sleep_for(5ms);
+    task_thread_.submit_item([this] {
+      transport_->stop();  // Sends the response.
       disk_.lose_power();
     });
   }
@@ -208,20 +207,21 @@ class Server final : private NodeObserver {
 
   [[noreturn]] void run_tick_loop() {
     Duration tick_delay = options_.get_tick_interval();
-    for (TimePoint maintenance_time;;) {
+    for (TimePoint maintenance_time; !driver_.can_exit();) {
       if (Clock::now() >= maintenance_time) {
         maintenance_time = Clock::now() + kMaintenanceInterval;
         storage_.schedule_maintenance(driver_.get_status().role);
       }
       const int signal_number = wait_for_signal(tick_delay);
-      if (signal_number == SIGHUP) reload_thread_.submit_item([this] { reload_certificates(); });
+      if (signal_number == SIGHUP) task_thread_.submit_item([this] { reload_certificates(); });
       driver_.deliver_events([&](Node& node) {
         if (is_stop_signal(signal_number)) node.handle_shutdown_request();
         node.handle_tick();
         tick_delay = node.get_tick_delay();
       });
-      if (driver_.can_exit()) logger_.exit_process(EXIT_SUCCESS, "stopped");
     }
+    transport_->stop();  // Sends the last confirmations and replies.
+    logger_.exit_process(EXIT_SUCCESS, "stopped");
   }
 
   void reload_certificates() {
@@ -241,7 +241,7 @@ class Server final : private NodeObserver {
   const std::unique_ptr<ArchiveService> archive_;
   NodeDriver driver_;
   std::unique_ptr<MetricsServer> metrics_server_;
-  TaskThread reload_thread_{"rwal-reload"};  ///< File I/O must not delay the heartbeats of the main thread.
+  TaskThread task_thread_{"rwal-task"};  ///< For blocking calls, which must not delay heartbeats.
 };
 
 }  // namespace
