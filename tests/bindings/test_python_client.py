@@ -98,3 +98,20 @@ def test_asyncio_client_pipelines_and_loses_no_commit_to_cancellation(config_pat
             assert await client.get_commit_lsn(TIMEOUT) == 100
 
     asyncio.run(run_client())
+
+
+def test_second_outcome_of_one_tag_reaches_the_exception_handler(client):
+    """The recorder of the fault tests relies on this, also for outcomes that arrive together."""
+    async def submit_twice():
+        exceptions = []
+        asyncio.get_running_loop().set_exception_handler(
+            lambda _loop, context: exceptions.append(context["exception"]))
+        blocking_writer = client.open_writer(timeout=TIMEOUT)
+        async with rwal.AsyncWriter(blocking_writer) as writer:
+            writer._tags = iter([0, 0])
+            for _ in range(2):
+                writer.submit_commit([b"a"], TIMEOUT)
+            blocking_writer.close()
+        return exceptions
+
+    assert [type(exception) for exception in asyncio.run(submit_twice())] == [KeyError]

@@ -17,10 +17,10 @@ from write_recorder import COMMITS_PER_SECOND
 BENCH_TIMEOUT_SECONDS = 3
 
 
-def start_recorder(deployment, role):
+def start_recorder(deployment, role, rate):
     return deployment.start_process(
         "env", "PYTHONHASHSEED=0", f"PYTHONPATH={':'.join(sys.path)}", sys.executable,
-        history_recorder.__file__, deployment.config_path, role,
+        history_recorder.__file__, deployment.config_path, role, str(rate),
         stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
 
@@ -65,7 +65,7 @@ def run_checked_load(deployment):
         nodes = [entry["node"] for entry in deployment.get_status()["nodes"]]
         bench = start_bench(deployment, rate - COMMITS_PER_SECOND) if rate > COMMITS_PER_SECOND else None
         # The writers stop first, so that each reader reaches the final end of the log.
-        recorders = [start_recorder(deployment, role) for role in ("writers", *nodes, "consumer")]
+        recorders = [start_recorder(deployment, role, rate) for role in ("writers", *nodes, "consumer")]
         deployment.wait_for_commits(200)
         yield
         deployment.wait_until_synchronized()

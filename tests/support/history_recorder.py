@@ -1,6 +1,6 @@
 """Runs clients until the end of standard input, then writes their pickled events to standard output.
 
-Usage: history_recorder.py CONFIG_PATH {writers|consumer|NODE}
+Usage: history_recorder.py CONFIG_PATH {writers|consumer|NODE} TOTAL_RATE
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from rwal import ClientOptions
 from write_recorder import WriteRecorder
 
 
-def record_events(config_path: str, role: str) -> list[Event]:
+def record_events(config_path: str, role: str, total_rate: int) -> list[Event]:
     def wait_for_end_of_input() -> None:
         sys.stdin.read()
         stop_request.set()
@@ -24,11 +24,11 @@ def record_events(config_path: str, role: str) -> list[Event]:
     stop_request = threading.Event()
     threading.Thread(target=wait_for_end_of_input).start()
     if role == "writers":
-        return asyncio.run(WriteRecorder(options, stop_request).record_events())
+        return asyncio.run(WriteRecorder(options, stop_request, total_rate).record_events())
     recorder = ReadRecorder(options, stop_request)
     return recorder.record_consumer() if role == "consumer" else recorder.record_node_reader(role)
 
 
 if __name__ == "__main__":
     gc.disable()  # Each collection would traverse the growing history.
-    pickle.dump(record_events(*sys.argv[1:]), sys.stdout.buffer)
+    pickle.dump(record_events(sys.argv[1], sys.argv[2], int(sys.argv[3])), sys.stdout.buffer)

@@ -19,7 +19,9 @@ RESOLVER_COUNT = 8
 
 
 class WriteRecorder:
-    def __init__(self, options: ClientOptions, stop_request: threading.Event) -> None:
+    def __init__(self, options: ClientOptions, stop_request: threading.Event, total_rate: int) -> None:
+        """`total_rate` includes `rwal bench`, which sends neither large commits nor short bursts."""
+        self._total_rate = total_rate
         self._options = options
         self._stop_request = stop_request
         self._events: list[Event] = []
@@ -50,6 +52,7 @@ class WriteRecorder:
         draw = self._random.random()
         if draw >= 0.1:
             return [self._random.randrange(120, 180)] * self._random.randrange(4, 7)
+        draw *= COMMITS_PER_SECOND / self._total_rate
         if draw >= 1e-3:
             return [self._random.randrange(8)] * self._random.randrange(3)
         if draw >= 1e-4:
@@ -78,8 +81,10 @@ class WriteRecorder:
         start_time = time.monotonic()
         arrival_seconds = 0.0
         while not self._stop_request.is_set():
-            is_burst = arrival_seconds % 1 < 0.005 or arrival_seconds % 10 >= 9.5
-            arrival_seconds += self._random.expovariate(COMMITS_PER_SECOND * (2 if is_burst else 1))
+            rate = COMMITS_PER_SECOND * (2 if arrival_seconds % 10 >= 9.5 else 1)
+            if arrival_seconds % 1 < 0.005:
+                rate += self._total_rate
+            arrival_seconds += self._random.expovariate(rate)
             await asyncio.sleep(start_time + arrival_seconds - time.monotonic())
             [index] = self._random.choices(range(len(writers)), weights)
             self._submit_commit(writers[index], f"anonymous-{index}", WRITER_TIMEOUTS[index])

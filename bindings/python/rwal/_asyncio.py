@@ -74,7 +74,7 @@ class AsyncWriter(AsyncResource[Writer]):
             self._queue.close()
 
     def _complete_futures(self) -> None:
-        for tag, outcome in self._queue.take_outcomes().items():
+        for tag, outcome in self._queue.take_outcomes():
             future = self._futures.pop(tag)
             if not future.cancelled():
                 future.set_result(outcome)

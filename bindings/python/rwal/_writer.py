@@ -44,13 +44,13 @@ class CompletionQueue(Resource):
             tag,
         )
 
-    def take_outcomes(self) -> dict[int, Outcome]:
-        """Returns the outcomes that have arrived, by tag."""
+    def take_outcomes(self) -> list[tuple[int, Outcome]]:
+        """Returns the outcomes that have arrived, each with its tag."""
         completions = ctypes.POINTER(CompletionStruct)()
         count = library.rwal_take_completions(self._get_handle(), ctypes.byref(completions))
-        return {completion.tag: decode_outcome(completion.outcome) for completion in completions[:count]}
+        return [(completion.tag, decode_outcome(completion.outcome)) for completion in completions[:count]]
 
-    def wait_for_outcomes(self) -> dict[int, Outcome]:
+    def wait_for_outcomes(self) -> list[tuple[int, Outcome]]:
         poller = select.poll()
         poller.register(self, select.POLLIN)
         poller.poll()
