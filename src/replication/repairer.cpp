@@ -62,8 +62,8 @@ void Repairer::answer_fetches() {
       ++fetch;
       continue;
     }
-    context_.network.send_with_priority(fetch->first, FetchedBatches{std::move(batches)},
-                                        SendPriority::kBackground);
+    // Not kBackground, because the peer's heartbeats and fences arrive on this connection.
+    context_.network.send(fetch->first, FetchedBatches{std::move(batches)});
     fetch = peer_fetches_.erase(fetch);
   }
 }

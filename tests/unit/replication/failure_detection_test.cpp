@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 class FailureDetectionTest : public testing::Test, public NullEnvironment {
  protected:
   void send_with_priority(ConnectionId /*connection*/, const Message& message,
-                          SendPriority /*priority*/) override {
+                          SendPriority priority) override {
+    if (std::holds_alternative<FetchedBatches>(message)) fetch_reply_priority_ = priority;
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) sent_heartbeat_ = *heartbeat;
   }
 
@@ -47,6 +48,7 @@ class FailureDetectionTest : public testing::Test, public NullEnvironment {
   static constexpr ConnectionId kInboundConnection = 2;
   std::set<ConnectionId> closed_connections_;
   Heartbeat sent_heartbeat_;
+  std::optional<SendPriority> fetch_reply_priority_;
   Node node_{{.node = "n1", .nodes = {{"n1", "n1"}, {"n2", "n2"}}}, {*this, *this, *this, *this}};
 };
 
@@ -65,6 +67,13 @@ TEST_F(FailureDetectionTest, ClosesConnectionThatCouldDeliverStaleHeartbeats) {
 TEST_F(FailureDetectionTest, ReportsStalledProbeExactlyAtFailureTimeout) {
   EXPECT_EQ(run_ticks_until([](const Heartbeat& heartbeat) { return heartbeat.disk.is_stalled; }), 250ms);
   EXPECT_EQ(node_.get_tick_delay(), 50ms);
+}
+
+TEST_F(FailureDetectionTest, RepairDoesNotMoveHeartbeatConnectionToBackground) {
+  receive_first_heartbeat();
+  node_.handle_message(kInboundConnection, FetchBatches{BatchIndex{1}});
+  node_.finish_events();
+  EXPECT_EQ(fetch_reply_priority_, SendPriority::kCommitPath);
 }
 
 }  // namespace
