@@ -65,7 +65,7 @@ class AppendCommand : public Command {
       } else if (const auto records = parser.parse_line(*line)) {
         window.wait_for_admission();
         const TimePoint submit_time = TimePoint::clock::now();
-        window.record_submission(line->size(), submit_time);
+        window.record_submission(line->size());
         auto handle_outcome = [&printer, &window, index, submit_time,
                                byte_count = line->size()](const Outcome& outcome) {
           window.record_outcome(byte_count, outcome.is_confirmed(), submit_time, TimePoint::clock::now());

@@ -4,21 +4,18 @@
 
 namespace rwal {
 
-TimePoint ReadAheadWindow::get_admission_time() const {
+bool ReadAheadWindow::can_submit(TimePoint now) const {
   const std::lock_guard lock(mutex_);
-  return compute_admission_time();
+  return has_space(now);
 }
 
 void ReadAheadWindow::wait_for_admission() {
   std::unique_lock lock(mutex_);
-  while (TimePoint::clock::now() < compute_admission_time()) {
-    space_available_.wait_until(lock, compute_admission_time());
-  }
+  space_available_.wait(lock, [this] { return has_space(TimePoint::clock::now()); });
 }
 
-void ReadAheadWindow::record_submission(uint64_t byte_count, TimePoint now) {
+void ReadAheadWindow::record_submission(uint64_t byte_count) {
   const std::lock_guard lock(mutex_);
-  if (pending_bytes_ == 0) progress_time_ = now;
   pending_bytes_ += byte_count;
 }
 
@@ -27,17 +24,20 @@ void ReadAheadWindow::record_outcome(uint64_t byte_count, bool is_confirmed, Tim
   const std::lock_guard lock(mutex_);
   pending_bytes_ -= byte_count;
   if (is_confirmed) {
-    progress_time_ = now;
+    confirmation_time_ = now;
+    suspension_end_time_ = {};
     const bool is_slow = now - submit_time > timeout_ / 4;
     window_bytes_ =
         std::clamp(is_slow ? subtract_saturating(window_bytes_, byte_count) : window_bytes_ + byte_count,
                    kMinBytes, kMaxBytes);
+  } else if (now - std::max(submit_time, confirmation_time_) > timeout_ * 7 / 8) {
+    suspension_end_time_ = now + timeout_;
   }
-  if (pending_bytes_ < window_bytes_) space_available_.notify_one();
+  if (has_space(now)) space_available_.notify_one();
 }
 
-TimePoint ReadAheadWindow::compute_admission_time() const {
-  return pending_bytes_ < window_bytes_ ? TimePoint::min() : progress_time_ + timeout_ / 2;
+bool ReadAheadWindow::has_space(TimePoint now) const {
+  return pending_bytes_ < window_bytes_ || now < suspension_end_time_;
 }
 
 }  // namespace rwal

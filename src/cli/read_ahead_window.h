@@ -16,24 +16,25 @@ class ReadAheadWindow {
 
   explicit ReadAheadWindow(Duration timeout) : timeout_(timeout) {}
 
-  /// Returns when the next line may be submitted, unless an outcome arrives earlier. The limit is suspended
-  /// after half of `timeout` without a confirmation, so that an outage does not cost one timeout per window.
-  [[nodiscard]] TimePoint get_admission_time() const;
+  /// Returns true if the next line may be submitted. The limit is suspended when a line fails after nearly
+  /// `timeout` without any confirmation, so that an outage does not cost one timeout per window.
+  [[nodiscard]] bool can_submit(TimePoint now) const;
   void wait_for_admission();
 
-  void record_submission(uint64_t byte_count, TimePoint now);
+  void record_submission(uint64_t byte_count);
   void record_outcome(uint64_t byte_count, bool is_confirmed, TimePoint submit_time, TimePoint now);
 
  private:
   /// Requires `mutex_`.
-  [[nodiscard]] TimePoint compute_admission_time() const;
+  [[nodiscard]] bool has_space(TimePoint now) const;
 
   const Duration timeout_;
   mutable std::mutex mutex_;
   std::condition_variable space_available_;
   uint64_t window_bytes_ = kMinBytes;
   uint64_t pending_bytes_ = 0;
-  TimePoint progress_time_;
+  TimePoint confirmation_time_;
+  TimePoint suspension_end_time_;
 };
 
 }  // namespace rwal
