@@ -3,6 +3,8 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 #include "metadata/base64.h"
 
@@ -32,21 +34,43 @@ Result<simdjson::dom::key_value_pair> find_records_field(simdjson::dom::element 
   return make_error(ErrorCode::kInvalidArgument, "{:?} or {:?} is required", kTextKey, kBase64Key);
 }
 
-void append_escaped_text(std::string_view text, std::string& output) {
-  const auto needs_escape = [](unsigned char byte) { return byte < 0x20 || byte == '"' || byte == '\\'; };
-  while (true) {
-    const size_t plain_size = std::ranges::find_if(text, needs_escape) - text.begin();
-    output.append(text.substr(0, plain_size));
-    if (plain_size == text.size()) return;
-    const char character = text[plain_size];
-    if (const size_t index = std::string_view("\"\\\n\r\t").find(character);
-        index != std::string_view::npos) {
-      output += {'\\', "\"\\nrt"[index]};
-    } else {
-      fmt::format_to(std::back_inserter(output), "\\u{:04x}", static_cast<unsigned char>(character));
+/// The representation of one byte in a JSON string.
+struct EscapedByte {
+  std::array<char, 8> text{};
+  size_t size = 0;
+};
+
+std::array<EscapedByte, 256> build_escape_table() {
+  std::array<EscapedByte, 256> table;
+  for (size_t byte = 0; byte < table.size(); ++byte) {
+    std::string text(1, static_cast<char>(byte));
+    if (const size_t index = std::string_view("\"\\\n\r\t").find(text); index != std::string_view::npos) {
+      text = {'\\', "\"\\nrt"[index]};
+    } else if (byte < 0x20) {
+      text = fmt::format("\\u{:04x}", byte);
     }
-    text.remove_prefix(plain_size + 1);
+    table[byte].size = text.copy(table[byte].text.data(), text.size());
   }
+  return table;
+}
+
+void append_escaped_text(std::string_view text, std::string& output) {
+  static const auto kEscapeTable = build_escape_table();
+  size_t escaped_size = 0;
+  for (const unsigned char byte : text) escaped_size += kEscapeTable[byte].size;
+  if (escaped_size == text.size()) {
+    output += text;
+    return;
+  }
+  // Copying whole table entries avoids a branch per byte, and needs padding after the last one.
+  const size_t offset = output.size();
+  output.resize(offset + escaped_size + sizeof(EscapedByte::text));
+  char* destination = &output[offset];
+  for (const unsigned char byte : text) {
+    std::memcpy(destination, kEscapeTable[byte].text.data(), sizeof(EscapedByte::text));
+    destination += kEscapeTable[byte].size;
+  }
+  output.resize(offset + escaped_size);
 }
 
 }  // namespace
