@@ -14,7 +14,8 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+# The unit's ExecReload needs /bin/kill from procps.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, procps")
 # `rwal dev` starts etcd, and the C++ headers include tl::expected.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, libexpected-dev")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
