@@ -12,7 +12,7 @@ constexpr double kMinEncryptedStreamRate = 120e6;
 
 NetworkThreadPool::NetworkThreadPool(const TransportOptions& options, EventHandler handler,
                                      ConnectionTable& table)
-    : options_(options), table_(table) {
+    : NetworkThreadPool(options, table) {
   threads_.push_back(
       std::make_unique<NetworkThread>(NetworkThread::Options{.name = "rwal-handler",
                                                              .poll_duration = options.poll_duration,

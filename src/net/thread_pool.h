@@ -21,6 +21,8 @@ class NetworkThreadPool {
  public:
   /// Throws std::system_error without a descriptor or a thread.
   NetworkThreadPool(const TransportOptions& options, EventHandler handler, ConnectionTable& table);
+  /// The threads refer to each other, so all stop before one is destroyed.
+  ~NetworkThreadPool() { stop_threads(); }
 
   [[nodiscard]] NetworkThread& get_handler_thread() const { return *threads_.front(); }
   [[nodiscard]] NetworkThread& select_owner(const ConnectionProfile& connection) const;
@@ -28,6 +30,10 @@ class NetworkThreadPool {
   void stop_threads() const;
 
  private:
+  /// Delegating to this makes the destructor run if a thread cannot start.
+  NetworkThreadPool(const TransportOptions& options, const ConnectionTable& table)
+      : options_(options), table_(table) {}
+
   const TransportOptions& options_;
   const ConnectionTable& table_;
   std::vector<std::unique_ptr<NetworkThread>> threads_;  ///< All of them, the handler's first.
