@@ -40,6 +40,34 @@ watcher), `archive`, `config` and `format`; these were left.
 - A store read is not cancelled when its reader disconnects. The read queue has no bound under reader churn, and catch-up waits
   in the same queue.
 
+## Second review: one owner thread per connection
+
+Another model read the changes to `src` and `include` from `bbffc64` to `f284af8`, none of which it had written. It found no
+path that loses a confirmed commit or gives a wrong answer.
+
+| Fixed | Evidence |
+|---|---|
+| A node could exit after SIGTERM with replies still queued for their owner threads. `Transport::stop` now sends them, which also replaces a 5 ms sleep before an injected power loss. | A test of the transport failed |
+| The thread pool freed the handler thread while the others ran. In a node, this needed a thread that fails to start. | ThreadSanitizer, in a new test |
+| Answering a repair request moved the peer's heartbeat connection to a bulk thread. It stayed there, beside readers, and was not read while the handler's inbox was full. | Reading; a test now checks the priority |
+| The last accepted peer counted as a client when threads were assigned. | A test failed |
+| A connection that closed while it moved to the handler thread could report its disconnect before its last messages. | Reading only: it needs two moves within one round of the handler |
+| A peer's id was added to the priority list again after each move. A connection that was closed between two steps of `accept` leaked its timer. | Reading only |
+
+The clone detector finds no identical run of six lines. The changes add no unused switch and no cycle between headers. The cycle
+between the implementation files of `net` now includes the thread pool.
+
+Left open, from reading:
+
+- `Network::close` does not suppress the pending events of a connection that its owner has already closed. The client ignores
+  them. The node treats them as a new connection, and the disconnect still comes last.
+- A node's write goes ahead of the clients' only if the last queued write is a client's. Without socket threads, that is below
+  four cores, a heartbeat can therefore wait for one write to each client.
+- The opener does not wait for the owner threads. If they fall behind, connections that are being rejected can use the
+  descriptors that are reserved for segments.
+- The number of socket threads has no hysteresis. A client that keeps reconnecting at a multiple of 16 moves the others each time.
+- `net/transport.cpp` also holds two functions for the process's descriptor limit.
+
 ## History of the fault tests
 
 No change to `tests/fault`, `tests/simulation` or `tests/promises` was found to hide a violation. These reduced a check:

@@ -16,6 +16,22 @@ lasts: replace the member, refuse with the right reason, or change nothing.
 | Keeping a stalled member in its role | A long `failure_timeout`; two nodes; pausing etcd | Pausing etcd. It depends on no clock, and the spare is checked too. |
 | Benchmark trials | One `rwal bench` per trial; one per scenario | One per scenario, cut into trials by its timeline. Each start of `rwal bench` first reads the retained log. |
 
+## Independent check of the Python recorder
+
+A model that had written neither version compared `8f8adc1` with `rwal-promises`, rule by rule and client by client. Each rule
+that the fault tests could trigger has an equivalent, with the same tolerance. `altered` is reported as `lost` and
+`never_submitted`. `single_copy` and `missing_copy` need events that these tests never recorded. Each node's reader now starts at
+lsn 1 and reads to the log's end, which is stricter.
+
+| Gap | State |
+|---|---|
+| Two outcomes of one commit were merged if they left the completion queue together, so `outcome_count` missed them. | Closed; the new test fails without the change |
+| At 40,000/s, commits of up to 1 MiB and the extra commits of the 5 ms bursts were 20 times rarer, because `rwal bench` sends neither. | Closed: the Python writers scale both with the total rate |
+| Above 2,000/s, the commits of `rwal bench` are checked for content, lsn, writer order, refusal and lateness, but not for real-time order between writers, and all have a 3 s timeout. | Open. The Python writers' commits in the same log cover both, as does the promise check at the full rate |
+
+With `get_replicated_index` ignoring the standby, one of the four power loss cases fails, as in the trial below. It fails
+because a recorder does not finish, so it names no rule.
+
 ## Mutation trial
 
 Each change was built by itself, and `tests/fault/test_durability.py` was run once on it. The table counts failed cases.
