@@ -15,8 +15,9 @@ class AdmissionWindow {
         min_bytes_(std::min(256 * kKiB, max_bytes_ / 4)),
         bytes_(std::min(2 * kMiB, max_bytes_ / 4)) {}
 
-  /// Reports that a batch was committed `latency` after it was formed. The window then had `window_bytes`,
-  /// and `uncommitted_bytes` were waiting, the batch included.
+  /// Reports a committed batch. When it was formed, the window had `window_bytes`, and `uncommitted_bytes`
+  /// were
+  /// waiting, the batch included. These took `latency` to drain.
   void record_latency(uint64_t window_bytes, uint64_t uncommitted_bytes, Duration latency) {
     const bool was_queue_short = std::max(window_bytes, bytes_) <= 2 * min_bytes_;
     base_latency_ = std::min(latency, was_queue_short ? kMaxBaseLatency : base_latency_);

@@ -57,7 +57,7 @@ class Sequencer {
     uint64_t window_bytes;
     uint64_t uncommitted_bytes;
     TimePoint arrival_time;
-    TimePoint seal_time;
+    TimePoint drain_start_time;
   };
   struct DeferredAction {
     BatchIndex batch_index;
@@ -81,6 +81,9 @@ class Sequencer {
   TimePoint arrival_time_;  ///< Of the oldest entry in `builder_`.
   AdmissionWindow window_;
   std::deque<UncommittedBatch> uncommitted_;
+  /// When the disks began to work on `uncommitted_`. A batch's own latency would overstate their rate,
+  /// because the flush before it can be almost complete.
+  TimePoint drain_start_time_;
   std::deque<DeferredAction> deferred_;
   uint64_t barrier_ = 0;
 };
