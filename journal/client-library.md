@@ -55,3 +55,42 @@ One writer, a million commits of five 150-byte records, reference profile, nine 
 The 190 extra instructions per commit convert the record array and the outcome. Sizing the array once and inlining
 everything removed only 20 of them, so that change was dropped. Casting `rwal_record` to `std::string_view` would remove
 more, but depends on the layout of one standard library.
+
+`benchmarks/performance clients` repeats this comparison, and measures Python, `rwal append` and `rwal read`.
+
+## Other inputs
+
+Client CPU per commit in µs, on the reference profile and a busy machine (load 13 to 15 on 8 cores). The `read` columns
+are three alternating runs, and the others one run. The commands' figures include starting the process.
+
+| Commit | `append` | `read`, escaping with fmt | `read`, with a table | Python writer | Python reader |
+|---|---|---|---|---|---|
+| 5 x 150 bytes of text | 12 | 4.9-5.4 | 4.1-4.4 | 9.2 | 11 |
+| 5 x 150 bytes of JSON | 8.3 | 8.3-9.2 | 4.8-6.4 | 8.3 | 9.6 |
+| 5 x 150 random bytes (base64) | 7.6 | 4.7-4.8 | 4.4-5.3 | 9.2 | 8.3 |
+| 5 x 150 zero bytes | 26 | 142-151 | 14-21 | 9.7 | 12 |
+| 1 byte | 2.8 | 0.8 | 0.8-0.9 | 6.7 | 4.4 |
+| 100 kB of text | 319 | 370-405 | 299-352 | 197 | 96 |
+| 100 kB of random bytes | 784 | 370-456 | 374-399 | 216 | 112 |
+| 1,000 x 20 bytes | 104 | 212-218 | 184-204 | 149 | 817 |
+
+Records of small binary integers are valid UTF-8, and `read` made one fmt call for each of their bytes. The Python reader
+still spends 0.8 µs per record in ctypes. With one commit at a time, Python made 564 commits/s and `append` 534.
+
+## `append` behind a backlog
+
+With disks of 5 MB/s and `rwal bench --rate 20000` on 64 connections, a further writer waits up to 3 s for a confirmation.
+`append` treated half a timeout without one as an outage and submitted its whole input, which then expired.
+
+| Variant | Unconfirmed lines of 1,000, three alternating runs |
+|---|---|
+| The limit is suspended after half a timeout without a confirmation | 736, 893, 882 |
+| Only if a line then also fails | 14, 22, 139 |
+| The same, with a minimum window of 16 KiB instead of 64 KiB | 5, 798, 28 |
+
+The 798 followed a suspension after a confirmation gap of 2.1 s, so the threshold is now 7/8 of the timeout. The minimum
+window stays at 64 KiB. A real outage refuses 10,000 lines in 6.1 s instead of 4.6 s.
+
+With that threshold, 152, 27 and 106 lines were unconfirmed, against 916, 565 and 489 with the first variant. The latency
+of the remaining ones jumps from under 1 s to 3 s. The probable cause, not measured, is that the intake queue serves the
+64 other connections in whole frames.
