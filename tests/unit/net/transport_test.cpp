@@ -206,9 +206,13 @@ TEST(TransportTest, AcceptsAgainAfterDescriptorsWereExhausted) {
   const RawClient client;
   const rlimit exhausted_limit{1, original_limit.rlim_max};
   const std::string stream = encode_stream(WatchTopology{});
-  // UBSan calls pipe() the first time that it checks a dynamic type, so each type is used once beforehand.
-  const RawClient first_client(server, stream);
-  server.take_message<WatchTopology>();
+  // UBSan calls pipe() the first time that it checks a dynamic type, so each type is used beforehand.
+  // The opener releases a connection's setup in two later steps. Each further accept waits for one of them.
+  std::list<RawClient> earlier_clients;
+  while (earlier_clients.size() < 3) {
+    earlier_clients.emplace_back(server, stream);
+    server.take_message<WatchTopology>();
+  }
   const std::string expected_warning =
       fmt::format("cannot accept a connection: {}",
                   boost::system::error_code(EMFILE, boost::system::system_category()).message());
