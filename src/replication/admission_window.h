@@ -15,21 +15,16 @@ class AdmissionWindow {
         min_bytes_(std::min(256 * kKiB, max_bytes_ / 4)),
         bytes_(std::min(2 * kMiB, max_bytes_ / 4)) {}
 
-  /// Reports a committed batch. When it was formed, the window had `window_bytes`, and `uncommitted_bytes`
-  /// were
-  /// waiting, the batch included. These took `latency` to drain.
-  void record_latency(uint64_t window_bytes, uint64_t uncommitted_bytes, Duration latency) {
-    const bool was_queue_short = std::max(window_bytes, bytes_) <= 2 * min_bytes_;
-    base_latency_ = std::min(latency, was_queue_short ? kMaxBaseLatency : base_latency_);
-    const Duration target = kTargetQueueTime + 2 * base_latency_;
-    const auto scale_bytes = [&](uint64_t byte_count) {
-      const double scale = to_seconds(target) / to_seconds(std::max(latency, kMinLatency));
-      return std::clamp(static_cast<uint64_t>(static_cast<double>(byte_count) * scale), min_bytes_,
-                        max_bytes_);
-    };
-    // A late batch may have shared its flush with a whole window of later ones.
-    bytes_ = latency > target ? std::min(bytes_, scale_bytes(window_bytes))
-                              : std::max(bytes_, scale_bytes(uncommitted_bytes));
+  /// Reports that `byte_count` uncommitted bytes took `drain_time` to be committed, by whole flushes.
+  void record_drain(uint64_t byte_count, Duration drain_time) {
+    // If even a short queue drains too slowly, the cause is latency and not bandwidth.
+    const bool is_latency_bound =
+        bytes_ <= 2 * min_bytes_ && byte_count <= 4 * min_bytes_ && drain_time > get_target_time();
+    base_latency_ = std::min(drain_time, is_latency_bound ? kMaxBaseLatency : base_latency_);
+    const double scale = to_seconds(get_target_time()) / to_seconds(std::max(drain_time, kMinLatency));
+    const uint64_t target_bytes =
+        std::clamp(static_cast<uint64_t>(static_cast<double>(byte_count) * scale), min_bytes_, max_bytes_);
+    bytes_ = scale < 1 ? target_bytes : std::max(bytes_, target_bytes);
   }
 
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
@@ -38,6 +33,8 @@ class AdmissionWindow {
   static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(20);
   static constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(100);
   static constexpr Duration kMinLatency = std::chrono::microseconds(1);
+
+  [[nodiscard]] Duration get_target_time() const { return kTargetQueueTime + 2 * base_latency_; }
 
   const uint64_t max_bytes_;
   const uint64_t min_bytes_;

@@ -26,7 +26,7 @@ bool IntakeQueue::has_space(ConnectionId connection, uint64_t byte_count, uint64
 }
 
 void IntakeQueue::push(QueuedCommits queued) {
-  // A writer earns no burst by being refused and opening a new generation.
+  // A writer earns no burst by reconnecting.
   Backlog& backlog =
       backlogs_.try_emplace(queued.connection, Backlog{.start_tag = virtual_time_}).first->second;
   if (backlog.queue.empty()) {
@@ -51,12 +51,18 @@ QueuedCommits IntakeQueue::pop() {
   return queued;
 }
 
-std::list<QueuedCommits> IntakeQueue::remove_connection(ConnectionId connection) {
-  const auto entry = backlogs_.extract(connection);
-  if (!entry) return {};
-  waiting_.erase({entry.mapped().start_tag, connection});
-  bytes_ -= entry.mapped().bytes;
-  return std::move(entry.mapped().queue);
+std::list<QueuedCommits> IntakeQueue::take_commits(ConnectionId connection) {
+  const auto entry = backlogs_.find(connection);
+  if (entry == backlogs_.end()) return {};
+  Backlog& backlog = entry->second;
+  waiting_.erase({backlog.start_tag, connection});
+  bytes_ -= std::exchange(backlog.bytes, 0);
+  return std::exchange(backlog.queue, {});
+}
+
+void IntakeQueue::remove_connection(ConnectionId connection) {
+  take_commits(connection);
+  backlogs_.erase(connection);
 }
 
 std::vector<ConnectionId> IntakeQueue::list_connections_due_by(TimePoint time) const {

@@ -27,8 +27,9 @@ class IntakeQueue {
   void push(QueuedCommits queued);
   /// The queue must not be empty.
   QueuedCommits pop();
-  /// Removes and returns the commits of `connection`, in order.
-  std::list<QueuedCommits> remove_connection(ConnectionId connection);
+  /// Removes and returns the commits of `connection`, in order. Its past use of its share still counts.
+  std::list<QueuedCommits> take_commits(ConnectionId connection);
+  void remove_connection(ConnectionId connection);
   [[nodiscard]] std::vector<ConnectionId> list_connections_due_by(TimePoint time) const;
 
   /// Returns true if `pop` would return the commits of a writer that uses less than its share.

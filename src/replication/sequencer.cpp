@@ -63,8 +63,7 @@ void Sequencer::seal_batch() {
   log_.append_batch(batch);
   if (uncommitted_.empty()) drain_start_time_ = context_.now;
   uncommitted_.push_back({batch.get_index(), batch.size(), batch.get_header().commit_count,
-                          window_.get_bytes(), log_.get_uncommitted_bytes(), arrival_time_,
-                          drain_start_time_});
+                          log_.get_uncommitted_bytes(), arrival_time_, drain_start_time_});
 }
 
 void Sequencer::trim_if_requested() {
@@ -111,8 +110,9 @@ void Sequencer::handle_commit_progress() {
   const BatchIndex commit_index = log_.get_committed_end().batch_index;
   for (; !uncommitted_.empty() && uncommitted_.front().index <= commit_index; uncommitted_.pop_front()) {
     const UncommittedBatch& batch = uncommitted_.front();
-    window_.record_latency(batch.window_bytes, batch.uncommitted_bytes,
-                           context_.now - batch.drain_start_time);
+    // An earlier batch shared its flush with bytes that it does not count.
+    if (batch.index == commit_index)
+      window_.record_drain(batch.uncommitted_bytes, context_.now - batch.drain_start_time);
     drain_start_time_ = context_.now;
     context_.observer.record_committed_batch(batch.byte_count, batch.commit_count,
                                              context_.now - batch.arrival_time);

@@ -54,7 +54,6 @@ class Sequencer {
     BatchIndex index;
     uint64_t byte_count;
     uint64_t commit_count;
-    uint64_t window_bytes;
     uint64_t uncommitted_bytes;
     TimePoint arrival_time;
     TimePoint drain_start_time;

@@ -17,7 +17,7 @@ SpaceClass get_space_class(const OpenWriter& open) {
 }  // namespace
 
 void WriterService::handle_open(ConnectionId connection, const OpenWriter& open) {
-  intake_.remove_connection(connection);
+  intake_.take_commits(connection);
   Session& session = sessions_[connection] = {};
   const Result<WriterOpenRecord> record = append_open_record(open);
   if (record) {
@@ -92,7 +92,7 @@ void WriterService::sequence_commits() {
     const uint64_t generation_id = queued.commits.generation;
     const Generation* generation = sequencer_.get_tail_state().writers.find_generation(generation_id);
     if (generation == nullptr || generation->is_closed) {
-      std::list<QueuedCommits> refused = intake_.remove_connection(queued.connection);
+      std::list<QueuedCommits> refused = intake_.take_commits(queued.connection);
       refused.push_front(std::move(queued));
       refuse_commits(refused,
                      format_error(ErrorCode::kGenerationClosed, "generation={} is closed", generation_id));
@@ -175,7 +175,7 @@ void WriterService::send_opened(ConnectionId connection, const WriterOpenRecord&
 }
 
 void WriterService::refuse_queued_commits(ConnectionId connection, const Error& reason) {
-  refuse_commits(intake_.remove_connection(connection), reason);
+  refuse_commits(intake_.take_commits(connection), reason);
 }
 
 void WriterService::refuse_commits(const std::list<QueuedCommits>& refused, const Error& reason) {

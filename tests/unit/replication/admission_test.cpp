@@ -45,7 +45,7 @@ TEST(IntakeQueueTest, ServesAWriterJustBelowItsShareFirst) {
   IntakeQueue queue(64 * kMiB);
   for (int round = 0; round < 100; ++round) {
     for (ConnectionId heavy = 1; heavy <= kHeavyCount; ++heavy) {
-      if (round % 10 == 0) queue.remove_connection(heavy);  // A refusal.
+      if (round % 10 == 0) queue.remove_connection(heavy);  // A reconnect.
       push_frames(queue, heavy, 2, 120 * kKiB);
     }
     push_frames(queue, kLight, 200, kKiB);
@@ -58,6 +58,16 @@ TEST(IntakeQueueTest, ServesAWriterJustBelowItsShareFirst) {
   }
 }
 
+TEST(IntakeQueueTest, ChargesARefusedWriterForItsLastFrame) {
+  IntakeQueue queue(64 * kMiB);
+  push_frames(queue, 1, 2, 100 * kKiB);
+  push_frames(queue, 2, 100, kKiB);
+  ASSERT_EQ(queue.pop().connection, 1);
+  EXPECT_EQ(queue.take_commits(1).size(), 1);
+  push_frames(queue, 1, 1, 100 * kKiB);
+  for (int index = 0; index < 100; ++index) ASSERT_EQ(queue.pop().connection, 2);
+}
+
 /// Returns the latency and the rate in bytes per second at which a saturated window settles.
 std::pair<Duration, double> saturate_window(Duration base_latency, double bandwidth) {
   AdmissionWindow window(4 * kGiB);
@@ -65,7 +75,7 @@ std::pair<Duration, double> saturate_window(Duration base_latency, double bandwi
   for (int round = 0; round < 200; ++round) {
     latency = base_latency +
               Duration(static_cast<int64_t>(1e9 * static_cast<double>(window.get_bytes()) / bandwidth));
-    window.record_latency(window.get_bytes(), window.get_bytes(), latency);
+    window.record_drain(window.get_bytes(), latency);
   }
   return {latency, static_cast<double>(window.get_bytes()) / to_seconds(latency)};
 }
@@ -76,17 +86,22 @@ TEST(AdmissionWindowTest, BoundsTheDrainTimeOfALowBandwidthDisk) {
   EXPECT_GT(rate, 90e6);
 }
 
-TEST(AdmissionWindowTest, StaysSteadyWhenAWholeWindowSharesOneFlush) {
+TEST(AdmissionWindowTest, StaysSteadyWhateverTheSizeOfFlushes) {
   AdmissionWindow window(4 * kGiB);
-  for (int round = 0; round < 50; ++round) {
-    const uint64_t window_bytes = window.get_bytes();
-    const Duration latency = microseconds(500 + window_bytes / 100);  // 100 MB/s.
-    for (uint64_t byte_count = 64 * kKiB; byte_count <= window_bytes; byte_count += 64 * kKiB) {
-      window.record_latency(window_bytes, byte_count, latency);
-    }
-    ASSERT_GT(window.get_bytes(), kMiB);
-    ASSERT_LT(window.get_bytes(), 3 * kMiB);
+  for (uint64_t round = 0; round < 200; ++round) {
+    const uint64_t byte_count = (round * 37 % 100 + 1) * 64 * kKiB;
+    window.record_drain(byte_count, microseconds(500 + byte_count / 100));  // 100 MB/s.
+    ASSERT_GT(window.get_bytes(), 3 * kMiB / 2);
+    ASSERT_LE(window.get_bytes(), 2 * kMiB);
   }
+}
+
+TEST(AdmissionWindowTest, DoesNotTakeOneStallForTheBaseLatency) {
+  AdmissionWindow window(4 * kGiB);
+  window.record_drain(64 * kKiB, milliseconds(300));
+  EXPECT_EQ(window.get_bytes(), 256 * kKiB);
+  window.record_drain(1'000'000, milliseconds(10));
+  EXPECT_EQ(window.get_bytes(), 2'000'000);
 }
 
 TEST(AdmissionWindowTest, GrowsForAHighLatencyDisk) {
