@@ -2,7 +2,8 @@
 
 namespace rwal {
 
-Result<uint16_t> open_listener(Acceptor& acceptor, const std::string& address) {
+Result<uint16_t> open_listener(Acceptor& acceptor, const std::string& address,
+                               void (*configure_socket)(int)) {
   constexpr int kListenBacklog = 65535;  // The kernel reduces it to net.core.somaxconn.
   try {
     const auto [host, port] = split_address(address);
@@ -10,6 +11,7 @@ Result<uint16_t> open_listener(Acceptor& acceptor, const std::string& address) {
         *Tcp::resolver(acceptor.get_executor()).resolve(host, port, Tcp::resolver::numeric_service).begin();
     acceptor.open(endpoint.protocol());
     acceptor.set_option(Tcp::acceptor::reuse_address(true));
+    configure_socket(acceptor.native_handle());
     acceptor.bind(endpoint);
     acceptor.listen(kListenBacklog);
     return acceptor.local_endpoint().port();

@@ -17,7 +17,9 @@ using Acceptor = asio::basic_socket_acceptor<Tcp, asio::io_context::executor_typ
 inline constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
 
 /// Binds `acceptor` to HOST:PORT, starts to listen, and returns the port.
-Result<uint16_t> open_listener(Acceptor& acceptor, const std::string& address);
+/// `configure_socket` receives the descriptor before any connection can arrive.
+Result<uint16_t> open_listener(
+    Acceptor& acceptor, const std::string& address, void (*configure_socket)(int) = [](int) {});
 
 /// Splits HOST:PORT or [HOST]:PORT.
 std::pair<std::string, std::string> split_address(const std::string& address);

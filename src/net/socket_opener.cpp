@@ -14,21 +14,27 @@
 namespace rwal {
 namespace {
 
-/// Sets the options of `socket`, and takes its descriptor from Asio.
-FileDescriptor release_descriptor(Socket& socket) {
+/// Doubles with each attempt. The kernel waits 1 s to repeat a SYN, which a full listen backlog drops.
+constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(100);
+
+/// Accepted sockets inherit the options of their listening socket.
+void configure_socket(int descriptor) {
   const auto set_option = [&](int level, int name, int value) {
-    setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+    setsockopt(descriptor, level, name, &value, sizeof value);
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   // Where BBR is the default, its pacing delays each burst of batches. Reno is always built in and permitted.
   constexpr std::string_view kCongestionControl = "reno";
-  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
-             kCongestionControl.size());
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   // The connection of a machine that has vanished ends after 25 s.
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+/// Takes the descriptor of `socket` from Asio.
+FileDescriptor release_descriptor(Socket& socket) {
   fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
   return FileDescriptor(socket.release());
 }
@@ -43,7 +49,9 @@ class AsioSocketOpener final : public SocketOpener {
  public:
   ~AsioSocketOpener() override { AsioSocketOpener::stop(); }
 
-  Result<uint16_t> listen(const std::string& address) override { return open_listener(acceptor_, address); }
+  Result<uint16_t> listen(const std::string& address) override {
+    return open_listener(acceptor_, address, configure_socket);
+  }
 
   void start_accepting(std::function<void(Result<AcceptedSocket>)> on_accepted) override {
     on_accepted_ = std::move(on_accepted);
@@ -66,7 +74,8 @@ class AsioSocketOpener final : public SocketOpener {
       if (!setups_.contains(id)) return;
       Tcp::resolver& resolver = setups_.at(id)->resolver;
       const auto [host, port] = split_address(address);
-      const auto handle_resolved = std::bind_front(&AsioSocketOpener::connect_socket, this, id, on_connected);
+      const auto handle_resolved =
+          std::bind_front(&AsioSocketOpener::connect_socket, this, id, kFirstAttemptTimeout, on_connected);
       // A numeric address must not wait behind a slow DNS query on the resolver's thread.
       SystemError error;
       const auto endpoints =
@@ -91,25 +100,38 @@ class AsioSocketOpener final : public SocketOpener {
  private:
   struct Setup {
     explicit Setup(asio::io_context& context)
-        : timer(context), resolver(context), socket(context.get_executor()) {}
+        : timer(context), attempt_timer(context), resolver(context), socket(context.get_executor()) {}
 
     asio::steady_timer timer;
+    asio::steady_timer attempt_timer;
     Tcp::resolver resolver;
     Socket socket;
   };
 
-  void connect_socket(ConnectionId id, const std::function<void(Result<FileDescriptor>)>& on_connected,
+  void connect_socket(ConnectionId id, Duration attempt_timeout,
+                      const std::function<void(Result<FileDescriptor>)>& on_connected,
                       SystemError resolve_error, const Tcp::resolver::results_type& endpoints) {
     if (!setups_.contains(id)) return;
     if (resolve_error)
       return on_connected(make_error(ErrorCode::kUnavailable, "cannot resolve: {}", resolve_error.message()));
     const auto setup = setups_.at(id);
-    asio::async_connect(
-        setup->socket, endpoints, [setup, on_connected](SystemError error, const Tcp::endpoint&) {
-          if (error)
-            return on_connected(make_error(ErrorCode::kUnavailable, "cannot connect: {}", error.message()));
-          if (setup->socket.is_open()) on_connected(release_descriptor(setup->socket));
-        });
+    setup->attempt_timer.expires_after(attempt_timeout);
+    setup->attempt_timer.async_wait([setup](SystemError error) {
+      if (error) return;
+      // On a busy thread, the completion of the connect may still be queued.
+      setup->socket.remote_endpoint(error);
+      if (error) setup->socket.close(error);
+    });
+    asio::async_connect(setup->socket, endpoints, [=, this](SystemError error, const Tcp::endpoint&) {
+      setup->attempt_timer.cancel();
+      if (!setups_.contains(id)) return;
+      if (error == asio::error::operation_aborted)
+        return connect_socket(id, 2 * attempt_timeout, on_connected, {}, endpoints);
+      if (error)
+        return on_connected(make_error(ErrorCode::kUnavailable, "cannot connect: {}", error.message()));
+      configure_socket(setup->socket.native_handle());
+      on_connected(release_descriptor(setup->socket));
+    });
   }
 
   void accept_socket() {

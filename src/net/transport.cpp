@@ -9,6 +9,9 @@
 namespace rwal {
 namespace {
 
+constexpr size_t kMaxExcessConnections = 128;
+constexpr Duration kExcessAcceptDelay = std::chrono::milliseconds(2);
+
 class TcpTransport final : public Transport {
  public:
   TcpTransport(TransportOptions options, EventHandler handler)
@@ -50,6 +53,9 @@ class TcpTransport final : public Transport {
       connection->start_setup();
       table_.add_accepted(connection);
       connection->attach_socket(socket->descriptor, get_tls_context());
+      // Other threads close the excess connections. A storm must not take all descriptors meanwhile.
+      if (table_.get_client_count() > options_.client_limits.max_connections + kMaxExcessConnections)
+        std::this_thread::sleep_for(kExcessAcceptDelay);
     });
   }
 
