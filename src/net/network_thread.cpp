@@ -57,7 +57,9 @@ NetworkThread::NetworkThread(Options options)
       poll_policy_(options_.poll_duration),
       plaintext_buffer_(kScratchBytes),
       ciphertext_buffer_(kScratchBytes),
-      thread_(start_thread(options_.name, [this] { run_loop(); })) {}
+      thread_(start_thread(
+          options_.name, [this] { run_loop(); },
+          options_.poll_duration == Duration{} ? TimeSlice::kShort : TimeSlice::kDefault)) {}
 
 bool NetworkThread::is_current() const { return current_thread == this; }
 

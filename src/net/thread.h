@@ -2,6 +2,8 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <functional>
 #include <string>
@@ -19,11 +21,31 @@ inline timespec to_timespec(std::chrono::nanoseconds duration) {
   return {duration / std::chrono::seconds(1), (duration % std::chrono::seconds(1)).count()};
 }
 
+/// In nanoseconds. A thread that wakes up preempts one with a longer time slice.
+enum class TimeSlice : uint32_t { kDefault = 0, kShort = 300'000, kShortest = 100'000 };
+
+/// Applies to the calling thread, and needs no privilege. Kernels before Linux 6.12 ignore it.
+inline void set_time_slice(TimeSlice time_slice) {
+  // The first version of `struct sched_attr`, which glibc 2.36 does not declare.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  attributes.runtime_ns = static_cast<uint64_t>(time_slice);
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 /// Starts a named thread with a timer slack of 1 ns. The default slack adds up to 50 us to each timed wait.
-inline std::thread start_thread(std::string name, std::function<void()> function) {
-  return std::thread([name = std::move(name), function = std::move(function)] {
+inline std::thread start_thread(std::string name, std::function<void()> function,
+                                TimeSlice time_slice = TimeSlice::kDefault) {
+  return std::thread([name = std::move(name), function = std::move(function), time_slice] {
     prctl(PR_SET_NAME, name.c_str());
     prctl(PR_SET_TIMERSLACK, 1UL);
+    if (time_slice != TimeSlice::kDefault) set_time_slice(time_slice);
     function();
   });
 }

@@ -45,8 +45,8 @@ class StorageService final : public StoragePort {
   TimePoint scrub_time_;
   TimePoint prewrite_retry_time_;
 
-  WorkerThread<StorageCommand> flush_thread_{"rwal-flush",
-                                             std::bind_front(&StorageService::execute_commands, this)};
+  WorkerThread<StorageCommand> flush_thread_{
+      "rwal-flush", std::bind_front(&StorageService::execute_commands, this), TimeSlice::kShortest};
   TaskThread read_thread_{"rwal-read"};
   TaskThread maintenance_thread_{"rwal-maintain"};
 };

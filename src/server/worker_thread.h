@@ -15,12 +15,16 @@ namespace rwal {
 template <typename Item>
 class WorkerThread {
  public:
-  WorkerThread(std::string name, std::function<size_t(std::span<const Item>)> process_items)
-      : thread_(start_thread(std::move(name), [this, process_items = std::move(process_items)] {
-          for (std::vector<Item> items; take_items(items);) {
-            items.erase(items.begin(), items.begin() + static_cast<ptrdiff_t>(process_items(items)));
-          }
-        })) {}
+  WorkerThread(std::string name, std::function<size_t(std::span<const Item>)> process_items,
+               TimeSlice time_slice = TimeSlice::kDefault)
+      : thread_(start_thread(
+            std::move(name),
+            [this, process_items = std::move(process_items)] {
+              for (std::vector<Item> items; take_items(items);) {
+                items.erase(items.begin(), items.begin() + static_cast<ptrdiff_t>(process_items(items)));
+              }
+            },
+            time_slice)) {}
 
   /// Waits for the items in progress, and discards the others.
   ~WorkerThread() {
