@@ -7,7 +7,7 @@ namespace {
 
 constexpr Timeout kMaxTimeout = std::chrono::years(1);
 
-constexpr Duration kUnloadedLatency = std::chrono::microseconds(1300);
+constexpr Duration kUnloadedLatency = std::chrono::microseconds(1600);
 constexpr Duration kMaxAdaptiveInterval = std::chrono::microseconds(600);
 
 thread_local bool is_network_thread = false;
@@ -77,9 +77,8 @@ void ClientThread::flush_sources() {
   }
   // While commits keep arriving the timer finds them, so that no submitter has to wake this thread.
   // When latency rises with the load, fewer and larger frames raise the node's capacity.
-  const Duration interval =
-      std::max(coalescing_interval_,
-               std::min((core_->get_commit_latency() - kUnloadedLatency) / 2, kMaxAdaptiveInterval));
+  const Duration interval = std::max(
+      coalescing_interval_, std::min(core_->get_commit_latency() - kUnloadedLatency, kMaxAdaptiveInterval));
   flush_time_ = flushed_sources_.empty() ? kNoDeadline : now_ + interval;
   for (SubmissionSource* source : flushed_sources_) source->flush_submissions();
   reply_backlog_.record_flush(flushed_sources_.size());
