@@ -97,7 +97,6 @@ struct StreamBatches {
   BatchIndex commit_batch_index;
   uint64_t barrier = 0;  ///< An increase asks for an immediate `StreamAck`.
   std::vector<Batch> batches;
-  uint64_t stripe_sequence = 0;
 };
 
 struct SpaceReport {

@@ -1,1 +1,1 @@
-rwal_add_library(io PUBLIC rwal_format uring)
+rwal_add_library(io PUBLIC rwal_format)

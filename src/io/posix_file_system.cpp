@@ -1,7 +1,6 @@
 #include "io/posix_file_system.h"
 
 #include <fcntl.h>
-#include <liburing.h>
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -11,8 +10,6 @@
 
 #include <climits>
 #include <system_error>
-
-#include "base/prototype.h"
 
 namespace rwal {
 namespace {
@@ -24,21 +21,6 @@ tl::unexpected<Error> make_system_error(std::string_view operation, const fs::pa
   return make_error(number == ENOSPC || number == EDQUOT ? ErrorCode::kNoSpace : ErrorCode::kIoError,
                     "cannot {} path={}: {}", operation, path.string(),
                     std::generic_category().message(number));
-}
-
-ssize_t write_synchronously(int descriptor, const iovec* vectors, int count, off_t offset, int flags) {
-  if (kIoUringMode == 0) return pwritev2(descriptor, vectors, count, offset, flags);
-  thread_local io_uring ring;
-  thread_local const std::shared_ptr<io_uring> owner(io_uring_queue_init(2, &ring, 0) == 0 ? &ring : nullptr,
-                                                     io_uring_queue_exit);
-  io_uring_prep_writev2(io_uring_get_sqe(owner.get()), descriptor, vectors, count, offset, flags);
-  io_uring_submit_and_wait(&ring, kIoUringMode == 1 ? 1 : 0);
-  io_uring_cqe* completion = nullptr;
-  while (io_uring_peek_cqe(&ring, &completion) != 0) sched_yield();
-  const int result = completion->res;
-  io_uring_cqe_seen(&ring, completion);
-  if (result < 0) errno = -result;
-  return result;
 }
 
 class PosixFile final : public File {
@@ -100,9 +82,9 @@ class PosixFile final : public File {
     for (const std::string_view part : parts)
       vectors.push_back({const_cast<char*>(part.data()), part.size()});
     for (std::span remaining = vectors; !remaining.empty();) {
-      const ssize_t result = write_synchronously(
-          descriptor_, remaining.data(), static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX)),
-          static_cast<off_t>(offset), RWF_DSYNC);
+      const ssize_t result = pwritev2(descriptor_, remaining.data(),
+                                      static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX)),
+                                      static_cast<off_t>(offset), RWF_DSYNC);
       if (result < 0) return make_system_error("write", path_);
       offset += result;
       auto count = static_cast<size_t>(result);

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "base/prototype.h"
 #include "net/connection.h"
 #include "net/thread.h"
 
@@ -170,8 +169,6 @@ void NetworkThread::run_loop() {
     if (has_worked) {
       options_.on_round_end();
       poll_policy_.record_work(start_time);
-      if (kRoundIntervalUs != 0 && sockets_.size() > 12 && !has_inbox_items_)
-        std::this_thread::sleep_for(std::chrono::microseconds(kRoundIntervalUs));
     } else if (poll_policy_.should_poll()) {
       poll_policy_.yield_core();
     }

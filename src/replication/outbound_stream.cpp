@@ -1,7 +1,5 @@
 #include "replication/outbound_stream.h"
 
-#include "base/prototype.h"
-
 namespace rwal {
 namespace {
 
@@ -49,11 +47,6 @@ void OutboundStream::send_batches(uint64_t barrier) {
   if (!ack_) return;
   if (reseed_time_) return reseed_if_due();
   if (!is_standby_) barrier = 0;
-  // The standby receives the batches of a flush when the primary starts that flush.
-  if (kAlignsFlushes != 0 && is_standby_ && log_.get_durable_end().batch_index < sent_end_.batch_index &&
-      aligned_end_ == log_.get_durable_end())
-    return;
-  aligned_end_ = log_.get_durable_end();
   const BatchIndex commit_index = log_.get_committed_end().batch_index;
   // Under load the commit index travels with the next batch.
   const bool is_commit_due = sent_commit_index_ < std::min(commit_index, sent_end_.batch_index) &&

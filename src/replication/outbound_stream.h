@@ -47,7 +47,6 @@ class OutboundStream {
 
   std::optional<BatchCursor> cursor_;  ///< Empty until the follower has reported its end.
   std::optional<StreamAck> ack_;
-  LogPosition aligned_end_;
   LogPosition sent_end_;
   BatchIndex sent_commit_index_;
   BatchIndex sent_trim_index_;

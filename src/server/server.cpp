@@ -11,7 +11,6 @@
 #include "server/metadata_service.h"
 #include "server/metrics_server.h"
 #include "server/storage_service.h"
-#include "server/striped_network.h"
 
 namespace rwal {
 namespace {
@@ -124,7 +123,7 @@ class Server final : private NodeObserver {
         storage_(driver_, logger, std::bind_front(&NodeMetrics::record_flush, &metrics_)),
         metadata_(std::move(resources.etcd), driver_),
         archive_(create_archive_service(std::move(resources.archive))),
-        driver_(options_, {network_, storage_, metadata_, *this, archive_.get()}, *transport_) {}
+        driver_(options_, {*transport_, storage_, metadata_, *this, archive_.get()}, *transport_) {}
 
   /// Returns only if the node cannot start.
   Result<void> run(const NodeConfig& node) {
@@ -159,7 +158,7 @@ class Server final : private NodeObserver {
                            Response{request->request_id, result ? ResponseBody() : result.error()});
           loses_power |= result && fault->loses_power;
         } else if (event->message) {
-          network_.deliver_message(node, event->connection, std::move(*event->message));
+          node.handle_message(event->connection, std::move(*event->message));
         } else {
           log_denial(event->message.error());
           node.handle_disconnect(event->connection);
@@ -235,7 +234,6 @@ class Server final : private NodeObserver {
   const NodeOptions options_;
   Logger& logger_;
   const std::unique_ptr<Transport> transport_;
-  StripedNetwork network_{*transport_};
   NodeMetrics metrics_;
   DiskModel disk_;
   StorageService storage_;

@@ -1,7 +1,5 @@
 #include "server/storage_service.h"
 
-#include "base/prototype.h"
-
 namespace rwal {
 namespace {
 
@@ -71,35 +69,7 @@ void StorageService::repair_range(const DamagedRange& range, std::vector<Batch> 
   });
 }
 
-// Recovery would report a torn flush before a complete one as damage, and truncation is not handled.
-size_t StorageService::start_concurrent_flush(std::span<const StorageCommand> commands) {
-  const TimePoint start_time = Clock::now();
-  std::function<Result<void>()> write;
-  store_->deferred_write = &write;
-  const size_t count = store_->execute_commands(commands).value();
-  store_->deferred_write = nullptr;
-  const auto promise = std::make_shared<std::promise<void>>();
-  const auto previous = flushes_.empty() ? std::shared_future<void>() : flushes_.back();
-  flushes_.push_back(promise->get_future());
-  write_threads_.at(flush_count_++ % kFlushDepth)
-      .submit_item([=, this, end = store_->get_state().durable_end] {
-        if (!write()) logger_.exit_process(EXIT_FAILURE, "cannot write the log");
-        if (previous.valid()) previous.wait();
-        driver_.post_task([=, this] {
-          driver_.access_node([&](Node&) { durable_end_ = end; });
-          report_progress(count);
-        });
-        promise->set_value();
-      });
-  for (; std::ssize(flushes_) >= kFlushDepth; flushes_.pop_front()) flushes_.front().wait();
-  std::this_thread::sleep_until(start_time + std::chrono::microseconds(kFlushSpacingUs));
-  return count;
-}
-
 size_t StorageService::execute_commands(std::span<const StorageCommand> commands) {
-  if (kFlushDepth > 1 && std::holds_alternative<AppendBatch>(commands.front()))
-    return start_concurrent_flush(commands);
-  if (!flushes_.empty()) flushes_.back().wait();
   const TimePoint start_time = Clock::now();
   const Result<size_t> command_count = store_->execute_commands(commands);
   if (!command_count && command_count.error().code == ErrorCode::kNoSpace) {
@@ -127,7 +97,7 @@ void StorageService::run_maintenance_step() {
 
 void StorageService::scrub_if_due() {
   const TimePoint start_time = Clock::now();
-  if (start_time < scrub_time_ || kFlushDepth > 1) return;
+  if (start_time < scrub_time_) return;
   if (const auto result = store_->scrub_step(); !result)
     logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
   // On a saturated disk a step waits for long flushes, so scrubbing then yields most of its bandwidth.
@@ -150,11 +120,8 @@ bool StorageService::prewrite_if_due() {
 
 void StorageService::report_progress(uint64_t command_count) {
   // Taking the state under the node's mutex keeps the states of different threads in order.
-  driver_.deliver_events([&](Node& node) {
-    StorageState state = store_->get_state();
-    state.durable_end = durable_end_.value_or(state.durable_end);
-    node.handle_storage_progress(command_count, std::move(state));
-  });
+  driver_.deliver_events(
+      [&](Node& node) { node.handle_storage_progress(command_count, store_->get_state()); });
 }
 
 }  // namespace rwal

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <future>
-
 #include "server/background_pacer.h"
 #include "server/logger.h"
 #include "server/node_driver.h"
@@ -32,7 +30,6 @@ class StorageService final : public StoragePort {
 
  private:
   size_t execute_commands(std::span<const StorageCommand> commands);
-  size_t start_concurrent_flush(std::span<const StorageCommand> commands);
   void run_maintenance_step();
   void scrub_if_due();
   /// Returns true if it has written.
@@ -46,11 +43,6 @@ class StorageService final : public StoragePort {
   BackgroundPacer pacer_;
   std::atomic<bool> is_maintenance_pending_ = false;
   TimePoint scrub_time_;
-  std::deque<std::shared_future<void>> flushes_;
-  size_t flush_count_ = 0;
-  std::optional<LogPosition> durable_end_;  ///< Guarded by the node's mutex.
-  std::array<TaskThread, 4> write_threads_{TaskThread("rwal-write"), TaskThread("rwal-write"),
-                                           TaskThread("rwal-write"), TaskThread("rwal-write")};
   TimePoint prewrite_retry_time_;
 
   WorkerThread<StorageCommand> flush_thread_{

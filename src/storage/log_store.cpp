@@ -163,11 +163,7 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
   }
   Segment& segment = new_segment ? *new_segment : segments_.back();
   // A failed flush is never repeated, even if a copy-on-write file system reported ENOSPC for it.
-  if (deferred_write != nullptr) {
-    *deferred_write = [file = segment.file, flush] { return write_whole_flush(*file, flush); };
-  } else {
-    RWAL_RETURN_IF_ERROR(make_error_fatal(write_whole_flush(*segment.file, flush)));
-  }
+  RWAL_RETURN_IF_ERROR(make_error_fatal(write_whole_flush(*segment.file, flush)));
 
   const std::lock_guard lock(mutex_);
   segment.index_flush(flush, std::exchange(end_, flush.back().get_end()));

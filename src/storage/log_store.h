@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <random>
@@ -35,9 +34,6 @@ class LogStore {
   /// Executes a nonempty prefix of `commands` and returns its length. After kNoSpace the call may be
   /// repeated. After any other error, the process must end.
   Result<size_t> execute_commands(std::span<const StorageCommand> commands);
-
-  /// If set, `execute_commands` leaves the write of appended batches to the caller.
-  std::function<Result<void>()>* deferred_write = nullptr;
 
   // Reading. Any number of threads may read.
 
