@@ -51,7 +51,9 @@ def build_tournament_case(profile: str, *arguments: str) -> Case:
 
 CASES: dict[str, Case] = {
     "latency": build_latency_case("flush-only"),
-    "real-disk": build_latency_case("real"),
+    # All nodes share one disk, and the peers have no spare.
+    "real-disk": build_latency_case("real") | {
+        "rwal-no-spare@250k": partial(measure_rwal, profile="real", arguments=[WARMUP, "--nodes=2"])},
     "rates": build_rates_case(),
     "saturation": build_saturation_case(),
     "cpu": {

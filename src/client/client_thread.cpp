@@ -7,8 +7,12 @@ namespace {
 
 constexpr Timeout kMaxTimeout = std::chrono::years(1);
 
-constexpr Duration kUnloadedLatency = std::chrono::microseconds(1600);
-constexpr Duration kMaxAdaptiveInterval = std::chrono::microseconds(600);
+/// When latency rises with the load, fewer and larger frames save the node's CPU time and disk bandwidth.
+Duration derive_coalescing_interval(Duration commit_latency) {
+  using namespace std::chrono_literals;
+  constexpr Duration kUnloadedLatency = 1600us;
+  return std::min(commit_latency - kUnloadedLatency, std::clamp<Duration>(commit_latency / 12, 600us, 2ms));
+}
 
 thread_local bool is_network_thread = false;
 
@@ -76,9 +80,8 @@ void ClientThread::flush_sources() {
     is_flush_scheduled_ = !flushed_sources_.empty();
   }
   // While commits keep arriving the timer finds them, so that no submitter has to wake this thread.
-  // When latency rises with the load, fewer and larger frames raise the node's capacity.
-  const Duration interval = std::max(
-      coalescing_interval_, std::min(core_->get_commit_latency() - kUnloadedLatency, kMaxAdaptiveInterval));
+  const Duration interval =
+      std::max(coalescing_interval_, derive_coalescing_interval(core_->get_commit_latency()));
   flush_time_ = flushed_sources_.empty() ? kNoDeadline : now_ + interval;
   for (SubmissionSource* source : flushed_sources_) source->flush_submissions();
   reply_backlog_.record_flush(flushed_sources_.size());
