@@ -5,6 +5,8 @@ The calling process must be root in private user, network, mount and PID namespa
 
 import json
 import signal
+import socket
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -13,7 +15,9 @@ NODE_NAMES = ("n1", "n2", "n3")
 ETCD_NAMES = ("etcd1", "etcd2", "etcd3")
 ADDRESSES = {name: f"10.0.{index}.5" for index, name in enumerate((*NODE_NAMES, *ETCD_NAMES, "client"), 1)}
 ETCD_ENDPOINTS = [f"https://{ADDRESSES[name]}:2379" for name in ETCD_NAMES]
+NODE_PORT = 7400
 LOG_BUDGET = "256MiB"
+DISK_SIZE_MIB = 300
 FLUSH_DELAY = "500us"
 RECOVERY_TIMEOUT_SECONDS = 60
 
@@ -69,6 +73,9 @@ class Host:
         self.output_offset += len(output)
         return output
 
+    def resize_disk(self, size_mib):
+        run_command("mount", "--options-mode=ignore", "-o", f"remount,size={size_mib}m", self.disk)
+
     def kill_process(self):
         self.process.kill()
         self.process.wait()
@@ -102,7 +109,7 @@ class IsolatedCluster:
         self.write_config()
         for host in self.nodes + self.etcd_members:
             host.disk.mkdir(parents=True)
-            run_command("mount", "-t", "tmpfs", "-o", "size=300m", "tmpfs", host.disk)
+            run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE_MIB}m", "tmpfs", host.disk)
         for member in self.etcd_members:
             member.start_if_stopped()
         self.run_etcdctl("endpoint", "health")
@@ -126,12 +133,20 @@ class IsolatedCluster:
                  "[client]", format_tls_setting("certs", "admin")]
         for node in self.nodes:
             lines += [f"[nodes.{node.name}]", f'rack = "{node.name}"',
-                      f'address = "{ADDRESSES[node.name]}:7400"',
+                      f'address = "{ADDRESSES[node.name]}:{NODE_PORT}"',
                       f'data_directory = "{node.data_directory}"', format_tls_setting("certs", node.name)]
         self.config_path.write_text("\n".join(lines))
 
     def run_rwal(self, *arguments, check=True):
         return run_command(self.rwal, *arguments, "--config", self.config_path, check=check)
+
+    def open_connection(self, node):
+        certificates = self.directory / "certs"
+        context = ssl.create_default_context(cafile=certificates / "ca.crt")
+        context.check_hostname = False
+        context.load_cert_chain(certificates / "admin.crt", certificates / "admin.key")
+        address = ADDRESSES[node.name], NODE_PORT
+        return context.wrap_socket(socket.create_connection(address, RECOVERY_TIMEOUT_SECONDS))
 
     def run_etcdctl(self, *arguments):
         certificates = self.directory / "certs/etcd"
@@ -154,6 +169,10 @@ class IsolatedCluster:
                 raise CheckFailure(f"{predicate.__name__} is false after {RECOVERY_TIMEOUT_SECONDS} s: "
                                    f"{result.stdout}{result.stderr}")
             time.sleep(0.02)
+
+
+def has_problem(status, text):
+    return text in json.dumps(status["problems"])
 
 
 def is_writable(status):

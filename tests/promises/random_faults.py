@@ -10,10 +10,10 @@ import struct
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
-from isolated_cluster import (ADDRESSES, ETCD_NAMES, FLUSH_DELAY, LOG_BUDGET, CheckFailure, is_redundant,
-                              is_writable, run_command)
+from isolated_cluster import (ADDRESSES, DISK_SIZE_MIB, ETCD_NAMES, FLUSH_DELAY, LOG_BUDGET, CheckFailure,
+                              has_problem, is_redundant, is_writable, run_command)
 
 OVERLAPPING_FAULTS = (
     "kill", "terminate", "pause", "power_loss", "failed_flush", "disk_stall", "slow_disk", "full_disk",
@@ -23,8 +23,13 @@ OVERLAPPING_FAULTS = (
 DATA_LOSS_FAULTS = ("empty_disk", "old_disk", "corruption", "deleted_segment")
 # These start likewise, and run alone.
 EXCLUSIVE_FAULTS = ("total_power_loss", "two_pauses", "two_disk_stalls", "repeated_failover")
+# These wait for a state of the cluster, so they have their own rounds after the random ones.
+SCHEDULED_FAULTS = ("faulty_client", "small_disk", "full_log")
 # The layout of `Event` in history.h: zeros, which select kOutage, and then start_ns and end_ns.
 OUTAGE_EVENT = struct.Struct("=32xqq")
+# See docs/wire-format.md.
+PREAMBLE = b"RWAL" + struct.pack("<I", 1)
+SUBSCRIBE_INDEX = 10
 RULE_PRIORITIES = itertools.cycle(range(1, 1000))
 
 
@@ -46,6 +51,12 @@ class FaultInjector:
             first_kind = self.random.choice(DATA_LOSS_FAULTS + EXCLUSIVE_FAULTS)
             kinds = [first_kind] if first_kind in EXCLUSIVE_FAULTS else [first_kind, *kinds[1:]]
         self.run_faults(kinds)
+
+    def run_scheduled_round(self, first_kind):
+        self.status = self.cluster.wait_until(is_redundant)
+        # full_log includes an archive outage, and two of them cannot overlap.
+        other_kinds = [kind for kind in OVERLAPPING_FAULTS if kind != "archive_outage"]
+        self.run_faults([first_kind, *self.random.sample(other_kinds, 3)])
 
     def run_faults(self, kinds):
         active_faults = []
@@ -143,6 +154,34 @@ class FaultInjector:
             run_command("fallocate", "--length", shutil.disk_usage(node.disk).free, filler.name, check=False)
         yield shutil.disk_usage(node.disk).free == 0
         os.remove(filler.name)
+
+    def inject_small_disk(self, node):
+        """Unlike full_disk, this leaves a part of `log_budget` without prewritten segments."""
+        node.kill_process()
+        shutil.rmtree(node.data_directory)
+        node.resize_disk(self.random.randint(40, 240))
+        self.status = self.cluster.wait_until(lambda status: has_problem(status, "the file system is full"))
+        yield
+        node.resize_disk(DISK_SIZE_MIB)
+
+    def inject_full_log(self, node):
+        def is_full_or_growing(status):
+            return has_problem(status, "log_full") or status["commit_lsn"] > self.status["commit_lsn"]
+
+        with contextmanager(self.inject_archive_outage)(node):
+            while not has_problem(self.status, "log_full"):
+                self.status = self.cluster.wait_until(is_full_or_growing)
+            yield
+
+    def inject_faulty_client(self, node):
+        """Sends an invalid frame, an incomplete frame and a Subscribe frame, and reads nothing."""
+        subscription = struct.pack("<BQQQ", SUBSCRIBE_INDEX, int(self.status["log_id"], 16),
+                                   self.status["first_lsn"], 1 << 40)
+        with ExitStack() as connections:
+            for size, body in (100, b"\xff" * 100), (1 << 20, bytes(100)), (len(subscription), subscription):
+                connection = connections.enter_context(self.cluster.open_connection(node))
+                connection.sendall(PREAMBLE + struct.pack("<I", size) + body)
+            yield
 
     def inject_empty_disk(self, node):
         node.kill_process()

@@ -14,10 +14,11 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle, islice
 from pathlib import Path
 
 from isolated_cluster import NODE_NAMES, Host, IsolatedCluster, is_redundant, run_command
-from random_faults import FaultInjector
+from random_faults import SCHEDULED_FAULTS, FaultInjector
 
 # When the first process of the PID namespace ends, the kernel ends all others.
 UNSHARE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
@@ -31,6 +32,8 @@ def parse_arguments():
                         help="location of rwal and rwal-promises")
     parser.add_argument("--parent-directory", default="/var/tmp", help="location of the output files")
     parser.add_argument("--faults", type=int, default=1000, help="minimum total over all clusters")
+    parser.add_argument("--scheduled-rounds", type=int, default=9,
+                        help=f"extra rounds of each cluster, which start with {SCHEDULED_FAULTS} in turn")
     parser.add_argument("--clusters", type=int, default=2, help="clusters that run in parallel")
     parser.add_argument("--rate", type=int, default=20_000, help="commits per second between bursts")
     parser.add_argument("--burst-rate", type=int, default=250_000, help="commits per second in a burst")
@@ -58,6 +61,8 @@ def check_cluster(arguments):
         recorder.check_exit_status()
     while injector.damaged_node:
         injector.run_faults([])
+    for kind in islice(cycle(SCHEDULED_FAULTS), arguments.scheduled_rounds):
+        injector.run_scheduled_round(kind)
     cluster.wait_until(is_redundant)
     injector.run_faults(["total_power_loss"])
     status = cluster.wait_until(is_redundant)

@@ -9,7 +9,7 @@ def test_promises_hold_under_random_faults(tmp_path):
     result = subprocess.run(
         [sys.executable, Path(__file__).with_name("run_check.py"), "--faults=30", "--clusters=1",
          "--rate=10000", "--burst-rate=40000", "--timeout-tolerance=5s", "--admin-timeout=2s",
-         f"--parent-directory={tmp_path}"],
+         "--scheduled-rounds=2", f"--parent-directory={tmp_path}"],
         stdout=subprocess.PIPE)
     summary = json.loads(result.stdout)
     assert summary["violations"] == []
