@@ -1,7 +1,28 @@
 # Scale-out on separate machines
 
-Each log had three 4-core virtual servers and one load machine, with TLS, real disks, a 4 GB budget and its own three-member etcd, at commit `2acf0dc`.
-Each load machine ran `rwal bench --rate 40000 --duration 10s`. Rounds with one log and with eight simultaneous logs alternated. Every run passed its verification.
+Each log had three 4-core virtual servers and one load machine, with TLS, real disks and a 4 GB budget. Each load machine ran
+`rwal bench --rate 40000`. Rounds with one log and with eight simultaneous logs alternated. Every run passed its verification.
+
+## One etcd cluster for all logs
+
+At `f761a6d`, with three etcd members on their own 2-core machines. Each round took 20 s on new logs, and the single log was a different one in each round.
+
+| Round | 1 log, confirmed/s | p99 | 8 logs, confirmed/s | Not confirmed | p99 of the median and the worst log |
+|---|---|---|---|---|---|
+| 1 | 39,967 | 33 ms | 319,834 | 0 | 27 ms, 931 ms |
+| 2 | 39,704 | 2,282 ms | 319,953 | 0.002% | 39 ms, 1,032 ms |
+| 3 | 39,910 | 62 ms | 311,260 | 2.3% | 27 ms, infinite |
+
+The mean total is 99.4% of eight times the mean of one log, and the worst is 97.6%. In round 3, one log confirmed only 31,460/s; it was also the single log of round 2.
+The likely limit is the network. A log needs over 31 MB/s on each link. Afterwards, plain TCP from each server to its two peers carried 29-228 MB/s on each link,
+and 35 and 38 MB/s between two servers of that log. No epoch changed.
+
+A first series reused the logs, and was replaced: `rwal bench` reads the retained log before it starts, so the eight loads began up to 18 s apart. Its totals were
+319,610, 316,774 and 319,693/s, against 38,643, 39,982 and 39,940/s for one log. In 170 s of that series etcd served 9 reads and 2 writes. The writes were its only epoch change.
+
+## One etcd cluster for each log
+
+At `2acf0dc`, before the rewrite of the transport, with an etcd member on each server and rounds of 10 s.
 
 | Round | 1 log, confirmed/s | p99 | 8 logs, confirmed/s | Not confirmed | p99 of the median and the worst log |
 |---|---|---|---|---|---|
@@ -13,3 +34,18 @@ The mean total is 99% of eight times the mean of one log. The offered rate is fi
 the tunnelled network had a round trip of 2 ms when idle and 15-25 ms on a busy connection, and speeds varied between machines. In each round one log had a median above 120 ms.
 
 A first series of 20 s runs was replaced because its rounds drifted apart and overlapped. Its totals were 319,503, 310,123 and 319,223/s, against 37,299, 37,422 and 40,005/s for one log.
+
+## What limits 1,000 logs
+
+This is a calculation. Logs share only etcd, the network and the archive. A node that has a primary sends nothing to etcd: there is no lease, watch or poll.
+
+| Resource | Demand of 1,000 logs | Limit |
+|---|---|---|
+| Network between racks | Two copies of 31 MB/s for each log at 40,000/s: 500 Gbit/s, or 3.1 Tbit/s at 250,000/s | The first limit under load. Three racks with 100 Gbit/s each carry 600 logs, or 96 at the peak. |
+| Archive | 31 GB/s, in 1,900 objects of 16 MiB per second | The store's bandwidth |
+| etcd, steady state | 1,000 keys under 1 kB, and 3,000-9,000 idle connections | None |
+| etcd, loss of one of three racks | 667 logs lose a member, and each makes two writes: 1,333 | The first limit on availability. A gap under 1 s leaves 0.75 s after `failure_timeout`, which takes 1,800 writes/s. If etcd also elects a leader, as little as 0.5 s remains: 2,700 writes/s. |
+| Memory of a machine with several nodes | About 310 MiB for each idle node, and up to 1 GiB | 64 busy nodes in 64 GiB |
+
+A node repeats an unanswered etcd request after 50 ms, and about ten times within 0.5 s, so a saturated etcd receives several times those writes.
+Giving each group of logs its own etcd cluster removes that limit, and changes only `etcd.endpoints`.
