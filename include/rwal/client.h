@@ -30,7 +30,7 @@ struct ClientOptions {
   /// thread needs its core. Zero uses the least CPU and adds a wake-up to each direction.
   std::chrono::nanoseconds poll_duration = std::chrono::microseconds(200);
   /// An idle network thread sends a commit at once. A busy one collects commits for this long, and for up to
-  /// 2 ms once the commit latency exceeds 1.6 ms.
+  /// 2 ms once the commit latency exceeds 1.8 ms.
   std::chrono::nanoseconds coalescing_interval = std::chrono::microseconds(75);
 };
 

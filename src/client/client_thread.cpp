@@ -10,8 +10,9 @@ constexpr Timeout kMaxTimeout = std::chrono::years(1);
 /// When latency rises with the load, fewer and larger frames save the node's CPU time and disk bandwidth.
 Duration derive_coalescing_interval(Duration commit_latency) {
   using namespace std::chrono_literals;
-  constexpr Duration kUnloadedLatency = 1600us;
-  return std::min(commit_latency - kUnloadedLatency, std::clamp<Duration>(commit_latency / 12, 600us, 2ms));
+  constexpr Duration kUnloadedLatency = 1800us;
+  return std::min(2 * (commit_latency - kUnloadedLatency),
+                  std::clamp<Duration>(commit_latency / 12, 600us, 2ms));
 }
 
 thread_local bool is_network_thread = false;

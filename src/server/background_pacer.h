@@ -33,9 +33,19 @@ class BackgroundPacer {
     return std::chrono::round<Duration>(seconds);
   }
 
+  /// Returns the shortest time between the starts of two scrub steps. Under heavy load each step delays some
+  /// commits, and on a saturated disk, where `step_time` is long, it takes their bandwidth. Thread-safe.
+  [[nodiscard]] Duration get_scrub_interval(Duration step_time) const {
+    return commit_load_ >= kHeavyLoad ? kMaxScrubInterval
+                                      : std::min(kScrubIntervalFactor * step_time, kMaxScrubInterval);
+  }
+
  private:
+  static constexpr int kScrubIntervalFactor = 50;
+  static constexpr Duration kMaxScrubInterval = std::chrono::seconds(1);
   // Rates are in bytes per second.
   static constexpr double kMinLoad = 1e6;
+  static constexpr double kHeavyLoad = 100e6;
   static constexpr double kBaseRate = 60e6;
   static constexpr double kLoadFactor = 1.5;
 

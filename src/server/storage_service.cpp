@@ -11,9 +11,6 @@ constexpr uint64_t kLoadedPrewriteBytes = 512 * kKiB;
 /// Each attempt to prewrite on a full file system can write most of a segment before it fails.
 constexpr Duration kNoSpaceRetryInterval = std::chrono::milliseconds(500);
 
-constexpr int kScrubIntervalFactor = 50;
-constexpr Duration kMaxScrubInterval = std::chrono::seconds(1);
-
 /// Commits use only prewritten space, so this exceeds the reserved space plus the batches in flight.
 uint64_t get_prewrite_target_bytes(const StorageState& state) {
   return std::min(state.capacity_bytes / 8, 256 * kMiB) + 2 * state.segment_bytes;
@@ -100,8 +97,7 @@ void StorageService::scrub_if_due() {
   if (start_time < scrub_time_) return;
   if (const auto result = store_->scrub_step(); !result)
     logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
-  // On a saturated disk a step waits for long flushes, so scrubbing then yields most of its bandwidth.
-  scrub_time_ = start_time + std::min(kScrubIntervalFactor * (Clock::now() - start_time), kMaxScrubInterval);
+  scrub_time_ = start_time + pacer_.get_scrub_interval(Clock::now() - start_time);
 }
 
 bool StorageService::prewrite_if_due() {
