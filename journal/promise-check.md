@@ -132,3 +132,26 @@ cause is inferred from these timings, and the full 289 ms was not reproduced.
 
 A client's thread now delivers a due wakeup between two sockets, so a timeout waits for one handshake instead of up to 32.
 `DeliversWakeupBetweenSlowSockets` fails without that change. A thread that gets no CPU is still late.
+
+## Runs after the second rewrite of the transport
+
+A third model that had written none of the system repeated the check, with the recorder, checker and limits unchanged. It added `small_disk`, `full_log`
+and `faulty_client`, in rounds after the random ones. Its first `full_log` used a stalled consumer, which holds nothing in a log with an archive; that run was ended unchecked.
+No late outcome recurred.
+
+| Run | Commit | Faults | Confirmed | Worst timeout overrun | Violations |
+|---|---|---|---|---|---|
+| One machine, seed 80 | `f761a6d` | 1,003 | 12,206,668 | 41 ms | none |
+| Only the new rounds, seed 90 | `f761a6d` | 276 | 8,182,259 | 21 ms | none |
+| The CI settings, on two cores | `f761a6d` | 38 | 367,900 | 39 ms | none |
+| TSan, seed 80 | `d34e8a5` | 215 | 1,054,298 | 188 ms | none |
+| ASan and UBSan, seed 80 | `d34e8a5` | 214 | 896,119 | 34 ms | none |
+| One machine, seed 1 | `5e5454d` | 1,070 | 13,058,400 | 36 ms | none |
+| TSan, seed 1 | `5e5454d` | 215 | 909,496 | 193 ms | none |
+| ASan and UBSan, seed 1 | `5e5454d` | 214 | 827,596 | 32 ms | none |
+| Separate machines | `5e5454d` | 120 | 42,053,329 | 25 ms | none |
+
+**Undetected damage.** The simulator passed 30,000 seeds from 2,900,001 at `d34e8a5`. Of 100,000 from 3,000,001 at `5e5454d`, 3078988 and 3082174 failed to converge.
+In both, a node truncated its log, got a bit flip in a segment, did not restart, and reported no damage. A reopened copy of its disk could not be read to its end
+in the first seed, and did not recover intact in the second. The inferred cause is a flip in a truncated flush: the scrubber follows the index, which omits that flush, while recovery
+and `build_index` scan the whole segment. The flipped offsets were not compared with the flushes.

@@ -49,3 +49,23 @@ This is a calculation. Logs share only etcd, the network and the archive. A node
 
 A node repeats an unanswered etcd request after 50 ms, and about ten times within 0.5 s, so a saturated etcd receives several times those writes.
 Giving each group of logs its own etcd cluster removes that limit, and changes only `etcd.endpoints`.
+
+## A run of 30 minutes
+
+At `f761a6d`, `rwal dev` and `rwal bench` shared one 8-core virtual machine, on the reference profile. Each minute had 40 s at 40,000/s and 20 s at 250,000/s,
+with `--churn-rate 100`. All 197,755,805 commits in the log were verified, and no epoch changed. The last two columns are maxima of the primary, standby and spare.
+
+| Minutes | p99 of each minute, ms | Resident MiB | Descriptors |
+|---|---|---|---|
+| 1-5 | infinite, 6.3, 6.4, 5.9, 6.5 | 333, 312, 310 | 168, 101, 102 |
+| 6-10 | 5.6, 5.4, 5.5, 6.1, 6.4 | 333, 312, 310 | 169, 100, 102 |
+| 11-15 | 6.8, 10.1, 10.2, 7.3, 6.1 | 333, 312, 310 | 169, 100, 102 |
+| 16-20 | 6.5, 6.3, 6.3, 6.2, 9.7 | 333, 312, 310 | 168, 100, 102 |
+| 21-25 | 7.7, 7.3, 7.0, 6.7, 5.5 | 333, 312, 310 | 168, 100, 102 |
+| 26-30 | 8.0, 16.0, 11.5, 8.2, 10.9 | 333, 316, 310 | 169, 100, 102 |
+
+Memory and descriptors do not drift. p99 is higher in the last five minutes, but each minute above 9 ms, except the first, had 2.8-12.7% of CPU steal, against under 1% in minutes 2-10.
+Around minute 27 the machine also received 300 MB of files.
+
+The first burst refused 412,679 commits as `overloaded`, because the load began before the members had prewritten their budgets. Under load they prewrite in steps of
+512 KiB. At `5e5454d`, two short runs that began at once fell to about 173,000/s, and two that waited for `ready` refused nothing.
