@@ -10,6 +10,18 @@ namespace {
 
 constexpr std::string_view kSegmentPrefix = "segment-";
 
+/// Verifies the frames from `offset` up to `end_offset`. `bytes` were read at the extent's
+/// `scan_start_offset`.
+Result<void> verify_frames(const Extent& extent, const SharedBytes& bytes, uint64_t offset,
+                           uint64_t end_offset) {
+  while (offset < end_offset) {
+    RWAL_ASSIGN_OR_RETURN(const Frame frame, parse_frame(bytes.slice(offset - extent.scan_start_offset),
+                                                         extent.segment, offset));
+    offset = frame.header.get_next_offset();
+  }
+  return {};
+}
+
 }  // namespace
 
 void Segment::index_flush(std::span<const Frame> flush, const LogPosition& previous_end) {
@@ -33,12 +45,16 @@ Extent find_extent(const Segment& segment, const LogPosition& end, ReadStart sta
   const auto next =
       std::partition_point(segment.index.begin(), segment.index.end(),
                            [&](const IndexEntry& entry) { return !is_within(start, entry.start); });
-  return {segment.file, segment.id, *std::prev(next),
-          next == segment.index.end() ? IndexEntry{segment.end_offset, end} : *next};
+  const IndexEntry& first = *std::prev(next);
+  const uint64_t scan_start_offset =
+      std::ranges::find(segment.index, first.start, &IndexEntry::start)->file_offset;
+  if (next == segment.index.end())
+    return {segment.file, segment.id, first, {segment.end_offset, end}, scan_start_offset};
+  return {segment.file, segment.id, first, *next, scan_start_offset, next->file_offset};
 }
 
 Result<std::vector<Batch>> read_extent(const Extent& extent) {
-  const uint64_t start_offset = extent.first.file_offset;
+  const uint64_t start_offset = extent.scan_start_offset;
   if (extent.file == nullptr) {
     return make_error(ErrorCode::kCorruption, "the file of segment_sequence={} is lost",
                       extent.segment.sequence);
@@ -46,8 +62,9 @@ Result<std::vector<Batch>> read_extent(const Extent& extent) {
   RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes,
                         read_range(*extent.file, start_offset, extent.next.file_offset - start_offset));
   std::vector<Batch> batches;
-  LogPosition end = extent.first.start;
-  for (uint64_t offset = start_offset; end != extent.next.start;) {
+  uint64_t offset = extent.first.file_offset;
+  RWAL_RETURN_IF_ERROR(verify_frames(extent, bytes, start_offset, offset));
+  for (LogPosition end = extent.first.start; end != extent.next.start;) {
     RWAL_ASSIGN_OR_RETURN(Frame frame, parse_frame(bytes.slice(std::min(offset - start_offset, bytes.size())),
                                                    extent.segment, offset));
     if (frame.header.start != end) {
@@ -62,6 +79,7 @@ Result<std::vector<Batch>> read_extent(const Extent& extent) {
       batches.push_back(std::move(*batch));
     }
   }
+  RWAL_RETURN_IF_ERROR(verify_frames(extent, bytes, offset, extent.scan_end_offset));
   return batches;
 }
 

@@ -46,11 +46,15 @@ struct Extent {
   SegmentId segment;
   IndexEntry first;
   IndexEntry next;
+  // Frames of truncated batches can precede and follow the extent's own. A scan must be able to pass them.
+  uint64_t scan_start_offset = 0;
+  uint64_t scan_end_offset = 0;
 };
 
 /// Returns the extent that holds `start`. `segment` must be indexed, hold `start` and end at `end`.
 Extent find_extent(const Segment& segment, const LogPosition& end, ReadStart start);
-/// Fails unless the batches form the checksum chain from the extent's start to its end.
+/// Fails unless the batches form the checksum chain from the extent's start to its end,
+/// and the adjacent truncated frames are intact.
 Result<std::vector<Batch>> read_extent(const Extent& extent);
 /// Scans `segment`, which is not the current one and ends at `end`, and sets its index.
 Result<void> build_index(Segment& segment, const LogPosition& end, uint64_t segment_bytes);

@@ -94,6 +94,20 @@ TEST_F(DamageTest, RepairsSegmentAfterReadError) {
   expect_repair(0, 8);
 }
 
+TEST_F(DamageTest, RepairsTruncatedFlushThatRecoveryMustPass) {
+  ASSERT_TRUE(append_through(4) && truncate_log(2) && append_through(10));
+  flip_bit_in_flush(4);
+  expect_repair(0, 5);
+  expect_recovery();
+}
+
+TEST_F(DamageTest, RepairsTruncatedFlushAtTheStartOfAnExtent) {
+  ASSERT_TRUE(append_through(2) && truncate_log(0) && append_through(10));
+  flip_bit_in_flush(2);
+  expect_repair(0, 5);
+  expect_recovery();
+}
+
 TEST_F(DamageTest, ReportsMissingSegmentAfterSnapshot) {
   ASSERT_TRUE(append_through(20));
   files.delete_file(format_segment_name(1));
