@@ -26,10 +26,48 @@ Flush-only, 32 cores, single runs of 3-4 s on hosts that differed (`minimal` 1.6
 - Gathered writes, and large flushes in two concurrent parts, with a 20 ms window, raised reference saturation from 777,000 to
   1,055,000/s.
 - Reads of 128 KiB got one turn per flush, 160 MB/s, so catch-up never finished. With 512 KiB a wiped spare takes 3.3 s.
-- Two standbys: 15 against 16 ms under 10 ms stalls, a gap of 38 against 32 ms, and a switchover failed under load. The setting
-  is removed; the state machine and the simulator still cover the rule.
 
-**Open.** A light writer under overload has a p99 of 721 ms against a target of 50 ms. It was 1,082 ms with deficit round robin.
-Fair queueing and two fixes to the admission window did not solve it. Among 64 Zipf writers at half capacity, 1% is close to the
-fair share, which may be the rest; that is not verified. Not tried: io_uring, aligned flushes, several replication streams.
-The real disk's p99, TLS and rates above 500,000/s are not profiled.
+## A trace of each stage
+
+Timestamps in all processes gave these times in µs, as the median / the mean of the commits near p99. Single runs of 4 s.
+
+| Stage | 250,000/s | 1,000,000/s | 250,000/s with TLS | With TLS and one owner per connection |
+|---|---|---|---|---|
+| Coalescing | 30 / 41 | 187 / 299 | 86 / 201 | 30 / 38 |
+| To the primary | 26 / 58 | 88 / 162 | 62 / 139 | 40 / 89 |
+| Until sequenced | 28 / 117 | 197 / 1378 | 153 / 661 | 8 / 45 |
+| To the standby | 27 / 66 | 309 / 1144 | 144 / 656 | 43 / 120 |
+| Wait for its disk | 255 / 461 | 311 / 310 | 279 / 267 | 257 / 546 |
+| Its flush | 546 / 604 | 676 / 799 | 552 / 638 | 556 / 680 |
+| Acknowledgment | 58 / 107 | 257 / 1540 | 172 / 628 | 67 / 147 |
+| Confirmation | 58 / 85 | 137 / 203 | 106 / 171 | 97 / 134 |
+
+The three stages on the handler's thread grew together; [network-threads.md](network-threads.md) has the fix.
+
+**The scheduler.** `schedstat` showed flush threads runnable but waiting for 3% of the time, and the spare's sender for 10%, with
+half of the cores idle. Pinning every thread gave a p99 of 1.40-1.46 ms against 1.52-1.66, and 1.62 ms without polling. Pinning is
+no safe default. A short time slice for the flush thread gave 2.72, 1.51 and 1.52 ms against 3.44, 2.33 and 1.70, and was kept.
+
+**The tournament.** Its p99 was 2.13 ms. Scrubbing once a second, together with a later start of adaptive coalescing, gave 2.00 ms
+on another host, and 1.89 ms in a run with a failover.
+
+**Idle CPU** rose from 1.0 to 1.1-1.4%. A node wakes about 200 times a second: the handler has 45% of the time, scrubbing 18%, the tick
+17%, the spare's acknowledgments 12% and probe flushes 8%. Heartbeats now pass from the tick's thread to the handler's. Running the tick
+on the handler's thread is not tried.
+
+## A light writer under overload
+
+On disks with half of the required bandwidth, the fair share among 64 Zipf writers is about 1.1% of the load, so a writer with 1% has little margin.
+
+| Change, cumulative | Its p99, ms | Share of the cap |
+|---|---|---|
+| Start-time fair queueing (deficit round robin: 1,082) | 721 | 90-92% |
+| A burst of 1 MiB that a refusal does not renew; less scrubbing | 77 | 91% |
+| Light writers may exceed the window | 247 | 93% |
+| Drain time counts from the previous commit progress | 738 | 92% |
+| A refused writer pays for its last frame | 384 | 92% |
+| The window follows only the last batch of a flush | 42 | 90% |
+| Coalescing for up to 2 ms, which saves entry headers | 43 | 92% |
+
+The middle rows were guesses without a trace. A trace then showed the window oscillating between 281 KiB and 16 MiB: it shrank too far, and
+then took its queueing time for the disk's base latency.

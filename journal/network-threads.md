@@ -6,7 +6,7 @@ The p99 roofline is two flushes, 1.0 ms. A thread wake-up costs tens of microsec
 core thread puts four of them on each node's part of a commit: socket to core, core to socket, flush to core,
 core to socket.
 
-## Design
+## The first design
 
 There is no core thread. The thread that has an event takes one mutex, runs `Node`, releases the mutex and
 writes the messages that it produced. Reading, checksums, TLS and writing all happen outside the mutex.
@@ -30,7 +30,7 @@ profile at 250,000 commits/s for 2 s. Each cell gives two alternating runs.
 
 | Variant | p99 in ms, 8 connections | p99 in ms, 64 connections | Primary's cores, 8 connections |
 |---|---|---|---|
-| Two client threads (current) | 8.9, 15.7 | 180, 87 | 1.03, 0.94 |
+| Two client threads | 8.9, 15.7 | 180, 87 | 1.03, 0.94 |
 | Mutexes spin for 30 us before they sleep | 5.7, 10.0 | 12, 40 | 1.19, 1.03 |
 | Spinning, one client thread | 35.1, 6.5 | 50, 155 | 0.59, 1.13 |
 | The same with 100 us between small groups | 9.6, 5.8 | 29, 403 | 0.63, 1.17 |
@@ -47,3 +47,22 @@ of the `futex` time was mutex contention.
 With 10,000 connections each commit needs its own read and write. Of 100,000 commits/s offered (load average 6 to
 9), two client threads confirmed 94,000 and 70,000 per second, and four confirmed 65,000 and 73,000. More threads
 did not help while the cores were shared.
+
+## One owner for each connection
+
+The second design had one handler thread ([commit-latency.md](commit-latency.md)). A trace showed two faults. That thread kept the first 16
+connections, among them the busiest. It also read acknowledgments from sockets that another thread was writing, and so waited for their locks.
+
+Now one thread reads and writes a connection, and passes it on when `select_owner` names another. That removed the socket mutex and the active
+writer. Asio only connects and accepts, on its own thread. p99 in ms, single runs of 4 s on different hosts:
+
+| Step | 250,000/s | With TLS | 1,000,000/s | 1,500,000/s |
+|---|---|---|---|---|
+| Before | 1.63 | 3.42 | 6.75 | 969 |
+| Clients leave the handler's thread; no Asio in the loop | 1.61-1.99 | 1.92 | 3.4-312 | 29.6 |
+| One owner | 1.60 | 1.98 | 4.98 | 13.4 |
+| A thread for the standby's stream | 1.69 | 2.02 | 4.16 | 10.0 |
+| That thread only at high rates; longer adaptive coalescing | 1.68-2.21 | 1.79 | 3.08 | 5.01 |
+
+With 10,000 reconnecting writers the slowest commit took 1.1-1.2 s. Accepted sockets now inherit their options, and a connect is repeated after
+100 ms instead of the kernel's 1 s. Together these gave at most 309 ms in ten trials. Listen overflows still occur.
