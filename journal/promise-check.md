@@ -155,3 +155,6 @@ No late outcome recurred.
 In both, a node truncated its log, got a bit flip in a segment, did not restart, and reported no damage. A reopened copy of its disk could not be read to its end
 in the first seed, and did not recover intact in the second. The inferred cause is a flip in a truncated flush: the scrubber follows the index, which omits that flush, while recovery
 and `build_index` scan the whole segment. The flipped offsets were not compared with the flushes.
+
+Since `43f8da4` a read also verifies the truncated frames beside its extent. Both seeds pass with that change, as do 100,000 new ones from 4,000,001
+and a one-machine check of 1,068 faults. The sanitizer runs and the run on separate machines were not repeated.
