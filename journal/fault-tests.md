@@ -53,3 +53,12 @@ what a power loss drops. That needs the `strace` test, which covers file writes 
 |---|---|---|
 | `rwal switchover` timed out in 1 of 159 calls on two busy CPUs | The old primary handled the fence before the candidate's heartbeat. It saw no epoch change in progress, reserved the next epoch and took its role back. | A node backs off from another node's new, inactive reservation even if that has already fenced it. The first attempt marked a fence's sender as the candidate; 2 of 181 calls still failed, since `StartStream` also fences and uses another connection. Now 0 of 400 fail. |
 | `repair_count` stayed 0 after a start on a damaged segment, so no alert fired | Recovery cuts the log and the node copies the rest, which bypasses the repairer. | The copied tail counts as one repair. |
+
+## A second review of strictness
+
+Two loosenings are closed: `rwal bench` alone could satisfy the waits for commits around a fault, and the append after a full log
+could have fewer than 64 commits. These remain, with calculated rates:
+
+- At 40,000/s, commits with a timeout of at most 1 s fell from 8,100/s to 400/s, and tiny commits from 3,960/s to 160/s.
+- The 5 ms bursts lose about 10% of their commits, and nothing waits for the recorded readers to connect.
+- The simulator prewrites a quarter of the budget at once, more than a server under load, so space runs short less often.

@@ -63,14 +63,20 @@ def run_checked_load(deployment):
     def run_load(*cluster_options, rate=COMMITS_PER_SECOND):
         deployment.start_cluster(*REFERENCE_PROFILE, *cluster_options)
         nodes = [entry["node"] for entry in deployment.get_status()["nodes"]]
-        bench = start_bench(deployment, rate - COMMITS_PER_SECOND) if rate > COMMITS_PER_SECOND else None
         # The writers stop first, so that each reader reaches the final end of the log.
         recorders = [start_recorder(deployment, role, rate) for role in ("writers", *nodes, "consumer")]
+        # Only commits without `rwal bench` show that the recorded writers run.
         deployment.wait_for_commits(200)
+        bench = start_bench(deployment, rate - COMMITS_PER_SECOND) if rate > COMMITS_PER_SECOND else None
+        if bench:
+            deployment.wait_for_commits(200)
         yield
         deployment.wait_until_synchronized()
         deployment.wait_for_commits(200)
-        bench_commit_count = stop_bench(bench) if bench else 0
+        bench_commit_count = 0
+        if bench:
+            bench_commit_count = stop_bench(bench)
+            deployment.wait_for_commits(200)
         events = [event for recorder in recorders for event in stop_recorder(recorder)]
         has_archive = any("archive_url" in option for option in cluster_options)
         assert HistoryChecker(events, has_archive, bench_commit_count).list_violations()[:10] == []

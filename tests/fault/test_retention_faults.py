@@ -32,9 +32,9 @@ def start_cluster_on_small_file_systems(deployment):
         deployment.wait_until_synchronized()
 
 
-@pytest.mark.parametrize("deployment_class, start_cluster", [
-    (Deployment, Deployment.start_cluster), (IsolatedDeployment, start_cluster_on_small_file_systems)])
-def test_failover_and_restart_work_while_the_log_is_full(deployment, start_cluster):
+@pytest.mark.parametrize("deployment_class, start_cluster, min_append_count", [
+    (Deployment, Deployment.start_cluster, 64), (IsolatedDeployment, start_cluster_on_small_file_systems, 1)])
+def test_failover_and_restart_work_while_the_log_is_full(deployment, start_cluster, min_append_count):
     def assert_log_is_full():
         """Returns the primary."""
         status = deployment.wait_for_status(lambda status: status["primary"])
@@ -53,7 +53,7 @@ def test_failover_and_restart_work_while_the_log_is_full(deployment, start_clust
     assert_log_is_full()
     assert deployment.read_records() == confirmed_records
     deployment.run_command("checkpoint", "--consumer=ledger", f"--lsn={commit_count}", "--timeout=60s")
-    deployment.append_records(records[:min(64, commit_count // 2)])
+    deployment.append_records(records[:min(64, max(min_append_count, commit_count // 2))])
 
 
 @pytest.mark.parametrize("stop_node", [kill_process, wipe_disk])
