@@ -5,21 +5,11 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr uint64_t kIdlePrewriteBytes = 4 * kMiB;
-/// Under load a flush can wait behind one step. Smaller steps could not keep up with peak traffic.
-constexpr uint64_t kLoadedPrewriteBytes = 512 * kKiB;
-/// Each attempt to prewrite on a full file system can write most of a segment before it fails.
-constexpr Duration kNoSpaceRetryInterval = std::chrono::milliseconds(500);
-
-/// Commits use only prewritten space, so this exceeds the reserved space plus the batches in flight.
-uint64_t get_prewrite_target_bytes(const StorageState& state) {
-  return std::min(state.capacity_bytes / 8, 256 * kMiB) + 2 * state.segment_bytes;
-}
-
 }  // namespace
 
 Result<void> StorageService::recover_log(FileSystem& files, const LogStoreOptions& options) {
   RWAL_ASSIGN_OR_RETURN(store_, LogStore::open(files, options, driver_.get_recovery_handler()));
+  maintenance_.emplace(*store_, pacer_, logger_, [this] { report_progress(0); });
   return {};
 }
 
@@ -30,8 +20,7 @@ void StorageService::start_node() {
 
 void StorageService::schedule_maintenance(Role role) {
   pacer_.update_load(Clock::now(), /*is_member=*/role == Role::kPrimary || role == Role::kStandby);
-  if (!is_maintenance_pending_.exchange(true))
-    maintenance_thread_.submit_item([this] { run_maintenance_step(); });
+  maintenance_->schedule_step();
 }
 
 Result<std::vector<Batch>> StorageService::read_paced(const ReadRequest& request) {
@@ -59,9 +48,7 @@ void StorageService::read_batches(uint64_t read_id, const ReadRequest& request) 
 }
 
 void StorageService::repair_range(const DamagedRange& range, std::vector<Batch> batches) {
-  maintenance_thread_.submit_item([this, range, batches = std::move(batches)] {
-    const Result<void> result = store_->repair_range(range, batches);
-    report_progress(0);
+  maintenance_->repair_range(range, std::move(batches), [this](const Result<void>& result) {
     driver_.deliver_events([&](Node& node) { node.handle_repair_result(result); });
   });
 }
@@ -80,38 +67,6 @@ size_t StorageService::execute_commands(std::span<const StorageCommand> commands
   // The next flush must not wait for confirmations to be sent.
   driver_.post_task([this, count = *command_count] { report_progress(count); });
   return *command_count;
-}
-
-void StorageService::run_maintenance_step() {
-  if (prewrite_if_due()) {
-    maintenance_thread_.submit_item([this] { run_maintenance_step(); });
-  } else {
-    scrub_if_due();
-    is_maintenance_pending_ = false;
-  }
-  report_progress(0);
-}
-
-void StorageService::scrub_if_due() {
-  const TimePoint start_time = Clock::now();
-  if (start_time < scrub_time_) return;
-  if (const auto result = store_->scrub_step(); !result)
-    logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
-  scrub_time_ = start_time + pacer_.get_scrub_interval(Clock::now() - start_time);
-}
-
-bool StorageService::prewrite_if_due() {
-  const bool is_under_load = pacer_.is_under_load();
-  const StorageState state = store_->get_state();
-  if (Clock::now() < prewrite_retry_time_ ||
-      (is_under_load && state.get_writable_bytes() >= get_prewrite_target_bytes(state)))
-    return false;
-  const Result<bool> has_written =
-      store_->prepare_step(is_under_load ? kLoadedPrewriteBytes : kIdlePrewriteBytes);
-  if (!has_written)
-    logger_.exit_process(EXIT_FAILURE, "cannot prewrite a segment: " + has_written.error().message);
-  if (!*has_written && state.is_file_system_full) prewrite_retry_time_ = Clock::now() + kNoSpaceRetryInterval;
-  return *has_written;
 }
 
 void StorageService::report_progress(uint64_t command_count) {

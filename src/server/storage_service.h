@@ -2,6 +2,7 @@
 
 #include "server/background_pacer.h"
 #include "server/logger.h"
+#include "server/maintenance_thread.h"
 #include "server/node_driver.h"
 #include "server/worker_thread.h"
 #include "storage/log_store.h"
@@ -30,10 +31,6 @@ class StorageService final : public StoragePort {
 
  private:
   size_t execute_commands(std::span<const StorageCommand> commands);
-  void run_maintenance_step();
-  void scrub_if_due();
-  /// Returns true if it has written.
-  bool prewrite_if_due();
   void report_progress(uint64_t command_count);
 
   NodeDriver& driver_;
@@ -41,14 +38,11 @@ class StorageService final : public StoragePort {
   const std::function<void(Duration)> record_flush_;
   std::unique_ptr<LogStore> store_;
   BackgroundPacer pacer_;
-  std::atomic<bool> is_maintenance_pending_ = false;
-  TimePoint scrub_time_;
-  TimePoint prewrite_retry_time_;
 
   WorkerThread<StorageCommand> flush_thread_{
       "rwal-flush", std::bind_front(&StorageService::execute_commands, this), TimeSlice::kShortest};
   TaskThread read_thread_{"rwal-read"};
-  TaskThread maintenance_thread_{"rwal-maintain"};
+  std::optional<MaintenanceThread> maintenance_;
 };
 
 }  // namespace rwal
