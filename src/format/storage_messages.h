@@ -68,6 +68,8 @@ struct StorageState {
   [[nodiscard]] uint64_t get_writable_bytes() const {
     return subtract_saturating(free_bytes, unprepared_bytes);
   }
+
+  friend bool operator==(const StorageState&, const StorageState&) = default;
 };
 
 /// Recovery found that the log continued durably after `durable_end`, but cannot be replayed. The store keeps

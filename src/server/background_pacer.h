@@ -9,6 +9,8 @@ namespace rwal {
 /// Limits the rate of background disk I/O while commits wait for the same disk.
 class BackgroundPacer {
  public:
+  static constexpr Duration kMaxScrubInterval = std::chrono::seconds(1);
+
   /// Thread-safe.
   void record_append(uint64_t byte_count) { appended_bytes_ += byte_count; }
 
@@ -18,6 +20,14 @@ class BackgroundPacer {
         static_cast<double>(appended_bytes_.exchange(0)) / to_seconds(now - update_time_);
     update_time_ = now;
     commit_load_ = is_member && append_rate >= kMinLoad ? append_rate : 0;
+    idle_update_count_ = append_rate > 0 ? 0 : idle_update_count_ + 1;
+  }
+
+  /// Returns the number of scrub steps that are due after `update_load`: on average one. A node without
+  /// appends runs them in groups, because waking a thread costs more than a step.
+  [[nodiscard]] uint64_t get_due_step_count() const {
+    if (idle_update_count_ <= kIdleStepCount) return 1;
+    return idle_update_count_ % kIdleStepCount == 0 ? kIdleStepCount : 0;
   }
 
   /// Thread-safe.
@@ -42,7 +52,7 @@ class BackgroundPacer {
 
  private:
   static constexpr int kScrubIntervalFactor = 50;
-  static constexpr Duration kMaxScrubInterval = std::chrono::seconds(1);
+  static constexpr uint64_t kIdleStepCount = 10;
   // Rates are in bytes per second.
   static constexpr double kMinLoad = 1e6;
   static constexpr double kHeavyLoad = 100e6;
@@ -52,6 +62,7 @@ class BackgroundPacer {
   std::atomic<uint64_t> appended_bytes_ = 0;
   std::atomic<double> commit_load_ = 0;
   TimePoint update_time_;
+  uint64_t idle_update_count_ = 0;
 };
 
 }  // namespace rwal

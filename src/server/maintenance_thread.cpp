@@ -17,7 +17,9 @@ uint64_t get_prewrite_target_bytes(const StorageState& state) {
 }  // namespace
 
 void MaintenanceThread::schedule_step() {
-  if (!is_step_pending_.exchange(true)) thread_.submit_item([this] { run_step(); });
+  const uint64_t step_count = pacer_.get_due_step_count();
+  if (step_count > 0 && !is_step_pending_.exchange(true))
+    thread_.submit_item([=, this] { run_step(step_count); });
 }
 
 void MaintenanceThread::repair_range(const DamagedRange& range, std::vector<Batch> batches,
@@ -29,22 +31,32 @@ void MaintenanceThread::repair_range(const DamagedRange& range, std::vector<Batc
   });
 }
 
-void MaintenanceThread::run_step() {
+void MaintenanceThread::run_step(uint64_t scrub_step_count) {
   if (prewrite_if_due()) {
-    thread_.submit_item([this] { run_step(); });
+    thread_.submit_item([=, this] { run_step(scrub_step_count); });
   } else {
-    scrub_if_due();
+    scrub_if_due(scrub_step_count);
     is_step_pending_ = false;
   }
-  report_state_();
+  // A report makes a follower send an acknowledgment.
+  if (StorageState state = store_.get_state(); state != reported_state_) {
+    reported_state_ = std::move(state);
+    report_state_();
+  }
 }
 
-void MaintenanceThread::scrub_if_due() {
+void MaintenanceThread::scrub_if_due(uint64_t step_count) {
   const TimePoint start_time = Clock::now();
   if (start_time < scrub_time_) return;
-  if (const auto result = store_.scrub_step(); !result)
-    logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
-  scrub_time_ = start_time + pacer_.get_scrub_interval(Clock::now() - start_time);
+  Duration interval{};
+  for (bool has_more = true; has_more && step_count > 0 && interval < BackgroundPacer::kMaxScrubInterval;
+       --step_count) {
+    const Result<bool> result = store_.scrub_step();
+    if (!result) logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
+    has_more = result.value_or(false);
+    interval = pacer_.get_scrub_interval(Clock::now() - start_time);
+  }
+  scrub_time_ = start_time + interval;
 }
 
 bool MaintenanceThread::prewrite_if_due() {

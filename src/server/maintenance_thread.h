@@ -18,15 +18,15 @@ class MaintenanceThread {
                     std::function<void()> report_state)
       : store_(store), pacer_(pacer), logger_(logger), report_state_(std::move(report_state)) {}
 
-  /// Starts the prewriting or the scrub step that is due. Call it periodically.
+  /// Starts the prewriting or the scrubbing that is due. Call it after each `BackgroundPacer::update_load`.
   void schedule_step();
   /// See `StoragePort::repair_range`. `handle_result` runs on this thread.
   void repair_range(const DamagedRange& range, std::vector<Batch> batches,
                     std::function<void(const Result<void>&)> handle_result);
 
  private:
-  void run_step();
-  void scrub_if_due();
+  void run_step(uint64_t scrub_step_count);
+  void scrub_if_due(uint64_t step_count);
   /// Returns true if it has written.
   bool prewrite_if_due();
 
@@ -35,6 +35,7 @@ class MaintenanceThread {
   Logger& logger_;
   const std::function<void()> report_state_;
   std::atomic<bool> is_step_pending_ = false;
+  StorageState reported_state_;
   TimePoint scrub_time_;
   TimePoint prewrite_retry_time_;
   TaskThread thread_{"rwal-maintain"};
