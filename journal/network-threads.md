@@ -66,3 +66,12 @@ writer. Asio only connects and accepts, on its own thread. p99 in ms, single run
 
 With 10,000 reconnecting writers the slowest commit took 1.1-1.2 s. Accepted sockets now inherit their options, and a connect is repeated after
 100 ms instead of the kernel's 1 s. Together these gave at most 309 ms in ten trials. Listen overflows still occur.
+
+## Established connections closed by `connect_timeout`
+
+Nodes logged "not established within connect_timeout" without a fault. Both guesses were wrong: a repeated connect closes its
+previous socket, and each client session sends a message when it connects. The accept callback posted `start_setup`, and with
+`concurrency_hint=1` Asio holds such a task in a private queue until the callback returns. If the opener's thread was preempted,
+the network thread read the first message and posted `finish_setup` first. The timer then closed a working connection after 10 s.
+
+Without the hint, tasks run in the order of their posting. The unit test forces that interleaving and fails with the hint.

@@ -147,7 +147,8 @@ class AsioSocketOpener final : public SocketOpener {
     });
   }
 
-  asio::io_context context_{1};
+  /// With concurrency_hint=1, a task that a callback posts could run after later tasks of other threads.
+  asio::io_context context_;
   Acceptor acceptor_{context_.get_executor()};
   asio::steady_timer accept_timer_{context_};
   std::function<void(Result<AcceptedSocket>)> on_accepted_;
