@@ -1,5 +1,5 @@
-import json
 import pickle
+import select
 import subprocess
 import sys
 from contextlib import contextmanager
@@ -8,13 +8,10 @@ import pytest
 
 import history_recorder
 from client_history import Read, Submission
-from deployment import TIMEOUT_SECONDS, wait_until
-from history_checker import TIMEOUT_TOLERANCE_SECONDS, HistoryChecker
+from deployment import TIMEOUT_SECONDS
+from history_checker import HistoryChecker
 from node_faults import REFERENCE_PROFILE
 from rwal import Confirmed
-from write_recorder import COMMITS_PER_SECOND
-
-BENCH_TIMEOUT_SECONDS = 3
 
 
 def start_recorder(deployment, role, rate):
@@ -24,6 +21,11 @@ def start_recorder(deployment, role, rate):
         stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
 
+def wait_for_first_read(recorder):
+    assert select.select([recorder.stdout], [], [], TIMEOUT_SECONDS)[0], f"no commit was read: {recorder.args}"
+    assert recorder.stdout.readline() == b"ready\n"
+
+
 def stop_recorder(recorder):
     """Returns its events."""
     output, _ = recorder.communicate(timeout=TIMEOUT_SECONDS)
@@ -31,55 +33,28 @@ def stop_recorder(recorder):
     return pickle.loads(output)
 
 
-def start_bench(deployment, rate):
-    bench = deployment.start_command(
-        "bench", "--json", "--duration=1h", "--connections=8", "--checkpoint-interval=0s", f"--rate={rate}",
-        f"--burst-rate={2 * rate}", "--burst-duration=500ms", "--burst-interval=10s",
-        f"--timeout={BENCH_TIMEOUT_SECONDS}s")
-    wait_until(lambda: "bench-" in deployment.run_command("consumer", "list", "--timeout=60s"))
-    return bench
-
-
-def stop_bench(bench):
-    """Returns the number of its commits in the log."""
-    bench.terminate()
-    output, _ = bench.communicate(timeout=TIMEOUT_SECONDS)
-    assert bench.returncode == 0
-    report = json.loads(output)
-    assert report["resolved"]["unknown_count"] == 0
-    assert report["max_outcome_latency_ms"] / 1000 <= BENCH_TIMEOUT_SECONDS + TIMEOUT_TOLERANCE_SECONDS
-    return report["verified_count"]
-
-
 @pytest.fixture
 def run_checked_load(deployment):
     """Returns a context manager that starts a cluster, and loads it during the block.
 
-    It records each call, each outcome and a reader on each node. `rwal bench` adds the part of `rate` above
-    COMMITS_PER_SECOND, and verifies its own commits. After the block, commits must continue and the history
-    must satisfy the rules of docs/guarantees.md.
+    It records each call, each outcome and a reader on each node. After the block, commits must continue and
+    the history must satisfy the rules of docs/guarantees.md.
     """
     @contextmanager
-    def run_load(*cluster_options, rate=COMMITS_PER_SECOND):
+    def run_load(*cluster_options, rate=2000):
         deployment.start_cluster(*REFERENCE_PROFILE, *cluster_options)
         nodes = [entry["node"] for entry in deployment.get_status()["nodes"]]
         # The writers stop first, so that each reader reaches the final end of the log.
         recorders = [start_recorder(deployment, role, rate) for role in ("writers", *nodes, "consumer")]
-        # Only commits without `rwal bench` show that the recorded writers run.
+        for recorder in recorders[1:]:
+            wait_for_first_read(recorder)
         deployment.wait_for_commits(200)
-        bench = start_bench(deployment, rate - COMMITS_PER_SECOND) if rate > COMMITS_PER_SECOND else None
-        if bench:
-            deployment.wait_for_commits(200)
         yield
         deployment.wait_until_synchronized()
         deployment.wait_for_commits(200)
-        bench_commit_count = 0
-        if bench:
-            bench_commit_count = stop_bench(bench)
-            deployment.wait_for_commits(200)
         events = [event for recorder in recorders for event in stop_recorder(recorder)]
         has_archive = any("archive_url" in option for option in cluster_options)
-        assert HistoryChecker(events, has_archive, bench_commit_count).list_violations()[:10] == []
+        assert HistoryChecker(events, has_archive).list_violations()[:10] == []
         assert any(isinstance(event, Submission) and isinstance(event.outcome, Confirmed) for event in events)
         assert any(isinstance(event, Read) for event in events)
 

@@ -19,11 +19,9 @@ EventType = TypeVar("EventType")
 
 
 class HistoryChecker:
-    def __init__(self, events: Sequence[Event], has_archive: bool = False, bench_commit_count: int = 0):
-        """`bench_commit_count` is the number of commits in the log that `rwal bench` wrote and verified."""
+    def __init__(self, events: Sequence[Event], has_archive: bool = False):
         self._events = events
         self._has_archive = has_archive
-        self._bench_commit_count = bench_commit_count
         self._log: list[int] = []  # The digest of each lsn, at index lsn - 1.
         for read in sorted(self._select_events(Read), key=lambda read: read.first_lsn):
             if read.first_lsn <= len(self._log) + 1:
@@ -60,9 +58,8 @@ class HistoryChecker:
             if count > 1:
                 yield Violation("duplicated", f"lsn={self._lsn_by_digest[digest]}")
         submitted_digests = {submission.digest for submission in self._select_events(Submission)}
-        foreign_count = len(self._lsn_by_digest.keys() - submitted_digests)
-        if foreign_count != self._bench_commit_count:
-            yield Violation("never_submitted", f"{foreign_count=}, expected {self._bench_commit_count}")
+        for digest in self._lsn_by_digest.keys() - submitted_digests:
+            yield Violation("never_submitted", f"lsn={self._lsn_by_digest[digest]}")
 
     def _check_outcomes(self) -> Iterator[Violation]:
         resolutions = {event.digest: event.outcome for event in self._select_events(Resolution)}

@@ -1,6 +1,7 @@
 """Runs clients until the end of standard input, then writes their pickled events to standard output.
 
-Usage: history_recorder.py CONFIG_PATH {writers|consumer|NODE} TOTAL_RATE
+Usage: history_recorder.py CONFIG_PATH {writers|consumer|NODE} RATE
+A reader first prints the line "ready", once it has read lsn 1.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from rwal import ClientOptions
 from write_recorder import WriteRecorder
 
 
-def record_events(config_path: str, role: str, total_rate: int) -> list[Event]:
+def record_events(config_path: str, role: str, rate: int) -> list[Event]:
     def wait_for_end_of_input() -> None:
         sys.stdin.read()
         stop_request.set()
@@ -24,7 +25,7 @@ def record_events(config_path: str, role: str, total_rate: int) -> list[Event]:
     stop_request = threading.Event()
     threading.Thread(target=wait_for_end_of_input).start()
     if role == "writers":
-        return asyncio.run(WriteRecorder(options, stop_request, total_rate).record_events())
+        return asyncio.run(WriteRecorder(options, stop_request, rate).record_events())
     recorder = ReadRecorder(options, stop_request)
     return recorder.record_consumer() if role == "consumer" else recorder.record_node_reader(role)
 

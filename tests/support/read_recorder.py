@@ -57,7 +57,7 @@ class ReadRecorder:
         self._events: list[Event] = []
 
     def record_node_reader(self, node: str) -> list[Event]:
-        reader = RecordedReader(self._client, self._events, 1, node)
+        reader = self._start_reader(node)
         reader.follow_tail(self._stop_request)
         while not self._stop_request.wait(0.01):
             reader = RecordedReader(self._client, self._events, self._query_commit_lsn() + 1, node)
@@ -67,7 +67,7 @@ class ReadRecorder:
 
     def record_consumer(self) -> list[Event]:
         """Reads each commit from any node before it releases it. Finally reads the retained log again."""
-        reader = RecordedReader(self._client, self._events, 1)
+        reader = self._start_reader()
         with ThreadPoolExecutor() as executor:
             checkpoint_lsn = executor.submit(self._advance_checkpoints, reader)
             random_reads = executor.submit(self._read_random_lsns, reader)
@@ -81,6 +81,12 @@ class ReadRecorder:
             reader.read_through(end_lsn)
             next_lsn = reader.next_lsn
         return self._events
+
+    def _start_reader(self, node: str = "") -> RecordedReader:
+        reader = RecordedReader(self._client, self._events, 1, node)
+        reader.read_through(1)
+        print("ready", flush=True)
+        return reader
 
     def _query_commit_lsn(self) -> int:
         while True:

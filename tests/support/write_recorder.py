@@ -10,18 +10,15 @@ from contextlib import suppress
 
 from client_history import EndQuery, Event, Resolution, Submission, Violation, compute_digest
 from rwal import AsyncClient, AsyncWriter, ClientOptions, Error, Outcome, Unknown
+from workload import MIB, WRITER_TIMEOUTS, Workload
 
-COMMITS_PER_SECOND = 2000
-MIB = 1 << 20
-# One for each anonymous writer. A failover outlasts the short timeouts, which gives unknown outcomes.
-WRITER_TIMEOUTS = (3, 3, 1, 0.2, 3, 0.03, 3, 3)
 RESOLVER_COUNT = 8
 
 
 class WriteRecorder:
-    def __init__(self, options: ClientOptions, stop_request: threading.Event, total_rate: int) -> None:
-        """`total_rate` includes `rwal bench`, which sends neither large commits nor short bursts."""
-        self._total_rate = total_rate
+    def __init__(self, options: ClientOptions, stop_request: threading.Event, rate: int) -> None:
+        self._rate = rate
+        self._workload = Workload()
         self._options = options
         self._stop_request = stop_request
         self._events: list[Event] = []
@@ -48,20 +45,6 @@ class WriteRecorder:
                 resolver.cancel()
         return self._events
 
-    def _draw_record_sizes(self) -> list[int]:
-        draw = self._random.random()
-        if draw >= 0.1:
-            return [self._random.randrange(120, 180)] * self._random.randrange(4, 7)
-        draw *= COMMITS_PER_SECOND / self._total_rate
-        if draw >= 1e-3:
-            return [self._random.randrange(8)] * self._random.randrange(3)
-        if draw >= 1e-4:
-            return [self._random.randrange(65_536)]
-        if draw >= 2e-5:
-            return [self._random.randrange(4)] * self._random.randrange(16_384)
-        # With the commit's first record, these are max_commit_bytes and 16 bytes more.
-        return [MIB - 16 if draw >= 5e-6 else MIB]
-
     def _submit_commit(self, writer: AsyncWriter, label: str, timeout: float) -> None:
         def record_outcome(future: asyncio.Future[Outcome]) -> None:
             submission.end_time = time.monotonic()
@@ -69,25 +52,20 @@ class WriteRecorder:
             if isinstance(submission.outcome, Unknown):
                 self._unknown_commits.put_nowait((submission.digest, submission.outcome.commit_id))
 
-        unique_record = b"%016d" % len(self._events)
-        records = [unique_record, *map(self._random.randbytes, self._draw_record_sizes())]
+        records = self._workload.generate_commit()
         submission = Submission(label, compute_digest(records), time.monotonic(), timeout)
         self._events.append(submission)
         writer.submit_commit(records, timeout).add_done_callback(record_outcome)
 
     async def _run_anonymous_writers(self, writers: list[AsyncWriter]) -> None:
-        """Arrivals are Poisson. Each writer has half the rate of the previous one."""
-        weights = [0.5 ** index for index in range(len(writers))]
+        labels = [f"anonymous-{index}" for index in range(len(writers))]
         start_time = time.monotonic()
-        arrival_seconds = 0.0
-        while not self._stop_request.is_set():
-            rate = COMMITS_PER_SECOND * (2 if arrival_seconds % 10 >= 9.5 else 1)
-            if arrival_seconds % 1 < 0.005:
-                rate += self._total_rate
-            arrival_seconds += self._random.expovariate(rate)
-            await asyncio.sleep(start_time + arrival_seconds - time.monotonic())
-            [index] = self._random.choices(range(len(writers)), weights)
-            self._submit_commit(writers[index], f"anonymous-{index}", WRITER_TIMEOUTS[index])
+        for millisecond, writer_indexes in enumerate(self._workload.generate_arrivals(self._rate)):
+            await asyncio.sleep(start_time + millisecond / 1000 - time.monotonic())
+            if self._stop_request.is_set():
+                break
+            for index in writer_indexes:
+                self._submit_commit(writers[index], labels[index], WRITER_TIMEOUTS[index])
         for writer in writers:
             await writer.close()
 
