@@ -1,36 +1,39 @@
-import pickle
-import select
+import gc
 import subprocess
 import sys
 from contextlib import contextmanager
 
 import pytest
 
-import history_recorder
-from client_history import Read, Submission
-from deployment import TIMEOUT_SECONDS
+import read_recorder
+from client_history import Submission, parse_events
+from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from history_checker import HistoryChecker
 from node_faults import REFERENCE_PROFILE
-from rwal import Confirmed
+
+WRITE_RECORDER = [BUILD_DIRECTORY / "bin/rwal-write-recorder"]
+READ_RECORDER = ["env", f"PYTHONPATH={':'.join(sys.path)}", sys.executable, read_recorder.__file__]
+
+# With the default threshold, collections take most of the time to parse a history.
+gc.set_threshold(1_000_000)
 
 
-def start_recorder(deployment, role, rate):
-    return deployment.start_process(
-        "env", "PYTHONHASHSEED=0", f"PYTHONPATH={':'.join(sys.path)}", sys.executable,
-        history_recorder.__file__, deployment.config_path, role, str(rate),
-        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+class Recorder:
+    def __init__(self, deployment, command, argument):
+        self._history_path = deployment.directory / f"history-{argument}"
+        with self._history_path.open("w") as history_file:
+            self._process = deployment.start_process(*command, deployment.config_path, argument,
+                                                     stdin=subprocess.PIPE, stdout=history_file)
 
+    def has_read_commit(self):
+        return '["Read"' in self._history_path.read_text()
 
-def wait_for_first_read(recorder):
-    assert select.select([recorder.stdout], [], [], TIMEOUT_SECONDS)[0], f"no commit was read: {recorder.args}"
-    assert recorder.stdout.readline() == b"ready\n"
+    def request_stop(self):
+        self._process.stdin.close()
 
-
-def stop_recorder(recorder):
-    """Returns its events."""
-    output, _ = recorder.communicate(timeout=TIMEOUT_SECONDS)
-    assert recorder.returncode == 0
-    return pickle.loads(output)
+    def wait_for_history(self):
+        assert self._process.wait(TIMEOUT_SECONDS) == 0
+        return self._history_path.read_text()
 
 
 @pytest.fixture
@@ -44,18 +47,24 @@ def run_checked_load(deployment):
     def run_load(*cluster_options, rate=2000):
         deployment.start_cluster(*REFERENCE_PROFILE, *cluster_options)
         nodes = [entry["node"] for entry in deployment.get_status()["nodes"]]
-        # The writers stop first, so that each reader reaches the final end of the log.
-        recorders = [start_recorder(deployment, role, rate) for role in ("writers", *nodes, "consumer")]
-        for recorder in recorders[1:]:
-            wait_for_first_read(recorder)
+        readers = [Recorder(deployment, READ_RECORDER, role) for role in (*nodes, "consumer")]
+        writers = Recorder(deployment, WRITE_RECORDER, str(rate))
+        for reader in readers:
+            wait_until(reader.has_read_commit)
         deployment.wait_for_commits(200)
         yield
         deployment.wait_until_synchronized()
         deployment.wait_for_commits(200)
-        events = [event for recorder in recorders for event in stop_recorder(recorder)]
+        # The writers stop first, so that each reader reaches the final end of the log.
+        writers.request_stop()
+        write_history = writers.wait_for_history()
+        for reader in readers:
+            reader.request_stop()
+        events = parse_events(write_history)
+        for reader in readers:
+            events += parse_events(reader.wait_for_history())
         has_archive = any("archive_url" in option for option in cluster_options)
         assert HistoryChecker(events, has_archive).list_violations()[:10] == []
-        assert any(isinstance(event, Submission) and isinstance(event.outcome, Confirmed) for event in events)
-        assert any(isinstance(event, Read) for event in events)
+        assert any(isinstance(event, Submission) and isinstance(event.outcome, int) for event in events)
 
     return run_load

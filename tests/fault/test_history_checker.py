@@ -4,24 +4,20 @@ import pytest
 
 from client_history import Checkpoint, EndQuery, Read, Resolution, Submission, TrimmedRead, Violation
 from history_checker import HistoryChecker
-from rwal import Confirmed, Refused, Unknown
-
-REFUSED = Refused("overloaded", "")
-UNKNOWN = Unknown("commit-id", "outcome_unknown", "")
 
 
-def list_violated_rules(*events, log=(10, 20), first_outcome=Confirmed(1), has_archive=False, **changes):
+def list_violated_rules(*events, log=(10, 20), first_outcome=1, has_archive=False, **changes):
     """The history has the digests 10 and 20, submitted at time 1. `changes` apply to the second commit."""
     first = Submission("engine", 10, start_time=1, timeout=3, end_time=2, outcome=first_outcome)
-    second = Submission(**{**vars(first), "digest": 20, "outcome": Confirmed(2), **changes})
+    second = Submission(**{**vars(first), "digest": 20, "outcome": 2, **changes})
     checker = HistoryChecker([first, second, Read(1, list(log), end_time=5), *events], has_archive)
     return sorted({violation.rule for violation in checker.list_violations()})
 
 
 @pytest.mark.parametrize("events, changes", [
     ([Read(2, [20], 6), EndQuery(0, 0, 0.5, "engine"), EndQuery(1, 1.5, 3), EndQuery(2, 3, 4, "next")], {}),
-    ([], dict(outcome=REFUSED, log=[10], end_time=9)),
-    ([Resolution(20, 3, Confirmed(2))], dict(outcome=UNKNOWN)),
+    ([], dict(outcome="refused", log=[10], end_time=9)),
+    ([Resolution(20, 3, 2)], dict(outcome="unknown")),
     ([Checkpoint(1, 6), TrimmedRead(1, 7)], {}),
 ])
 def test_accepts_valid_history(events, changes):
@@ -30,26 +26,25 @@ def test_accepts_valid_history(events, changes):
 
 INVALID_HISTORIES = {
     "lost": ("lost", [], dict(log=[10])),
-    "lost after its resolution": ("lost", [Resolution(20, 3, Confirmed(2))], dict(outcome=UNKNOWN, log=[10])),
-    "lsn confirmed twice": ("lost", [], dict(outcome=Confirmed(1))),
+    "lost after its resolution": ("lost", [Resolution(20, 3, 2)], dict(outcome="unknown", log=[10])),
+    "lsn confirmed twice": ("lost", [], dict(outcome=1)),
     "end beyond the log": ("lost", [EndQuery(3, 3, 4)], {}),
-    "duplicated": ("duplicated", [], dict(log=[10, 20, 20], outcome=Confirmed(3))),
-    "reordered within a writer": (
-        "reordered", [], dict(log=[20, 10], first_outcome=Confirmed(2), outcome=Confirmed(1))),
+    "duplicated": ("duplicated", [], dict(log=[10, 20, 20], outcome=3)),
+    "reordered within a writer": ("reordered", [], dict(log=[20, 10], first_outcome=2, outcome=1)),
     "reordered in real time": (
-        "reordered", [], dict(log=[20, 10], first_outcome=Confirmed(2), outcome=Confirmed(1), writer="other",
+        "reordered", [], dict(log=[20, 10], first_outcome=2, outcome=1, writer="other",
                               start_time=3, end_time=4)),
     "late": ("late_outcome", [], dict(end_time=9.1)),
-    "refused yet present": ("refused_yet_present", [], dict(outcome=REFUSED)),
-    "resolved as refused": ("refused_yet_present", [Resolution(20, 3, REFUSED)], dict(outcome=UNKNOWN)),
+    "refused yet present": ("refused_yet_present", [], dict(outcome="refused")),
+    "resolved as refused": ("refused_yet_present", [Resolution(20, 3, "refused")], dict(outcome="unknown")),
     "diverging readers": ("readers_disagree", [Read(2, [21], 6)], {}),
     "gap between reads": ("readers_disagree", [Read(4, [40], 6)], {}),
     "foreign commit": ("never_submitted", [], dict(log=[10, 20, 30])),
     "no outcome": ("outcome_count", [], dict(outcome=None)),
-    "no resolution": ("unresolved", [], dict(outcome=UNKNOWN)),
+    "no resolution": ("unresolved", [], dict(outcome="unknown")),
     "stale end": ("stale_end", [EndQuery(1, 3, 4)], {}),
     "missing predecessor": ("missing_predecessor", [EndQuery(0, 0, 0.5, "engine")],
-                            dict(log=[20], first_outcome=REFUSED, outcome=Confirmed(1))),
+                            dict(log=[20], first_outcome="refused", outcome=1)),
     "commit after the fence": ("late_commit", [EndQuery(0, 0, 0.5, "engine"), EndQuery(1, 1, 2, "next")], {}),
     "trimmed above the checkpoint": ("trimmed_early", [Checkpoint(1, 6), TrimmedRead(2, 7)], {}),
     "trimmed before the checkpoint": ("trimmed_early", [TrimmedRead(1, 6), Checkpoint(1, 7)], {}),

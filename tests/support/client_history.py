@@ -1,13 +1,22 @@
-"""The events that history_recorder.py records. Times are `time.monotonic()`, which all processes share."""
+"""The events that the recorders print. Times are `time.monotonic()`, which all processes share.
 
+Each event is one line with a JSON array of its class name and its fields.
+"""
+
+import json
+import os
+import sys
+import zlib
 from dataclasses import dataclass
+from typing import Literal, get_args
 
-from rwal import Outcome
+# The outcome of a confirmed commit is its lsn.
+Outcome = int | Literal["refused", "unknown"]
 
 
 def compute_digest(records: list[bytes]) -> int:
-    """Processes agree on the result only if they have the same PYTHONHASHSEED."""
-    return hash(tuple(records))
+    """The first record of a recorded commit is its index, so digests are unique."""
+    return int.from_bytes(records[0][:4], "little") << 32 | zlib.crc32(b"|".join(records))
 
 
 @dataclass
@@ -71,3 +80,14 @@ class Violation:
 
 
 Event = Submission | Resolution | EndQuery | Read | TrimmedRead | Checkpoint | Violation
+EVENT_TYPES = {event_type.__name__: event_type for event_type in get_args(Event)}
+
+
+def print_event(event: Event) -> None:
+    """Unbuffered and thread-safe."""
+    os.write(sys.stdout.fileno(), json.dumps([type(event).__name__, *vars(event).values()]).encode() + b"\n")
+
+
+def parse_events(text: str) -> list[Event]:
+    rows = json.loads(f"[{','.join(text.splitlines())}]")
+    return [EVENT_TYPES[name](*fields) for name, *fields in rows]

@@ -6,11 +6,10 @@ Digests identify commits, so an altered commit is reported as `lost` and `never_
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
-from typing import TypeVar
+from itertools import chain, pairwise
+from typing import Any, TypeVar
 
 from client_history import Checkpoint, EndQuery, Event, Read, Resolution, Submission, TrimmedRead, Violation
-from rwal import Confirmed, Refused, Unknown
 
 # Allows for a machine that runs other tests.
 TIMEOUT_TOLERANCE_SECONDS = 5
@@ -20,7 +19,9 @@ EventType = TypeVar("EventType")
 
 class HistoryChecker:
     def __init__(self, events: Sequence[Event], has_archive: bool = False):
-        self._events = events
+        self._events_by_type: dict[type, list[Any]] = defaultdict(list)
+        for event in events:
+            self._events_by_type[type(event)].append(event)
         self._has_archive = has_archive
         self._log: list[int] = []  # The digest of each lsn, at index lsn - 1.
         for read in sorted(self._select_events(Read), key=lambda read: read.first_lsn):
@@ -34,21 +35,19 @@ class HistoryChecker:
                 *self._check_writers(), *self._check_end_queries(), *self._check_reads()]
 
     def _select_events(self, event_type: type[EventType]) -> list[EventType]:
-        return [event for event in self._events if isinstance(event, event_type)]
+        return self._events_by_type[event_type]
 
     def _compute_observation_times(self) -> list[float]:
         """Returns, at the index of each lsn, when a client first learned of that lsn or a higher one."""
+        observations = chain(
+            ((read.first_lsn + len(read.digests) - 1, read.end_time) for read in self._select_events(Read)),
+            ((query.lsn, query.end_time) for query in self._select_events(EndQuery)),
+            ((submission.outcome, submission.end_time) for submission in self._select_events(Submission)),
+            ((resolution.outcome, resolution.end_time) for resolution in self._select_events(Resolution)))
         times = [math.inf] * (len(self._log) + 2)
-        for event in self._events:
-            match event:
-                case Read(first_lsn, digests):
-                    lsn = first_lsn + len(digests) - 1
-                case EndQuery(lsn) | Submission(outcome=Confirmed(lsn)) | Resolution(outcome=Confirmed(lsn)):
-                    pass
-                case _:
-                    continue
-            if lsn <= len(self._log):
-                times[lsn] = min(times[lsn], event.end_time)
+        for lsn, end_time in observations:
+            if isinstance(lsn, int) and lsn <= len(self._log):
+                times[lsn] = min(times[lsn], end_time)
         for lsn in reversed(range(len(self._log))):
             times[lsn] = min(times[lsn], times[lsn + 1])
         return times
@@ -69,15 +68,15 @@ class HistoryChecker:
                 yield Violation("late_outcome", submission)
             if lsn and self._observation_times[lsn] < submission.start_time:
                 yield Violation("reordered", submission)
-            match resolutions.get(submission.digest, submission.outcome):
-                case None:
-                    yield Violation("outcome_count", submission)
-                case Confirmed(confirmed_lsn) if confirmed_lsn != lsn:
-                    yield Violation("lost", submission)
-                case Refused() if lsn:
-                    yield Violation("refused_yet_present", submission)
-                case Unknown() if submission.digest not in resolutions:
-                    yield Violation("unresolved", submission)
+            outcome = resolutions.get(submission.digest, submission.outcome)
+            if outcome is None:
+                yield Violation("outcome_count", submission)
+            elif isinstance(outcome, int) and outcome != lsn:
+                yield Violation("lost", submission)
+            elif outcome == "refused" and lsn:
+                yield Violation("refused_yet_present", submission)
+            elif outcome == "unknown" and submission.digest not in resolutions:
+                yield Violation("unresolved", submission)
 
     def _check_writers(self) -> Iterator[Violation]:
         lsns_by_writer = defaultdict(list)
