@@ -127,13 +127,15 @@ void Sequencer::run_deferred_actions() {
   }
 }
 
-uint64_t Sequencer::get_admissible_bytes(bool is_light_writer) const {
-  if (!shipper_->has_standby_stream()) return 0;
-  const uint64_t reserve_bytes =
-      is_light_writer ? std::min(window_.get_bytes(), kMaxLightWriterReserveBytes) : 0;
-  return std::min(
-      subtract_saturating(window_.get_bytes() + reserve_bytes, log_.get_uncommitted_bytes()),
-      subtract_saturating(estimate_member_space(), retention_.get_required_space(SpaceClass::kCommit)) / 2);
+AdmissionLimits Sequencer::get_admission_limits() const {
+  if (!shipper_->has_standby_stream()) return {};
+  const uint64_t space_bytes =
+      subtract_saturating(estimate_member_space(), retention_.get_required_space(SpaceClass::kCommit)) / 2;
+  const auto compute_limit = [&](uint64_t window_bytes) {
+    return std::min(subtract_saturating(window_bytes, log_.get_uncommitted_bytes()), space_bytes);
+  };
+  const uint64_t reserve_bytes = std::min(window_.get_bytes(), kMaxLightWriterReserveBytes);
+  return {compute_limit(window_.get_bytes()), compute_limit(window_.get_bytes() + reserve_bytes)};
 }
 
 Result<void> Sequencer::check_log_space(SpaceClass space_class) const {

@@ -8,6 +8,12 @@
 
 namespace rwal {
 
+struct AdmissionLimits {
+  uint64_t max_bytes = 0;
+  /// Light writers may exceed the window, so that they do not first wait for it to drain.
+  uint64_t max_light_bytes = 0;
+};
+
 /// Orders the primary's commits and control records into batches. Decisions use the tail state, which
 /// includes uncommitted entries, so their answers are deferred until those entries are committed.
 class Sequencer {
@@ -37,8 +43,7 @@ class Sequencer {
   void run_deferred_actions();
 
   /// Returns the bytes of commits that the admission window and the members' free space allow now.
-  /// Light writers may exceed the window, so that they do not first wait for it to drain.
-  [[nodiscard]] uint64_t get_admissible_bytes(bool is_light_writer) const;
+  [[nodiscard]] AdmissionLimits get_admission_limits() const;
   /// Fails with kLogFull if entries of `space_class` do not fit until a consumer or the archive advances.
   [[nodiscard]] Result<void> check_log_space(SpaceClass space_class) const;
   /// Returns true if a consumer that moves from `old_lsn` to `new_lsn` passes some node's oldest segment.

@@ -84,8 +84,7 @@ void WriterService::sequence_commits() {
     }
     return;
   }
-  const uint64_t max_bytes = sequencer_.get_admissible_bytes(/*is_light_writer=*/false);
-  const uint64_t max_light_bytes = sequencer_.get_admissible_bytes(/*is_light_writer=*/true);
+  const auto [max_bytes, max_light_bytes] = sequencer_.get_admission_limits();
   for (uint64_t byte_count = 0;
        !intake_.empty() && byte_count < (intake_.has_light_writer() ? max_light_bytes : max_bytes);) {
     QueuedCommits queued = intake_.pop();
