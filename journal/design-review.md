@@ -25,7 +25,18 @@ confirmation. With 750-byte commits and a 3 s timeout, on a busy machine:
 | 8,000 lines, two nodes down, one run | All refused, in 3.1 s | All refused, in 4.6 s |
 | 25,000 lines, no cap, three runs | 0.22-0.26 s | 0.22-0.26 s |
 
-Behind another writer's backlog of several seconds, the window was suspended and only 427 of 8,000 lines were confirmed.
+Behind another writer's backlog of several seconds, the window was suspended and only 427 of 8,000 lines were confirmed. A stricter
+suspension was not enough: a window predicts the rate, so lines still expired whenever the rate fell. Submitting refused lines again was
+rejected, because later lines may already be in the log. Now each confirmation extends the deadlines of the writer's buffered commits
+(`progress_timeout`). The window is at most 4 MiB, because one flush can take all of it. Lines of 1,000 bytes, one run each:
+
+| All disks at | Lines | Unconfirmed before | After |
+|---|---|---|---|
+| 2 MB/s, beside `rwal bench --rate 20000` | 8,000 | 7,986 | 0 |
+| 8 MB/s, from two thirds of the file | 72,000 | 1,691 | 0 |
+| 2 MB/s, from two thirds of the file | 48,000 | 15,268 | 0 |
+
+A single flush that takes longer than the timeout still expires its lines: the client cannot tell it from a stall.
 
 ## Structure
 

@@ -42,6 +42,9 @@ struct WriterOptions {
   std::string name;
   /// If true, a full client buffer refuses a commit with kOverloaded instead of blocking the caller.
   bool refuses_when_buffer_full = false;
+  /// For bulk loads, where a commit should wait for its predecessors: no buffered commit expires within this
+  /// time, at most 24 h, after the writer's last confirmation.
+  Timeout progress_timeout{};
 };
 
 /// Runs on a network thread, or on the submitting thread for an immediate refusal. Must not block: it may

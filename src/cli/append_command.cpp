@@ -11,6 +11,7 @@ namespace rwal {
 namespace {
 
 constexpr Duration kReconnectInterval = std::chrono::seconds(1);
+constexpr uint64_t kMaxBufferedBytes = 16 * kMiB;
 
 class AppendCommand : public Command {
  public:
@@ -40,10 +41,10 @@ class AppendCommand : public Command {
  private:
   [[nodiscard]] Result<Writer> open_writer() const {
     RWAL_ASSIGN_OR_RETURN(ClientOptions options, connection_.get_client_options());
-    options.max_buffered_bytes = ReadAheadWindow::kMaxBytes;
+    options.max_buffered_bytes = kMaxBufferedBytes;
     RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options, connection_.get_timeout()));
     // An anonymous writer finishes opening within the timeout of its first commit.
-    return client.open_writer({.name = writer_name_},
+    return client.open_writer({.name = writer_name_, .progress_timeout = connection_.get_timeout()},
                               writer_name_.empty() ? Timeout{} : connection_.get_timeout());
   }
 

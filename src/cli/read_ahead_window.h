@@ -7,12 +7,12 @@
 
 namespace rwal {
 
-/// Limits the input that has no outcome to what the log confirms in about a quarter of `timeout`. A commit's
-/// timeout starts when its line is submitted, so more would expire in the client's buffer. Thread-safe.
+/// Limits the input that has no outcome to what the log confirms in about a quarter of `timeout`. One flush
+/// can take all of it, and nothing is confirmed until that flush ends. Thread-safe.
 class ReadAheadWindow {
  public:
   static constexpr uint64_t kMinBytes = 64 * kKiB;
-  static constexpr uint64_t kMaxBytes = 16 * kMiB;
+  static constexpr uint64_t kMaxBytes = 4 * kMiB;
 
   explicit ReadAheadWindow(Duration timeout) : timeout_(timeout) {}
 

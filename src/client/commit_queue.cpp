@@ -60,7 +60,7 @@ std::optional<SubmitCommits> CommitQueue::take_frame(TimePoint now, uint64_t win
   return SubmitCommits{.generation = last_id_.generation,
                        .first_sequence = first_sequence,
                        .released_sequence = released_sequence_,
-                       .timeout = deadline - now,
+                       .timeout = std::max(deadline, min_deadline_) - now,
                        .commits = {std::move(block), {begin, end}}};
 }
 
@@ -139,6 +139,7 @@ uint64_t CommitQueue::get_first_unsent_index() const {
 }
 
 bool CommitQueue::has_time_for_answer(const PendingCommit& commit, TimePoint now) const {
+  if (now < min_deadline_) return true;
   // A commit in the first half of its timeout is always sent, so a stale estimate cannot stop the writer.
   const Duration queue_time = std::max(now - commit.submit_time, Duration{});
   return commit.deadline - now > std::min(queue_time, 2 * answer_latency_ + queue_time / 16);

@@ -35,6 +35,8 @@ class CommitQueue {
   void requeue_commits(uint64_t first_sequence);
   /// Refuses the unsent commits whose submission index is below `end_index`.
   void refuse_unsent(uint64_t end_index, const Error& reason);
+  /// No commit expires before `min_deadline`, or is refused for lack of time.
+  void extend_deadlines(TimePoint min_deadline) { min_deadline_ = min_deadline; }
   /// Ends the commits whose deadline has expired. `get_cause` gives the reason.
   void expire_commits(TimePoint now, const std::function<Error()>& get_cause);
 
@@ -55,7 +57,9 @@ class CommitQueue {
   [[nodiscard]] uint64_t get_buffered_bytes() const { return added_bytes_ - finished_bytes_; }
   /// Returns the total size of all commits that have had an outcome.
   [[nodiscard]] uint64_t get_finished_bytes() const { return finished_bytes_; }
-  [[nodiscard]] TimePoint get_expiry_time() const { return empty() ? TimePoint::max() : expiry_time_; }
+  [[nodiscard]] TimePoint get_expiry_time() const {
+    return empty() ? TimePoint::max() : std::max(expiry_time_, min_deadline_);
+  }
 
  private:
   using Commits =
@@ -87,6 +91,7 @@ class CommitQueue {
   Duration answer_latency_{};  ///< A maximum that decays with each answer.
 
   TimePoint expiry_time_ = TimePoint::max();  ///< When `expire_commits` next searches.
+  TimePoint min_deadline_;
   TimePoint latest_deadline_;
   /// No deadline precedes that of an earlier commit by more than this, which bounds the search.
   Duration max_deadline_inversion_{};

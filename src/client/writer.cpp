@@ -10,7 +10,7 @@ class Writer::Impl final : public ClientThread::SubmissionSource {
   Impl(std::shared_ptr<Client::Impl> client, WriterOptions options)
       : client_(std::move(client)), thread_(client_->select_thread()), options_(std::move(options)) {
     thread_.post_task([this](ClientCore& core) {
-      session_ = std::make_unique<WriterSession>(core, options_.name);
+      session_ = std::make_unique<WriterSession>(core, options_.name, options_.progress_timeout);
       session_->set_observer([this] { handle_progress(); });
     });
   }

@@ -6,13 +6,15 @@ namespace {
 constexpr RetryPolicy kWriterPolicy{.max_backoff = std::chrono::milliseconds(250),
                                     .silence_timeout = std::chrono::seconds(1)};
 constexpr Duration kRefusedOpenRetryInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxProgressTimeout = std::chrono::hours(24);
 
 }  // namespace
 
-WriterSession::WriterSession(ClientCore& core, std::string name)
+WriterSession::WriterSession(ClientCore& core, std::string name, Duration progress_timeout)
     : Session(core, kWriterPolicy),
       core_(core),
       name_(std::move(name)),
+      progress_timeout_(std::min(progress_timeout, kMaxProgressTimeout)),
       open_token_(core.generate_random()),
       queue_(!name_.empty()) {}
 
@@ -90,7 +92,7 @@ TimePoint WriterSession::advance() {
 void WriterSession::handle_opened(const WriterOpened& opened) {
   if (opened.previous) {
     queue_.requeue_commits(opened.previous->last_sequence + 1);
-    queue_.confirm_commits(opened.previous->runs);
+    confirm_commits(opened.previous->runs);
   }
   queue_.abandon_commits(std::numeric_limits<uint64_t>::max());
   forget_generation();
@@ -113,7 +115,7 @@ void WriterSession::handle_confirmed(const CommitsConfirmed& confirmed) {
   if (confirmed.generation != queue_.get_generation()) return;
   window_bytes_ = confirmed.window_bytes;
   core_.record_commit_latency(queue_.sample_latency(get_time()));
-  queue_.confirm_commits(confirmed.runs);
+  confirm_commits(confirmed.runs);
 }
 
 void WriterSession::handle_refused(const CommitsRefused& refused) {
@@ -142,6 +144,14 @@ void WriterSession::enqueue_chunk() {
   std::vector<PendingCommit> commits;
   chunk_.take_commits(commits);
   submit_encoded_commits(commits);
+}
+
+void WriterSession::confirm_commits(std::span<const SequenceRun> runs) {
+  const uint64_t finished_bytes = queue_.get_finished_bytes();
+  queue_.confirm_commits(runs);
+  // A reopening can repeat earlier confirmations.
+  if (progress_timeout_ > Duration{} && queue_.get_finished_bytes() > finished_bytes)
+    queue_.extend_deadlines(get_time() + progress_timeout_);
 }
 
 void WriterSession::expire_calls() {

@@ -12,7 +12,8 @@ class WriterSession final : public Session {
   using OpenCallback = std::function<void(Result<Lsn>)>;
 
   /// `name` is empty for an anonymous writer. The session connects at the first commit or `open`.
-  WriterSession(ClientCore& core, std::string name);
+  /// See `WriterOptions` for `progress_timeout`.
+  WriterSession(ClientCore& core, std::string name, Duration progress_timeout = {});
   /// Lets the log forget the generation if all its outcomes are known. Calls no callback.
   ~WriterSession() override;
 
@@ -51,6 +52,7 @@ class WriterSession final : public Session {
   void handle_ended(const Error& reason);
 
   void enqueue_chunk();
+  void confirm_commits(std::span<const SequenceRun> runs);
   void expire_calls();
   void send_open();
   /// Refuses the commits and the `open` call that preceded the last `OpenWriter`.
@@ -62,6 +64,7 @@ class WriterSession final : public Session {
 
   ClientCore& core_;
   std::string name_;
+  Duration progress_timeout_;
   uint64_t open_token_;
   CommitChunk chunk_;
   CommitQueue queue_;

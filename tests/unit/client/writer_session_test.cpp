@@ -13,7 +13,8 @@ constexpr uint64_t kWriterId = 9;
 
 class WriterSessionTest : public SessionFixture {
  public:
-  explicit WriterSessionTest(std::string name = {}) : writer(core, std::move(name)) {}
+  explicit WriterSessionTest(std::string name = {}, Duration progress_timeout = {})
+      : writer(core, std::move(name), progress_timeout) {}
 
   void submit_commit(const std::string& record, Duration timeout = 3s) {
     writer.submit_commit(std::array{Record(record)}, now + timeout, [this, record](const Outcome& outcome) {
@@ -70,6 +71,29 @@ class NamedWriterSessionTest : public WriterSessionTest {
  public:
   NamedWriterSessionTest() : WriterSessionTest("engine") {}
 };
+
+class BulkWriterSessionTest : public WriterSessionTest {
+ public:
+  BulkWriterSessionTest() : WriterSessionTest({}, /*progress_timeout=*/500ms) {}
+};
+
+TEST_F(BulkWriterSessionTest, ExpiresCommitsOnlyAfterProgressTimeoutWithoutNewConfirmation) {
+  open_and_submit("", /*window_bytes=*/1);
+  for (const char* record : {"a", "b", "c", "d"}) submit_commit(record, 500ms);
+  for (uint64_t sequence = 1; sequence <= 2; ++sequence) {
+    advance_time(400ms);
+    messages.clear();
+    deliver_message(CommitsConfirmed{1, {{sequence, 1, Lsn{sequence}}}, 1});
+    EXPECT_EQ(take_message<SubmitCommits>().timeout, 500ms);
+  }
+  advance_time(400ms);
+  deliver_message(CommitsRefused{1, 3, {ErrorCode::kOverloaded}});
+  deliver_message(WriterOpened{kWriterId, 2, Lsn{2}, ClosedGeneration{2, {{2, 1, Lsn{2}}}}, 1});
+  EXPECT_THAT(outcomes, ElementsAre("a lsn=1", "b lsn=2"));
+  advance_time(100ms);
+  EXPECT_THAT(outcomes,
+              ElementsAre("a lsn=1", "b lsn=2", testing::StartsWith("c outcome_unknown"), "d overloaded"));
+}
 
 TEST_F(WriterSessionTest, SendsQueuedCommitsInOneFrame) {
   submit_commit("a");
