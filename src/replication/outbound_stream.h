@@ -52,6 +52,7 @@ class OutboundStream {
   BatchIndex sent_trim_index_;
   uint64_t sent_barrier_ = 0;
   TimePoint send_time_;
+  TimePoint ack_time_;
   TimePoint progress_time_;
   TimePoint read_retry_time_;
   std::optional<TimePoint> reseed_time_;
