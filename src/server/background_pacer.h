@@ -30,8 +30,8 @@ class BackgroundPacer {
     return idle_update_count_ % kIdleStepCount == 0 ? kIdleStepCount : 0;
   }
 
-  /// Thread-safe.
-  [[nodiscard]] bool is_under_load() const { return commit_load_ > 0; }
+  /// Returns the append rate of a member under load, otherwise 0. Thread-safe.
+  [[nodiscard]] double get_commit_load() const { return commit_load_; }
 
   /// Returns the shortest time that a transfer of `byte_count` may take. The resulting rate exceeds the
   /// append rate, so catch-up and archiving finish at any load. Thread-safe.

@@ -1,18 +1,11 @@
 #include "server/maintenance_thread.h"
 
+#include "storage/prewrite_policy.h"
+
 namespace rwal {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-constexpr uint64_t kIdlePrewriteBytes = 4 * kMiB;
-/// Under load a flush can wait behind one step. Smaller steps could not keep up with peak traffic.
-constexpr uint64_t kLoadedPrewriteBytes = 512 * kKiB;
-
-/// Commits use only prewritten space, so this exceeds the reserved space plus the batches in flight.
-uint64_t get_prewrite_target_bytes(const StorageState& state) {
-  return std::min(state.capacity_bytes / 8, 256 * kMiB) + 2 * state.segment_bytes;
-}
 
 }  // namespace
 
@@ -60,13 +53,10 @@ void MaintenanceThread::scrub_if_due(uint64_t step_count) {
 }
 
 bool MaintenanceThread::prewrite_if_due() {
-  const bool is_under_load = pacer_.is_under_load();
   const StorageState state = store_.get_state();
-  if (Clock::now() < prewrite_retry_time_ ||
-      (is_under_load && state.get_writable_bytes() >= get_prewrite_target_bytes(state)))
-    return false;
-  const Result<bool> has_written =
-      store_.prepare_step(is_under_load ? kLoadedPrewriteBytes : kIdlePrewriteBytes);
+  const uint64_t step_bytes = get_prewrite_step_bytes(state, pacer_.get_commit_load());
+  if (step_bytes == 0 || Clock::now() < prewrite_retry_time_) return false;
+  const Result<bool> has_written = store_.prepare_step(step_bytes);
   if (!has_written)
     logger_.exit_process(EXIT_FAILURE, "cannot prewrite a segment: " + has_written.error().message);
   if (!*has_written && state.is_file_system_full) prewrite_retry_time_ = Clock::now() + kNoSpaceRetryInterval;

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "storage/file_access.h"
+#include "storage/prewrite_policy.h"
 
 namespace rwal {
 namespace {
@@ -89,7 +90,7 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   store->tail_damage_ = log.tail_damage;
   // Two segments exceed the space that a node reserves, so it can take commits as soon as it starts.
   for (bool has_progress = true; has_progress && store->pool_.list_ready_files().size() < 2;) {
-    RWAL_ASSIGN_OR_RETURN(has_progress, store->prepare_step(4 * kMiB));
+    RWAL_ASSIGN_OR_RETURN(has_progress, store->prepare_step(kMaxPrewriteStepBytes));
   }
   return store;
 }

@@ -1,6 +1,7 @@
 #include "storage/segment_pool.h"
 
 #include "storage/file_access.h"
+#include "storage/prewrite_policy.h"
 
 namespace rwal {
 namespace {
@@ -22,7 +23,7 @@ Result<SegmentPool::Entry> SegmentPool::find_file() {
     if (const std::lock_guard lock(mutex_); !ready_.empty()) return ready_.front();
     if (!has_progress)
       return make_error(ErrorCode::kNoSpace, "no space for a segment of segment_bytes={}", segment_bytes_);
-    RWAL_ASSIGN_OR_RETURN(has_progress, prepare_step(4 * kMiB));
+    RWAL_ASSIGN_OR_RETURN(has_progress, prepare_step(kMaxPrewriteStepBytes));
   }
 }
 
