@@ -71,6 +71,12 @@ void damage_disk(Target target, void (SimulatedDisk::*damage)()) {
   (target.host.get_disk().*damage)();
 }
 
+/// Deleting files that a node holds open frees no space.
+void delete_segments_of_full_disk(Target target) {
+  damage_disk(target, &SimulatedDisk::delete_all_segments);
+  target.host.get_disk().fill_for(4 * target.duration);
+}
+
 void replace_disk(Target target, void (SimulatedDisk::*replace)()) {
   target.host.cut_power(target.duration);
   damage_disk(target, replace);
@@ -118,6 +124,7 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"fault.bit_flip", [](Target target) { damage_disk(target, &SimulatedDisk::flip_bit); }, true},
     {"fault.deleted_segment", [](Target target) { damage_disk(target, &SimulatedDisk::delete_segment); },
      true},
+    {"fault.deleted_segments_of_full_disk", delete_segments_of_full_disk, true},
     {"fault.old_disk", [](Target target) { replace_disk(target, &SimulatedDisk::restore_image); }, true},
     kRevertedTruncation,
     {"fault.empty_disk", [](Target target) { replace_disk(target, &SimulatedDisk::erase_files); }, true},

@@ -34,18 +34,23 @@ void SimulatedDisk::flip_bit() {
 }
 
 void SimulatedDisk::delete_segment() {
-  const std::optional<std::string> name = draw_file_name("segment-");
-  if (!name) return;
-  files_.delete_file(*name);
-  deleted_name_ = name;
-  world_.trace("deleted file={}", *name);
-  condition_ = Condition::kDamaged;
+  if (const auto name = draw_file_name("segment-")) delete_file(*name);
+}
+
+void SimulatedDisk::delete_all_segments() {
+  for (const std::string& name : list_files("segment-")) delete_file(name);
 }
 
 bool SimulatedDisk::has_deleted_file() {
-  const std::vector<std::string> names = files_.list_files().value();
-  if (std::find(names.begin(), names.end(), deleted_name_) != names.end()) deleted_name_.reset();
-  return deleted_name_.has_value();
+  for (const std::string& name : list_files("")) deleted_names_.erase(name);
+  return !deleted_names_.empty();
+}
+
+void SimulatedDisk::delete_file(const std::string& name) {
+  files_.delete_file(name);
+  deleted_names_.insert(name);
+  world_.trace("deleted file={}", name);
+  condition_ = Condition::kDamaged;
 }
 
 void SimulatedDisk::replace_files(const MemoryFileSystem::Image& image) {
@@ -53,9 +58,14 @@ void SimulatedDisk::replace_files(const MemoryFileSystem::Image& image) {
   condition_ = Condition::kDamaged;
 }
 
-std::optional<std::string> SimulatedDisk::draw_file_name(std::string_view prefix) {
+std::vector<std::string> SimulatedDisk::list_files(std::string_view prefix) {
   std::vector<std::string> names = files_.list_files().value();
   std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+  return names;
+}
+
+std::optional<std::string> SimulatedDisk::draw_file_name(std::string_view prefix) {
+  const std::vector<std::string> names = list_files(prefix);
   if (names.empty()) return std::nullopt;
   return names[world_.random.draw_index(names.size())];
 }

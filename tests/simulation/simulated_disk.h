@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "simulation/world.h"
 #include "support/memory_file_system.h"
 
@@ -28,6 +30,7 @@ class SimulatedDisk {
   // Faults that lose durable data.
   void flip_bit();
   void delete_segment();
+  void delete_all_segments();
   void save_image() { image_ = files_.save_image(); }
   void restore_image() { replace_files(image_); }
   void erase_files() { replace_files({}); }
@@ -42,13 +45,15 @@ class SimulatedDisk {
  private:
   enum class Condition : uint8_t { kNeverDamaged, kDamaged, kRestored };
 
+  void delete_file(const std::string& name);
   void replace_files(const MemoryFileSystem::Image& image);
+  std::vector<std::string> list_files(std::string_view prefix);
   std::optional<std::string> draw_file_name(std::string_view prefix);
 
   World& world_;
   MemoryFileSystem files_;
   MemoryFileSystem::Image image_;
-  std::optional<std::string> deleted_name_;
+  std::set<std::string> deleted_names_;
   TimePoint stall_end_;
   TimePoint slowdown_end_;
   Condition condition_ = Condition::kNeverDamaged;

@@ -102,6 +102,8 @@ std::vector<std::string> list_missing_events(const Counters& counters) {
                                  "resolution.expired",
                                  "resolution.refused",
                                  "store.failure",
+                                 "store.no_space_at_start",
+                                 "store.no_space_retry",
                                  "store.read",
                                  "store.recycling",
                                  "store.repair",

@@ -1,8 +1,16 @@
 #include "simulation/storage_driver.h"
 
 #include "simulation/describe.h"
+#include "storage/prewrite_policy.h"
 
 namespace rwal::simulation {
+namespace {
+
+/// Simulated commits are sparse, so each append, and the start of a process, counts as this much peak load.
+constexpr Duration kLoadDuration = 2s;
+constexpr double kPeakLoad = 200e6;
+
+}  // namespace
 
 LogStoreOptions draw_store_options(World& world) {
   const NodeOptions& options = world.scenario.node_options;
@@ -21,6 +29,7 @@ void StorageDriver::start_node() {
   world.log_checker.record_recovery(node_, state.durable_end, !disk_.is_damaged());
   if (store_->get_tail_damage()) world.count_event("store.tail_damage");
   owner_.node.start(world.get_time(), state, store_->get_tail_damage());
+  load_end_time_ = world.get_time() + kLoadDuration;
   run_maintenance();
 }
 
@@ -49,6 +58,7 @@ void StorageDriver::submit_command(StorageCommand command) {
   World& world = owner_.world;
   if (world.trace_sink) world.trace("{} submits {}", node_, describe(command));
   world.log_checker.record_submitted_command(node_, command);
+  if (std::holds_alternative<AppendBatch>(command)) load_end_time_ = world.get_time() + kLoadDuration;
   commands_.push_back(std::move(command));
   if (commands_.size() == 1) world.scheduler.schedule({}, [this] { schedule_commands(); });
 }
@@ -106,7 +116,11 @@ void StorageDriver::execute_commands() {
 void StorageDriver::run_maintenance() {
   if (!owner_.process.is_running()) return;
   World& world = owner_.world;
-  const Result<bool> has_prepared = store_->prepare_step(world.random.draw_magnitude(16 * kKiB, 256 * kKiB));
+  const double commit_load = world.get_time() < load_end_time_ && world.random.draw_bool(0.9) ? kPeakLoad : 0;
+  // A server's step would exceed a simulated segment.
+  const uint64_t step_bytes = std::min(get_prewrite_step_bytes(store_->get_state(), commit_load),
+                                       world.random.draw_magnitude(16 * kKiB, 256 * kKiB));
+  const Result<bool> has_prepared = step_bytes > 0 ? store_->prepare_step(step_bytes) : false;
   if (!has_prepared) return fail_process(has_prepared.error());
   // Scrubbing an intact disk finds nothing and would take most of the run time.
   if (disk_.is_damaged() || world.random.draw_bool(0.1)) {
@@ -116,11 +130,8 @@ void StorageDriver::run_maintenance() {
   require(total_bytes <= world.scenario.node_options.log_budget * 105 / 100,
           "budget: node={} uses total_bytes={}", node_, total_bytes);
   report_state(0);
-  // Like a server under load, it keeps only part of the budget prewritten.
-  const bool is_prewrite_due =
-      *has_prepared && store_->get_state().get_writable_bytes() < world.scenario.node_options.log_budget / 4;
   world.scheduler.schedule(
-      disk_.draw_latency() + (is_prewrite_due ? Duration{} : world.random.draw_duration(20ms, 200ms)),
+      disk_.draw_latency() + (*has_prepared ? Duration{} : world.random.draw_duration(20ms, 200ms)),
       [this] { run_maintenance(); });
 }
 

@@ -46,6 +46,7 @@ class StorageDriver final : public StoragePort {
   Action handle_failure_;
   std::unique_ptr<LogStore> store_;
   std::vector<StorageCommand> commands_;
+  TimePoint load_end_time_;
   size_t started_count_ = 0;  ///< The prefix of `commands_` that the disk is working on.
 };
 
