@@ -45,9 +45,12 @@ std::vector<std::string> generate_payload(std::mt19937& random) {
 
 /// Equals `compute_digest` of client_history.py.
 uint64_t compute_digest(uint32_t commit_index, std::span<const Record> records) {
-  const std::string bytes = fmt::to_string(fmt::join(records, "|"));
-  return uint64_t{commit_index} << 32U |
-         crc32_gzip_refl(0, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  uint32_t crc = 0;
+  for (std::string_view separator; const Record record : records) {
+    for (const std::string_view bytes : {std::exchange(separator, "|"), record})
+      crc = crc32_gzip_refl(crc, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  }
+  return uint64_t{commit_index} << 32U | crc;
 }
 
 std::string encode_outcome(const Outcome& outcome) {
