@@ -16,6 +16,8 @@ constexpr size_t kScratchBytes = 64 * kKiB;
 // These limits bound the memory of a group, and the wait of its first event.
 constexpr size_t kMaxGroupBytes = 512 * kKiB;
 constexpr size_t kMaxGroupSockets = 32;
+/// What one read counts for, beyond its bytes.
+constexpr size_t kReadOverheadBytes = kKiB;
 /// How long a due wakeup waits for further sockets. One read can take milliseconds, for a TLS handshake.
 constexpr Duration kMaxWakeupDelay = std::chrono::milliseconds(1);
 
@@ -125,10 +127,11 @@ bool NetworkThread::drain_inbox() {
   if (!has_inbox_items_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(inbox_mutex_);
   std::swap(inbox_, drained_);
-  inbox_event_bytes_ = 0;
+  const size_t event_bytes = inbox_event_bytes_.exchange(0);
   has_inbox_items_.store(false, std::memory_order_relaxed);
   lock.unlock();
 
+  input_meter_.record_bytes(event_bytes, TimePoint::clock::now());
   move_items(drained_.events, events_);
   move_items(drained_.tasks, tasks_);
   // Nodes come before clients, because a batch or an acknowledgment delays every waiting commit.
@@ -223,8 +226,8 @@ std::shared_ptr<Connection> NetworkThread::find_socket(ConnectionId id) const {
 }
 
 void NetworkThread::read_socket(Connection& connection) {
-  group_bytes_ +=
-      connection.handle_readable(std::max(kScratchBytes, subtract_saturating(kMaxGroupBytes, group_bytes_)));
+  group_bytes_ += kReadOverheadBytes + connection.handle_readable(std::max(
+                                           kScratchBytes, subtract_saturating(kMaxGroupBytes, group_bytes_)));
 }
 
 bool NetworkThread::deliver_group() {
@@ -239,6 +242,7 @@ bool NetworkThread::deliver_group() {
       move_items(events_, options_.handler_thread->inbox_.events);
     });
   } else {
+    input_meter_.record_bytes(group_bytes_, TimePoint::clock::now());
     options_.handler(*this);
     events_.clear();
     next_event_index_ = 0;

@@ -7,9 +7,10 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/poll_policy.h"
 #include "net/adaptive_mutex.h"
 #include "net/file_descriptor.h"
-#include "net/poll_policy.h"
+#include "net/rate_meter.h"
 #include "net/transport.h"
 
 namespace rwal {
@@ -42,6 +43,8 @@ class NetworkThread final : private EventGroup {
   // The remaining methods are called on this thread.
 
   void request_wakeup(TimePoint deadline) { wakeup_time_ = std::min(wakeup_time_, deadline); }
+  /// Returns the bytes per second that all threads read for this thread's handler, with an overhead per read.
+  [[nodiscard]] double get_input_rate() const { return input_meter_.get_rate(); }
   std::span<char> get_plaintext_buffer() { return plaintext_buffer_; }
   std::span<char> get_ciphertext_buffer() { return ciphertext_buffer_; }
   void add_event(std::shared_ptr<Connection> connection, Result<Message> message);
@@ -94,6 +97,7 @@ class NetworkThread final : private EventGroup {
   std::vector<Event> events_;
   size_t next_event_index_ = 0;
   size_t group_bytes_ = 0;
+  RateMeter input_meter_;
   Inbox drained_;
   std::deque<std::shared_ptr<Connection>> writes_;
   std::deque<std::function<void()>> tasks_;

@@ -3,24 +3,31 @@
 namespace rwal {
 namespace {
 
-constexpr size_t kClientsPerThread = 16;
+constexpr size_t kClientsPerThread = 256;
+constexpr size_t kClientsPerThreadUnderLoad = 16;
+/// Keeps connections from changing threads between bursts.
+constexpr Duration kLoadRetentionTime = std::chrono::seconds(2);
 /// At these bytes per second, a connection's output takes about a fifth of a core.
 constexpr double kMinStreamRate = 300e6;
-constexpr double kMinEncryptedStreamRate = 120e6;
+/// The CPU time of a byte with TLS, relative to plaintext.
+constexpr double kTlsCostFactor = 2.5;
+
+double get_cost_factor(const TransportOptions& options) { return options.tls ? kTlsCostFactor : 1; }
 
 }  // namespace
 
 NetworkThreadPool::NetworkThreadPool(const TransportOptions& options, EventHandler handler,
                                      ConnectionTable& table)
     : NetworkThreadPool(options, table) {
-  threads_.push_back(
-      std::make_unique<NetworkThread>(NetworkThread::Options{.name = "rwal-handler",
-                                                             .poll_duration = options.poll_duration,
-                                                             .handler = std::move(handler),
-                                                             .on_round_end = [this, &table] {
-                                                               post_staged_writes();
-                                                               table.enforce_byte_limits();
-                                                             }}));
+  threads_.push_back(std::make_unique<NetworkThread>(
+      NetworkThread::Options{.name = "rwal-handler",
+                             .poll_duration = options.poll_duration,
+                             .handler = std::move(handler),
+                             .on_round_end = [this, &table] {
+                               post_staged_writes();
+                               table.enforce_byte_limits();
+                               update_load(get_handler_thread().get_input_rate(), TimePoint::clock::now());
+                             }}));
   const auto start_threads = [&](std::string_view name, size_t count, Duration poll_duration) {
     std::vector<NetworkThread*> started;
     while (started.size() < count) {
@@ -42,14 +49,25 @@ NetworkThread& NetworkThreadPool::select_owner(const ConnectionProfile& connecti
   std::span<NetworkThread* const> threads;
   if (connection.last_priority == SendPriority::kBackground) {
     threads = background_threads_;
-  } else if (connection.output_bytes_per_second > (options_.tls ? kMinEncryptedStreamRate : kMinStreamRate)) {
+  } else if (connection.output_bytes_per_second * get_cost_factor(options_) > kMinStreamRate) {
     threads = stream_threads_;
   } else if (connection.kind == ConnectionKind::kClient || connection.kind == ConnectionKind::kUnidentified) {
-    // Passing events between threads costs more than a few sockets do, so threads join as clients connect.
-    const size_t required_count = table_.get_client_count() / kClientsPerThread;
+    // Passing events between threads costs more than a few sockets or a low rate do. A TLS handshake is slow
+    // at any rate.
+    const bool is_costly = is_under_load_ || connection.kind == ConnectionKind::kUnidentified;
+    const size_t required_count =
+        table_.get_client_count() / (is_costly ? kClientsPerThreadUnderLoad : kClientsPerThread);
     threads = std::span(socket_threads_).first(std::min(required_count, socket_threads_.size()));
   }
   return threads.empty() ? get_handler_thread() : *threads[connection.id % threads.size()];
+}
+
+void NetworkThreadPool::update_load(double input_bytes_per_second, TimePoint now) {
+  if (input_bytes_per_second * get_cost_factor(options_) >= options_.min_load_bytes_per_second)
+    load_end_time_ = now + kLoadRetentionTime;
+  // An unconditional store would evict the flag from the cache of every other thread.
+  if (const bool is_under_load = now < load_end_time_; is_under_load != is_under_load_)
+    is_under_load_ = is_under_load;
 }
 
 void NetworkThreadPool::post_staged_writes() const {

@@ -26,6 +26,8 @@ class NetworkThreadPool {
 
   [[nodiscard]] NetworkThread& get_handler_thread() const { return *threads_.front(); }
   [[nodiscard]] NetworkThread& select_owner(const ConnectionProfile& connection) const;
+  /// Only on the handler's thread, which calls it after each round.
+  void update_load(double input_bytes_per_second, TimePoint now);
   void post_staged_writes() const;
   void stop_threads() const;
 
@@ -40,6 +42,8 @@ class NetworkThreadPool {
   std::vector<NetworkThread*> socket_threads_;
   std::vector<NetworkThread*> stream_threads_;
   std::vector<NetworkThread*> background_threads_;
+  std::atomic<bool> is_under_load_ = false;
+  alignas(64) TimePoint load_end_time_;
 };
 
 }  // namespace rwal

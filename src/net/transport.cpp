@@ -90,7 +90,7 @@ class TcpTransport final : public Transport {
   const TransportOptions options_;
   ConnectionTable table_;
   const std::unique_ptr<SocketOpener> opener_ = SocketOpener::create();
-  const NetworkThreadPool threads_;
+  NetworkThreadPool threads_;
   const ConnectionContext context_{options_, table_, *opener_, threads_};
   std::once_flag stop_flag_;
 

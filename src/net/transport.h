@@ -38,9 +38,11 @@ struct ClientLimits {
 
 struct TransportOptions {
   // Threads that take connections from the handler's thread.
-  size_t socket_thread_count = 0;      ///< For clients, once there are many.
+  size_t socket_thread_count = 0;      ///< For many clients, or fewer under load.
   size_t stream_thread_count = 0;      ///< For connections with a high output rate.
   size_t background_thread_count = 0;  ///< For connections with `SendPriority::kBackground`. They never poll.
+  /// Below this input rate, about 50,000 unbatched commits per second, socket threads gain only 0.1 ms.
+  double min_load_bytes_per_second = 90e6;
 
   std::optional<TlsOptions> tls;
   /// If present, the certificate of `tls` must have this subject.

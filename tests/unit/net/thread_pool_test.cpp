@@ -9,7 +9,11 @@
 namespace rwal {
 namespace {
 
+using namespace std::chrono_literals;
 using enum ConnectionKind;
+
+constexpr double kNormalInputRate = 70e6;
+constexpr double kPeakInputRate = 360e6;
 
 TransportOptions make_threaded_options() {
   return {.socket_thread_count = 2, .stream_thread_count = 1, .background_thread_count = 2};
@@ -21,6 +25,7 @@ class TestPool {
   explicit TestPool(TransportOptions options) : options_(std::move(options)) {}
 
   ConnectionTable& get_table() { return table_; }
+  void update_load(double input_rate, Duration time = {}) { pool_.update_load(input_rate, TimePoint(time)); }
 
   /// Returns the id of the last one.
   ConnectionId add_connections(size_t connection_count) {
@@ -47,7 +52,7 @@ class TestPool {
   const TransportOptions options_;
   ConnectionTable table_{options_.client_limits};
   const std::unique_ptr<SocketOpener> opener_ = SocketOpener::create();
-  const NetworkThreadPool pool_{options_, [](EventGroup&) {}, table_};
+  NetworkThreadPool pool_{options_, [](EventGroup&) {}, table_};
 };
 
 auto is_handler_thread() { return testing::ElementsAre(nullptr); }
@@ -56,8 +61,9 @@ auto has_other_threads(size_t thread_count) {
   return testing::AllOf(testing::SizeIs(thread_count), testing::Each(testing::NotNull()));
 }
 
-TEST(NetworkThreadPoolTest, UsesOneSocketThreadForEachSixteenClients) {
+TEST(NetworkThreadPoolTest, UsesOneSocketThreadForEachSixteenClientsUnderLoad) {
   TestPool pool(make_threaded_options());
+  pool.update_load(kPeakInputRate);
   pool.add_connections(15);
   EXPECT_THAT(pool.list_owners({.kind = kClient}), is_handler_thread());
   const ConnectionId last_id = pool.add_connections(1);
@@ -73,8 +79,29 @@ TEST(NetworkThreadPoolTest, UsesOneSocketThreadForEachSixteenClients) {
   EXPECT_THAT(pool.list_owners({.kind = kOutgoing}), is_handler_thread());
 }
 
+TEST(NetworkThreadPoolTest, UsesSocketThreadsUntilTwoSecondsAfterLoad) {
+  TestPool pool(make_threaded_options());
+  pool.add_connections(64);
+  pool.update_load(kNormalInputRate);
+  EXPECT_THAT(pool.list_owners({.kind = kClient}), is_handler_thread());
+  pool.update_load(kPeakInputRate, 1s);
+  pool.update_load(kNormalInputRate, 2999ms);
+  EXPECT_THAT(pool.list_owners({.kind = kClient}), has_other_threads(2));
+  pool.update_load(kNormalInputRate, 3s);
+  EXPECT_THAT(pool.list_owners({.kind = kClient}), is_handler_thread());
+}
+
+TEST(NetworkThreadPoolTest, UsesSocketThreadsWithoutLoadForHandshakesAndManyClients) {
+  TestPool pool(make_threaded_options());
+  pool.add_connections(32);
+  EXPECT_THAT(pool.list_owners({.kind = kUnidentified}), has_other_threads(2));
+  pool.add_connections(480);
+  EXPECT_THAT(pool.list_owners({.kind = kClient}), has_other_threads(2));
+}
+
 TEST(NetworkThreadPoolTest, DoesNotCountPeerAsClient) {
   TestPool pool(make_threaded_options());
+  pool.update_load(kPeakInputRate);
   ASSERT_TRUE(pool.get_table().identify_connection(pool.add_connections(16), /*is_client=*/false));
   EXPECT_THAT(pool.list_owners({.kind = kClient}), is_handler_thread());
 }
@@ -151,7 +178,11 @@ class OwnerChangeTest : public testing::Test {
         << "expected number=" << number;
   }
 
-  TestEndpoint server_{make_threaded_options()};
+  TestEndpoint server_{[] {
+    auto options = make_threaded_options();
+    options.min_load_bytes_per_second = 0;
+    return options;
+  }()};
   TestEndpoint client_;
   MessageCounts sent_counts_;
   MessageCounts received_counts_;
