@@ -59,6 +59,8 @@ CASES: dict[str, Case] = {
     "cpu": {
         "rwal": partial(measure_rwal, arguments=["--connections=8"]),
         "rwal-no-polling": partial(measure_rwal, arguments=["--connections=8", "--set=poll_duration=0s"]),
+        "rwal-least-cpu": partial(measure_rwal, arguments=[
+            "--connections=8", "--set=poll_duration=0s", "--coalescing-interval=3ms"]),
         "valkey": partial(measure_peer, peer="valkey"),
     },
     "tls": {"rwal": partial(measure_rwal, arguments=[WARMUP, "--tls"])},

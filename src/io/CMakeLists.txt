@@ -1,1 +1,2 @@
-rwal_add_library(io PUBLIC rwal_format)
+find_library(AIO_LIBRARY aio REQUIRED)
+rwal_add_library(io PUBLIC rwal_format PRIVATE ${AIO_LIBRARY})

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/error.h"
 
 namespace rwal {
@@ -27,6 +28,15 @@ inline uint64_t get_total_size(std::span<const std::string_view> parts) {
   return size;
 }
 
+/// The total size of `parts` is a multiple of kBlockBytes.
+inline SharedBytes concatenate_into_blocks(std::span<const std::string_view> parts) {
+  const uint64_t size = get_total_size(parts);
+  const auto buffer = allocate_blocks(size);
+  char* end = buffer.get();
+  for (const std::string_view part : parts) end += part.copy(end, part.size());
+  return {buffer, {buffer.get(), size}};
+}
+
 /// An open file. It stays usable after its name is removed. Errors are kIoError or kNoSpace.
 class File {
  public:
@@ -37,11 +47,7 @@ class File {
   virtual Result<void> write_durably(uint64_t offset, std::string_view bytes) = 0;
   /// Like `write_durably` for the concatenation of `parts`, which need no alignment.
   virtual Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) {
-    const uint64_t size = get_total_size(parts);
-    const auto buffer = allocate_blocks(size);
-    char* end = buffer.get();
-    for (const std::string_view part : parts) end += part.copy(end, part.size());
-    return write_durably(offset, {buffer.get(), size});
+    return write_durably(offset, concatenate_into_blocks(parts).view());
   }
   virtual Result<uint64_t> get_size() = 0;
 };

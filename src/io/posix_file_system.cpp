@@ -11,6 +11,8 @@
 #include <climits>
 #include <system_error>
 
+#include "io/polling_writer.h"
+
 namespace rwal {
 namespace {
 
@@ -51,15 +53,20 @@ class PosixFile final : public File {
   }
 
   Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) override {
-    return is_direct_ ? File::write_parts_durably(offset, parts) : write_vectors(offset, parts);
+    if (!flush_writer_) return write_vectors(offset, parts);
+    const SharedBytes bytes = concatenate_into_blocks(parts);
+    return write_vectors(offset, std::array{bytes.view()}, flush_writer_.get());
   }
 
   /// tmpfs has no device to bypass, and some file systems reject O_DIRECT. Writes are durable without it.
-  Result<void> enable_direct_io() {
+  Result<void> enable_direct_io(std::shared_ptr<PollingWriter> flush_writer) {
     struct statfs status {};
     if (fstatfs(descriptor_, &status) == 0 && status.f_type == TMPFS_MAGIC) return {};
-    is_direct_ = fcntl(descriptor_, F_SETFL, O_DIRECT) == 0;
-    if (!is_direct_ && errno != EINVAL) return make_system_error("enable direct I/O for", path_);
+    if (fcntl(descriptor_, F_SETFL, O_DIRECT) == 0) {
+      flush_writer_ = std::move(flush_writer);
+    } else if (errno != EINVAL) {
+      return make_system_error("enable direct I/O for", path_);
+    }
     return {};
   }
 
@@ -77,14 +84,18 @@ class PosixFile final : public File {
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
  private:
-  Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts) {
+  Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts,
+                             PollingWriter* writer = nullptr) {
     std::vector<iovec> vectors;
     for (const std::string_view part : parts)
       vectors.push_back({const_cast<char*>(part.data()), part.size()});
     for (std::span remaining = vectors; !remaining.empty();) {
-      const ssize_t result = pwritev2(descriptor_, remaining.data(),
-                                      static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX)),
-                                      static_cast<off_t>(offset), RWF_DSYNC);
+      const auto vector_count = static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX));
+      const auto file_offset = static_cast<off_t>(offset);
+      const ssize_t result =
+          writer != nullptr
+              ? writer->write_vectors(descriptor_, remaining.first(vector_count), file_offset, RWF_DSYNC)
+              : pwritev2(descriptor_, remaining.data(), vector_count, file_offset, RWF_DSYNC);
       if (result < 0) return make_system_error("write", path_);
       offset += result;
       auto count = static_cast<size_t>(result);
@@ -97,15 +108,18 @@ class PosixFile final : public File {
     return {};
   }
 
-  bool is_direct_ = false;
+  std::shared_ptr<PollingWriter> flush_writer_;  ///< Null without O_DIRECT.
   int descriptor_;
   fs::path path_;
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
-  PosixFileSystem(fs::path path, std::shared_ptr<PosixFile> directory, int open_flags)
-      : path_(std::move(path)), directory_(std::move(directory)), open_flags_(open_flags) {}
+  PosixFileSystem(fs::path path, std::shared_ptr<PosixFile> directory, int open_flags, Duration poll_duration)
+      : path_(std::move(path)),
+        directory_(std::move(directory)),
+        open_flags_(open_flags),
+        flush_writer_(std::make_shared<PollingWriter>(poll_duration)) {}
 
   Result<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
@@ -119,7 +133,7 @@ class PosixFileSystem final : public FileSystem {
 
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {
     RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path_ / name, open_flags_));
-    RWAL_RETURN_IF_ERROR(file->enable_direct_io());
+    RWAL_RETURN_IF_ERROR(file->enable_direct_io(flush_writer_));
     return file;
   }
 
@@ -139,6 +153,7 @@ class PosixFileSystem final : public FileSystem {
   fs::path path_;
   std::shared_ptr<PosixFile> directory_;
   int open_flags_;
+  std::shared_ptr<PollingWriter> flush_writer_;
 };
 
 Result<void> create_directory_durably(const fs::path& path) {
@@ -151,7 +166,8 @@ Result<void> create_directory_durably(const fs::path& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> open_data_directory(const fs::path& directory, AccessMode mode) {
+Result<std::unique_ptr<FileSystem>> open_data_directory(const fs::path& directory, AccessMode mode,
+                                                        Duration poll_duration) {
   const bool is_writable = mode == AccessMode::kReadWrite;
   if (is_writable) RWAL_RETURN_IF_ERROR(create_directory_durably(fs::absolute(directory)));
   RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(directory, O_RDONLY | O_DIRECTORY));
@@ -161,7 +177,7 @@ Result<std::unique_ptr<FileSystem>> open_data_directory(const fs::path& director
                       directory.string());
   }
   return std::make_unique<PosixFileSystem>(directory, std::move(file),
-                                           is_writable ? O_RDWR | O_CREAT : O_RDONLY);
+                                           is_writable ? O_RDWR | O_CREAT : O_RDONLY, poll_duration);
 }
 
 }  // namespace rwal

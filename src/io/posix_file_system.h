@@ -9,8 +9,10 @@ namespace rwal {
 enum class AccessMode : uint8_t { kReadOnly, kReadWrite };
 
 /// Locks `directory` against other processes while the result exists. kReadWrite creates it if it is missing.
-/// With kReadOnly, files can be neither created nor written.
+/// With kReadOnly, files can be neither created nor written. `poll_duration` is for a `PollingWriter`, which
+/// serves `File::write_parts_durably`.
 Result<std::unique_ptr<FileSystem>> open_data_directory(const std::filesystem::path& directory,
-                                                        AccessMode mode = AccessMode::kReadWrite);
+                                                        AccessMode mode = AccessMode::kReadWrite,
+                                                        Duration poll_duration = {});
 
 }  // namespace rwal

@@ -130,6 +130,8 @@ Duration Node::get_tick_delay() const {
 
 bool Node::can_exit() const { return components_->policy.can_exit(); }
 
+Role Node::get_role() const { return components_->get_role(); }
+
 NodeStatus Node::get_status() const { return components_->reporter.create_status(); }
 
 }  // namespace rwal

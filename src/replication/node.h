@@ -43,6 +43,7 @@ class Node {
   /// expire.
   [[nodiscard]] Duration get_tick_delay() const;
   [[nodiscard]] bool can_exit() const;
+  [[nodiscard]] Role get_role() const;
   [[nodiscard]] NodeStatus get_status() const;
 
  private:

@@ -144,10 +144,12 @@ class Server final : private NodeObserver {
     transport_->start_accepting();
     if (metrics_server_) metrics_server_->start_accepting();
     if (archive_) archive_->start_marker_check(*this);
-    run_tick_loop();
+    transport_->post_task([this] { transport_->request_wakeup(tick_time_); });
+    run_signal_loop();
   }
 
   void handle_network_events(EventGroup& group) {
+    const bool is_tick_due = Clock::now() >= tick_time_;
     bool loses_power = false;
     driver_.deliver_events([&](Node& node) {
       while (auto event = group.take_event()) {
@@ -164,12 +166,12 @@ class Server final : private NodeObserver {
           node.handle_disconnect(event->connection);
         }
       }
+      if (is_tick_due) run_tick(node);
     });
-    if (!loses_power) return;
-    task_thread_.submit_item([this] {
-      transport_->stop();  // Sends the response.
-      disk_.lose_power();
-    });
+    transport_->request_wakeup(tick_time_);
+    if (loses_power) stop_transport([this] { disk_.lose_power(); });
+    if (is_tick_due && driver_.can_exit())
+      stop_transport([this] { logger_.exit_process(EXIT_SUCCESS, "stopped"); });
   }
 
  private:
@@ -205,23 +207,30 @@ class Server final : private NodeObserver {
     return {};
   }
 
-  [[noreturn]] void run_tick_loop() {
-    Duration tick_delay = options_.get_tick_interval();
-    for (TimePoint maintenance_time; !driver_.can_exit();) {
-      if (Clock::now() >= maintenance_time) {
-        maintenance_time = Clock::now() + kMaintenanceInterval;
-        storage_.schedule_maintenance(driver_.get_status().role);
-      }
-      const int signal_number = wait_for_signal(tick_delay);
+  [[noreturn]] void run_signal_loop() {
+    for (;;) {
+      const int signal_number = wait_for_signal(Duration::max());
       if (signal_number == SIGHUP) task_thread_.submit_item([this] { reload_certificates(); });
-      driver_.deliver_events([&](Node& node) {
-        if (is_stop_signal(signal_number)) node.handle_shutdown_request();
-        node.handle_tick();
-        tick_delay = node.get_tick_delay();
-      });
+      if (is_stop_signal(signal_number)) driver_.deliver_events(std::mem_fn(&Node::handle_shutdown_request));
     }
-    transport_->stop();  // Sends the last confirmations and replies.
-    logger_.exit_process(EXIT_SUCCESS, "stopped");
+  }
+
+  /// Runs on the handler's thread, which then sends the heartbeats without another wake-up.
+  void run_tick(Node& node) {
+    node.handle_tick();
+    const TimePoint now = Clock::now();
+    tick_time_ = now + node.get_tick_delay();
+    if (now < maintenance_time_) return;
+    maintenance_time_ = now + kMaintenanceInterval;
+    storage_.schedule_maintenance(node.get_role());
+  }
+
+  /// Sends the queued confirmations and replies, and then calls `end_process`.
+  void stop_transport(std::function<void()> end_process) {
+    task_thread_.submit_item([this, end_process = std::move(end_process)] {
+      transport_->stop();
+      end_process();
+    });
   }
 
   void reload_certificates() {
@@ -241,6 +250,8 @@ class Server final : private NodeObserver {
   const std::unique_ptr<ArchiveService> archive_;
   NodeDriver driver_;
   std::unique_ptr<MetricsServer> metrics_server_;
+  TimePoint tick_time_;
+  TimePoint maintenance_time_;
   TaskThread task_thread_{"rwal-task"};  ///< For blocking calls, which must not delay heartbeats.
 };
 
@@ -265,7 +276,8 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
   }
   RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
   RWAL_ASSIGN_OR_RETURN(const LogId log_id, wait_for_log_id(etcd, logger));
-  RWAL_ASSIGN_OR_RETURN(auto data_directory, open_data_directory(node.data_directory));
+  RWAL_ASSIGN_OR_RETURN(auto data_directory, open_data_directory(node.data_directory, AccessMode::kReadWrite,
+                                                                 config.poll_duration));
   NodeResources resources{std::move(transport), std::move(data_directory), std::move(etcd),
                           std::move(archive)};
   server = std::make_unique<Server>(config, create_node_options(config, node, log_id), std::move(resources),

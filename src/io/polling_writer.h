@@ -1,0 +1,38 @@
+#pragma once
+
+#include <libaio.h>
+#include <sys/uio.h>
+
+#include <mutex>
+#include <span>
+
+#include "base/poll_policy.h"
+
+namespace rwal {
+
+/// Writes to files with O_DIRECT. While writes follow each other within `poll_duration`, it polls for their
+/// completion, which saves two wake-ups per flush. See journal/real-disk.md. Thread-safe.
+///
+/// It uses Linux AIO because a killed process then keeps its directory lock until its last write has ended.
+/// With io_uring that write could overwrite a flush of the next process.
+class PollingWriter {
+ public:
+  /// Never polls if the kernel refuses an AIO context.
+  explicit PollingWriter(Duration poll_duration);
+  ~PollingWriter();
+
+  /// Has the effect and the result of `pwritev2`, including `errno`.
+  ssize_t write_vectors(int descriptor, std::span<const iovec> vectors, off_t offset, int flags);
+
+ private:
+  /// Returns the byte count or a negated error number.
+  ssize_t submit_and_poll(iocb* request);
+
+  const Duration poll_duration_;
+  io_context_t context_ = nullptr;
+  std::mutex mutex_;  ///< Held during a write. Concurrent writes do not poll.
+  PollPolicy poll_policy_;
+  TimePoint completion_time_;
+};
+
+}  // namespace rwal
