@@ -97,7 +97,7 @@ Result<void> MemoryFileSystem::sync_directory() {
 
 Result<void> MemoryFileSystem::begin_operation() {
   has_failed_ |= remaining_operation_count_ && (*remaining_operation_count_)-- == 0;
-  if (has_failed_) return make_error(ErrorCode::kIoError, "injected I/O failure");
+  if (has_failed_) return make_error(failure_code_, "injected I/O failure");
   return {};
 }
 

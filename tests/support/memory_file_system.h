@@ -17,7 +17,10 @@ class MemoryFileSystem final : public FileSystem {
 
   /// Lets `operation_count` more changes succeed. The next one fails, torn if it is a write, and so do all
   /// changes after it until `lose_power`.
-  void fail_after(uint64_t operation_count) { remaining_operation_count_ = operation_count; }
+  void fail_after(uint64_t operation_count, ErrorCode code = ErrorCode::kIoError) {
+    remaining_operation_count_ = operation_count;
+    failure_code_ = code;
+  }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   /// Lets `read_count` more reads succeed, and fails only the next one.
   void fail_read_after(uint64_t read_count) { failing_read_index_ = read_count_ + read_count; }
@@ -55,6 +58,7 @@ class MemoryFileSystem final : public FileSystem {
   /// The durable directory, then its state after each unsynced change.
   std::vector<Names> names_{1};
   std::optional<uint64_t> remaining_operation_count_;
+  ErrorCode failure_code_ = ErrorCode::kIoError;
   bool has_failed_ = false;
   uint64_t read_count_ = 0;
   std::optional<uint64_t> failing_read_index_;

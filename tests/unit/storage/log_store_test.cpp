@@ -96,6 +96,23 @@ TEST_F(LogStoreTest, KeepsLastSnapshotUntilOneThatNeedsMoreSpaceIsSaved) {
   EXPECT_FALSE(store->get_state().is_file_system_full);
 }
 
+TEST_F(LogStoreTest, ReportsNoSpaceInsideFlushAsFatalAndKeepsEarlierFlushes) {
+  prepare_segments();
+  for (size_t end_index = 1; end_index <= 20; ++end_index) {
+    ASSERT_TRUE(append_through(end_index));
+    const StorageCommand append = AppendBatch{create_batch(get_position(end_index), "unconfirmed")};
+    files.fail_after(0, ErrorCode::kNoSpace);
+    EXPECT_EQ(store->execute_commands({&append, 1}).error().code, ErrorCode::kIoError);
+    EXPECT_EQ(store->get_state().durable_end, get_position(end_index));
+    files.clear_failure();
+    ASSERT_TRUE(open_store());
+    ASSERT_GE(store->get_state().durable_end.batch_index, BatchIndex{end_index});
+    EXPECT_FALSE(store->get_tail_damage());
+    ASSERT_TRUE(truncate_log(end_index));
+    expect_recovery();
+  }
+}
+
 TEST_F(LogStoreTest, RestartsOnFullFileSystemWithoutExtendingSnapshotFiles) {
   ASSERT_TRUE(append_through(20));
   options.log_budget *= 2;
