@@ -67,5 +67,5 @@ with `--churn-rate 100`. All 197,755,805 commits in the log were verified, and n
 Memory and descriptors do not drift. p99 is higher in the last five minutes, but each minute above 9 ms, except the first, had 2.8-12.7% of CPU steal, against under 1% in minutes 2-10.
 Around minute 27 the machine also received 300 MB of files.
 
-The first burst refused 412,679 commits as `overloaded`, because the load began before the members had prewritten their budgets. Under load they prewrite in steps of
-512 KiB. At `5e5454d`, two short runs that began at once fell to about 173,000/s, and two that waited for `ready` refused nothing.
+The first burst refused 412,679 commits as `overloaded`, because the load began before the members had prewritten their budgets. Under load they prewrote in steps of
+512 KiB. At `5e5454d`, two short runs that began at once fell to about 173,000/s, and two that waited for `ready` refused nothing. The steps [now grow](prewriting.md).

@@ -41,6 +41,7 @@ profile is flat: `memmove` 12%, allocation about 15%, nothing else above 5%.
 | `progress` | Control records without commits were never archived. With their padding they filled a standby, and `log_full` was permanent. | They are uploaded once they could fill a segment. |
 | `storage`, seeds 101291 and 108121 | Nothing rewrote a damaged copy of the identity, so a later bit flip in the other copy kept the node from starting. | The scrub overwrites a damaged copy, and convergence requires it. |
 | `retention`, seed 183558 | While its truncation was pending, a full follower reported the end of a segment in its discarded suffix. The primary committed a trim at that position, which was not in the log and had an unreleased lsn. | `LocalLog` omits segment ends above its durable end. The primary now also checks a reported trim or archive position against its epoch history. |
+| `convergence`, seed 7 | A spare reported no space and then lost power. With nothing to send, the primary never noticed its half-open stream. | A stream times out without acknowledgments even if nothing is in flight. |
 
 The first fix was incomplete and 9,000 seeds did not show it: the store still zeroed the sealed segment, and the cluster then
 repaired it from a peer. The reduced test in `store_damage_test.cpp` found that. Repair hides damage that the store itself causes, so
@@ -74,6 +75,12 @@ The trim bug occurred once in about 85,000 seeds; bugs of that frequency may rem
 | `store.tail_damage` | 4,941 |
 | `store.repair` | 8,264 |
 | `read.trimmed` | 9,772 |
+
+## Prewriting
+
+The simulator kept a quarter of the budget prewritten, which is more than a server under load. It now calls the server's policy. That alone
+produced no `store.no_space_retry` in 600 seeds, so a new fault deletes all segments of a full disk, and the event is required.
+Seeds 6,000,001 to 6,010,000 then passed on their first run, with 44,400 retries.
 
 ## Not covered
 

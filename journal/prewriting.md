@@ -1,0 +1,40 @@
+# Prewriting under load
+
+**Problem.** Peak load that began before the members had prewritten their budgets [fell to 173,000 commits/s](scale-out.md), and the rest was refused.
+
+Each prewrite step is a flush, and a serial device alternates between it and a flush of commits. With steps of 512 KiB, the reference profile
+therefore carries at most 512 KiB per 2.05 ms, or 256 MB/s, and a late thread skips a cycle. A trace of a promoted, wiped spare showed 260 to 500 steps
+per second, against the 380 that peak load needs, and its writable space fell to the reserve of 82 MiB.
+
+## Options
+
+One `LogStore` with an empty directory took 200 MB/s for 3 s, and admitted nothing below the reserve. Three alternating runs on the reference profile.
+Other work kept the 8 cores busy, so p99 near 10 ms is noise.
+
+| Steps | p50, ms | p99, ms | Real disk: p99, ms |
+|---|---|---|---|
+| None: already prewritten | 1.6, 2.0, 1.4 | 5, 11, 14 | 9, 42, 7 |
+| 512 KiB | 2.9, 3.3, 2.9 | 35, 55, 14 | 13, 2152, 6 |
+| 2 MiB | 6.4, 4.4, 3.7 | 23, 16, 12 | 24, 49, 9 |
+| **512 KiB to 4 MiB, by the missing space** | 3.4, 5.8, 3.5 | 10, 44, 12 | 13, 34, 5 |
+| 512 KiB, only the last of a segment synchronous | 2.1, 387, 1.7 | 13, 587, 3 | 25, 21, 4 |
+| 256 KiB to 4 MiB, likewise | 2.2, 5.1, 1.7 | 13, 16, 7 | 19, 24, 4 |
+
+Any fixed step has a limit, so the step grows with the missing space. It also scales with the load, so that normal traffic and slow disks keep 512 KiB.
+
+Steps without a sync save about 1.5 ms at p50 while a member prewrites, which it does once per data directory. They were not kept. The prototype
+charged them only their transfer time, which the disk model does not define, and they would end the tested rule that every write to the data
+directory is synchronous. Commits into `fallocate`d space were not tried: each flush would also write file system metadata.
+
+## Result
+
+250,000 commits/s on three nodes, three alternating runs, with load averages of 7 to 15. The new cluster's disks were capped until the load began.
+
+| Case | Refused before | After | p99 before, ms | After |
+|---|---|---|---|---|
+| New cluster, 1.5 ms per flush, 10 s | 128,984, 72,902, 137,192 | 0 | infinite | 23, 24, 36 |
+| New cluster, reference profile, 8 s | 0 | 0 | 16, 19, 14 | 16, 15, 18 |
+| Wiped spare promoted, reference profile, 8 s | 0 | 0 | 34, 65 | 25, 41 |
+
+The reference profile is so close to the old limit that these runs did not reach it; the longer flush does. In a third run of each version the wiped
+spare did not synchronize within the 8 s. Until the budget is prewritten each byte is written twice, so the load must stay below half the bandwidth.
