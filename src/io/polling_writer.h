@@ -13,8 +13,7 @@ namespace rwal {
 /// Writes to files with O_DIRECT. While writes follow each other within `poll_duration`, it polls for their
 /// completion, which saves two wake-ups per flush. See journal/real-disk.md. Thread-safe.
 ///
-/// It uses Linux AIO because a killed process then keeps its directory lock until its last write has ended.
-/// With io_uring that write could overwrite a flush of the next process.
+/// A polled write can outlast a killed process, so `open_data_directory` waits for it.
 class PollingWriter {
  public:
   /// Never polls if the kernel refuses an AIO context.

@@ -81,7 +81,12 @@ class PosixFile final : public File {
     return {};
   }
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  /// Calls `flock` with `operation`. Returns false if it has LOCK_NB and another descriptor holds the lock.
+  Result<bool> acquire_lock(int operation) {
+    if (flock(descriptor_, operation) == 0) return true;
+    if (errno == EWOULDBLOCK) return false;
+    return make_system_error("lock", path_);
+  }
 
  private:
   Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts,
@@ -133,6 +138,7 @@ class PosixFileSystem final : public FileSystem {
 
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {
     RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path_ / name, open_flags_));
+    RWAL_RETURN_IF_ERROR(file->acquire_lock(LOCK_SH));  // For the next process's `wait_for_pending_writes`.
     RWAL_RETURN_IF_ERROR(file->enable_direct_io(flush_writer_));
     return file;
   }
@@ -148,6 +154,21 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<void> sync_directory() override { return directory_->sync(); }
+
+  /// A killed process can release the directory's lock before its asynchronous write ends, which could then
+  /// overwrite a flush of this process. The write keeps its own file open, and so that file's lock.
+  Result<void> wait_for_pending_writes() {
+    RWAL_ASSIGN_OR_RETURN(const auto names, list_files());
+    for (const std::string& name : names) {
+      const fs::path path = path_ / name;
+      // Skips entries that are not the log's, such as lost+found.
+      if (std::error_code error; !fs::is_regular_file(path, error) || access(path.c_str(), R_OK) != 0)
+        continue;
+      RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path, O_RDONLY));
+      RWAL_RETURN_IF_ERROR(file->acquire_lock(LOCK_EX));
+    }
+    return {};
+  }
 
  private:
   fs::path path_;
@@ -171,13 +192,15 @@ Result<std::unique_ptr<FileSystem>> open_data_directory(const fs::path& director
   const bool is_writable = mode == AccessMode::kReadWrite;
   if (is_writable) RWAL_RETURN_IF_ERROR(create_directory_durably(fs::absolute(directory)));
   RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(directory, O_RDONLY | O_DIRECTORY));
-  if (flock(file->get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return make_system_error("lock", directory);
+  RWAL_ASSIGN_OR_RETURN(const bool has_lock, file->acquire_lock(LOCK_EX | LOCK_NB));
+  if (!has_lock) {
     return make_error(ErrorCode::kAlreadyExists, "data_directory={} is locked by another process",
                       directory.string());
   }
-  return std::make_unique<PosixFileSystem>(directory, std::move(file),
-                                           is_writable ? O_RDWR | O_CREAT : O_RDONLY, poll_duration);
+  auto files = std::make_unique<PosixFileSystem>(directory, std::move(file),
+                                                 is_writable ? O_RDWR | O_CREAT : O_RDONLY, poll_duration);
+  RWAL_RETURN_IF_ERROR(files->wait_for_pending_writes());
+  return files;
 }
 
 }  // namespace rwal

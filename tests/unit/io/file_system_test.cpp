@@ -44,6 +44,16 @@ TEST_F(PosixFileSystemTest, LocksDirectoryUntilClosed) {
   EXPECT_TRUE(open_data_directory(path_));
 }
 
+TEST_F(PosixFileSystemTest, WaitsForFileThatOutlastsTheDirectoryLock) {
+  // The kernel holds such a reference for an asynchronous write of a killed process.
+  auto file = files_->open_file("file").value();
+  files_.reset();
+  auto next_files = std::async(std::launch::async, [this] { return open_data_directory(path_); });
+  EXPECT_EQ(next_files.wait_for(100ms), std::future_status::timeout);
+  file.reset();
+  EXPECT_TRUE(next_files.get());
+}
+
 TEST_F(PosixFileSystemTest, FailsReadBeyondEndOfFile) {
   const auto file = files_->open_file("file").value();
   ASSERT_TRUE(write_block(*file, 0, 'a'));
