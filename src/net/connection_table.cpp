@@ -19,7 +19,7 @@ void ConnectionTable::add_accepted(const std::shared_ptr<Connection>& connection
   std::unique_lock lock(mutex_);
   connections_.emplace(connection->get_id(), connection);
   unidentified_ids_.insert(connection->get_id());
-  client_count_ = client_ids_.size() + unidentified_ids_.size();
+  publish_client_count();
   if (client_count_ <= limits_.max_connections + kReservedConnectionCount) return;
   const auto oldest = connections_.at(unidentified_ids_.extract(unidentified_ids_.begin()).value());
   lock.unlock();
@@ -31,12 +31,11 @@ void ConnectionTable::add_accepted(const std::shared_ptr<Connection>& connection
 Result<void> ConnectionTable::identify_connection(ConnectionId id, bool is_client) {
   const std::lock_guard lock(mutex_);
   unidentified_ids_.erase(id);
-  if (is_client && client_ids_.size() >= limits_.max_connections) {
-    return make_error(ErrorCode::kOverloaded, "the node is at max_connections={}", limits_.max_connections);
-  }
-  if (is_client) client_ids_.insert(id);
-  client_count_ = client_ids_.size() + unidentified_ids_.size();
-  return {};
+  const bool has_capacity = client_ids_.size() < limits_.max_connections;
+  if (is_client && has_capacity) client_ids_.insert(id);
+  publish_client_count();
+  if (!is_client || has_capacity) return {};
+  return make_error(ErrorCode::kOverloaded, "the node is at max_connections={}", limits_.max_connections);
 }
 
 void ConnectionTable::remove_connection(ConnectionId id) {
@@ -44,7 +43,7 @@ void ConnectionTable::remove_connection(ConnectionId id) {
   connections_.erase(id);
   unidentified_ids_.erase(id);
   client_ids_.erase(id);
-  client_count_ = client_ids_.size() + unidentified_ids_.size();
+  publish_client_count();
 }
 
 std::shared_ptr<Connection> ConnectionTable::find_connection(ConnectionId id) const {

@@ -58,6 +58,8 @@ class ConnectionTable {
   void enforce_byte_limits();
 
  private:
+  /// Requires `mutex_`. Every read and write of a client's socket loads the count, without that mutex.
+  void publish_client_count() { client_count_ = client_ids_.size() + unidentified_ids_.size(); }
   /// `get_score` is 0 for a connection that holds none of `total`; the highest score is closed first.
   void enforce_limit(const std::atomic<int64_t>& total, uint64_t limit, std::string_view name,
                      int64_t (Connection::*get_score)() const);
