@@ -38,3 +38,9 @@ directory is synchronous. Commits into `fallocate`d space were not tried: each f
 
 The reference profile is so close to the old limit that these runs did not reach it; the longer flush does. In a third run of each version the wiped
 spare did not synchronize within the 8 s. Until the budget is prewritten each byte is written twice, so the load must stay below half the bandwidth.
+
+## The same thread on an idle node
+
+It woke ten times a second to scrub and to report the store's state. It now runs those steps together once a second, stops at the end of the log, and
+reports only changes. In three alternating runs on a busy machine, its CPU time fell from 3.7-4.4 to 0.3-0.5 ms/s on an empty log, and from 4.7-6.6 to
+3.1-3.6 ms/s on a log of 40,000 commits. There, reads and checksums take half of the rest, so only a slower scrub would save much more.
