@@ -3,6 +3,8 @@
 import json
 import select
 import shutil
+import subprocess
+import tempfile
 from contextlib import ExitStack
 
 import pytest
@@ -52,20 +54,46 @@ def test_confirmed_commits_survive_power_loss_on_all_nodes(
                 shutil.rmtree(deployment.get_data_directory(roles[role]))
 
 
+def start_traced_node(deployment, node, data_directory, *options):
+    """Returns a function that lists the node's write calls on the files whose names have a given prefix."""
+    trace_path = deployment.directory / "trace"
+    deployment.start_node(node, f"--set=nodes.{node}.data_directory={data_directory}", *options, launcher=[
+        "strace", "--daemonize", "--follow-forks", "--decode-fds=path", "--string-limit=1",
+        "--successful-only", "--trace=/write,io_submit", f"--output={trace_path}"])
+
+    def list_writes(name_prefix):
+        path_prefix = f"<{data_directory}/{name_prefix}"
+        return [line for line in trace_path.read_text().split("\n")[:-1] if path_prefix in line]
+
+    return list_writes
+
+
 def test_each_write_to_the_data_directory_is_synchronous(deployment):
     """The disk model assumes this, so a modelled power loss cannot show it."""
     deployment.start_cluster("--nodes=2")
     deployment.kill_node("n2")
     shutil.rmtree(deployment.get_data_directory("n2"))
-    trace_path = deployment.directory / "trace"
-    deployment.start_node("n2", launcher=[
-        "strace", "--daemonize", "--follow-forks", "--decode-fds=path", "--string-limit=0",
-        "--successful-only", "--trace=/write", f"--output={trace_path}"])
+    list_writes = start_traced_node(deployment, "n2", deployment.get_data_directory("n2"))
     deployment.append_records(["payout"])
-
-    def list_writes(name_prefix):
-        path_prefix = f"<{deployment.get_data_directory('n2')}/{name_prefix}"
-        return [line for line in trace_path.read_text().split("\n")[:-1] if path_prefix in line]
-
     wait_until(lambda: list_writes("segment-"))
+    assert [line for line in list_writes("") if "RWF_DSYNC" not in line] == []
+
+
+@pytest.fixture
+def disk_directory():
+    """A node uses O_DIRECT here, unlike in the deployment's directory on tmpfs."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
+        if subprocess.check_output(["stat", "--file-system", "--printf=%T", directory]) == b"tmpfs":
+            pytest.skip(f"directory={directory} is on tmpfs")
+        yield directory
+
+
+def test_polled_flushes_are_used_under_load_and_are_synchronous(disk_directory, deployment):
+    deployment.start_cluster("--nodes=2", "--set=failure_timeout=10s")
+    deployment.kill_node("n2")
+    # Under strace, the time between two flushes can exceed the default poll_duration.
+    list_writes = start_traced_node(deployment, "n2", disk_directory, "--set=poll_duration=10ms")
+    deployment.wait_until_synchronized()
+    deployment.start_command("bench", "--rate=2000", "--duration=1h", "--timeout=60s")
+    wait_until(lambda: sum("io_submit(" in line for line in list_writes("segment-")) >= 20)
     assert [line for line in list_writes("") if "RWF_DSYNC" not in line] == []
