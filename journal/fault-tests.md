@@ -10,8 +10,8 @@ lasts: replace the member, refuse with the right reason, or change nothing.
 
 | Question | Options | Choice |
 |---|---|---|
-| Oracle | A new recorder and checker; the verifier of `rwal bench`; `rwal-promises` | A recorder and checker over the Python client, in `tests/support`. The tests first used `rwal-promises`, but a bug in it would then have escaped both checks. The Python version was written afterwards, to the same rules and workload. |
-| Rates above 2,000/s | The Python writers; `rwal bench` beside them | `rwal bench`, which verifies its own commits. The Python readers, each in its own process, still compare every commit. Eight tests, including all five with such a rate, took 82 s in total against 90 s with `rwal-promises`, and 175 CPU seconds against 108 (one run each, on a shared machine). |
+| Oracle | A new recorder and checker; the verifier of `rwal bench`; `rwal-promises` | Their own recorders and checker. The tests first used `rwal-promises`, but a bug in it would then have escaped both checks. The replacement was written afterwards, to the same rules and workload. |
+| Writers | Python; Python with `rwal bench` above 2,000/s; C++ | C++, the only one that [reaches the rates](#restoring-the-strictness). The readers and the checker are in Python. |
 | Partitions | A proxy; network namespaces with nftables | Namespaces. Nodes advertise their own addresses, so clients would bypass a proxy. A user namespace needs no privileges, and its size-limited tmpfs gives a real ENOSPC. |
 | Keeping a stalled member in its role | A long `failure_timeout`; two nodes; pausing etcd | Pausing etcd. It depends on no clock, and the spare is checked too. |
 | Benchmark trials | One `rwal bench` per trial; one per scenario | One per scenario, cut into trials by its timeline. Each start of `rwal bench` first reads the retained log. |
@@ -26,8 +26,8 @@ lsn 1 and reads to the log's end, which is stricter.
 | Gap | State |
 |---|---|
 | Two outcomes of one commit were merged if they left the completion queue together, so `outcome_count` missed them. | Closed; the new test fails without the change |
-| At 40,000/s, commits of up to 1 MiB and the extra commits of the 5 ms bursts were 20 times rarer, because `rwal bench` sends neither. | Closed: the Python writers scale both with the total rate |
-| Above 2,000/s, the commits of `rwal bench` are checked for content, lsn, writer order, refusal and lateness, but not for real-time order between writers, and all have a 3 s timeout. | Open. The Python writers' commits in the same log cover both, as does the promise check at the full rate |
+| At 40,000/s, commits of up to 1 MiB and the extra commits of the 5 ms bursts were 20 times rarer, because `rwal bench` sends neither. | Closed |
+| Above 2,000/s, the commits of `rwal bench` are checked for content, lsn, writer order, refusal and lateness, but not for real-time order between writers, and all have a 3 s timeout. | Closed by the writers in C++ |
 
 With `get_replicated_index` ignoring the standby, one of the four power loss cases fails, as in the trial below. It fails
 because a recorder does not finish, so it names no rule.
@@ -57,8 +57,36 @@ what a power loss drops. That needs the `strace` test, which covers file writes 
 ## A second review of strictness
 
 Two loosenings are closed: `rwal bench` alone could satisfy the waits for commits around a fault, and the append after a full log
-could have fewer than 64 commits. These remain, with calculated rates:
+could have fewer than 64 commits. The next section closes the others.
 
-- At 40,000/s, commits with a timeout of at most 1 s fell from 8,100/s to 400/s, and tiny commits from 3,960/s to 160/s.
-- The 5 ms bursts lose about 10% of their commits, and nothing waits for the recorded readers to connect.
-- The simulator prewrites a quarter of the budget at once, more than a server under load, so space runs short less often.
+## Restoring the strictness
+
+| At 40,000/s | `rwal-promises`, calculated | Python and `rwal bench` (`8f8adc1`) | Python alone (`eb79be4`) | C++ (`25a65d9`) |
+|---|---|---|---|---|
+| Commits per second with a real-time order check | 40,200 | 2,200 | 36,600-37,500 | 40,200 |
+| Of these, with a timeout of at most 1 s | 8,100 | 430-450 | 7,400-7,600 | 8,200 |
+| Tiny commits per second | 3,960 | 180 | Not measured | 3,950 |
+| Commits in a 5 ms burst | 400 | About 360, calculated | 190-390, in 6 ms | Median 393 of 40 bursts |
+| CPU seconds of the writing processes in one test | Not measured | 9-13 | 16 | 6-7 |
+
+The guess that Python alone could carry the load, as it commits 254,000/s through `commit_all`, was wrong. With futures, payloads and
+events a commit took 21 µs, and a burst allows 12.5 µs. That design had the least code, but it also added about 6 s to each test for
+pickling. A stall of the C++ writer's thread delays the commits of a burst, but drops none.
+
+Each fault now waits until every recorded reader has read a commit.
+
+Each of these mutations of the client library ran once, in one test, with both designs. The first four were chosen to depend on the rate.
+
+| Mutation | Python and `rwal bench` | C++ |
+|---|---|---|
+| Each 40,000th confirmation with a timeout of at most 1 s is reported as refused | Passes | 1 `refused_yet_present` |
+| The same for each 10,000th tiny commit | Passes | 3 `refused_yet_present` |
+| The same for the 340th commit in the first 5 ms of each second of a process | Passes | 8 `refused_yet_present` |
+| One `get_commit_lsn` returns 200 too much | Passes | 89 `reordered` |
+| A reader skips 300 commits when it reconnects; the reading processes start 6 s late | Passes | 2 `reader_error` |
+| One commit gets two outcomes | Fails after 93 s | 1 `outcome_count` |
+
+Skipping one commit instead of 300 passed with both, probably because a node sends the whole batch that holds the requested lsn.
+
+Nine tests, including all five above 2,000/s, passed on two cores beside two spinning processes. The rate stayed at 40,200/s, but the
+500 ms bursts reached only 55,000-74,000/s of 80,000/s there.
