@@ -11,3 +11,15 @@ clang-tidy 19 runs each check over all system headers, so its time follows the n
 
 The linters now also run under `SCHED_IDLE` during the other stages, of which the cluster tests and the model check leave most cores idle.
 Unity builds were not tried: the files of a directory reuse names in anonymous namespaces.
+
+## clang-tidy 22
+
+Debian 12 also has clang-tidy 22, which skips the declarations of system headers. Each figure is one run on a shared machine.
+
+| Option | CPU time | Decision |
+|---|---|---|
+| clang-tidy 22 | 48 s to 17 s on three files; 20 minutes on all files | Kept |
+| A precompiled header with the standard library, fmt and Boost.PFR | GCC took 34 s without it and 24 s with it, on five files | Not adopted. It takes 7 s and 97 MB for each set of flags, and hides missing includes. |
+
+Version 22 has all enabled checks of version 19, and 17 more are now enabled. Of 15 checks that version 19 triggers on a sample file, it
+triggers 14: `bugprone-forward-declaration-namespace` no longer compares with the classes of system headers.

@@ -19,12 +19,14 @@ struct LogPosition {
   friend bool operator==(const LogPosition&, const LogPosition&) = default;
 };
 
-/// Both positions must be in the same log.
+// NOLINTBEGIN(*-return-const-ref-from-parameter)
+/// Both positions must be in the same log. As with std::min, the result refers to an argument.
 inline const LogPosition& select_earlier(const LogPosition& left, const LogPosition& right) {
   return right.batch_index < left.batch_index ? right : left;
 }
 inline const LogPosition& select_later(const LogPosition& left, const LogPosition& right) {
   return right.batch_index > left.batch_index ? right : left;
 }
+// NOLINTEND(*-return-const-ref-from-parameter)
 
 }  // namespace rwal
