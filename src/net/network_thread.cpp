@@ -145,10 +145,15 @@ bool NetworkThread::drain_inbox() {
 
 bool NetworkThread::run_backlog() {
   if (writes_.empty() && tasks_.empty()) return false;
+  if (!tasks_.empty()) {
+    process_backlog(tasks_, [this](const auto& task) {
+      if (!is_stopped_) task();
+    });
+    // The acknowledgment or the confirmations for a completed flush must not wait for this round's reads.
+    options_.on_work_end();
+    drain_inbox();
+  }
   process_backlog(writes_, std::mem_fn(&Connection::write_output));
-  process_backlog(tasks_, [this](const auto& task) {
-    if (!is_stopped_) task();
-  });
   return true;
 }
 
@@ -170,7 +175,7 @@ void NetworkThread::run_loop() {
     has_worked |= read_ready_sockets();
     has_worked |= deliver_group();
     if (has_worked) {
-      options_.on_round_end();
+      options_.on_work_end();
       poll_policy_.record_work(start_time);
     } else if (poll_policy_.should_poll()) {
       poll_policy_.yield_core();

@@ -26,7 +26,7 @@ class NetworkThread final : private EventGroup {
     Duration poll_duration;
     EventHandler handler;
     NetworkThread* handler_thread = nullptr;  ///< Receives the events of a thread without `handler`.
-    std::function<void()> on_round_end;
+    std::function<void()> on_work_end;        ///< Called after the tasks of a round, and at its end.
   };
 
   /// Throws std::system_error without a descriptor or a thread.

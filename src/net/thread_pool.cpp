@@ -23,7 +23,7 @@ NetworkThreadPool::NetworkThreadPool(const TransportOptions& options, EventHandl
       NetworkThread::Options{.name = "rwal-handler",
                              .poll_duration = options.poll_duration,
                              .handler = std::move(handler),
-                             .on_round_end = [this, &table] {
+                             .on_work_end = [this, &table] {
                                post_staged_writes();
                                table.enforce_byte_limits();
                                update_load(get_handler_thread().get_input_rate(), TimePoint::clock::now());
@@ -35,7 +35,7 @@ NetworkThreadPool::NetworkThreadPool(const TransportOptions& options, EventHandl
           NetworkThread::Options{.name = fmt::format("rwal-{}-{}", name, started.size()),
                                  .poll_duration = poll_duration,
                                  .handler_thread = &get_handler_thread(),
-                                 .on_round_end = [&table] { table.enforce_byte_limits(); }}));
+                                 .on_work_end = [&table] { table.enforce_byte_limits(); }}));
       started.push_back(threads_.back().get());
     }
     return started;
