@@ -1,2 +1,2 @@
-find_library(AIO_LIBRARY aio REQUIRED)
-rwal_add_library(io PUBLIC rwal_format PRIVATE ${AIO_LIBRARY})
+pkg_check_modules(URING REQUIRED IMPORTED_TARGET liburing>=2.2)
+rwal_add_library(io PUBLIC rwal_format PRIVATE PkgConfig::URING)

@@ -15,10 +15,12 @@ class DiskModel::ModelledFile final : public File {
     return model_.read(*file_, offset, buffer);
   }
   Result<void> write_durably(uint64_t offset, std::string_view bytes) override {
-    return model_.write(*file_, offset, {&bytes, 1});
+    return model_.write({file_.get(), offset, bytes.size()},
+                        [&] { return file_->write_durably(offset, bytes); });
   }
   Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) override {
-    return model_.write(*file_, offset, parts);
+    return model_.write({file_.get(), offset, get_total_size(parts)},
+                        [&] { return file_->write_parts_durably(offset, parts); });
   }
   Result<uint64_t> get_size() override { return file_->get_size(); }
 
@@ -74,11 +76,11 @@ Result<void> DiskModel::read(File& file, uint64_t offset, std::span<char> buffer
   return {};
 }
 
-Result<void> DiskModel::write(File& file, uint64_t offset, std::span<const std::string_view> parts) {
+Result<void> DiskModel::write(const PendingWrite& range, const std::function<Result<void>()>& write_range) {
   std::shared_lock power_lock(power_mutex_);
-  RWAL_RETURN_IF_ERROR(file.write_parts_durably(offset, parts));
+  RWAL_RETURN_IF_ERROR(write_range());
   std::unique_lock lock(mutex_);
-  const auto pending = pending_writes_.insert(pending_writes_.end(), {&file, offset, get_total_size(parts)});
+  const auto pending = pending_writes_.insert(pending_writes_.end(), range);
   power_lock.unlock();
   Result<void> result = wait_for_flush(lock, pending->size);
   pending_writes_.erase(pending);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <list>
 #include <mutex>
 #include <shared_mutex>
@@ -41,7 +42,7 @@ class DiskModel final : public FileSystem {
   };
 
   Result<void> read(File& file, uint64_t offset, std::span<char> buffer);
-  Result<void> write(File& file, uint64_t offset, std::span<const std::string_view> parts);
+  Result<void> write(const PendingWrite& range, const std::function<Result<void>()>& write_range);
   Result<void> wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count);
   void occupy_device(std::unique_lock<std::mutex>& lock, Duration delay, uint64_t byte_count);
 

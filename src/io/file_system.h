@@ -45,7 +45,8 @@ class File {
   virtual Result<void> read(uint64_t offset, std::span<char> buffer) = 0;
   /// Returns when `bytes`, and the file's size, are durable.
   virtual Result<void> write_durably(uint64_t offset, std::string_view bytes) = 0;
-  /// Like `write_durably` for the concatenation of `parts`, which need no alignment.
+  /// Like `write_durably` for the concatenation of `parts`, which need no alignment. It is for the flushes
+  /// that commits wait for, so it may poll.
   virtual Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) {
     return write_durably(offset, concatenate_into_blocks(parts).view());
   }

@@ -13,23 +13,23 @@ constexpr Duration kMaxPolledWriteTime = std::chrono::milliseconds(2);
 }  // namespace
 
 PollingWriter::PollingWriter(Duration poll_duration)
-    : poll_duration_(poll_duration), poll_policy_(kMaxPolledWriteTime) {
-  if (poll_duration > Duration{}) io_setup(1, &context_);
-}
+    : poll_duration_(poll_duration),
+      has_ring_(poll_duration > Duration{} && io_uring_queue_init(1, &ring_, 0) == 0),
+      poll_policy_(kMaxPolledWriteTime) {}
 
 PollingWriter::~PollingWriter() {
-  if (context_ != nullptr) io_destroy(context_);
+  if (has_ring_) io_uring_queue_exit(&ring_);
 }
 
-ssize_t PollingWriter::write_vectors(int descriptor, std::span<const iovec> vectors, off_t offset,
-                                     int flags) {
+ssize_t PollingWriter::write_vectors(int descriptor, std::span<const iovec> vectors, off_t offset, int flags,
+                                     bool may_poll) {
   const auto vector_count = static_cast<int>(vectors.size());
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  std::unique_lock lock(mutex_, std::defer_lock);
   ssize_t result = 0;
-  if (lock && context_ != nullptr && TimePoint::clock::now() - completion_time_ < poll_duration_) {
-    iocb request{};
-    io_prep_pwritev2(&request, descriptor, vectors.data(), vector_count, offset, flags);
-    result = submit_and_poll(&request);
+  if (may_poll && has_ring_ && lock.try_lock() &&
+      TimePoint::clock::now() - completion_time_ < poll_duration_) {
+    io_uring_prep_writev2(io_uring_get_sqe(&ring_), descriptor, vectors.data(), vector_count, offset, flags);
+    result = submit_and_poll();
     if (result < 0) errno = static_cast<int>(-std::exchange(result, -1));
   } else {
     result = pwritev2(descriptor, vectors.data(), vector_count, offset, flags);
@@ -38,24 +38,20 @@ ssize_t PollingWriter::write_vectors(int descriptor, std::span<const iovec> vect
   return result;
 }
 
-ssize_t PollingWriter::submit_and_poll(iocb* request) {
-  if (const int result = io_submit(context_, 1, &request); result < 0) return result;
+ssize_t PollingWriter::submit_and_poll() {
+  // Returning an error of the ring itself would leave this write's completion to the next write.
+  const int submitted_count = io_uring_submit(&ring_);
+  RWAL_ASSERT(submitted_count == 1, "io_uring_submit returned result={}", submitted_count);
   poll_policy_.record_work(TimePoint::clock::now());
-  io_event event{};
-  for (int event_count = 0; event_count != 1;) {
-    const bool should_poll = poll_policy_.should_poll();
-    if (should_poll) {
-      poll_policy_.yield_core();
-    } else {
-      poll_policy_.record_block();
-    }
-    timespec no_wait{};
-    event_count = io_getevents(context_, 1, 1, &event, should_poll ? &no_wait : nullptr);
-    // Returning would leave the write in flight, and its completion to the next one.
-    RWAL_ASSERT(event_count >= 0 || event_count == -EINTR, "io_getevents failed with errno={}", -event_count);
-  }
+  while (io_uring_cq_ready(&ring_) == 0 && poll_policy_.should_poll()) poll_policy_.yield_core();
+  if (io_uring_cq_ready(&ring_) == 0) poll_policy_.record_block();
+  io_uring_cqe* completion = nullptr;
+  while (const int result = io_uring_wait_cqe(&ring_, &completion))
+    RWAL_ASSERT(result == -EINTR, "io_uring_wait_cqe returned result={}", result);
   poll_policy_.record_work(TimePoint::clock::now());
-  return static_cast<ssize_t>(event.res);
+  const ssize_t result = completion->res;
+  io_uring_cqe_seen(&ring_, completion);
+  return result;
 }
 
 }  // namespace rwal

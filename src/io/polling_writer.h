@@ -1,6 +1,6 @@
 #pragma once
 
-#include <libaio.h>
+#include <liburing.h>
 #include <sys/uio.h>
 
 #include <mutex>
@@ -10,26 +10,28 @@
 
 namespace rwal {
 
-/// Writes to files with O_DIRECT. While writes follow each other within `poll_duration`, it polls for their
+/// Writes to files. While writes with `may_poll` follow each other within `poll_duration`, it polls for their
 /// completion, which saves two wake-ups per flush. See journal/real-disk.md. Thread-safe.
 ///
 /// A polled write can outlast a killed process, so `open_data_directory` waits for it.
 class PollingWriter {
  public:
-  /// Never polls if the kernel refuses an AIO context.
+  /// Never polls if the kernel refuses io_uring, as in most containers.
   explicit PollingWriter(Duration poll_duration);
   ~PollingWriter();
 
   /// Has the effect and the result of `pwritev2`, including `errno`.
-  ssize_t write_vectors(int descriptor, std::span<const iovec> vectors, off_t offset, int flags);
+  ssize_t write_vectors(int descriptor, std::span<const iovec> vectors, off_t offset, int flags,
+                        bool may_poll);
 
  private:
   /// Returns the byte count or a negated error number.
-  ssize_t submit_and_poll(iocb* request);
+  ssize_t submit_and_poll();
 
   const Duration poll_duration_;
-  io_context_t context_ = nullptr;
-  std::mutex mutex_;  ///< Held during a write. Concurrent writes do not poll.
+  io_uring ring_{};
+  const bool has_ring_;
+  std::mutex mutex_;  ///< Held during a write that may poll. Concurrent writes do not poll.
   PollPolicy poll_policy_;
   TimePoint completion_time_;
 };

@@ -53,20 +53,18 @@ class PosixFile final : public File {
   }
 
   Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) override {
-    if (!flush_writer_) return write_vectors(offset, parts);
+    if (!is_direct_) return write_vectors(offset, parts);
     const SharedBytes bytes = concatenate_into_blocks(parts);
-    return write_vectors(offset, std::array{bytes.view()}, flush_writer_.get());
+    return write_vectors(offset, std::array{bytes.view()}, /*may_poll=*/true);
   }
 
   /// tmpfs has no device to bypass, and some file systems reject O_DIRECT. Writes are durable without it.
-  Result<void> enable_direct_io(std::shared_ptr<PollingWriter> flush_writer) {
+  Result<void> configure_io(std::shared_ptr<PollingWriter> writer) {
+    writer_ = std::move(writer);
     struct statfs status {};
     if (fstatfs(descriptor_, &status) == 0 && status.f_type == TMPFS_MAGIC) return {};
-    if (fcntl(descriptor_, F_SETFL, O_DIRECT) == 0) {
-      flush_writer_ = std::move(flush_writer);
-    } else if (errno != EINVAL) {
-      return make_system_error("enable direct I/O for", path_);
-    }
+    is_direct_ = fcntl(descriptor_, F_SETFL, O_DIRECT) == 0;
+    if (!is_direct_ && errno != EINVAL) return make_system_error("enable direct I/O for", path_);
     return {};
   }
 
@@ -90,17 +88,14 @@ class PosixFile final : public File {
 
  private:
   Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts,
-                             PollingWriter* writer = nullptr) {
+                             bool may_poll = false) {
     std::vector<iovec> vectors;
     for (const std::string_view part : parts)
       vectors.push_back({const_cast<char*>(part.data()), part.size()});
     for (std::span remaining = vectors; !remaining.empty();) {
-      const auto vector_count = static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX));
-      const auto file_offset = static_cast<off_t>(offset);
       const ssize_t result =
-          writer != nullptr
-              ? writer->write_vectors(descriptor_, remaining.first(vector_count), file_offset, RWF_DSYNC)
-              : pwritev2(descriptor_, remaining.data(), vector_count, file_offset, RWF_DSYNC);
+          writer_->write_vectors(descriptor_, remaining.first(std::min<size_t>(remaining.size(), IOV_MAX)),
+                                 static_cast<off_t>(offset), RWF_DSYNC, may_poll);
       if (result < 0) return make_system_error("write", path_);
       offset += result;
       auto count = static_cast<size_t>(result);
@@ -113,7 +108,8 @@ class PosixFile final : public File {
     return {};
   }
 
-  std::shared_ptr<PollingWriter> flush_writer_;  ///< Null without O_DIRECT.
+  std::shared_ptr<PollingWriter> writer_;
+  bool is_direct_ = false;
   int descriptor_;
   fs::path path_;
 };
@@ -124,7 +120,7 @@ class PosixFileSystem final : public FileSystem {
       : path_(std::move(path)),
         directory_(std::move(directory)),
         open_flags_(open_flags),
-        flush_writer_(std::make_shared<PollingWriter>(poll_duration)) {}
+        writer_(std::make_shared<PollingWriter>(poll_duration)) {}
 
   Result<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
@@ -139,7 +135,7 @@ class PosixFileSystem final : public FileSystem {
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {
     RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path_ / name, open_flags_));
     RWAL_RETURN_IF_ERROR(file->acquire_lock(LOCK_SH));  // For the next process's `wait_for_pending_writes`.
-    RWAL_RETURN_IF_ERROR(file->enable_direct_io(flush_writer_));
+    RWAL_RETURN_IF_ERROR(file->configure_io(writer_));
     return file;
   }
 
@@ -174,7 +170,7 @@ class PosixFileSystem final : public FileSystem {
   fs::path path_;
   std::shared_ptr<PosixFile> directory_;
   int open_flags_;
-  std::shared_ptr<PollingWriter> flush_writer_;
+  std::shared_ptr<PollingWriter> writer_;
 };
 
 Result<void> create_directory_durably(const fs::path& path) {

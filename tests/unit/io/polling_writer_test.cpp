@@ -20,7 +20,7 @@ class PollingWriterTest : public testing::TestWithParam<Duration> {
  protected:
   ssize_t write_byte(const FileDescriptor& file, off_t offset, int flags) {
     char byte = 'a';
-    return writer_.write_vectors(file.get(), std::array{iovec{&byte, 1}}, offset, flags);
+    return writer_.write_vectors(file.get(), std::array{iovec{&byte, 1}}, offset, flags, /*may_poll=*/true);
   }
 
   TemporaryDirectory directory_;
