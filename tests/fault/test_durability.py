@@ -1,18 +1,29 @@
 """A confirmed or readable commit is on the disks of both members."""
 
+import ctypes
+import errno
 import json
+import mmap
+import os
 import select
 import shutil
+import struct
 import subprocess
 import tempfile
 from contextlib import ExitStack
 
 import pytest
 
-from deployment import NODES, format_commit_line, get_node_status, wait_until
+from deployment import NODES, TIMEOUT_SECONDS, format_commit_line, get_node_status, wait_until
 from node_faults import cut_power, pause_process, stall_disk
 
 ROLE_PAIRS = [("primary", "standby"), ("standby", "primary")]
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+SYS_IO_URING_SETUP = 425
+IORING_OFF_SQES = 0x10000000
+# The fields fd and rw_flags of struct io_uring_sqe.
+SUBMISSION_ENTRY = struct.Struct("4xi20xI")
 
 
 @pytest.mark.parametrize("held_role, flushing_role", ROLE_PAIRS)
@@ -58,8 +69,8 @@ def start_traced_node(deployment, node, data_directory, *options):
     """Returns a function that lists the node's write calls on the files whose names have a given prefix."""
     trace_path = deployment.directory / "trace"
     deployment.start_node(node, f"--set=nodes.{node}.data_directory={data_directory}", *options, launcher=[
-        "strace", "--daemonize", "--follow-forks", "--decode-fds=path", "--string-limit=1",
-        "--successful-only", "--trace=/write,io_submit", f"--output={trace_path}"])
+        "strace", "--daemonize", "--follow-forks", "--decode-fds=path", "--string-limit=0",
+        "--successful-only", "--trace=/write", f"--output={trace_path}"])
 
     def list_writes(name_prefix):
         path_prefix = f"<{data_directory}/{name_prefix}"
@@ -88,12 +99,38 @@ def disk_directory():
         yield directory
 
 
+def map_submission_entry(pid):
+    """Maps the only entry of a node's io_uring. It keeps the last request, which strace cannot see."""
+    # `find` fails, but continues, if the node closes another descriptor meanwhile.
+    search = subprocess.run(["find", f"/proc/{pid}/fd", "-lname", "anon_inode:*io_uring*", "-printf", "%f"],
+                            capture_output=True)
+    process_descriptor = os.pidfd_open(pid)
+    ring_descriptor = LIBC.pidfd_getfd(process_descriptor, int(search.stdout), 0)
+    assert ring_descriptor >= 0, f"pidfd_getfd failed with errno={ctypes.get_errno()}"
+    entry = mmap.mmap(ring_descriptor, SUBMISSION_ENTRY.size, prot=mmap.PROT_READ, offset=IORING_OFF_SQES)
+    os.close(ring_descriptor)
+    os.close(process_descriptor)
+    return entry
+
+
 def test_polled_flushes_are_used_under_load_and_are_synchronous(disk_directory, deployment):
+    LIBC.syscall(SYS_IO_URING_SETUP, 1, None)
+    if ctypes.get_errno() in (errno.EPERM, errno.ENOSYS):
+        pytest.skip(f"the kernel refuses io_uring_setup with errno={ctypes.get_errno()}")
     deployment.start_cluster("--nodes=2", "--set=failure_timeout=10s")
     deployment.kill_node("n2")
     # Under strace, the time between two flushes can exceed the default poll_duration.
     list_writes = start_traced_node(deployment, "n2", disk_directory, "--set=poll_duration=10ms")
     deployment.wait_until_synchronized()
-    deployment.start_command("bench", "--rate=2000", "--duration=1h", "--timeout=60s")
-    wait_until(lambda: sum("io_submit(" in line for line in list_writes("segment-")) >= 20)
+    pid = deployment.get_pid("n2")
+    with map_submission_entry(pid) as entry:
+        bench = deployment.start_command("bench", "--rate=2000", "--duration=1h", "--timeout=60s")
+        wait_until(lambda: any(SUBMISSION_ENTRY.unpack(entry)))
+        # An idle node does not change the entry while it is being read.
+        bench.terminate()
+        bench.wait(TIMEOUT_SECONDS)
+        descriptor, flags = SUBMISSION_ENTRY.unpack(entry)
+    assert os.readlink(f"/proc/{pid}/fd/{descriptor}").startswith(f"{disk_directory}/segment-")
+    assert flags == os.RWF_DSYNC
+    assert list_writes("")
     assert [line for line in list_writes("") if "RWF_DSYNC" not in line] == []
