@@ -90,3 +90,5 @@ Skipping one commit instead of 300 passed with both, probably because a node sen
 
 Nine tests, including all five above 2,000/s, passed on two cores beside two spinning processes. The rate stayed at 40,200/s, but the
 500 ms bursts reached only 55,000-74,000/s of 80,000/s there.
+
+With four workers on a shared machine, `tests/fault` took 137, 133 and 128 s, against 167, 134 and 143 s with `rwal bench`.

@@ -75,3 +75,4 @@ previous socket, and each client session sends a message when it connects. The a
 the network thread read the first message and posted `finish_setup` first. The timer then closed a working connection after 10 s.
 
 Without the hint, tasks run in the order of their posting. The unit test forces that interleaving and fails with the hint.
+With 1,000 or 8,000 `rwal bench` connections on two cores, the warning appeared in 4 of 6 runs with the hint, and in 0 of 6 without it.
