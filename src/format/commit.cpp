@@ -80,12 +80,6 @@ void encode_commit(std::span<const Record> records, char* output) {
   std::memcpy(output, &checksum, sizeof checksum);
 }
 
-void append_commit(std::span<const Record> records, std::string& output) {
-  const size_t offset = output.size();
-  output.resize(offset + get_encoded_commit_size(records));
-  encode_commit(records, output.data() + offset);
-}
-
 Result<CommitsSummary> verify_commits(std::string_view commits) {
   CommitsSummary summary;
   for (; !commits.empty(); ++summary.commit_count) {

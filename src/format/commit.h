@@ -23,7 +23,6 @@ size_t get_encoded_commit_size(std::span<const Record> records);
 
 /// Writes `get_encoded_commit_size(records)` bytes to `output`.
 void encode_commit(std::span<const Record> records, char* output);
-void append_commit(std::span<const Record> records, std::string& output);
 
 struct CommitsSummary {
   uint32_t commit_count = 0;

@@ -5,6 +5,12 @@
 
 namespace rwal {
 
+inline void append_commit(std::span<const Record> records, std::string& output) {
+  const size_t offset = output.size();
+  output.resize(offset + get_encoded_commit_size(records));
+  encode_commit(records, output.data() + offset);
+}
+
 /// Returns the successor of `previous` that holds one commit with `record`.
 inline Batch create_batch(const LogPosition& previous, std::string_view record,
                           BatchIndex commit_batch_index = {}) {

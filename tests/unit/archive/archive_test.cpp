@@ -8,6 +8,7 @@
 #include "archive/archive_upload.h"
 #include "archive/object_format.h"
 #include "format/commit.h"
+#include "support/sample_batches.h"
 #include "unit/archive/memory_object_store.h"
 
 namespace rwal {

@@ -1,6 +1,7 @@
 #include "client/reader_session.h"
 
 #include "session_fixture.h"
+#include "support/sample_batches.h"
 
 namespace rwal {
 namespace {

@@ -3,6 +3,7 @@
 
 #include "format/codec.h"
 #include "format/message.h"
+#include "support/sample_batches.h"
 
 namespace rwal {
 namespace {
