@@ -158,9 +158,9 @@ class PosixFileSystem final : public FileSystem {
     for (const std::string& name : names) {
       const fs::path path = path_ / name;
       // Skips entries that are not the log's, such as lost+found.
-      if (std::error_code error; !fs::is_regular_file(path, error) || access(path.c_str(), R_OK) != 0)
+      if (std::error_code error; !fs::is_regular_file(path, error) || access(path.c_str(), W_OK) != 0)
         continue;
-      RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path, O_RDONLY));
+      RWAL_ASSIGN_OR_RETURN(const auto file, PosixFile::open(path, O_RDWR));
       RWAL_RETURN_IF_ERROR(file->acquire_lock(LOCK_EX));
     }
     return {};
@@ -195,7 +195,7 @@ Result<std::unique_ptr<FileSystem>> open_data_directory(const fs::path& director
   }
   auto files = std::make_unique<PosixFileSystem>(directory, std::move(file),
                                                  is_writable ? O_RDWR | O_CREAT : O_RDONLY, poll_duration);
-  RWAL_RETURN_IF_ERROR(files->wait_for_pending_writes());
+  if (is_writable) RWAL_RETURN_IF_ERROR(files->wait_for_pending_writes());
   return files;
 }
 

@@ -10,7 +10,7 @@ enum class AccessMode : uint8_t { kReadOnly, kReadWrite };
 
 /// Locks `directory` against other processes while the result exists. kReadWrite creates it if it is missing.
 /// With kReadOnly, files can be neither created nor written. `poll_duration` is for a `PollingWriter`, which
-/// serves `File::write_parts_durably`. Blocks until the files of the previous lock holder are closed.
+/// serves `File::write_parts_durably`. kReadWrite blocks until the previous lock holder's files are closed.
 Result<std::unique_ptr<FileSystem>> open_data_directory(const std::filesystem::path& directory,
                                                         AccessMode mode = AccessMode::kReadWrite,
                                                         Duration poll_duration = {});
