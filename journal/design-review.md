@@ -79,6 +79,48 @@ Left open, from reading:
 - The number of socket threads has no hysteresis. A client that keeps reconnecting at a multiple of 16 moves the others each time.
 - `net/transport.cpp` also holds two functions for the process's descriptor limit.
 
+## Third review: polled flushes
+
+A third model read the changes to `src` and `include` from `5e5454d` to `41ac4d7`, none of which it had written, and followed one
+commit to both disks and back. Assumptions about Linux were checked in the source of Debian 12's 6.1.197. Measurements are from a
+busy virtual machine with Linux 7.3 and ext4. `RWF_DSYNC` reaches the file system through both AIO and io_uring
+(`kiocb_set_rw_flags`), and `iomap_dio_complete` syncs before it reports the completion, unless the write used FUA.
+
+**A killed process's flush could outlast its directory lock**, and so overwrite a flush of the next process. AIO had been chosen
+because `exit_mm` waits for it before `exit_files` releases the lock. But only the last `mmput` waits, and a reader of `/proc/PID` can
+be the last. A request does keep its own file open, so each file now has a shared lock that the next process waits for.
+A small program killed a process during a 16 MiB write, took the directory lock and rewrote the last block, 50 times for each row:
+
+| Write | Another process reads | File lock | Still in flight | Overwritten |
+|---|---|---|---|---|
+| AIO | `stat` or `cmdline` | no | 0 | 0 |
+| AIO | `smaps_rollup` | no | 37 | 0 |
+| AIO | `smaps_rollup` | yes | 0 | 0 |
+| io_uring | nothing | no | 37 | 5 |
+| io_uring | nothing | yes | 0 | 0 |
+
+| Also fixed | Evidence |
+|---|---|
+| An AIO context delayed a killed node's disconnect, and so the failover. Flushes now use io_uring. | Sockets closed 46-101 ms after SIGKILL, against 3-9 ms without a context and 3-8 ms with io_uring; 18 kills each |
+| The disk model sent prewrites, probes and snapshots through the polled path. | Reading |
+| No test saw the flags of a polled flush: the fault tests run on tmpfs, and strace cannot read a submission queue. | The new test maps the node's queue. It fails without `RWF_DSYNC`, and if no flush polls |
+| The client count was computed in three places, and not when a client was rejected. | Reading |
+| Only tests called `append_commit`. It moved to them. | A count of references |
+
+With polling on the real disk, `rwal bench` verified all 1,499,005 commits of a 75 s run with 156 kills and immediate restarts.
+In 22 rounds all three nodes were killed.
+
+The tick on the handler thread, socket threads by load, a spare's delayed flushes, the prewrite policy, the stream timeout,
+`progress_timeout` and the socket opener showed no path that loses or wrongly confirms a commit. There is no identical run of six
+lines, and no cycle between directories or headers. Of 56 variants of `cluster.toml` and of the input of `append`, such as CRLF or a
+byte order mark, none was misread. The 11 that were rejected are not valid input.
+
+Left open, from reading:
+
+- A failed `io_uring_submit`, for example for lack of kernel memory, ends the node like a failed write.
+- A node does not report that the kernel refused io_uring, or that it waits for a file lock.
+- A segment repair writes through the polled path, so a concurrent flush may not poll.
+
 ## History of the fault tests
 
 No change to `tests/fault`, `tests/simulation` or `tests/promises` was found to hide a violation. These reduced a check:
