@@ -139,8 +139,10 @@ def start_reference_cluster(options: MeasurementOptions, log_budget: str = "4GB"
 
 
 def measure_idle(options: MeasurementOptions) -> Metrics:
+    """The log holds commits, so the result includes their scrub."""
     seconds = options.scale_value(10)
     with start_reference_cluster(options) as deployment:
+        deployment.run_command("bench", f"--rate={options.scale_value(NORMAL_RATE)}", "--duration=2s")
         time.sleep(seconds)  # Excludes the prewriting of segments.
         monitors = {role: BENCH_GLOBALS["NodeMonitor"](deployment.config_path.with_name(f"{node}.pid"))
                     for role, node in deployment.wait_until_synchronized().items()}

@@ -41,6 +41,8 @@ spare did not synchronize within the 8 s. Until the budget is prewritten each by
 
 ## The same thread on an idle node
 
-It woke ten times a second to scrub and to report the store's state. It now runs those steps together once a second, stops at the end of the log, and
-reports only changes. In three alternating runs on a busy machine, its CPU time fell from 3.7-4.4 to 0.3-0.5 ms/s on an empty log, and from 4.7-6.6 to
+It woke ten times a second to scrub and to report the store's state. The first change ran those steps together once a second, stopped at the end of the log, and
+reported only changes. In three alternating runs on a busy machine, its CPU time fell from 3.7-4.4 to 0.3-0.5 ms/s on an empty log, and from 4.7-6.6 to
 3.1-3.6 ms/s on a log of 40,000 commits. There, reads and checksums take half of the rest, so only a slower scrub would save much more.
+That is a third of the 1% limit for an idle node, so the groups (e201d6b) were replaced by single steps. At one per second, a repair test
+needed 49 s to find its damage; the interval is 400 ms.

@@ -9,8 +9,6 @@ namespace rwal {
 /// Limits the rate of background disk I/O while commits wait for the same disk.
 class BackgroundPacer {
  public:
-  static constexpr Duration kMaxScrubInterval = std::chrono::seconds(1);
-
   /// Thread-safe.
   void record_append(uint64_t byte_count) { appended_bytes_ += byte_count; }
 
@@ -23,12 +21,9 @@ class BackgroundPacer {
     idle_update_count_ = append_rate > 0 ? 0 : idle_update_count_ + 1;
   }
 
-  /// Returns the number of scrub steps that are due after `update_load`: on average one. A node without
-  /// appends runs them in groups, because waking a thread costs more than a step.
-  [[nodiscard]] uint64_t get_due_step_count() const {
-    if (idle_update_count_ <= kIdleStepCount) return 1;
-    return idle_update_count_ % kIdleStepCount == 0 ? kIdleStepCount : 0;
-  }
+  /// Returns true if a maintenance step should follow `update_load`. A node without appends skips most steps,
+  /// which would be a third of its CPU time.
+  [[nodiscard]] bool is_step_due() const { return idle_update_count_ % kUpdatesPerIdleStep == 0; }
 
   /// Returns the append rate of a member under load, otherwise 0. Thread-safe.
   [[nodiscard]] double get_commit_load() const { return commit_load_; }
@@ -52,7 +47,8 @@ class BackgroundPacer {
 
  private:
   static constexpr int kScrubIntervalFactor = 50;
-  static constexpr uint64_t kIdleStepCount = 10;
+  static constexpr Duration kMaxScrubInterval = std::chrono::seconds(1);
+  static constexpr uint64_t kUpdatesPerIdleStep = 4;
   // Rates are in bytes per second.
   static constexpr double kMinLoad = 1e6;
   static constexpr double kHeavyLoad = 100e6;

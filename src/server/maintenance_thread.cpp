@@ -10,9 +10,7 @@ using Clock = std::chrono::steady_clock;
 }  // namespace
 
 void MaintenanceThread::schedule_step() {
-  const uint64_t step_count = pacer_.get_due_step_count();
-  if (step_count > 0 && !is_step_pending_.exchange(true))
-    thread_.submit_item([=, this] { run_step(step_count); });
+  if (pacer_.is_step_due() && !is_step_pending_.exchange(true)) thread_.submit_item([this] { run_step(); });
 }
 
 void MaintenanceThread::repair_range(const DamagedRange& range, std::vector<Batch> batches,
@@ -24,11 +22,11 @@ void MaintenanceThread::repair_range(const DamagedRange& range, std::vector<Batc
   });
 }
 
-void MaintenanceThread::run_step(uint64_t scrub_step_count) {
+void MaintenanceThread::run_step() {
   if (prewrite_if_due()) {
-    thread_.submit_item([=, this] { run_step(scrub_step_count); });
+    thread_.submit_item([this] { run_step(); });
   } else {
-    scrub_if_due(scrub_step_count);
+    scrub_if_due();
     is_step_pending_ = false;
   }
   // A report makes a follower send an acknowledgment.
@@ -38,18 +36,12 @@ void MaintenanceThread::run_step(uint64_t scrub_step_count) {
   }
 }
 
-void MaintenanceThread::scrub_if_due(uint64_t step_count) {
+void MaintenanceThread::scrub_if_due() {
   const TimePoint start_time = Clock::now();
   if (start_time < scrub_time_) return;
-  Duration interval{};
-  for (bool has_more = true; has_more && step_count > 0 && interval < BackgroundPacer::kMaxScrubInterval;
-       --step_count) {
-    const Result<bool> result = store_.scrub_step();
-    if (!result) logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
-    has_more = result.value_or(false);
-    interval = pacer_.get_scrub_interval(Clock::now() - start_time);
-  }
-  scrub_time_ = start_time + interval;
+  if (const auto result = store_.scrub_step(); !result)
+    logger_.log_rate_limited_warning("cannot scrub the log: " + result.error().message);
+  scrub_time_ = start_time + pacer_.get_scrub_interval(Clock::now() - start_time);
 }
 
 bool MaintenanceThread::prewrite_if_due() {

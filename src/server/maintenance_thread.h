@@ -25,8 +25,8 @@ class MaintenanceThread {
                     std::function<void(const Result<void>&)> handle_result);
 
  private:
-  void run_step(uint64_t scrub_step_count);
-  void scrub_if_due(uint64_t step_count);
+  void run_step();
+  void scrub_if_due();
   /// Returns true if it has written.
   bool prewrite_if_due();
 

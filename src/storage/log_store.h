@@ -45,8 +45,7 @@ class LogStore {
   /// Prewrites up to `max_bytes` of an unused segment. Returns false if there is nothing to do for now.
   Result<bool> prepare_step(uint64_t max_bytes) { return pool_.prepare_step(max_bytes); }
   /// Looks for deleted files, and verifies the identity, the snapshot and the next log extent in a cycle.
-  /// Returns false at the end of the log.
-  Result<bool> scrub_step();
+  Result<void> scrub_step();
   /// See `StoragePort::repair_range`.
   Result<void> repair_range(const DamagedRange& range, std::span<const Batch> batches);
 

@@ -22,7 +22,7 @@ Result<void> write_segment(File& file, std::span<const Frame> flush, uint64_t se
 
 }  // namespace
 
-Result<bool> LogStore::scrub_step() {
+Result<void> LogStore::scrub_step() {
   RWAL_RETURN_IF_ERROR(find_deleted_files());
   std::unique_lock lock(mutex_);
   if (segments_.empty() || scrub_index_ >= end_.batch_index) {
@@ -32,7 +32,7 @@ Result<bool> LogStore::scrub_step() {
     RWAL_RETURN_IF_ERROR(scrub_snapshot());
     lock.lock();
   }
-  if (segments_.empty()) return false;
+  if (segments_.empty()) return {};
   scrub_index_ = std::max(scrub_index_, segments_.front().start.batch_index);
   for (size_t index = 0; index < segments_.size(); ++index) {
     if (segments_[index].is_damaged && segments_[index].start.batch_index <= scrub_index_) {
@@ -42,8 +42,7 @@ Result<bool> LogStore::scrub_step() {
   lock.unlock();
   // A failed read marks its segment as damaged.
   if (const auto batches = read_extent_at(scrub_index_ + 1)) scrub_index_ = batches->back().get_index();
-  lock.lock();
-  return scrub_index_ < end_.batch_index;
+  return {};
 }
 
 Result<void> LogStore::scrub_snapshot() {

@@ -61,8 +61,9 @@ TEST_P(PollingWriterTest, StoresConcurrentFlushesOfDataDirectory) {
       ASSERT_EQ(std::string_view(block.get(), kBlockBytes), part + part);
     }
   };
-  const auto other_writer = std::async(std::launch::async, write_and_verify, kBlockBytes);
+  auto other_writer = std::async(std::launch::async, write_and_verify, kBlockBytes);
   write_and_verify(0);
+  other_writer.get();
 }
 
 INSTANTIATE_TEST_SUITE_P(PollDurations, PollingWriterTest, testing::Values(0s, 1h));

@@ -25,21 +25,18 @@ TEST(BackgroundPacerTest, PacesOnlyAMemberUnderLoad) {
   EXPECT_EQ(pacer.get_transfer_time(300'000), 0ms);
 }
 
-TEST(BackgroundPacerTest, GroupsScrubStepsAtSameRateUntilNextAppend) {
+TEST(BackgroundPacerTest, RunsEveryFourthStepUntilNextAppend) {
   BackgroundPacer pacer;
   uint64_t step_count = 0;
-  uint64_t group_count = 0;
   for (TimePoint now(100ms); now <= TimePoint(10s); now += 100ms) {
     pacer.update_load(now, /*is_member=*/false);
-    step_count += pacer.get_due_step_count();
-    if (pacer.get_due_step_count() > 0) ++group_count;
+    if (pacer.is_step_due()) ++step_count;
   }
-  EXPECT_EQ(step_count, 100);
-  EXPECT_EQ(group_count, 10 + 9);
+  EXPECT_EQ(step_count, 25);
 
   pacer.record_append(1);
   pacer.update_load(TimePoint(10100ms), /*is_member=*/false);
-  EXPECT_EQ(pacer.get_due_step_count(), 1);
+  EXPECT_TRUE(pacer.is_step_due());
 }
 
 TEST(LoggerTest, EscapesLineBreaksAndTerminalSequences) {
