@@ -1,9 +1,10 @@
 """Three nodes, three etcd members and a client, each in its own network namespace.
 
-The calling process must be root in private user, network, mount and PID namespaces. It is the router.
+The calling process must be root in private network, mount and PID namespaces. It is the router.
 """
 
 import json
+import shutil
 import signal
 import socket
 import ssl
@@ -18,7 +19,9 @@ ETCD_ENDPOINTS = [f"https://{ADDRESSES[name]}:2379" for name in ETCD_NAMES]
 NODE_PORT = 7400
 LOG_BUDGET = "256MiB"
 DISK_SIZE_MIB = 300
-FLUSH_DELAY = "500us"
+EXT4_OVERHEAD_MIB = 24
+# Without a modelled delay, flushes under load follow each other closely enough to be polled.
+FLUSH_DELAYS = {"tmpfs": "500us", "ext4": "0s"}
 RECOVERY_TIMEOUT_SECONDS = 60
 
 
@@ -73,8 +76,23 @@ class Host:
         self.output_offset += len(output)
         return output
 
-    def resize_disk(self, size_mib):
-        run_command("mount", "--options-mode=ignore", "-o", f"remount,size={size_mib}m", self.disk)
+    def mount_disk(self, file_system):
+        self.disk.mkdir(parents=True)
+        if file_system == "tmpfs":
+            run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE_MIB}m", "tmpfs", self.disk)
+        else:
+            image_path = self.directory / f"{self.name}.image"
+            run_command("mkfs.ext4", "-T", "largefile", "-m", 0, image_path,
+                        f"{DISK_SIZE_MIB + EXT4_OVERHEAD_MIB}m")
+            run_command("mount", "-o", "loop", image_path, self.disk)
+
+    def fill_disk(self, file_name, free_bytes):
+        """Returns the path of a new file that leaves `free_bytes` on the disk."""
+        path = self.disk / file_name
+        path.touch()
+        byte_count = shutil.disk_usage(self.disk).free - free_bytes
+        run_command("fallocate", "--length", byte_count, path, check=False)
+        return path
 
     def kill_process(self):
         self.process.kill()
@@ -88,9 +106,11 @@ class Host:
 
 
 class IsolatedCluster:
-    """A log with TLS and a file archive. Its disks are in memory; everything else is in `directory`."""
+    """A log with TLS and a file archive. Everything but tmpfs disks is in `directory`."""
 
-    def __init__(self, binary_directory, directory, admin_timeout):
+    def __init__(self, binary_directory, directory, admin_timeout, file_system):
+        self.file_system = file_system
+        self.flush_delay = FLUSH_DELAYS[file_system]
         self.admin_timeout = admin_timeout
         self.rwal = binary_directory / "rwal"
         self.promises_tool = binary_directory / "rwal-promises"
@@ -107,10 +127,10 @@ class IsolatedCluster:
         self.archive_directory.mkdir()
         self.issue_certificates()
         self.write_config()
-        for host in self.nodes + self.etcd_members:
-            host.disk.mkdir(parents=True)
-            run_command("mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE_MIB}m", "tmpfs", host.disk)
+        for node in self.nodes:
+            node.mount_disk(self.file_system)
         for member in self.etcd_members:
+            member.mount_disk("tmpfs")
             member.start_if_stopped()
         self.run_etcdctl("endpoint", "health")
         self.run_rwal("init")
@@ -127,7 +147,7 @@ class IsolatedCluster:
 
     def write_config(self):
         lines = [f'log_budget = "{LOG_BUDGET}"', f'archive_url = "file://{self.archive_directory}"',
-                 "allow_fault_injection = true", f'disk_model.flush_delay = "{FLUSH_DELAY}"',
+                 "allow_fault_injection = true", f'disk_model.flush_delay = "{self.flush_delay}"',
                  "[etcd]", f"endpoints = {json.dumps(ETCD_ENDPOINTS)}",
                  format_tls_setting("certs/etcd", "client"),
                  "[client]", format_tls_setting("certs", "admin")]

@@ -12,8 +12,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
-from isolated_cluster import (ADDRESSES, DISK_SIZE_MIB, ETCD_NAMES, FLUSH_DELAY, LOG_BUDGET, CheckFailure,
-                              has_problem, is_redundant, is_writable, run_command)
+from isolated_cluster import (ADDRESSES, ETCD_NAMES, LOG_BUDGET, CheckFailure, has_problem, is_redundant,
+                              is_writable, run_command)
 
 OVERLAPPING_FAULTS = (
     "kill", "terminate", "pause", "power_loss", "failed_flush", "disk_stall", "slow_disk", "full_disk",
@@ -30,6 +30,9 @@ OUTAGE_EVENT = struct.Struct("=32xqq")
 # See docs/wire-format.md.
 PREAMBLE = b"RWAL" + struct.pack("<I", 1)
 SUBSCRIBE_INDEX = 10
+FULL_DISK_PROBLEM = "the file system is full"
+# About 15 MB, which exceeds the socket buffers of a client that stops reading.
+PROGRESS_COMMIT_COUNT = 20_000
 RULE_PRIORITIES = itertools.cycle(range(1, 1000))
 
 
@@ -57,6 +60,16 @@ class FaultInjector:
         # full_log includes an archive outage, and two of them cannot overlap.
         other_kinds = [kind for kind in OVERLAPPING_FAULTS if kind != "archive_outage"]
         self.run_faults([first_kind, *self.random.sample(other_kinds, 3)])
+        self.cluster.wait_until(lambda status: not has_problem(status, FULL_DISK_PROBLEM))
+        self.wait_for_commits()
+
+    def wait_for_commits(self):
+        """Waits until each node has PROGRESS_COMMIT_COUNT commits above the current commit lsn."""
+        def has_each_node_advanced(status):
+            return all((node.get("commit_lsn") or 0) >= expected_lsn for node in status["nodes"])
+
+        expected_lsn = self.cluster.wait_until(is_writable)["commit_lsn"] + PROGRESS_COMMIT_COUNT
+        self.status = self.cluster.wait_until(has_each_node_advanced)
 
     def run_faults(self, kinds):
         active_faults = []
@@ -97,7 +110,8 @@ class FaultInjector:
 
     def restore_disk_model(self, node):
         def is_disk_model_restored(_status):
-            return self.change_disk_model(node, f"--flush-delay={FLUSH_DELAY}", "--bandwidth=0", "--stall=0s")
+            return self.change_disk_model(node, f"--flush-delay={self.cluster.flush_delay}", "--bandwidth=0",
+                                          "--stall=0s")
 
         self.cluster.wait_until(is_disk_model_restored)
 
@@ -150,19 +164,19 @@ class FaultInjector:
         self.slow_nodes.append(node)
 
     def inject_full_disk(self, node):
-        with (node.disk / "filler").open("wb") as filler:
-            run_command("fallocate", "--length", shutil.disk_usage(node.disk).free, filler.name, check=False)
+        filler_path = node.fill_disk("full_disk", free_bytes=0)
         yield shutil.disk_usage(node.disk).free == 0
-        os.remove(filler.name)
+        filler_path.unlink()
 
     def inject_small_disk(self, node):
         """Unlike full_disk, this leaves a part of `log_budget` without prewritten segments."""
         node.kill_process()
         shutil.rmtree(node.data_directory)
-        node.resize_disk(self.random.randint(40, 240))
-        self.status = self.cluster.wait_until(lambda status: has_problem(status, "the file system is full"))
+        filler_path = node.fill_disk("small_disk", free_bytes=self.random.randint(40, 240) << 20)
+        problem = f"{node.name}: {FULL_DISK_PROBLEM}"
+        self.status = self.cluster.wait_until(lambda status: has_problem(status, problem))
         yield
-        node.resize_disk(DISK_SIZE_MIB)
+        filler_path.unlink()
 
     def inject_full_log(self, node):
         def is_full_or_growing(status):
@@ -174,13 +188,17 @@ class FaultInjector:
             yield
 
     def inject_faulty_client(self, node):
-        """Sends an invalid frame, an incomplete frame and a Subscribe frame, and reads nothing."""
+        """Sends an invalid frame, an incomplete frame and a Subscribe frame, and soon stops reading."""
         subscription = struct.pack("<BQQQ", SUBSCRIBE_INDEX, int(self.status["log_id"], 16),
                                    self.status["first_lsn"], 1 << 40)
         with ExitStack() as connections:
             for size, body in (100, b"\xff" * 100), (1 << 20, bytes(100)), (len(subscription), subscription):
                 connection = connections.enter_context(self.cluster.open_connection(node))
                 connection.sendall(PREAMBLE + struct.pack("<I", size) + body)
+            # A node that rejects the subscription sends only a short error.
+            if len(connection.makefile("rb").read(10_000)) < 10_000:
+                raise CheckFailure(f"{node.name} closed the connection after a Subscribe frame")
+            self.wait_for_commits()
             yield
 
     def inject_empty_disk(self, node):

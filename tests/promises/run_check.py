@@ -17,11 +17,11 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle, islice
 from pathlib import Path
 
-from isolated_cluster import NODE_NAMES, Host, IsolatedCluster, is_redundant, run_command
+from isolated_cluster import FLUSH_DELAYS, NODE_NAMES, Host, IsolatedCluster, is_redundant, run_command
 from random_faults import SCHEDULED_FAULTS, FaultInjector
 
 # When the first process of the PID namespace ends, the kernel ends all others.
-UNSHARE_COMMAND = ("unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child")
+UNSHARE_COMMAND = ("unshare", "--net", "--pid", "--mount-proc", "--kill-child")
 FINAL_READ_TIMEOUT_SECONDS = 300
 
 
@@ -31,6 +31,8 @@ def parse_arguments():
     parser.add_argument("--binary-directory", type=Path, default=Path(__file__).parents[2] / "build/bin",
                         help="location of rwal and rwal-promises")
     parser.add_argument("--parent-directory", default="/var/tmp", help="location of the output files")
+    parser.add_argument("--file-system", choices=FLUSH_DELAYS, default="tmpfs",
+                        help="of the nodes' disks; ext4 uses images among the output files, and needs root")
     parser.add_argument("--faults", type=int, default=1000, help="minimum total over all clusters")
     parser.add_argument("--scheduled-rounds", type=int, default=9,
                         help=f"extra rounds of each cluster, which start with {SCHEDULED_FAULTS} in turn")
@@ -47,7 +49,7 @@ def parse_arguments():
 def check_cluster(arguments):
     """Runs inside the namespaces, and writes report.json."""
     cluster = IsolatedCluster(arguments.binary_directory.resolve(), arguments.cluster_directory,
-                              arguments.admin_timeout)
+                              arguments.admin_timeout, arguments.file_system)
     cluster.create_log()
     recorder = Host("client", cluster.directory, [
         cluster.promises_tool, "record", "--config", cluster.config_path, "--history", cluster.history_path,
@@ -77,13 +79,16 @@ def check_cluster(arguments):
     (cluster.directory / "report.json").write_text(json.dumps({**report, "faults": injector.counts}))
 
 
-def run_in_namespaces(directory, seed):
+def run_in_namespaces(parent_directory, seed, file_system):
+    directory = parent_directory / f"seed-{seed}"
     directory.mkdir()
+    # A user namespace cannot mount ext4.
+    unshare_command = UNSHARE_COMMAND if file_system == "ext4" else (*UNSHARE_COMMAND, "--map-root-user")
     # A sanitizer report must end its process with a status that no injected fault produces.
     environment = {"PATH": os.environ["PATH"] + ":/usr/sbin",
                    **{f"{name}_OPTIONS": "halt_on_error=1:exitcode=66" for name in ("ASAN", "TSAN", "UBSAN")}}
     with (directory / "faults.log").open("w") as log:
-        returncode = subprocess.call([*UNSHARE_COMMAND, sys.executable, *sys.argv, f"--seed={seed}",
+        returncode = subprocess.call([*unshare_command, sys.executable, *sys.argv, f"--seed={seed}",
                                       f"--cluster-directory={directory}"], stdout=log, env=environment)
     if returncode != 0:
         return {"violations": [{"rule": "incomplete_run", "seed": seed}], "counts": {}, "faults": {},
@@ -95,7 +100,7 @@ def check_all_clusters(arguments):
     start_time = time.monotonic()
     directory = Path(tempfile.mkdtemp(prefix="rwal-promises-", dir=arguments.parent_directory)).resolve()
     with ThreadPoolExecutor(arguments.clusters) as executor:
-        reports = list(executor.map(lambda seed: run_in_namespaces(directory / f"seed-{seed}", seed),
+        reports = list(executor.map(lambda seed: run_in_namespaces(directory, seed, arguments.file_system),
                                     range(arguments.seed, arguments.seed + arguments.clusters)))
     faults, counts = (sum((Counter(report[key]) for report in reports), Counter())
                       for key in ("faults", "counts"))
