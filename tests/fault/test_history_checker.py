@@ -42,6 +42,7 @@ INVALID_HISTORIES = {
     "foreign commit": ("never_submitted", [], dict(log=[10, 20, 30])),
     "no outcome": ("outcome_count", [], dict(outcome=None)),
     "no resolution": ("unresolved", [], dict(outcome="unknown")),
+    "resolved as unknown": ("unresolved", [Resolution(20, 3, "unknown")], dict(outcome="unknown")),
     "stale end": ("stale_end", [EndQuery(1, 3, 4)], {}),
     "missing predecessor": ("missing_predecessor", [EndQuery(0, 0, 0.5, "engine")],
                             dict(log=[20], first_outcome="refused", outcome=1)),

@@ -26,12 +26,19 @@ constexpr size_t kResolverCount = 8;
 
 double get_seconds() { return to_seconds(TimePoint::clock::now().time_since_epoch()); }
 
-/// Returns the records that follow the unique record of a commit.
-std::vector<std::string> generate_payload(std::mt19937& random) {
+std::string generate_random_bytes(size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  std::generate(bytes.begin(), bytes.end(), std::mt19937(3));
+  return bytes;
+}
+
+/// Returns the records that follow the unique record of a commit. Their bytes have no period, so a block at
+/// the wrong offset changes the digest.
+std::vector<Record> generate_payload(std::mt19937& random) {
+  static const std::string random_bytes = generate_random_bytes(2 * kMiB);
   const auto generate_records = [&](size_t record_count, size_t record_size) {
-    std::vector records(record_count, std::string(record_size, '\0'));
-    for (std::string& record : records)
-      std::iota(record.begin(), record.end(), static_cast<uint8_t>(random()));
+    std::vector<Record> records(record_count);
+    for (Record& record : records) record = Record(random_bytes).substr(random() % kMiB, record_size);
     return records;
   };
   const double draw = std::uniform_real_distribution()(random);
@@ -148,7 +155,7 @@ class WriteRecorder {
 
   void submit_commit(Writer& writer, const std::string& label, Timeout timeout, std::mt19937& random) {
     const uint32_t commit_index = commit_count_++;
-    const std::vector<std::string> payload = generate_payload(random);
+    const std::vector<Record> payload = generate_payload(random);
     std::vector<Record> records{{reinterpret_cast<const char*>(&commit_index), sizeof commit_index}};
     records.insert(records.end(), payload.begin(), payload.end());
     const uint64_t digest = compute_digest(commit_index, records);

@@ -75,7 +75,7 @@ class HistoryChecker:
                 yield Violation("lost", submission)
             elif outcome == "refused" and lsn:
                 yield Violation("refused_yet_present", submission)
-            elif outcome == "unknown" and submission.digest not in resolutions:
+            elif outcome == "unknown":
                 yield Violation("unresolved", submission)
 
     def _check_writers(self) -> Iterator[Violation]:
