@@ -30,6 +30,8 @@ void Repairer::handle_batches(std::vector<Batch> batches) {
   std::erase_if(batches,
                 [&](const Batch& batch) { return batch.get_index() > repair_->range.end.batch_index; });
   if (batches.empty() || !batches.front().is_successor_of(repair_->supplied_end)) {
+    // The batches supplied so far may be a peer's uncommitted tail, which no other log continues.
+    if (!batches.empty()) repair_->supplied_end = repair_->range.start;
     repair_->fetch_deadline = context_.now + context_.options.get_tick_interval();
     return;
   }
