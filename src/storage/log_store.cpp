@@ -118,6 +118,7 @@ Result<size_t> LogStore::execute_commands(std::span<const StorageCommand> comman
   RWAL_RETURN_IF_ERROR(make_error_fatal(failure_));
   if (std::holds_alternative<ProbeDisk>(commands.front())) {
     if (is_modified_ && must_leave_current_segment()) RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
+    if (is_modified_ && has_damaged_trimmed_segment()) RWAL_RETURN_IF_ERROR(save_snapshot());
     RWAL_RETURN_IF_ERROR(write_padded(*probe_file_, 0, {}, kBlockBytes));
     return 1;
   }
@@ -203,6 +204,12 @@ bool LogStore::must_leave_current_segment() const {
   StorageState space;
   pool_.describe_space(space);
   return segments_.back().file == nullptr || space.free_bytes >= 2 * segment_bytes_;
+}
+
+bool LogStore::has_damaged_trimmed_segment() const {
+  const std::lock_guard lock(mutex_);
+  // It was the current segment when it was trimmed. It has nothing to repair, so only a snapshot releases it.
+  return segments_.size() > 1 && segments_.front().is_damaged && !find_retained_range(0);
 }
 
 Result<void> LogStore::save_snapshot() {

@@ -57,6 +57,7 @@ class LogStore {
   /// With its first flush, the new segment supersedes all that start at or after `start`.
   Result<Segment> create_segment(const LogPosition& start);
   [[nodiscard]] bool must_leave_current_segment() const;
+  [[nodiscard]] bool has_damaged_trimmed_segment() const;
   Result<void> save_snapshot();
   Result<void> discard_unrecovered_tail();
   /// Such a tail is kept until the first command. A snapshot would discard it.

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "unit/storage/store_model.h"
@@ -127,6 +128,15 @@ TEST_F(LogStoreTest, FailsPermanentlyIfDeletedSnapshotCannotBeRestoredOnFullFile
   EXPECT_FALSE(store->scrub_step());
   const StorageCommand probe = ProbeDisk{};
   EXPECT_EQ(store->execute_commands({&probe, 1}).error().code, ErrorCode::kIoError);
+}
+
+TEST_F(LogStoreTest, RestoresDeletedSegmentThatHeldOnlyTrimmedBatches) {
+  ASSERT_TRUE(append_through(4) && save_snapshot(4, 4));
+  files.delete_file("segment-0000");
+  scrub_log();
+  prepare_segments();
+  EXPECT_THAT(files.list_files().value(), testing::Contains("segment-0000"));
+  expect_recovery();
 }
 
 TEST_F(LogStoreTest, ShrinksToLoweredBudgetAsSegmentsAreRecycled) {
