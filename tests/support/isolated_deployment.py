@@ -82,6 +82,7 @@ class IsolatedDeployment(Deployment):
                 ip link add name {host} up type veth peer name eth0 netns {host}
                 ip address add {gateway} peer {ADDRESSES[host]} dev {host}""")
             self._run_on_host(host, f"""
+                echo 0 >/proc/sys/net/ipv4/conf/all/arp_ignore  # A namespace inherits the machine's value.
                 ip link set lo up
                 ip link set eth0 up
                 ip address add {ADDRESSES[host]} peer {gateway} dev eth0
