@@ -33,6 +33,8 @@ SUBSCRIBE_INDEX = 10
 FULL_DISK_PROBLEM = "the file system is full"
 # About 15 MB, which exceeds the socket buffers of a client that stops reading.
 PROGRESS_COMMIT_COUNT = 20_000
+# About three times LOG_BUDGET.
+MAX_RETAINED_COMMIT_COUNT = 1_000_000
 RULE_PRIORITIES = itertools.cycle(range(1, 1000))
 
 
@@ -182,8 +184,11 @@ class FaultInjector:
         def is_full_or_growing(status):
             return has_problem(status, "log_full") or status["commit_lsn"] > self.status["commit_lsn"]
 
+        max_lsn = self.status["commit_lsn"] + MAX_RETAINED_COMMIT_COUNT
         with contextmanager(self.inject_archive_outage)(node):
             while not has_problem(self.status, "log_full"):
+                if self.status["commit_lsn"] > max_lsn:
+                    raise CheckFailure(f"commit_lsn exceeds {max_lsn=} during an archive outage")
                 self.status = self.cluster.wait_until(is_full_or_growing)
             yield
 
