@@ -32,7 +32,7 @@ struct LogReport {
 struct DiskHealth {
   bool is_stalled = false;     ///< A flush has been pending for `failure_timeout`.
   bool is_responsive = false;  ///< A flush completed recently.
-  bool has_space = true;       ///< False if a full file system keeps the log below `log_budget`.
+  bool has_space = true;       ///< False if the file system is full, or no record that frees space fits.
   Duration flush_latency{};
 };
 

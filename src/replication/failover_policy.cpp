@@ -20,7 +20,7 @@ struct DiskFault {
 /// Returns why `spare` would be a better member than `member`.
 std::optional<DiskFault> find_disk_fault(const NodeView& member, const NodeView& spare) {
   if (member.state.disk.is_stalled) return DiskFault{"has a stalled disk", {}};
-  if (!member.state.disk.has_space) return DiskFault{"has a full file system", {}};
+  if (!member.state.disk.has_space) return DiskFault{"lacks space", {}};
   if (is_much_slower(member, spare)) return DiskFault{"has a slow disk", kSlowMemberDelay};
   return std::nullopt;
 }

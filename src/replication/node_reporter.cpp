@@ -63,7 +63,9 @@ Heartbeat NodeReporter::create_heartbeat() const {
                       .has_leader = node_.replica.find_leader() != nullptr,
                       .heard_nodes = node_.peers.list_heard_nodes(),
                       .handover = node_.policy.get_handover()};
-  heartbeat.disk.has_space = !node_.log.get_storage().is_file_system_full;
+  const StorageState& storage = node_.log.get_storage();
+  heartbeat.disk.has_space =
+      !storage.is_file_system_full && node_.retention.has_space_for(SpaceClass::kRelease, storage.free_bytes);
   node_.archiver.fill_heartbeat(heartbeat);
   return heartbeat;
 }

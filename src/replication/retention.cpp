@@ -23,6 +23,10 @@ uint64_t Retention::get_required_space(SpaceClass space_class) const {
   return static_cast<uint64_t>(space_class) * unit_bytes + estimate_segment_usage(entry_bytes, 1);
 }
 
+bool Retention::has_space_for(SpaceClass space_class, uint64_t free_bytes) const {
+  return free_bytes >= get_required_space(space_class) + estimate_segment_usage(kKiB, 1);
+}
+
 bool Retention::is_archive_required(const LogState& state) const {
   return !state.is_archive_overridden && (context_.archive != nullptr || state.archived != LogPosition{});
 }

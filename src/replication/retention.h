@@ -35,6 +35,8 @@ class Retention {
 
   /// Returns the free space below which entries of `space_class` are not appended.
   [[nodiscard]] uint64_t get_required_space(SpaceClass space_class) const;
+  /// Returns true if an idle log with `free_bytes` admits an entry of `space_class`.
+  [[nodiscard]] bool has_space_for(SpaceClass space_class, uint64_t free_bytes) const;
 
   /// A log that was ever archived needs its archive, even on a node whose configuration lacks `archive_url`.
   [[nodiscard]] bool is_archive_required(const LogState& state) const;

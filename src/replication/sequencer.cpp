@@ -139,12 +139,9 @@ AdmissionLimits Sequencer::get_admission_limits() const {
 }
 
 Result<void> Sequencer::check_log_space(SpaceClass space_class) const {
-  // Above this threshold, an idle log has admissible bytes.
-  const uint64_t required_bytes =
-      retention_.get_required_space(space_class) + estimate_segment_usage(kKiB, 1);
   Result<void> result;
   visit_space_reports([&](const std::string& node, const SpaceReport& space) {
-    if (space.free_bytes >= required_bytes) return;
+    if (retention_.has_space_for(space_class, space.free_bytes)) return;
     // A full spare stops only commits, and the error names it only if no member is full.
     const bool is_spare = shipper_->get_epoch().find_member(node) == nullptr;
     if (is_spare && (space_class != SpaceClass::kCommit || !result)) return;

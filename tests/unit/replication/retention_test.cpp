@@ -2,6 +2,7 @@
 
 #include "replication/names.h"
 #include "replication/node_components.h"
+#include "replication/node_reporter.h"
 #include "storage/log_store.h"
 #include "support/memory_file_system.h"
 #include "support/sample_batches.h"
@@ -44,6 +45,14 @@ TEST_F(RetentionTest, DoesNotReportUploadOfTrimmedRangeAsArchiveFailure) {
   EXPECT_FALSE(node_.archiver.get_error());
   node_.archiver.handle_upload_result(make_error(ErrorCode::kUnavailable, "outage"));
   EXPECT_TRUE(node_.archiver.get_error());
+}
+
+TEST_F(RetentionTest, AsksForReplacementIfOnlyEpochStartsFit) {
+  EXPECT_TRUE(NodeReporter(node_).create_view().get_self().state.disk.has_space);
+  StorageState storage = node_.log.get_storage();
+  storage.free_bytes = node_.retention.get_required_space(SpaceClass::kRelease);
+  node_.log.handle_storage_progress(0, storage);
+  EXPECT_FALSE(NodeReporter(node_).create_view().get_self().state.disk.has_space);
 }
 
 /// Returns a state with 5,000 epochs, and every other table at its limit.
