@@ -23,7 +23,6 @@ struct Snapshot {
 
 struct AppendBatch {
   Batch batch;
-  bool is_committed = false;  ///< If true, no confirmation waits for its flush.
 };
 
 /// Removes all batches after `end`, which is never before the last snapshot's `applied` position.

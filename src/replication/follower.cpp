@@ -28,7 +28,7 @@ Result<void> Follower::handle_batches(const StreamBatches& message) {
                         batch.get_index(), leader_, batch.get_header().previous_checksum,
                         log_.get_end().batch_index, log_.get_end().checksum);
     }
-    log_.append_batch(batch, /*is_committed=*/batch.get_index() <= message.commit_batch_index);
+    log_.append_batch(batch);
   }
   log_.commit_through(message.commit_batch_index);
   is_ack_due_ |= std::exchange(barrier_, message.barrier) != message.barrier;

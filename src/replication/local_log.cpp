@@ -50,9 +50,9 @@ void LocalLog::finish_recovery(const StorageState& storage, std::optional<TailDa
   save_snapshot_if_due();
 }
 
-void LocalLog::append_batch(const Batch& batch, bool is_committed) {
+void LocalLog::append_batch(const Batch& batch) {
   cache_batch(batch);
-  disk_.submit_command(AppendBatch{batch, is_committed});
+  disk_.submit_command(AppendBatch{batch});
 }
 
 void LocalLog::commit_through(BatchIndex batch_index) {

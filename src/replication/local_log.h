@@ -20,7 +20,7 @@ class LocalLog final : public RecoveryHandler {
   void finish_recovery(const StorageState& storage, std::optional<TailDamage> tail_damage);
 
   /// `batch` must be the successor of the log's end.
-  void append_batch(const Batch& batch, bool is_committed = false);
+  void append_batch(const Batch& batch);
   /// Marks the log as committed through `batch_index`, or through its end if that is lower.
   void commit_through(BatchIndex batch_index);
   /// Truncates the log to the prefix that it shares with the log that `history` describes. Fails, and

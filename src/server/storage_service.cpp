@@ -5,10 +5,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-/// A spare receives only committed batches. Flushing them less often saves CPU time and block padding, and
-/// leaves a shared device to the members. See journal/real-disk.md.
-constexpr Duration kCommittedFlushInterval = std::chrono::milliseconds(1);
-
 }  // namespace
 
 Result<void> StorageService::recover_log(FileSystem& files, const LogStoreOptions& options) {
@@ -70,9 +66,6 @@ size_t StorageService::execute_commands(std::span<const StorageCommand> commands
   record_flush_(Clock::now() - start_time);
   // The next flush must not wait for confirmations to be sent.
   driver_.post_task([this, count = *command_count] { report_progress(count); });
-  if (const auto* append = std::get_if<AppendBatch>(&commands.back());
-      append != nullptr && append->is_committed && *command_count == commands.size())
-    std::this_thread::sleep_until(start_time + kCommittedFlushInterval);
   return *command_count;
 }
 
