@@ -92,3 +92,17 @@ Nine tests, including all five above 2,000/s, passed on two cores beside two spi
 500 ms bursts reached only 55,000-74,000/s of 80,000/s there.
 
 With four workers on a shared machine, `tests/fault` took 137, 133 and 128 s, against 167, 134 and 143 s with `rwal bench`.
+
+## Independent check of the C++ writers
+
+A model that had written none of these versions compared `tests/fault`, its checker and `tests/simulation` between `9b59336` and `1c9a2c0`.
+Each test's limits and rates, and the writers' timeouts, are unchanged. The simulator gained a fault and two required events, and lost no check.
+
+| Loosening | State |
+|---|---|
+| Records had a period of 256 bytes instead of random content, so a 4 KiB block at the wrong offset of a large record kept its digest. | Closed: each record is a slice of 2 MiB of random bytes. |
+| A resolution could stay unknown. For the commits of `rwal bench`, that had failed the test. | Closed for all commits, with a test of the checker |
+| The writers no longer use the Python binding. | Accepted: the original writers did not either. `tests/bindings` kills each node under Python writers, and the readers still use Python. |
+| A digest has 32 bits for the content instead of 64. | Accepted: it misses one altered commit in 4 billion. |
+
+On a machine with `arp_ignore=1`, the partition tests could not reach etcd, because their namespaces inherit that setting. They now reset it.

@@ -158,3 +158,33 @@ and `build_index` scan the whole segment. The flipped offsets were not compared 
 
 Since `43f8da4` a read also verifies the truncated frames beside its extent. Both seeds pass with that change, as do 100,000 new ones from 4,000,001
 and a one-machine check of 1,068 faults. The sanitizer runs and the run on separate machines were not repeated.
+
+## Review of the scheduled rounds, and a real disk
+
+A fourth model that had written none of the system reviewed `small_disk`, `full_log` and `faulty_client`. Each injected its fault, but the check
+waited for a writable log only after it had removed the fault. The disks were also on tmpfs, where no flush uses `O_DIRECT` or io_uring.
+Each mutation ran once with each version of the check.
+
+| Mutation | Before | Now |
+|---|---|---|
+| A node rejects all frames while one is incomplete | Passes | Fails: the subscription must deliver data, and each node must then advance by 20,000 commits with the connections open |
+| A node never prewrites again after ENOSPC | Passes | Fails: the node's report of a full file system must end |
+| The log ignores the archive's position | Waits without a timeout | Fails after 1,000,000 commits |
+| Each 1,000th polled flush is not written | Passes | Fails within 6 s with `--file-system ext4` |
+
+`small_disk` also accepted a report of a full file system from any node; it now needs the one from its own.
+
+A plain directory would need no root, but cannot be filled, so each disk is an ext4 image on a loop device. `perf stat` counted 125,843 io_uring
+requests and 78,225 `pwritev2` calls in a run on ext4, and no io_uring request on tmpfs.
+
+## Three bugs that stopped progress
+
+The simulator found them, and no run with real processes did. None lost a commit. The model that ran the check also wrote the fixes, each with a unit test.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 6142729, of 100,000 at `1c9a2c0` | A range stayed damaged. | The repair accepted a peer's uncommitted tail, which no other log continues, and kept asking for its successor. | The repair restarts after a reply that does not continue its copy. |
+| 6173352 and 6190208, of the same | A deleted segment was never restored. | It was trimmed while it was the current segment, so it had no range to repair, and an idle log saves no snapshot that would release it. Only the second seed was traced. | The disk probe saves that snapshot. |
+| 6585767, of 900,000 with those fixes | A full log refused every checkpoint. | A spare with more padding caught up into the last unit of its reserve, and then became the standby. | A node without space for a release record reports that it lacks space, and a spare replaces it. |
+
+After the third fix, such a log still waits while no spare has space.
