@@ -65,6 +65,8 @@ NodeStatus NodeHost::get_status() const {
 bool NodeHost::is_log_intact() {
   if (!disk_.is_damaged()) return true;
   if (process_ == nullptr || disk_.has_deleted_file()) return false;
+  // After a failed directory sync, a repaired file is visible but not durable.
+  if (disk_.get_files().has_failed()) return false;
   const std::string_view identity = disk_.get_files().get_bytes("identity");
   if (identity.size() != 2 * kBlockBytes || !identity.ends_with(identity.substr(0, kBlockBytes)))
     return false;
