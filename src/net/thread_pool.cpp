@@ -42,24 +42,33 @@ NetworkThreadPool::NetworkThreadPool(const TransportOptions& options, EventHandl
   };
   socket_threads_ = start_threads("socket", options.socket_thread_count, options.poll_duration);
   stream_threads_ = start_threads("stream", options.stream_thread_count, options.poll_duration);
+  // Output for spares is due only once per flush, so it needs a longer poll.
+  spare_threads_ =
+      start_threads("spare", std::min<size_t>(options.socket_thread_count, 1), 5 * options.poll_duration);
   background_threads_ = start_threads("bulk", options.background_thread_count, {});
 }
 
 NetworkThread& NetworkThreadPool::select_owner(const ConnectionProfile& connection) const {
   std::span<NetworkThread* const> threads;
   if (connection.last_priority == SendPriority::kBackground) {
-    threads = background_threads_;
+    // A blocked thread tends to wake up on the core of the handler, which has no idle time under load.
+    const bool should_poll = connection.kind == ConnectionKind::kOutgoing && is_under_load_ &&
+                             !select_socket_threads(kClientsPerThreadUnderLoad).empty();
+    threads = should_poll ? spare_threads_ : background_threads_;
   } else if (connection.output_bytes_per_second * get_cost_factor(options_) > kMinStreamRate) {
     threads = stream_threads_;
   } else if (connection.kind == ConnectionKind::kClient || connection.kind == ConnectionKind::kUnidentified) {
     // Passing events between threads costs more than a few sockets or a low rate do. A TLS handshake is slow
     // at any rate.
     const bool is_costly = is_under_load_ || connection.kind == ConnectionKind::kUnidentified;
-    const size_t required_count =
-        table_.get_client_count() / (is_costly ? kClientsPerThreadUnderLoad : kClientsPerThread);
-    threads = std::span(socket_threads_).first(std::min(required_count, socket_threads_.size()));
+    threads = select_socket_threads(is_costly ? kClientsPerThreadUnderLoad : kClientsPerThread);
   }
   return threads.empty() ? get_handler_thread() : *threads[connection.id % threads.size()];
+}
+
+std::span<NetworkThread* const> NetworkThreadPool::select_socket_threads(size_t clients_per_thread) const {
+  return std::span(socket_threads_)
+      .first(std::min(table_.get_client_count() / clients_per_thread, socket_threads_.size()));
 }
 
 void NetworkThreadPool::update_load(double input_bytes_per_second, TimePoint now) {

@@ -36,11 +36,14 @@ class NetworkThreadPool {
   NetworkThreadPool(const TransportOptions& options, const ConnectionTable& table)
       : options_(options), table_(table) {}
 
+  [[nodiscard]] std::span<NetworkThread* const> select_socket_threads(size_t clients_per_thread) const;
+
   const TransportOptions& options_;
   const ConnectionTable& table_;
   std::vector<std::unique_ptr<NetworkThread>> threads_;  ///< All of them, the handler's first.
   std::vector<NetworkThread*> socket_threads_;
   std::vector<NetworkThread*> stream_threads_;
+  std::vector<NetworkThread*> spare_threads_;
   std::vector<NetworkThread*> background_threads_;
   std::atomic<bool> is_under_load_ = false;
   alignas(64) TimePoint load_end_time_;

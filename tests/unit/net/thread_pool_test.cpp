@@ -116,6 +116,19 @@ TEST(NetworkThreadPoolTest, SeparatesBackgroundOutputFromFastCommitPathOutput) {
   EXPECT_THAT(owners, has_other_threads(3));
 }
 
+TEST(NetworkThreadPoolTest, SeparatesSparesFromReadersWithManyClientsUnderLoad) {
+  const ConnectionProfile spare{.kind = kOutgoing, .last_priority = SendPriority::kBackground};
+  const ConnectionProfile reader{.kind = kClient, .last_priority = SendPriority::kBackground};
+  TestPool pool(make_threaded_options());
+  pool.update_load(kPeakInputRate);
+  auto owners = pool.list_owners(reader);
+  EXPECT_EQ(pool.list_owners(spare), owners);
+  pool.add_connections(16);
+  EXPECT_EQ(pool.list_owners(reader), owners);
+  owners.merge(pool.list_owners(spare));
+  EXPECT_THAT(owners, has_other_threads(3));
+}
+
 TEST(NetworkThreadPoolTest, UsesStreamThreadAtLowerRateWithTls) {
   const ConnectionProfile profile{.output_bytes_per_second = 200e6};
   EXPECT_THAT(TestPool({.stream_thread_count = 1}).list_owners(profile), is_handler_thread());
