@@ -52,8 +52,9 @@ no safe default. A short time slice for the flush thread gave 2.72, 1.51 and 1.5
 on another host, and 1.89 ms in a run with a failover.
 
 **Idle CPU** rose from 1.0 to 1.1-1.4%. A node wakes about 200 times a second: the handler has 45% of the time, scrubbing 18%, the tick
-17%, the spare's acknowledgments 12% and probe flushes 8%. Heartbeats now pass from the tick's thread to the handler's. Running the tick
-on the handler's thread is not tried.
+17%, the spare's acknowledgments 12% and probe flushes 8%. Heartbeats passed from the tick's thread to the handler's. With the tick
+on the handler's thread and [less scrubbing](prewriting.md), it is 0.7-0.8% with data in the log. Omitting unchanged acknowledgments saved about 0.1% more,
+but the primary needs them to detect a half-open stream.
 
 ## A light writer under overload
 

@@ -15,8 +15,8 @@ p99 varied by 0.5 ms between equal runs, so p50 is the better guide. [Two standb
 | Aligned flushes | 1.58 / 2.90 | 1.24 / 2.18 | | |
 | Two replication streams | 1.23 / 1.93 | | | 2.25 |
 
-- Polled io_uring saves a wake-up, and costs 0.7 cores on each node. It showed no gain in p99 with three nodes on one device.
-  It is the first design to try again on separate devices.
+- Polled io_uring saves a wake-up, and costs 0.7 cores on each node. This one run showed no gain in p99 with three nodes on one device.
+  [Repeated runs](real-disk.md) did, and it is now the default.
 - On a serial device a second flush closes its group early and then waits. It would also need a new rule for torn tails.
 - Aligned flushes ship a whole flush at once. They cut the standby's CPU from 4.6 to 3.1 s per million.
 - One stream is not the limit on loopback. It was not compared on a network that limits each stream.
@@ -40,6 +40,10 @@ p99 varied by 0.5 ms between equal runs, so p50 is the better guide. [Two standb
 
 Messages and wake-ups set the cost. Every variant that reaches Valkey's CPU doubles p99, so the default keeps the latency.
 The last row needs only existing settings.
+
+A profile without polling, on a busy machine, gave these CPU seconds per million: the primary's handler 3.0, the standby's 1.6, the sender
+to the spare 1.0, and each flush thread 0.75, which includes the disk model's busy wait. System calls were 68% of the primary's handler, `sendmsg` alone
+42%; copies in user space and checksums were 11%. So flushing and the third copy, which Valkey does not make, take 2.5 of Valkey's 3.1-3.8 before any client is served.
 
 On 64 connections, coalescing for 20 and 100 µs gave 1.48 and 1.51 ms. With fewer threads, 120 µs gave 1.55-1.66 ms for 17 instead
 of 21 CPU seconds per million on the primary, and 200 µs gave 1.68-1.85 ms for 13.

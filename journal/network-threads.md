@@ -76,3 +76,36 @@ the network thread read the first message and posted `finish_setup` first. The t
 
 Without the hint, tasks run in the order of their posting. The unit test forces that interleaving and fails with the hint.
 With 1,000 or 8,000 `rwal bench` connections on two cores, the warning appeared in 4 of 6 runs with the hint, and in 0 of 6 without it.
+
+## Threads by load
+
+With 64 connections the primary polled on five cores at any rate. p99 in ms of two 4 s runs, flush-only:
+
+| Rate | One thread, 1.3 cores | Four socket threads, 5 cores |
+|---|---|---|
+| 40,000/s | 1.46, 1.38 | 1.32, 1.29 |
+| 40,000/s with TLS | 1.81, 1.87 | 1.40, 1.43 |
+| 70,000/s | 1.75, 1.56 | 1.32, 1.29 |
+| 120,000/s | 2.15, 2.61 | 1.35, 1.34 |
+| 250,000/s | 3.44, 3.62 | 1.50, 1.48 |
+
+One socket thread was worse than none (1.40 against 1.29 ms), so all of them join at about 50,000/s. The first second after a step to 250,000/s
+had a p99 of 2.61 ms, against 2.01 ms on another host before. At 250,000/s, seven socket threads did not improve p50.
+
+## The scheduler packs light threads
+
+The test machine's kernel has `sched_vcpu_pack=15`, and places threads with a low utilization on shared cores. Two flush threads shared a core in
+about half of the samples, and a bulk thread shared a handler's in a third. p99 in ms of four rounds of 4 s, reference profile:
+
+| Design | Commits | Tail reader's lag | Cores | Kept |
+|---|---|---|---|---|
+| Before | 1.90, 1.93, 1.99, 2.23 | 0.81-2.02 | | |
+| The spare's sender polls | 1.84, 1.88, 1.90, 2.01 | 0.60-1.75 | +0.8 | With socket threads only |
+| A socket thread sends to the spare | 1.97, 1.87, 2.15, 2.01 | 0.80-1.38 | -0.2 | No |
+| The disk model polls instead of sleeping | 1.69, 1.75, 1.73, 1.75 | 1.20-1.96 | +1.7 | No |
+
+The last row gave 1.37-1.39 ms on flush-only, about 0.4 of PostgreSQL. It changes the instrument for rwal alone, because the peers' model
+sleeps too. It does show that the flush threads' scheduling is the remaining distance to that goal.
+
+Disjoint sets of cores for polling, flushing and background threads gave 1.63, 1.43 and 1.67 ms on flush-only, against 2.10, 1.48 and 1.65. The flush
+threads waited as long as before. Writing the replies to a completed flush before the round's reads saved 10-20 µs of p50, and was kept.
