@@ -69,3 +69,23 @@ Around minute 27 the machine also received 300 MB of files.
 
 The first burst refused 412,679 commits as `overloaded`, because the load began before the members had prewritten their budgets. Under load they prewrote in steps of
 512 KiB. At `5e5454d`, two short runs that began at once fell to about 173,000/s, and two that waited for `ready` refused nothing. The steps [now grow](prewriting.md).
+
+At `1c9a2c0` the run was repeated on two 8-core virtual machines, after `ready`. Each confirmed and verified all 198,168,531 commits, with no epoch change.
+
+| Profile | Minutes | p99 of each minute, ms | CPU steal of each minute, % | Resident MiB | Descriptors |
+|---|---|---|---|---|---|
+| Reference | 1-5 | 4.9, 5.0, 4.8, 5.2, 4.9 | 1.3, 0.6, 0.1, 0.3, 0.1 | 311, 311, 311 | 171, 102, 103 |
+| | 6-10 | 5.0, 4.6, 4.9, 3.5, 6.2 | 0.2, 0.1, 0.1, 0.1, 0.7 | 311, 311, 311 | 171, 102, 103 |
+| | 11-15 | 9.5, 5.5, 6.9, 7.4, 8.5 | 3.2, 0.9, 1.2, 1.7, 3.1 | 311, 311, 311 | 171, 102, 104 |
+| | 16-20 | 6.0, 6.0, 6.1, 3.3, 3.2 | 1.7, 0.6, 1.1, 0.0, 0.0 | 311, 311, 311 | 171, 102, 103 |
+| | 21-25 | 4.5, 4.5, 5.6, 5.3, 5.9 | 0.0, 0.1, 0.2, 0.3, 0.5 | 311, 311, 311 | 170, 102, 103 |
+| | 26-30 | 4.7, 6.8, 8.8, 7.0, 8.0 | 0.2, 0.6, 3.3, 2.3, 0.5 | 317, 311, 311 | 171, 102, 104 |
+| Real disk | 1-5 | 9.2, 9.7, 10.7, 10.4, 10.4 | 0.4, 0.3, 0.2, 0.5, 0.5 | 310, 310, 310 | 171, 102, 103 |
+| | 6-10 | 8.2, 7.8, 8.8, 8.9, 10.2 | 0.1, 0.0, 0.0, 0.4, 0.3 | 310, 310, 310 | 171, 102, 103 |
+| | 11-15 | 8.0, 6.1, 7.0, 6.3, 6.5 | 0.1, 0.0, 0.1, 0.0, 0.1 | 310, 310, 310 | 171, 103, 103 |
+| | 16-20 | 7.6, 7.1, 7.1, 7.1, 8.2 | 0.2, 0.3, 0.5, 0.1, 0.2 | 310, 310, 310 | 171, 102, 103 |
+| | 21-25 | 8.9, 12.9, 6.9, 7.8, 7.7 | 2.0, 0.3, 0.3, 0.3, 0.2 | 312, 310, 326 | 171, 102, 103 |
+| | 26-30 | 7.3, 8.5, 6.6, 8.0, 9.0 | 0.3, 0.7, 0.2, 0.3, 0.7 | 312, 310, 326 | 171, 103, 104 |
+
+Descriptors do not drift, and memory rose by at most 16 MiB. On the real disk, p99 ends lower than it began. On the reference profile it is again higher in the last five minutes,
+with more steal. Its minutes with at most 0.3% of steal had 3.5-5.2 ms in the first half, and 3.2-5.6 ms in the second. Steal does not explain the 8.0 ms of minute 30.
