@@ -188,3 +188,33 @@ The simulator found them, and no run with real processes did. None lost a commit
 | 6585767, of 900,000 with those fixes | A full log refused every checkpoint. | A spare with more padding caught up into the last unit of its reserve, and then became the standby. | A node without space for a release record reports that it lacks space, and a spare replaces it. |
 
 After the third fix, such a log still waits while no spare has space.
+
+Seed 9147290, one of 500,000 with all three fixes, reported that a recovery had lost durable batches. The error was the checker's. A directory sync failed by
+injection at the end of a repair, the checker saw the renamed file and counted the disk as intact, and a power loss then undid the rename. A disk now stays
+damaged until its repair is durable. Another model checked that change and the three fixes.
+
+## Runs with polled flushes
+
+This is every run of the unmodified system. None had a violation. An ASan run at `1c9a2c0` was started before its build had ended and injected nothing.
+Runs at `f87d97a` were ended unchecked after 3 minutes, because `src/` had changed; 400,000 simulator seeds passed there.
+
+| Run | Commit | Faults | Confirmed | Worst timeout overrun |
+|---|---|---|---|---|
+| tmpfs, seed 110 | `1c9a2c0` | 171 | not recorded | 19 ms |
+| ext4, seeds 100 and 120 | `1c9a2c0` | 709 | 11,592,355 | 36 ms |
+| ext4, ASan and UBSan | `1c9a2c0` | 215 | 978,424 | 51 ms |
+| ext4, TSan | `1c9a2c0` | 214 | 951,753 | 142 ms |
+| tmpfs, seed 140 | `423dc5c` | 1,068 | 14,757,555 | 31 ms |
+| ext4, seed 130 | `423dc5c` | over 300 | not recorded | 14 ms |
+| tmpfs, seed 150 | `e9d5d4e` | 1,073 | 14,426,426 | 76 ms |
+| ext4, seed 150 | `e9d5d4e` | 635 | 7,852,781 | 23 ms |
+| tmpfs and ext4, ASan and UBSan | `e9d5d4e` | 424 | 1,727,484 | 48 ms |
+| tmpfs and ext4, TSan | `e9d5d4e` | 424 | 1,985,933 | 160 ms |
+| Separate machines, only power losses | `e9d5d4e` | 11 | 2,154,963 | 13 ms |
+| tmpfs and ext4, seed 1 | `3827d41` | 1,709 | 24,146,320 | 44 ms |
+| tmpfs and ext4, ASan and UBSan | `3827d41` | 428 | 1,783,743 | 49 ms |
+| tmpfs and ext4, TSan | `3827d41` | 425 | 1,996,426 | 130 ms |
+| Separate machines | `3827d41` | 120 | 29,832,253 | 8 ms |
+
+The roles in the gap trials now come from the logs of the nodes and of etcd. Samples of `rwal status` were missing or outdated in 8 of 27 trials.
+The run at `5e5454d`, which used them, had medians of 310 ms, 435 ms and 3.1 s, and worst gaps of 356 ms, 587 ms and 4.8 s.
