@@ -200,7 +200,7 @@ Runs at `f87d97a` were ended unchecked after 3 minutes, because `src/` had chang
 
 | Run | Commit | Faults | Confirmed | Worst timeout overrun |
 |---|---|---|---|---|
-| tmpfs, seed 110 | `1c9a2c0` | 171 | not recorded | 19 ms |
+| tmpfs, seed 110 | `1c9a2c0` | 170 | not recorded | 19 ms |
 | ext4, seeds 100 and 120 | `1c9a2c0` | 709 | 11,592,355 | 36 ms |
 | ext4, ASan and UBSan | `1c9a2c0` | 215 | 978,424 | 51 ms |
 | ext4, TSan | `1c9a2c0` | 214 | 951,753 | 142 ms |
