@@ -106,3 +106,7 @@ Each test's limits and rates, and the writers' timeouts, are unchanged. The simu
 | A digest has 32 bits for the content instead of 64. | Accepted: it misses one altered commit in 4 billion. |
 
 On a machine with `arp_ignore=1`, the partition tests could not reach etcd, because their namespaces inherit that setting. They now reset it.
+
+Another model read the five later test commits, `2d76fa8` to `f87d97a`, against `5e5454d`. Both loosenings are closed, and no limit, timeout or rate is weaker.
+`f87d97a` relaxes one check, correctly: after an injected I/O error, a damaged disk cannot count as repaired before the next start. One older loss of coverage is open: since `eec5be7`,
+16 clients get a socket thread only above 90 MB/s. By calculation, `tests/fault` stays below that, and it also lost the 8 connections of `rwal bench`.
