@@ -26,7 +26,7 @@ uint32_t compute_commit_checksum(const char* commit, uint32_t body_size) {
 }
 
 /// Removes the first record from `body`. Returns nothing if it is malformed.
-std::optional<Record> consume_record(std::string_view& body) {
+inline std::optional<Record> consume_record(std::string_view& body) {
   constexpr size_t kMaxSizeBytes = 4;
   size_t size = 0;
   for (size_t index = 0; index < std::min(body.size(), kMaxSizeBytes); ++index) {
@@ -81,6 +81,7 @@ void encode_commit(std::span<const Record> records, char* output) {
 }
 
 Result<CommitsSummary> verify_commits(std::string_view commits) {
+  std::string checksums;  // A CRC32C call for each would take an eighth of the time.
   CommitsSummary summary;
   for (; !commits.empty(); ++summary.commit_count) {
     const CommitHeader header = commits.size() < sizeof(CommitHeader) ? CommitHeader{} : load_header(commits);
@@ -107,9 +108,10 @@ Result<CommitsSummary> verify_commits(std::string_view commits) {
       commit_bytes += record->size();
     }
     summary.max_commit_bytes = std::max(summary.max_commit_bytes, commit_bytes);
-    summary.checksum = compute_crc32c(commits.substr(0, sizeof header.checksum), summary.checksum);
+    checksums += commits.substr(0, sizeof header.checksum);
     commits.remove_prefix(sizeof header + header.body_size);
   }
+  summary.checksum = compute_crc32c(checksums);
   return summary;
 }
 
