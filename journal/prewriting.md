@@ -39,6 +39,22 @@ directory is synchronous. Commits into `fallocate`d space were not tried: each f
 The reference profile is so close to the old limit that these runs did not reach it; the longer flush does. In a third run of each version the wiped
 spare did not synchronize within the 8 s. Until the budget is prewritten each byte is written twice, so the load must stay below half the bandwidth.
 
+## First writes that are slower than the load
+
+**Problem.** Two 90 s tournaments on an 8-core virtual machine refused 0.94 and 2.70 million commits, from about the tenth second until the log
+had wrapped. The first guess was CPU contention. `unprepared_bytes` showed the cause: that machine allocates new tmpfs pages at 60-170 MB/s per
+node, against a load of 200 MB/s. `rwal dev` was ready after its 20 s with 0.7-1.9 GB still to prewrite. The members then refused commits for lack
+of prewritten space, although nearly all their segments were released. A thin volume would do the same.
+
+| Option | Result |
+|---|---|
+| Start prewriting earlier, by its measured rate | Not built. It cannot help a member that starts with two segments. |
+| **A member asks for a trim when its prewritten space nears the reserve** | 1.9 GB to prewrite at 70 MB/s: nothing refused, p99 14.5 ms, slowest commit 30 ms |
+| Neither | 0.7 GB to prewrite at that rate: 4,897 refused, p99 1,061 ms |
+
+These are single runs of 30 s. The cost is that released commits leave the log earlier. No commit waits for a spare, so it does not ask.
+`scripts/bench` now also waits for the prewriting, so that it measures the steady state.
+
 ## The same thread on an idle node
 
 It woke ten times a second to scrub and to report the store's state. The first change ran those steps together once a second, stopped at the end of the log, and

@@ -22,6 +22,8 @@ struct NodeContext : NodeEnvironment {
   uint64_t generate_id() { return random() | 1U; }
 
   [[nodiscard]] Epoch get_active_epoch() const { return active ? active->epoch : Epoch{}; }
+  /// Returns true if commits wait for this node, as the primary or the standby.
+  [[nodiscard]] bool is_member() const { return active && active->find_member(self.node) != nullptr; }
 
   template <typename... Arguments>
   void log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {

@@ -46,9 +46,7 @@ void ReaderService::send_batches(bool is_synchronized) {
 }
 
 SendPriority ReaderService::select_priority() const {
-  // No commit waits for a spare.
-  const bool is_member = context_.active && context_.active->find_member(context_.self.node) != nullptr;
-  return is_member ? SendPriority::kBackground : SendPriority::kCommitPath;
+  return context_.is_member() ? SendPriority::kBackground : SendPriority::kCommitPath;
 }
 
 Result<void> ReaderService::serve_subscription(ConnectionId connection, Subscription& subscription,

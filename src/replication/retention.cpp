@@ -76,9 +76,13 @@ SpaceReport Retention::create_space_report() const {
   if (!storage.segment_ends.empty()) report.oldest_segment_end = storage.segment_ends.front();
   const uint64_t low_bytes =
       std::max(storage.capacity_bytes / 8, 3 * get_required_space(SpaceClass::kCommit));
-  if (storage.free_bytes < low_bytes) {
+  // Released segments also replace those that a member does not prewrite in time. See journal/prewriting.md.
+  const bool is_prewriting_late =
+      context_.is_member() && report.writable_bytes < 3 * get_required_space(SpaceClass::kCommit) / 2;
+  if (storage.free_bytes < low_bytes || is_prewriting_late) {
     // Each trim costs every node a snapshot, so it frees several segments.
-    const uint64_t missing_bytes = low_bytes + storage.capacity_bytes / 16 - storage.free_bytes;
+    const uint64_t missing_bytes =
+        subtract_saturating(low_bytes, storage.free_bytes) + storage.capacity_bytes / 16;
     report.requested_trim = find_trim_position(missing_bytes / storage.segment_bytes + 1);
   }
   return report;

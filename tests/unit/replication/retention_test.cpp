@@ -55,6 +55,28 @@ TEST_F(RetentionTest, AsksForReplacementIfOnlyEpochStartsFit) {
   EXPECT_FALSE(NodeReporter(node_).create_view().get_self().state.disk.has_space);
 }
 
+TEST_F(RetentionTest, MemberRequestsTrimBeforePrewrittenSpaceRunsOut) {
+  const LogPosition released_end = node_.log.get_end();
+  const auto request_trim = [&](const LogPosition& segment_end, uint64_t writable_bytes) {
+    node_.log.handle_storage_progress(0, {.durable_end = node_.log.get_end(),
+                                          .capacity_bytes = 250 * kMiB,
+                                          .segment_bytes = kMiB,
+                                          .free_bytes = 200 * kMiB,
+                                          .unprepared_bytes = 200 * kMiB - writable_bytes,
+                                          .segment_ends = {segment_end}});
+    return node_.retention.create_space_report().requested_trim;
+  };
+  const uint64_t reserved_bytes = node_.retention.get_required_space(SpaceClass::kCommit);
+
+  node_.context.active = ActiveEpoch{.primary = node_.context.self};
+  EXPECT_EQ(request_trim(released_end, reserved_bytes + kMiB), released_end);
+  EXPECT_FALSE(request_trim(released_end, 2 * reserved_bytes));
+  EXPECT_FALSE(request_trim(old_log_.back().get_end(), reserved_bytes));
+
+  node_.context.active = ActiveEpoch{.primary = {"n2"}};
+  EXPECT_FALSE(request_trim(released_end, reserved_bytes));
+}
+
 /// Returns a state with 5,000 epochs, and every other table at its limit.
 LogState create_largest_state(uint64_t generation_count) {
   LogState state;
