@@ -65,12 +65,12 @@ void OutboundStream::send_batches(uint64_t barrier) {
   }
 }
 
-bool OutboundStream::check_timeout(bool is_excused) {
-  const bool is_answered = ack_ && ack_->durable_end == sent_end_ && ack_->barrier == sent_barrier_;
+bool OutboundStream::check_timeout(bool restarts_timeout) {
+  const bool is_fully_acknowledged = ack_ && ack_->durable_end == sent_end_ && ack_->barrier == sent_barrier_;
   // A follower also acknowledges each disk probe. Otherwise a half-open stream would go unnoticed while the
   // follower's last report leaves no space to send into.
-  if (is_answered) progress_time_ = std::max(progress_time_, ack_time_);
-  if (is_excused) progress_time_ = context_.now;
+  if (is_fully_acknowledged) progress_time_ = std::max(progress_time_, ack_time_);
+  if (restarts_timeout) progress_time_ = context_.now;
   return context_.now - progress_time_ > 2 * context_.options.failure_timeout;
 }
 

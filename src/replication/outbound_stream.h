@@ -19,8 +19,9 @@ class OutboundStream {
   Result<void> handle_ack(const StreamAck& ack);
   /// Sends what the follower's window and free space allow.
   void send_batches(uint64_t barrier);
-  /// Returns true if the follower owes an answer for too long. `is_excused` restarts that timeout.
-  bool check_timeout(bool is_excused);
+  /// Returns true after twice `failure_timeout` without progress. While nothing is in flight, any
+  /// acknowledgment counts as progress. So does a call with `restarts_timeout`.
+  bool check_timeout(bool restarts_timeout);
 
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   [[nodiscard]] uint64_t get_id() const { return id_; }

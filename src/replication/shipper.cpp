@@ -13,7 +13,7 @@ void Shipper::update_streams(bool includes_spares) {
   for (const auto& [node, peer] : peers_.get_peers()) {
     const Member* standby = epoch_.find_member(node);
     if (const auto stream = streams_.find(node); stream != streams_.end()) {
-      if (!stream->second.check_timeout(/*is_excused=*/!peer.state.disk.is_responsive)) continue;
+      if (!stream->second.check_timeout(/*restarts_timeout=*/!peer.state.disk.is_responsive)) continue;
       context_.log(Severity::kWarning, "node={} does not answer on its stream; reconnecting", node);
       peers_.close_stream_connection(node);
       streams_.erase(stream);

@@ -18,11 +18,11 @@ TEST(OutboundStreamTest, TimesOutWithoutAcknowledgmentsEvenIfNothingIsInFlight) 
   for (int ack_index = 0; ack_index < 4; ++ack_index) {
     ASSERT_TRUE(stream.handle_ack({}));
     context.now += context.options.failure_timeout;
-    EXPECT_FALSE(stream.check_timeout(/*is_excused=*/false));
+    EXPECT_FALSE(stream.check_timeout(/*restarts_timeout=*/false));
   }
   context.now += 2 * context.options.failure_timeout;
-  EXPECT_TRUE(stream.check_timeout(/*is_excused=*/false));
-  EXPECT_FALSE(stream.check_timeout(/*is_excused=*/true));
+  EXPECT_TRUE(stream.check_timeout(/*restarts_timeout=*/false));
+  EXPECT_FALSE(stream.check_timeout(/*restarts_timeout=*/true));
 }
 
 }  // namespace
