@@ -8,6 +8,7 @@
 #include "archive/archive_upload.h"
 #include "archive/object_format.h"
 #include "format/commit.h"
+#include "support/error_code.h"
 #include "support/sample_batches.h"
 #include "unit/archive/memory_object_store.h"
 
@@ -75,11 +76,6 @@ class InstrumentedStore : public MemoryObjectStore {
  private:
   std::mutex mutex_;
 };
-
-template <typename Value>
-std::optional<ErrorCode> get_error_code(const Result<Value>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 class ArchiveTest : public testing::Test {
  protected:

@@ -1,11 +1,14 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include "io/disk_model.h"
 #include "io/posix_file_system.h"
+#include "support/error_code.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace rwal {
 namespace {
@@ -25,6 +28,16 @@ Result<char> read_first_byte(File& file, uint64_t block_index) {
   return *block;
 }
 
+/// Returns true while a thread of this process is blocked in `flock` with LOCK_EX.
+bool has_blocked_lock_request() {
+  const std::string request = fmt::format("-> FLOCK  ADVISORY  WRITE {} ", getpid());
+  std::ifstream lock_table("/proc/locks");
+  for (std::string line; std::getline(lock_table, line);) {
+    if (line.find(request) != std::string::npos) return true;
+  }
+  return false;
+}
+
 class PosixFileSystemTest : public testing::Test {
  protected:
   TemporaryDirectory directory_;
@@ -39,7 +52,7 @@ TEST_F(PosixFileSystemTest, CreatesPrivateDirectoryAndFiles) {
 }
 
 TEST_F(PosixFileSystemTest, LocksDirectoryUntilClosed) {
-  EXPECT_EQ(open_data_directory(path_).error().code, ErrorCode::kAlreadyExists);
+  EXPECT_EQ(get_error_code(open_data_directory(path_)), ErrorCode::kAlreadyExists);
   files_.reset();
   EXPECT_TRUE(open_data_directory(path_));
 }
@@ -49,6 +62,7 @@ TEST_F(PosixFileSystemTest, WaitsForFileThatOutlastsTheDirectoryLock) {
   auto file = files_->open_file("file").value();
   files_.reset();
   auto next_files = std::async(std::launch::async, [this] { return open_data_directory(path_); });
+  EXPECT_TRUE(wait_until(has_blocked_lock_request));
   EXPECT_EQ(next_files.wait_for(100ms), std::future_status::timeout);
   file.reset();
   EXPECT_TRUE(next_files.get());
@@ -57,7 +71,7 @@ TEST_F(PosixFileSystemTest, WaitsForFileThatOutlastsTheDirectoryLock) {
 TEST_F(PosixFileSystemTest, FailsReadBeyondEndOfFile) {
   const auto file = files_->open_file("file").value();
   ASSERT_TRUE(write_block(*file, 0, 'a'));
-  EXPECT_EQ(read_first_byte(*file, 1).error().code, ErrorCode::kIoError);
+  EXPECT_EQ(get_error_code(read_first_byte(*file, 1)), ErrorCode::kIoError);
 }
 
 TEST_F(PosixFileSystemTest, NeitherCreatesNorWritesInReadOnlyMode) {

@@ -18,6 +18,14 @@ using namespace std::chrono_literals;
 /// The parameter is `poll_duration`. With 1h, each write after the first polls.
 class PollingWriterTest : public testing::TestWithParam<Duration> {
  protected:
+  void SetUp() override {
+    if (GetParam() == 0s) return;
+    io_uring ring{};
+    if (const int result = io_uring_queue_init(1, &ring, 0); result != 0)
+      GTEST_SKIP() << "io_uring_queue_init returned result=" << result;
+    io_uring_queue_exit(&ring);
+  }
+
   ssize_t write_byte(const FileDescriptor& file, off_t offset, int flags) {
     char byte = 'a';
     return writer_.write_vectors(file.get(), std::array{iovec{&byte, 1}}, offset, flags, /*may_poll=*/true);

@@ -11,6 +11,8 @@
 #include "cli/child_processes.h"
 #include "metadata/base64.h"
 #include "metadata/etcd_transport.h"
+#include "support/error_code.h"
+#include "support/wait_until.h"
 
 namespace rwal {
 namespace {
@@ -18,14 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-constexpr Duration kTimeout = 60s;
-
 EpochRecord make_record(uint64_t reserved_epoch) { return {LogId{7}, Epoch{reserved_epoch}}; }
-
-template <typename Value>
-std::optional<ErrorCode> get_error_code(const Result<Value>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 class EtcdStoreTest : public testing::Test {
  protected:
@@ -59,7 +54,7 @@ class EtcdStoreTest : public testing::Test {
         name, {"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
                "-subj", "/CN=" + name, "-addext", "subjectAltName=IP:127.0.0.1", "-out", prefix + ".pem",
                "-keyout", prefix + ".key"}));
-    wait_until([&] { return !processes_->reap_children().empty(); });
+    EXPECT_TRUE(wait_until([&] { return !processes_->reap_children().empty(); }));
     return {prefix + ".pem", prefix + ".pem", prefix + ".key"};
   }
 
@@ -94,8 +89,8 @@ class EtcdStoreTest : public testing::Test {
     for (const std::string& endpoint : config.etcd.endpoints) {
       ClusterConfig member_config = config;
       member_config.etcd.endpoints = {endpoint};
-      wait_until(
-          [&] { return get_error_code(open_store(member_config).read_record()) == ErrorCode::kNotFound; });
+      EXPECT_TRUE(wait_until(
+          [&] { return get_error_code(open_store(member_config).read_record()) == ErrorCode::kNotFound; }));
     }
     return config;
   }
@@ -111,14 +106,6 @@ class EtcdStoreTest : public testing::Test {
   static EtcdStore open_store(const ClusterConfig& config) { return EtcdStore::open(config).value(); }
 
  private:
-  static void wait_until(const std::function<bool()>& condition) {
-    const TimePoint deadline = std::chrono::steady_clock::now() + kTimeout;
-    while (!condition()) {
-      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
-      std::this_thread::sleep_for(10ms);
-    }
-  }
-
   std::string directory_ = std::filesystem::temp_directory_path() / "rwal-etcd-XXXXXX";
   std::vector<int> reserved_sockets_;
   std::unique_ptr<ChildProcesses> processes_;
@@ -126,42 +113,42 @@ class EtcdStoreTest : public testing::Test {
 
 TEST_F(EtcdStoreTest, CreatesEachLogOnce) {
   ClusterConfig config = start_etcd(1);
-  EXPECT_TRUE(open_store(config).create_record(make_record(1), kTimeout).value().is_swapped);
-  const MetadataReply repeated = open_store(config).create_record(make_record(2), kTimeout).value();
+  EXPECT_TRUE(open_store(config).create_record(make_record(1), kTestTimeout).value().is_swapped);
+  const MetadataReply repeated = open_store(config).create_record(make_record(2), kTestTimeout).value();
   EXPECT_FALSE(repeated.is_swapped);
   EXPECT_EQ(repeated.record, make_record(1));
 
   config.log_name = "default2";
-  EXPECT_EQ(get_error_code(open_store(config).swap_record(repeated.revision, make_record(2), kTimeout)),
+  EXPECT_EQ(get_error_code(open_store(config).swap_record(repeated.revision, make_record(2), kTestTimeout)),
             ErrorCode::kNotFound);
-  EXPECT_TRUE(open_store(config).create_record(make_record(2), kTimeout).value().is_swapped);
+  EXPECT_TRUE(open_store(config).create_record(make_record(2), kTestTimeout).value().is_swapped);
 }
 
 TEST_F(EtcdStoreTest, SwapsOnlyAtExpectedRevisionAndReturnsStoredRecord) {
   EtcdStore store = open_store(start_etcd(1));
-  const int64_t revision = store.create_record(make_record(0), kTimeout).value().revision;
+  const int64_t revision = store.create_record(make_record(0), kTestTimeout).value().revision;
   const EpochRecord record{
       LogId{UINT64_MAX}, Epoch{5},
       ActiveEpoch{Epoch{4}, BatchIndex{UINT64_MAX - 1}, {"n\"1", UINT64_MAX - 2}, {{"n2", 1}}}};
-  const MetadataReply swapped = store.swap_record(revision, record, kTimeout).value();
+  const MetadataReply swapped = store.swap_record(revision, record, kTestTimeout).value();
   EXPECT_TRUE(swapped.is_swapped);
   EXPECT_GT(swapped.revision, revision);
 
-  const MetadataReply stale = store.swap_record(revision, make_record(9), kTimeout).value();
+  const MetadataReply stale = store.swap_record(revision, make_record(9), kTestTimeout).value();
   EXPECT_FALSE(stale.is_swapped);
   EXPECT_EQ(stale.record, record);
   EXPECT_EQ(stale.revision, swapped.revision);
-  EXPECT_EQ(store.read_record(kTimeout).value().record, record);
+  EXPECT_EQ(store.read_record(kTestTimeout).value().record, record);
 }
 
 TEST_F(EtcdStoreTest, ReportsExactlyOneOfIdenticalSwapsThatSlowEtcdReceivesRepeatedly) {
   const ClusterConfig config = start_etcd(1);
-  const int64_t revision = open_store(config).create_record(make_record(0), kTimeout).value().revision;
+  const int64_t revision = open_store(config).create_record(make_record(0), kTestTimeout).value().revision;
   signal_member(0, SIGSTOP);
   std::array<std::future<bool>, 4> swaps;
   for (auto& swap : swaps) {
     swap = std::async(std::launch::async, [&] {
-      return open_store(config).swap_record(revision, make_record(1), kTimeout).value().is_swapped;
+      return open_store(config).swap_record(revision, make_record(1), kTestTimeout).value().is_swapped;
     });
   }
   const Result<MetadataReply> timed_out = open_store(config).read_record(500ms);
@@ -173,10 +160,10 @@ TEST_F(EtcdStoreTest, ReportsExactlyOneOfIdenticalSwapsThatSlowEtcdReceivesRepea
 
 TEST_F(EtcdStoreTest, SwapsWhileAnyOneMemberIsSilent) {
   ClusterConfig config = start_etcd(3);
-  MetadataReply reply = open_store(config).create_record(make_record(0), kTimeout).value();
+  MetadataReply reply = open_store(config).create_record(make_record(0), kTestTimeout).value();
   for (size_t index = 0; index < 3; ++index) {
     signal_member(index, SIGSTOP);
-    reply = open_store(config).swap_record(reply.revision, make_record(index + 1), kTimeout).value();
+    reply = open_store(config).swap_record(reply.revision, make_record(index + 1), kTestTimeout).value();
     EXPECT_TRUE(reply.is_swapped);
     signal_member(index, SIGCONT);
     std::ranges::rotate(config.etcd.endpoints, config.etcd.endpoints.begin() + 1);
@@ -186,9 +173,9 @@ TEST_F(EtcdStoreTest, SwapsWhileAnyOneMemberIsSilent) {
 TEST_F(EtcdStoreTest, SkipsEndpointThatRefusesConnections) {
   ClusterConfig config = start_etcd(1);
   config.etcd.endpoints.insert(config.etcd.endpoints.begin(), reserve_url("http"));
-  EXPECT_TRUE(open_store(config).create_record(make_record(0), kTimeout));
+  EXPECT_TRUE(open_store(config).create_record(make_record(0), kTestTimeout));
   config.etcd.endpoints.pop_back();
-  EXPECT_EQ(get_error_code(open_store(config).read_record(kTimeout)), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kUnavailable);
 }
 
 TEST_F(EtcdStoreTest, RejectsValueOfAnotherFormat) {
@@ -196,8 +183,8 @@ TEST_F(EtcdStoreTest, RejectsValueOfAnotherFormat) {
   const auto read_after_put = [&](std::string_view value) {
     const std::string body = fmt::format(R"({{"key": "{}", "value": "{}"}})",
                                          encode_base64("/rwal/logs/default"), encode_base64(value));
-    EXPECT_TRUE(EtcdTransport(config.etcd).post_request("/v3/kv/put", body, kTimeout));
-    return get_error_code(open_store(config).read_record(kTimeout));
+    EXPECT_TRUE(EtcdTransport(config.etcd).post_request("/v3/kv/put", body, kTestTimeout));
+    return get_error_code(open_store(config).read_record(kTestTimeout));
   };
   EXPECT_EQ(read_after_put("text"), ErrorCode::kCorruption);
   EXPECT_EQ(read_after_put(R"({"version": 1})"), ErrorCode::kCorruption);
@@ -212,11 +199,11 @@ TEST_F(EtcdStoreTest, AuthenticatesBothSidesWithTls) {
   const TlsOptions trusted = create_certificate("trusted");
   const TlsOptions other = create_certificate("other");
   ClusterConfig config = start_etcd(1, trusted);
-  EXPECT_TRUE(open_store(config).create_record(make_record(0), kTimeout));
+  EXPECT_TRUE(open_store(config).create_record(make_record(0), kTestTimeout));
   config.etcd.tls = {other.ca_file, trusted.certificate_file, trusted.key_file};
-  EXPECT_EQ(get_error_code(open_store(config).read_record(kTimeout)), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kUnavailable);
   config.etcd.tls = {trusted.ca_file, other.certificate_file, other.key_file};
-  EXPECT_EQ(get_error_code(open_store(config).read_record(kTimeout)), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kUnavailable);
 }
 
 TEST_F(EtcdStoreTest, RequiresEndpointsAndTls) {

@@ -8,29 +8,25 @@
 #include <thread>
 
 #include "net/listener.h"
+#include "support/wait_until.h"
 
 namespace rwal {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTestTimeout = 60s;
-
 /// Returns once `attempt_count` sockets with distinct local ports have had an unanswered SYN to `port`.
 testing::AssertionResult wait_for_connect_attempts(uint16_t port, size_t attempt_count) {
   const std::string remote_address_and_state = fmt::format(" 0100007F:{:04X} {:02X} ", port, +TCP_SYN_SENT);
   std::set<std::string> local_ports;
-  const TimePoint deadline = TimePoint::clock::now() + kTestTimeout;
-  for (; TimePoint::clock::now() < deadline; std::this_thread::sleep_for(10ms)) {
+  return wait_until([&] {
     std::ifstream socket_table("/proc/net/tcp");
     for (std::string line; std::getline(socket_table, line);) {
       if (const size_t offset = line.find(remote_address_and_state); offset != std::string::npos)
         local_ports.insert(line.substr(offset - 4, 4));
     }
-    if (local_ports.size() >= attempt_count) return testing::AssertionSuccess();
-  }
-  return testing::AssertionFailure() << "attempt_count=" << local_ports.size() << ", expected "
-                                     << attempt_count;
+    return local_ports.size() >= attempt_count;
+  });
 }
 
 TEST(SocketOpenerTest, RepeatsConnectWhileListenBacklogIsFull) {

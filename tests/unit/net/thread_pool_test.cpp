@@ -4,6 +4,7 @@
 #include <map>
 
 #include "net/connection.h"
+#include "support/wait_until.h"
 #include "unit/net/test_endpoint.h"
 
 namespace rwal {
@@ -19,7 +20,7 @@ TransportOptions make_threaded_options() {
   return {.socket_thread_count = 2, .stream_thread_count = 1, .background_thread_count = 2};
 }
 
-/// A pool whose connections have no sockets.
+/// A pool without a transport.
 class TestPool {
  public:
   explicit TestPool(TransportOptions options) : options_(std::move(options)) {}
@@ -27,12 +28,24 @@ class TestPool {
   ConnectionTable& get_table() { return table_; }
   void update_load(double input_rate, Duration time = {}) { pool_.update_load(input_rate, TimePoint(time)); }
 
-  /// Returns the id of the last one.
+  /// `priority` determines the thread that reads the connection.
+  void connect_and_send(const TestEndpoint& server, const Message& message, SendPriority priority) {
+    const auto connection = create_connection(kOutgoing);
+    table_.add_outgoing(connection);
+    connection->start_setup();
+    const auto socket = std::make_shared<std::promise<Result<FileDescriptor>>>();
+    opener_->connect(connection->get_id(), server.get_address(),
+                     [socket](const Result<FileDescriptor>& result) { socket->set_value(result); });
+    connection->attach_socket(socket->get_future().get().value(), std::nullopt);
+    connection->queue_message(message, priority);
+    pool_.post_staged_writes();
+  }
+
+  /// Adds accepted connections without sockets. Returns the id of the last one.
   ConnectionId add_connections(size_t connection_count) {
     std::shared_ptr<Connection> connection;
     for (size_t index = 0; index < connection_count; ++index) {
-      connection = std::make_shared<Connection>(ConnectionContext{options_, table_, *opener_, pool_},
-                                                kUnidentified, "");
+      connection = create_connection(kUnidentified);
       table_.add_accepted(connection);
     }
     return connection->get_id();
@@ -49,6 +62,10 @@ class TestPool {
   }
 
  private:
+  std::shared_ptr<Connection> create_connection(ConnectionKind kind) {
+    return std::make_shared<Connection>(ConnectionContext{options_, table_, *opener_, pool_}, kind, "");
+  }
+
   const TransportOptions options_;
   ConnectionTable table_{options_.client_limits};
   const std::unique_ptr<SocketOpener> opener_ = SocketOpener::create();
@@ -89,6 +106,32 @@ TEST(NetworkThreadPoolTest, UsesSocketThreadsUntilTwoSecondsAfterLoad) {
   EXPECT_THAT(pool.list_owners({.kind = kClient}), has_other_threads(2));
   pool.update_load(kNormalInputRate, 3s);
   EXPECT_THAT(pool.list_owners({.kind = kClient}), is_handler_thread());
+}
+
+TEST(NetworkThreadPoolTest, UsesSocketThreadsAtLowerInputRateWithTls) {
+  TestPool pool({.socket_thread_count = 1, .tls = TlsOptions{}});
+  pool.add_connections(16);
+  pool.update_load(35e6);
+  EXPECT_THAT(pool.list_owners({.kind = kClient}), is_handler_thread());
+  pool.update_load(36e6);
+  EXPECT_THAT(pool.list_owners({.kind = kClient}), has_other_threads(1));
+}
+
+TEST(NetworkThreadPoolTest, MeasuresInputOfHandlerThreadAndOfOtherThreads) {
+  for (const SendPriority priority : {SendPriority::kCommitPath, SendPriority::kBackground}) {
+    TestEndpoint server;
+    TestPool pool(
+        {.socket_thread_count = 1, .background_thread_count = 1, .min_load_bytes_per_second = 500e3});
+    pool.add_connections(16);
+    pool.connect_and_send(server, WatchTopology{}, priority);
+    const ConnectionId connection = server.take_event().connection;
+    EXPECT_THAT(pool.list_owners({.kind = kClient}), is_handler_thread());
+    ASSERT_TRUE(wait_until([&] {
+      server.send_message(connection, make_payload(0, 128 * kKiB));
+      return testing::Value(pool.list_owners({.kind = kClient}), has_other_threads(1));
+    })) << "priority="
+        << static_cast<int>(priority);
+  }
 }
 
 TEST(NetworkThreadPoolTest, UsesSocketThreadsWithoutLoadForHandshakesAndManyClients) {

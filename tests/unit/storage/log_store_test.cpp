@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "support/error_code.h"
 #include "unit/storage/store_model.h"
 
 namespace rwal {
@@ -34,14 +35,14 @@ TEST_F(LogStoreTest, ReadsByLsnAndRejectsPositionsOutsideTheLog) {
   ASSERT_TRUE(append_through(20) && save_snapshot(20, 8));
   EXPECT_EQ(store->read_batches({Lsn{11}})->front().get_end(), get_position(11));
   EXPECT_EQ(store->read_batches({Lsn{9}, kMiB})->size(), 12);
-  EXPECT_EQ(store->read_batches({Lsn{8}}).error().code, ErrorCode::kTrimmed);
-  EXPECT_EQ(store->read_batches({Lsn{21}}).error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(get_error_code(store->read_batches({Lsn{8}})), ErrorCode::kTrimmed);
+  EXPECT_EQ(get_error_code(store->read_batches({Lsn{21}})), ErrorCode::kNotFound);
 }
 
 TEST_F(LogStoreTest, RefusesDirectoryOfAnotherLogWithoutChangingIt) {
   const auto image = files.save_image();
   options.log_id = LogId{2};
-  EXPECT_EQ(open_store().error().code, ErrorCode::kLogMismatch);
+  EXPECT_EQ(get_error_code(open_store()), ErrorCode::kLogMismatch);
   EXPECT_TRUE(files.save_image() == image);
 }
 
@@ -86,7 +87,7 @@ TEST_F(LogStoreTest, KeepsLastSnapshotUntilOneThatNeedsMoreSpaceIsSaved) {
   const StorageCommand save = SaveSnapshot{
       {get_position(20), get_position(16), SharedBytes(std::string(options.segment_bytes, 'x'))}};
   files.set_capacity(0);
-  EXPECT_EQ(store->execute_commands({&save, 1}).error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(get_error_code(store->execute_commands({&save, 1})), ErrorCode::kNoSpace);
   EXPECT_TRUE(store->get_state().is_file_system_full);
   expect_batches();
 
@@ -103,7 +104,7 @@ TEST_F(LogStoreTest, ReportsNoSpaceInsideFlushAsFatalAndKeepsEarlierFlushes) {
     ASSERT_TRUE(append_through(end_index));
     const StorageCommand append = AppendBatch{create_batch(get_position(end_index), "unconfirmed")};
     files.fail_after(0, ErrorCode::kNoSpace);
-    EXPECT_EQ(store->execute_commands({&append, 1}).error().code, ErrorCode::kIoError);
+    EXPECT_EQ(get_error_code(store->execute_commands({&append, 1})), ErrorCode::kIoError);
     EXPECT_EQ(store->get_state().durable_end, get_position(end_index));
     files.clear_failure();
     ASSERT_TRUE(open_store());
@@ -127,7 +128,7 @@ TEST_F(LogStoreTest, FailsPermanentlyIfDeletedSnapshotCannotBeRestoredOnFullFile
   files.set_capacity(0);
   EXPECT_FALSE(store->scrub_step());
   const StorageCommand probe = ProbeDisk{};
-  EXPECT_EQ(store->execute_commands({&probe, 1}).error().code, ErrorCode::kIoError);
+  EXPECT_EQ(get_error_code(store->execute_commands({&probe, 1})), ErrorCode::kIoError);
 }
 
 TEST_F(LogStoreTest, RestoresDeletedSegmentThatHeldOnlyTrimmedBatches) {
@@ -142,7 +143,7 @@ TEST_F(LogStoreTest, RestoresDeletedSegmentThatHeldOnlyTrimmedBatches) {
 TEST_F(LogStoreTest, ShrinksToLoweredBudgetAsSegmentsAreRecycled) {
   ASSERT_TRUE(append_through(100));
   options.log_budget = 7 * options.segment_bytes;
-  EXPECT_EQ(open_store().error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code(open_store()), ErrorCode::kInvalidArgument);
   options.log_budget = 8 * options.segment_bytes;
   ASSERT_TRUE(open_store());
   ASSERT_TRUE(save_snapshot(100, 100) && append_through(110) && save_snapshot(110, 110));

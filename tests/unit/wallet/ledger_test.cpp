@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "support/error_code.h"
 #include "wallet/audit.h"
 
 namespace rwal::wallet {
@@ -24,10 +25,6 @@ class LedgerTest : public testing::Test {
 
   Ledger ledger_;
 };
-
-std::optional<ErrorCode> get_error_code(const auto& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 TEST_F(LedgerTest, DeclinesOverdraftAndRemembersIt) {
   ASSERT_TRUE(ledger_.execute_transaction({2, kPlayer, TransactionKind::kBet, 101}));
