@@ -108,5 +108,22 @@ Each test's limits and rates, and the writers' timeouts, are unchanged. The simu
 On a machine with `arp_ignore=1`, the partition tests could not reach etcd, because their namespaces inherit that setting. They now reset it.
 
 Another model read the five later test commits, `2d76fa8` to `f87d97a`, against `5e5454d`. Both loosenings are closed, and no limit, timeout or rate is weaker.
-`f87d97a` relaxes one check, correctly: after an injected I/O error, a damaged disk cannot count as repaired before the next start. One older loss of coverage is open: since `eec5be7`,
-16 clients get a socket thread only above 90 MB/s. By calculation, `tests/fault` stays below that, and it also lost the 8 connections of `rwal bench`.
+`f87d97a` relaxes one check, correctly: after an injected I/O error, a damaged disk cannot count as repaired before the next start. The next section closes one older loss of coverage: since `eec5be7`,
+16 clients get a socket thread only above 90 MB/s. By calculation, `tests/fault` stayed below that, and it had also lost the 8 connections of `rwal bench`.
+
+## Faults with socket threads
+
+`test_network_threads.py` needs a primary under load, also on two busy cores. A node measures its input over 20 ms and stays under load
+for 2 s, so with TLS a burst of 720 kB suffices. 32 further recorded writers each submit 64 KiB four times per second, a mean of only
+8 MB/s. A sustained rate or a closed loop was not tried. The standby is paused instead of partitioned, because the deployment with
+network namespaces has no TLS.
+
+Before the fault and after the recovery, `rwal-spare-0` must run and two epoll sets must hold at least 12 sockets each. The CPU time
+of a socket thread would prove nothing, because those threads also do every handshake.
+
+| Trial | Result |
+|---|---|
+| Two cores beside two spinning processes, 5 runs of the 3 cases | All pass, in 9-18 s each |
+| `select_owner` ignores the load for clients | The wait for the threads times out |
+| `select_owner` never selects the spare thread | The wait for the threads times out |
+| The recorder reports the commits of one burst writer as refused | `refused_yet_present` |

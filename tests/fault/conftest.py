@@ -19,10 +19,10 @@ gc.set_threshold(1_000_000)
 
 
 class Recorder:
-    def __init__(self, deployment, command, argument):
-        self._history_path = deployment.directory / f"history-{argument}"
+    def __init__(self, deployment, command, *arguments):
+        self._history_path = deployment.directory / f"history-{arguments[0]}"
         with self._history_path.open("w") as history_file:
-            self._process = deployment.start_process(*command, deployment.config_path, argument,
+            self._process = deployment.start_process(*command, deployment.config_path, *arguments,
                                                      stdin=subprocess.PIPE, stdout=history_file)
 
     def has_read_commit(self):
@@ -44,11 +44,11 @@ def run_checked_load(deployment):
     the history must satisfy the rules of docs/guarantees.md.
     """
     @contextmanager
-    def run_load(*cluster_options, rate=2000):
+    def run_load(*cluster_options, rate=2000, burst_writer_count=0):
         deployment.start_cluster(*REFERENCE_PROFILE, *cluster_options)
         nodes = [entry["node"] for entry in deployment.get_status()["nodes"]]
         readers = [Recorder(deployment, READ_RECORDER, role) for role in (*nodes, "consumer")]
-        writers = Recorder(deployment, WRITE_RECORDER, str(rate))
+        writers = Recorder(deployment, WRITE_RECORDER, str(rate), str(burst_writer_count))
         for reader in readers:
             wait_until(reader.has_read_commit)
         deployment.wait_for_commits(200)

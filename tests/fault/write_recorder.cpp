@@ -1,5 +1,5 @@
 // Runs writers until the end of standard input, and prints their events. See tests/support/client_history.py.
-// Usage: rwal-write-recorder CONFIG_PATH RATE
+// Usage: rwal-write-recorder CONFIG_PATH RATE BURST_WRITER_COUNT
 
 #include <isa-l/crc.h>
 
@@ -32,13 +32,17 @@ std::string generate_random_bytes(size_t byte_count) {
   return bytes;
 }
 
-/// Returns the records that follow the unique record of a commit. Their bytes have no period, so a block at
-/// the wrong offset changes the digest.
-std::vector<Record> generate_payload(std::mt19937& random) {
+/// The bytes have no period, so a block at the wrong offset changes the digest.
+Record generate_record(size_t record_size, std::mt19937& random) {
   static const std::string random_bytes = generate_random_bytes(2 * kMiB);
+  return Record(random_bytes).substr(random() % kMiB, record_size);
+}
+
+/// Returns the records that follow the unique record of a commit.
+std::vector<Record> generate_payload(std::mt19937& random) {
   const auto generate_records = [&](size_t record_count, size_t record_size) {
     std::vector<Record> records(record_count);
-    for (Record& record : records) record = Record(random_bytes).substr(random() % kMiB, record_size);
+    for (Record& record : records) record = generate_record(record_size, random);
     return records;
   };
   const double draw = std::uniform_real_distribution()(random);
@@ -93,9 +97,19 @@ class WriteRecorder {
       const int commit_count = std::poisson_distribution(rate_factor * rate / 1000)(random);
       for (int commit_index = 0; commit_index < commit_count; ++commit_index) {
         const size_t index = writer_indexes(random);
-        submit_commit(writers[index], fmt::format("anonymous-{}", index), kWriterTimeouts.at(index), random);
+        submit_commit(writers[index], fmt::format("anonymous-{}", index), kWriterTimeouts.at(index),
+                      generate_payload(random));
       }
       std::this_thread::sleep_until(tick_time += 1ms);
+    }
+  }
+
+  /// All `writers` submit a large commit together, four times per second.
+  void run_burst_writers(const std::stop_token& stop, std::vector<Writer> writers) {
+    std::mt19937 random(4);
+    for (; !writers.empty() && !stop.stop_requested(); std::this_thread::sleep_for(250ms)) {
+      for (size_t index = 0; Writer & writer : writers)
+        submit_commit(writer, fmt::format("burst-{}", index++), 3s, {generate_record(64 * kKiB, random)});
     }
   }
 
@@ -153,9 +167,9 @@ class WriteRecorder {
     CommitId id;
   };
 
-  void submit_commit(Writer& writer, const std::string& label, Timeout timeout, std::mt19937& random) {
+  void submit_commit(Writer& writer, const std::string& label, Timeout timeout,
+                     const std::vector<Record>& payload) {
     const uint32_t commit_index = commit_count_++;
-    const std::vector<Record> payload = generate_payload(random);
     std::vector<Record> records{{reinterpret_cast<const char*>(&commit_index), sizeof commit_index}};
     records.insert(records.end(), payload.begin(), payload.end());
     const uint64_t digest = compute_digest(commit_index, records);
@@ -172,7 +186,8 @@ class WriteRecorder {
     const Timeout min_timeout = random() % 2 == 0 ? 50ms : 500ms;
     for (size_t index = 0; index < commit_count; ++index) {
       if (index % 10 == 1) std::this_thread::sleep_for(10ms);
-      submit_commit(writer, label, min_timeout + random() % 50 * 1ms, random);
+      const Timeout timeout = min_timeout + random() % 50 * 1ms;
+      submit_commit(writer, label, timeout, generate_payload(random));
     }
   }
 
@@ -210,7 +225,7 @@ class WriteRecorder {
   std::condition_variable_any has_unknown_commit_;
 };
 
-Result<void> record_writes(const std::string& config_path, double rate) {
+Result<void> record_writes(const std::string& config_path, double rate, size_t burst_writer_count) {
   RWAL_ASSIGN_OR_RETURN(ClientOptions options, load_client_options(config_path));
   RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options, 60s));
   options.max_buffered_bytes = 4 * kMiB;
@@ -220,6 +235,11 @@ Result<void> record_writes(const std::string& config_path, double rate) {
     Client& owner = writers.size() < 4 ? client : small_buffer_client;
     RWAL_ASSIGN_OR_RETURN(Writer writer, owner.open_writer({.refuses_when_buffer_full = true}));
     writers.push_back(std::move(writer));
+  }
+  std::vector<Writer> burst_writers;
+  while (burst_writers.size() < burst_writer_count) {
+    RWAL_ASSIGN_OR_RETURN(Writer writer, client.open_writer());
+    burst_writers.push_back(std::move(writer));
   }
   WriteRecorder recorder;
   {
@@ -232,6 +252,8 @@ Result<void> record_writes(const std::string& config_path, double rate) {
                                     small_buffer_client);
     const std::jthread anonymous_writers(std::bind_front(&WriteRecorder::run_anonymous_writers, &recorder),
                                          std::move(writers), rate);
+    const std::jthread bursts(std::bind_front(&WriteRecorder::run_burst_writers, &recorder),
+                              std::move(burst_writers));
     std::cin.get();
   }
   recorder.print_submissions();
@@ -242,7 +264,7 @@ Result<void> record_writes(const std::string& config_path, double rate) {
 }  // namespace rwal
 
 int main(int argument_count, char** arguments) {
-  RWAL_ASSERT(argument_count == 3, "usage: rwal-write-recorder CONFIG_PATH RATE");
-  const auto result = rwal::record_writes(arguments[1], std::stod(arguments[2]));
+  RWAL_ASSERT(argument_count == 4, "usage: rwal-write-recorder CONFIG_PATH RATE BURST_WRITER_COUNT");
+  const auto result = rwal::record_writes(arguments[1], std::stod(arguments[2]), std::stoul(arguments[3]));
   RWAL_ASSERT(result, "{}", result.error().message);
 }
