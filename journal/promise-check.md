@@ -218,3 +218,37 @@ Runs at `f87d97a` were ended unchecked after 3 minutes, because `src/` had chang
 
 The roles in the gap trials now come from the logs of the nodes and of etcd. Samples of `rwal status` were missing or outdated in 8 of 27 trials.
 The run at `5e5454d`, which used them, had medians of 310 ms, 435 ms and 3.1 s, and worst gaps of 356 ms, 587 ms and 4.8 s.
+The run at `3827d41` had medians of 292 ms, 430 ms and 2.6 s, and worst gaps of 315 ms, 563 ms and 3.4 s. One partition, 2.4 s after another
+machine's restart, took 1.04 s. Simulator seeds 7,000,001 to 7,700,000 passed there.
+
+## Runs with trims for late prewriting
+
+Since `e76164a` a member also requests a trim when its [prewritten space nears the reserve](prewriting.md). A fifth model that had written none of the system
+reviewed the source changes since `3827d41`, and found no defect:
+
+- The request names only a released position, and the primary checks that again. Consumers and the archive hold the same commits as before.
+- The threshold is below the prewriting target (123 against 384 MiB by default; at most 27 against 46 MiB with the smallest budget), so prewriting that keeps up causes no trim.
+- On a full file system all free space is prewritten, so the new condition implies the old one.
+- A reader or a spare below every consumer can get `trimmed` or a reseed earlier. No promise retains commits for them.
+
+It then repeated the check, with the recorder, checker and limits unchanged. This is every run, all at `68d4f88`. None had a violation, nor had
+100,000 simulator seeds from 14,000,001.
+
+| Run | Faults | Confirmed | Worst timeout overrun |
+|---|---|---|---|
+| tmpfs, seed 200 | 1,073 | 15,068,575 | 21 ms |
+| ext4, seed 210 | 637 | 8,056,872 | 46 ms |
+| ASan and UBSan, tmpfs, seed 220 | 212 | 1,082,079 | 22 ms |
+| ASan and UBSan, ext4, seed 221 | 212 | 1,187,730 | 64 ms |
+| TSan, tmpfs, seed 222 | 213 | 962,002 | 221 ms |
+| TSan, ext4, seed 223 | 214 | 851,342 | 172 ms |
+| Separate machines | 125 | 28,144,405 | 9 ms |
+| Separate machines, a new log on disks limited to 55 MiB/s | 13 | 7,300,714 | 18 ms |
+
+The TSan runs refused 37% and 42% of their commits, against 16% and 20% at `3827d41`, and came closer to the tolerance of 250 ms. They ran on another machine,
+and the two commits were not compared on one.
+
+**The run at 55 MiB/s** was added to reach the new condition. Its 130 status samples show six trims with at most 2.6 GiB of the log in use, three of them just after a lagging spare
+became the standby, and no reseed. The load and its prewriting saturated the disks, so a restarted spare caught up slowly, and `can_fail_over` was false in every sample.
+The nine gaps above 300 ms were 1.1, 1.1, 1.9, 2.0, 2.1, 2.2, 2.5, 4.4 and 5.3 s, apart from the disk scans. Before the two longest, the spare was still restarting, or about 380 MiB behind.
+This run was not made at an earlier commit.

@@ -20,6 +20,20 @@ and 35 and 38 MB/s between two servers of that log. No epoch changed.
 A first series reused the logs, and was replaced: `rwal bench` reads the retained log before it starts, so the eight loads began up to 18 s apart. Its totals were
 319,610, 316,774 and 319,693/s, against 38,643, 39,982 and 39,940/s for one log. In 170 s of that series etcd served 9 reads and 2 writes. The writes were its only epoch change.
 
+### Repeated at `68d4f88`
+
+The setup was the same. Each load began after all nodes had prewritten their budgets, and the eight loads began within 0.5 s. This was the only series.
+
+| Round | 1 log, confirmed/s | p99 | 8 logs, confirmed/s | Not confirmed | p99 of the median and the worst log |
+|---|---|---|---|---|---|
+| 1 | 39,929 | 133 ms | 307,174 | 3.4% | 42 ms, infinite |
+| 2 | 39,930 | 32 ms | 319,705 | 0 | 29 ms, 96 ms |
+| 3 | 39,975 | 31 ms | 319,797 | 0 | 27 ms, 447 ms |
+
+The mean total is 98.7% of eight times the mean of one log, and the worst is 96.1%. The same log was the worst in each round. In round 1 it confirmed 27,163/s and
+refused 220,806 commits as `overloaded`; as the single log of round 3 it refused none. The network is again the likely limit: afterwards, plain TCP carried 24 MB/s from its load machine
+to its primary, and 43-220 MB/s on its other links, measured once. No epoch changed under load. Twice, a member was replaced for a slow disk before the load began.
+
 ## One etcd cluster for each log
 
 At `2acf0dc`, before the rewrite of the transport, with an etcd member on each server and rounds of 10 s.
