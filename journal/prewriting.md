@@ -55,6 +55,18 @@ of prewritten space, although nearly all their segments were released. A thin vo
 These are single runs of 30 s. The cost is that released commits leave the log earlier. No commit waits for a spare, so it does not ask.
 `scripts/bench` now also waits for the prewriting, so that it measures the steady state.
 
+## A spare on a slow disk
+
+The promise check saw `can_fail_over` stay false on new disks of 55 MiB/s. A spare prewrote in steps of 4 MiB, its flushes waited 73 ms behind each,
+and it no longer counted as healthy. Such steps now take 25 ms at the previous step's rate. Single runs, before and after:
+
+| Disk, load | Samples of 20 with `can_fail_over` | Gap after killing the primary, ms | p99, ms |
+|---|---|---|---|
+| 20 MB/s, 2,000/s | 0, 20 | 440, 93 | 2,106, 64 |
+| 57 MB/s, 10,000/s | 19, 20 | 114, 54 | 91, 27 |
+| 57 MB/s, 40,000/s | 7, 20 | 164, 90 | 319, 143 |
+| 100 MB/s, 40,000/s | 20, 20 | 145, 65 | 203, 16 |
+
 ## The same thread on an idle node
 
 It woke ten times a second to scrub and to report the store's state. The first change ran those steps together once a second, stopped at the end of the log, and

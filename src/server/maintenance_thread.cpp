@@ -46,12 +46,14 @@ void MaintenanceThread::scrub_if_due() {
 
 bool MaintenanceThread::prewrite_if_due() {
   const StorageState state = store_.get_state();
-  const uint64_t step_bytes = get_prewrite_step_bytes(state, pacer_.get_commit_load());
-  if (step_bytes == 0 || Clock::now() < prewrite_retry_time_) return false;
+  const uint64_t step_bytes = get_prewrite_step_bytes(state, pacer_.get_commit_load(), prewrite_rate_);
+  const TimePoint start_time = Clock::now();
+  if (step_bytes == 0 || start_time < prewrite_retry_time_) return false;
   const Result<bool> has_written = store_.prepare_step(step_bytes);
   if (!has_written)
     logger_.exit_process(EXIT_FAILURE, "cannot prewrite a segment: " + has_written.error().message);
   if (!*has_written && state.is_file_system_full) prewrite_retry_time_ = Clock::now() + kNoSpaceRetryInterval;
+  prewrite_rate_ = static_cast<double>(step_bytes) / to_seconds(Clock::now() - start_time);
   return *has_written;
 }
 

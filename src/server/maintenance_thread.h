@@ -38,6 +38,7 @@ class MaintenanceThread {
   StorageState reported_state_;
   TimePoint scrub_time_;
   TimePoint prewrite_retry_time_;
+  double prewrite_rate_ = 0;
   TaskThread thread_{"rwal-maintain"};
 };
 

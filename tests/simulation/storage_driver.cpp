@@ -118,8 +118,9 @@ void StorageDriver::run_maintenance() {
   World& world = owner_.world;
   const double commit_load = world.get_time() < load_end_time_ && world.random.draw_bool(0.9) ? kPeakLoad : 0;
   // A server's step would exceed a simulated segment.
-  const uint64_t step_bytes = std::min(get_prewrite_step_bytes(store_->get_state(), commit_load),
-                                       world.random.draw_magnitude(16 * kKiB, 256 * kKiB));
+  const uint64_t step_bytes =
+      std::min(get_prewrite_step_bytes(store_->get_state(), commit_load, /*prewrite_rate=*/0),
+               world.random.draw_magnitude(16 * kKiB, 256 * kKiB));
   const Result<bool> has_prepared = step_bytes > 0 ? store_->prepare_step(step_bytes) : false;
   if (!has_prepared) return fail_process(has_prepared.error());
   // Scrubbing an intact disk finds nothing and would take most of the run time.

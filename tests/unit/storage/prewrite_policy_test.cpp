@@ -28,7 +28,7 @@ StorageState create_state(uint64_t writable_bytes) {
 bool can_sustain_load(double commit_load, Duration cycle_delay) {
   uint64_t partial_bytes = 0;
   for (StorageState state = create_state(2 * kSegmentBytes); state.unprepared_bytes > 0;) {
-    const uint64_t step_bytes = get_prewrite_step_bytes(state, commit_load);
+    const uint64_t step_bytes = get_prewrite_step_bytes(state, commit_load, kBandwidth);
     const double cycle_seconds =
         (to_seconds(cycle_delay) * kBandwidth + static_cast<double>(step_bytes)) / (kBandwidth - commit_load);
     state.free_bytes -= static_cast<uint64_t>(commit_load * cycle_seconds);
@@ -49,14 +49,19 @@ TEST(PrewritePolicyTest, NewMemberSustainsPeakLoad) {
 }
 
 TEST(PrewritePolicyTest, UsesLargeStepsUnderLoadOnlyWhenSpaceIsLow) {
-  EXPECT_EQ(get_prewrite_step_bytes(create_state(2 * kSegmentBytes), kNormalLoad), 512 * kKiB);
-  EXPECT_EQ(get_prewrite_step_bytes(create_state(5 * kSegmentBytes), kPeakLoad), 512 * kKiB);
-  EXPECT_EQ(get_prewrite_step_bytes(create_state(0), kPeakLoad), kMaxPrewriteStepBytes);
+  EXPECT_EQ(get_prewrite_step_bytes(create_state(2 * kSegmentBytes), kNormalLoad, kBandwidth), 512 * kKiB);
+  EXPECT_EQ(get_prewrite_step_bytes(create_state(5 * kSegmentBytes), kPeakLoad, kBandwidth), 512 * kKiB);
+  EXPECT_EQ(get_prewrite_step_bytes(create_state(0), kPeakLoad, kBandwidth), kMaxPrewriteStepBytes);
+}
+
+TEST(PrewritePolicyTest, LimitsStepTimeOnSlowDiskWithoutLoad) {
+  EXPECT_EQ(get_prewrite_step_bytes(create_state(6 * kSegmentBytes), 0, 40 * kMiB), kMiB);
+  EXPECT_EQ(get_prewrite_step_bytes(create_state(6 * kSegmentBytes), 0, 0), 512 * kKiB);
 }
 
 TEST(PrewritePolicyTest, PrewritesBeyondTargetOnlyWithoutLoad) {
-  EXPECT_EQ(get_prewrite_step_bytes(create_state(6 * kSegmentBytes), kPeakLoad), 0);
-  EXPECT_EQ(get_prewrite_step_bytes(create_state(6 * kSegmentBytes), 0), kMaxPrewriteStepBytes);
+  EXPECT_EQ(get_prewrite_step_bytes(create_state(6 * kSegmentBytes), kPeakLoad, kBandwidth), 0);
+  EXPECT_EQ(get_prewrite_step_bytes(create_state(6 * kSegmentBytes), 0, kBandwidth), kMaxPrewriteStepBytes);
 }
 
 }  // namespace
