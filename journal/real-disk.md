@@ -33,3 +33,22 @@ p99 in ms of alternating 4 s runs with three nodes on one device. Pairs from hos
 - With io_uring, a dead process's write overwrote its successor's in 5 of 50 kills of a test program. A request holds its file open, so each file
   now has a lock that the successor waits for: 0 of 50.
 - The small program predicted a gain from the delayed spare. The product showed none, and on the reference profile p99 rose from 1.89-2.02 to 2.01-2.21 ms.
+
+## 40,000/s
+
+Three quiet series gave 1.25, 1.09 and 1.35 times the p99 of `minimal`, with a lower p50. Guesses were the scrub's reads and the single network
+thread. p99 in ms of six alternating 6 s runs with 1 GB logs:
+
+| Design | p99 | Primary's cores |
+|---|---|---|
+| Socket threads from 90 MB/s | 1.11, 1.04, 0.99, 1.00, 0.91, 0.83 | 2.2-4.0 |
+| The same, with one scrub step per second | 1.11, 1.07, 0.96, 1.11, 0.90, 0.82 | 2.2-5.4 |
+| Four socket threads (kept) | 1.13, 0.93, 0.94, 1.02, 0.76, 0.82 | 6.7 |
+| The same, with one scrub step per second | 0.94, 1.06, 0.91, 0.95, 0.84, 0.83 | 6.7 |
+| `minimal` | 1.07, 1.07, 1.12, 1.14, 0.91, 1.00 | |
+
+The scrub has no effect. This load was also so near the threshold that connections kept changing threads. On 8 shared cores, two socket threads
+gained nothing in five pairs and used 3.5 cores instead of 1.3, so only nodes with four have the lower threshold.
+
+The log's size matters more. In three further series, 1 GB logs gave 1.17, 1.10 and 0.93 ms, and the default 4 GB gave 1.07-1.32 ms, against 1.09-1.18
+for `minimal`, which rewrites 64 MiB. Whether the device suffers from the larger range or from the 12 GB just prewritten was not separated.

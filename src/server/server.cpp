@@ -92,14 +92,17 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Nod
   reserve_descriptor_table(std::min(descriptor_limit, max_connections + kReservedDescriptorCount));
   const size_t thread_count =
       config.network_threads != 0 ? config.network_threads : std::min(1 + get_core_count() / 4, 8U);
-  return {.socket_thread_count = thread_count - 1,
-          .stream_thread_count = 1,
-          .background_thread_count = 2,
-          .tls = node.tls,
-          .identity = Identity{config.log_name, AccessRole::kNode, node.name},
-          .poll_duration = config.poll_duration,
-          .client_limits = {.max_connections = max_connections},
-          .log_warning = std::bind_front(&Logger::log_rate_limited_warning, &logger)};
+  TransportOptions options{.socket_thread_count = thread_count - 1,
+                           .stream_thread_count = 1,
+                           .background_thread_count = 2,
+                           .tls = node.tls,
+                           .identity = Identity{config.log_name, AccessRole::kNode, node.name},
+                           .poll_duration = config.poll_duration,
+                           .client_limits = {.max_connections = max_connections},
+                           .log_warning = std::bind_front(&Logger::log_rate_limited_warning, &logger)};
+  // Four socket threads already lower p99 at 40,000 commits/s; two do not. See journal/real-disk.md.
+  if (options.socket_thread_count >= 4) options.min_load_bytes_per_second = 65e6;
+  return options;
 }
 
 /// What a node opens before it recovers its log.
