@@ -8,7 +8,7 @@ namespace rwal {
 namespace {
 
 /// Other sockets get their turn after this much.
-constexpr size_t kMaxWriteBytes = 256 * kKiB;
+constexpr size_t kMaxWriteBytes = kMiB;
 /// Smaller, so that decryption overlaps encryption.
 constexpr size_t kMaxEncryptedWriteBytes = 64 * kKiB;
 constexpr size_t kMaxWriteSlices = 256;
