@@ -252,3 +252,39 @@ and the two commits were not compared on one.
 became the standby, and no reseed. The load and its prewriting saturated the disks, so a restarted spare caught up slowly, and `can_fail_over` was false in every sample.
 The nine gaps above 300 ms were 1.1, 1.1, 1.9, 2.0, 2.1, 2.2, 2.5, 4.4 and 5.3 s, apart from the disk scans. Before the two longest, the spare was still restarting, or about 380 MiB behind.
 This run was not made at an earlier commit.
+
+The main run on separate machines had median gaps of 319 ms, 456 ms and 2.4 s, and worst gaps of 347 ms, 503 ms and 4.3 s.
+
+## Runs with time-limited prewrite steps
+
+A sixth model that had written none of the system reviewed the changes from `68d4f88` to `1ce14a5`, and found no defect in them. The simulator is as strict as
+before: with `prewrite_rate` 0 a step is still at least 512 KiB, so the same random size of at most 256 KiB applies.
+
+This is every run, all at `1ce14a5`, with the recorder, checker and limits unchanged. None had a violation, nor had 100,000 simulator seeds from 15,000,001.
+
+| Run | Faults | Confirmed | Worst timeout overrun |
+|---|---|---|---|
+| tmpfs, seed 300 | 1,073 | 17,195,469 | 52 ms |
+| ext4, seed 310 | 634 | 8,009,841 | 16 ms |
+| tmpfs, no TLS, `network_threads = 5`, seed 330 | 634 | 6,886,189 | 15 ms |
+| ASan and UBSan, tmpfs, seed 320 | 214 | 976,934 | 64 ms |
+| ASan and UBSan, ext4, seed 321 | 214 | 1,043,908 | 35 ms |
+| TSan, tmpfs, seed 322 | 213 | 1,093,761 | 225 ms |
+| TSan, ext4, seed 323 | 213 | 849,892 | 175 ms |
+| Separate machines | 124 | 26,185,673 | 15 ms |
+| Separate machines, only failover trials | 16 | 5,981,576 | 9 ms |
+| Separate machines, a new log on disks limited to 55 MiB/s | 12 | 4,985,493 | 25 ms |
+
+Seed 330 was added because the 1 MiB socket writes apply only without TLS, and the lower load threshold only with four socket threads.
+The failover trials were added because only two of the main run's trials hit the primary without etcd's leader.
+
+**A pending switchover resumes with a lagging target. This is not fixed.** Twice, the target lost power during a switchover, and the primary replaced it as the standby.
+It restarted within the request's 5 s, and the primary at once reserved an epoch with it. In the first case it was about 158,000 commits behind, and confirmations
+stopped for 2,177 ms. In the second, the synchronization timed out, and they stopped for 653 ms. A new request needs `Fitness::kCaughtUp`, but `propose_switchover`
+checks only `can_serve`. That code is the same at `3827d41`.
+
+**At 55 MiB/s the step limit gave no visible gain.** `can_fail_over` was true in 3 of 118 samples. The first fault came after 8 s, and the spare was
+mostly down or behind from then on. The five faults on members caused gaps of 1.3, 2.3, 2.6, 2.7 and 7.7 s, and the six on the spare none above 300 ms.
+During the longest, the spare caught up about 180 MiB and prewrote another 192 MiB, so prewriting took half its disk while commits waited.
+The fault schedule differed from that at `68d4f88`, so the worst gaps are not comparable. Just after the restart that followed the disk scans, the standby reported the
+primary as unreachable without an injected fault, which cost 900 ms. The recorder took 2 minutes to finish. Neither was investigated.
