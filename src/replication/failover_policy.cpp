@@ -151,7 +151,8 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_handover(const C
 
 std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_switchover(const ClusterView& view) const {
   const NodeView* target = view.find_node(switchover_target_);
-  if (target == nullptr || !view.can_serve(*target)) return std::nullopt;
+  // The target may have restarted since the request, and commits must not wait for its catch-up.
+  if (target == nullptr || !view.has_fitness(*target, Fitness::kCaughtUp)) return std::nullopt;
   // A spare first becomes the standby.
   return Proposal{.plan = {fmt::format("switchover to {}", switchover_target_), target->member},
                   .successor = view.is_continuous(*target) ? switchover_target_ : ""};
