@@ -53,7 +53,8 @@ of prewritten space, although nearly all their segments were released. A thin vo
 | Neither | 0.7 GB to prewrite at that rate: 4,897 refused, p99 1,061 ms |
 
 These are single runs of 30 s. The cost is that released commits leave the log earlier. No commit waits for a spare, so it does not ask.
-`scripts/bench` now also waits for the prewriting, so that it measures the steady state.
+`scripts/bench` now also waits for the prewriting, so that it measures the steady state. Two 90 s tournaments on the same
+machine then refused nothing, at a p99 of 10.0 and 7.8 ms.
 
 ## A spare on a slow disk
 
@@ -66,6 +67,8 @@ and it no longer counted as healthy. Such steps now take 25 ms at the previous s
 | 57 MB/s, 10,000/s | 19, 20 | 114, 54 | 91, 27 |
 | 57 MB/s, 40,000/s | 7, 20 | 164, 90 | 319, 143 |
 | 100 MB/s, 40,000/s | 20, 20 | 145, 65 | 203, 16 |
+
+With repeated faults on separate machines it [showed no gain](promise-check.md): a restarted spare still spends half of a saturated disk on prewriting.
 
 ## The same thread on an idle node
 
