@@ -127,3 +127,8 @@ of a socket thread would prove nothing, because those threads also do every hand
 | `select_owner` ignores the load for clients | The wait for the threads times out |
 | `select_owner` never selects the spare thread | The wait for the threads times out |
 | The recorder reports the commits of one burst writer as refused | `refused_yet_present` |
+
+## A lost reply to `inject --fail-flush`
+
+`test_commits_continue_without_the_faulty_node[fail_flush]` failed once because the command reported a closed connection. A flush failed 0.3 ms after the
+request, and the node exited before it had written the reply. The failure now starts when the requester disconnects. The test is unchanged.

@@ -158,7 +158,7 @@ class Server final : private NodeObserver {
       while (auto event = group.take_event()) {
         const auto* request = event->message ? std::get_if<Request>(&*event->message) : nullptr;
         if (const auto* fault = request != nullptr ? std::get_if<InjectFault>(&request->body) : nullptr) {
-          const Result<void> result = inject_fault(request->log_id, *fault);
+          const Result<void> result = inject_fault(event->connection, request->log_id, *fault);
           transport_->send(event->connection,
                            Response{request->request_id, result ? ResponseBody() : result.error()});
           loses_power |= result && fault->loses_power;
@@ -166,6 +166,7 @@ class Server final : private NodeObserver {
           node.handle_message(event->connection, std::move(*event->message));
         } else {
           log_denial(event->message.error());
+          if (event->connection == flush_failure_requester_) disk_.inject_fault({.fails_flush = true});
           node.handle_disconnect(event->connection);
         }
       }
@@ -196,7 +197,7 @@ class Server final : private NodeObserver {
       logger_.log_rate_limited_warning(disconnect_reason.message);
   }
 
-  Result<void> inject_fault(LogId log_id, const InjectFault& fault) {
+  Result<void> inject_fault(ConnectionId connection, LogId log_id, InjectFault fault) {
     if (!config_.allow_fault_injection) {
       return make_error(ErrorCode::kPermissionDenied, "node={} does not have allow_fault_injection=true",
                         options_.node);
@@ -206,6 +207,7 @@ class Server final : private NodeObserver {
                         log_id);
     }
     log_event(Severity::kWarning, "a client injected a disk fault");
+    if (std::exchange(fault.fails_flush, false)) flush_failure_requester_ = connection;
     disk_.inject_fault(fault);
     return {};
   }
@@ -255,6 +257,8 @@ class Server final : private NodeObserver {
   std::unique_ptr<MetricsServer> metrics_server_;
   TimePoint tick_time_;
   TimePoint maintenance_time_;
+  /// Flushes fail once this connection closes. An earlier failure could end the process before its reply.
+  ConnectionId flush_failure_requester_ = 0;
   TaskThread task_thread_{"rwal-task"};  ///< For blocking calls, which must not delay heartbeats.
 };
 
