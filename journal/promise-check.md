@@ -278,7 +278,7 @@ This is every run, all at `1ce14a5`, with the recorder, checker and limits uncha
 Seed 330 was added because the 1 MiB socket writes apply only without TLS, and the lower load threshold only with four socket threads.
 The failover trials were added because only two of the main run's trials hit the primary without etcd's leader.
 
-**A pending switchover resumes with a lagging target. This is not fixed.** Twice, the target lost power during a switchover, and the primary replaced it as the standby.
+**A pending switchover resumes with a lagging target. `ecf5e9b` later fixed this.** Twice, the target lost power during a switchover, and the primary replaced it as the standby.
 It restarted within the request's 5 s, and the primary at once reserved an epoch with it. In the first case it was about 158,000 commits behind, and confirmations
 stopped for 2,177 ms. In the second, the synchronization timed out, and they stopped for 653 ms. A new request needs `Fitness::kCaughtUp`, but `propose_switchover`
 checks only `can_serve`. That code is the same at `3827d41`.
@@ -288,3 +288,35 @@ mostly down or behind from then on. The five faults on members caused gaps of 1.
 During the longest, the spare caught up about 180 MiB and prewrote another 192 MiB, so prewriting took half its disk while commits waited.
 The fault schedule differed from that at `68d4f88`, so the worst gaps are not comparable. Just after the restart that followed the disk scans, the standby reported the
 primary as unreachable without an injected fault, which cost 900 ms. The recorder took 2 minutes to finish. Neither was investigated.
+
+## Runs with deferred switchovers
+
+Since `ecf5e9b`, `propose_switchover` requires `Fitness::kCaughtUp`. A seventh model that had written none of the system repeated the check there,
+with the recorder, checker and limits unchanged. This is every run. None had a violation, nor had 100,000 simulator seeds from 16,000,001.
+
+| Run | Faults | Confirmed | Worst timeout overrun |
+|---|---|---|---|
+| tmpfs, seed 400 | 1,073 | 15,391,799 | 43 ms |
+| ext4, seed 410 | 638 | 8,492,330 | 20 ms |
+| tmpfs, no TLS, `network_threads = 5`, seed 430 | 637 | 7,710,389 | 44 ms |
+| ASan and UBSan, tmpfs, seed 420 | 213 | 1,011,095 | 41 ms |
+| ASan and UBSan, ext4, seed 421 | 214 | 1,023,210 | 25 ms |
+| TSan, tmpfs, seed 422 | 214 | 1,118,438 | 201 ms |
+| TSan, ext4, seed 423 | 213 | 1,058,096 | 167 ms |
+| Separate machines | 116 | 30,923,460 | 14 ms |
+| Separate 8-core machines, switchover trials at `1ce14a5` and then `ecf5e9b` | 7 | 4,284,757 | 8 ms |
+
+**Switchover trials.** Each stopped the standby with SIGSTOP, requested a switchover to it, and cut its power. In the main run's six, it was started again
+after 2.5-5 s, and no switchover resumed. They did not show that a request had been pending, so the last run used delays of 2, 1 and 2.5 s on both commits,
+with a power loss on all machines between the commits.
+
+| Commit | Gaps at the loss of the target | From its restart to the reserved epoch | Longest gaps of the resumed switchovers |
+|---|---|---|---|
+| `1ce14a5` | 340, 296 and 306 ms | at once | 566, 366 and 584 ms |
+| `ecf5e9b` | 279, 262 and 305 ms | 0.9, 0.4 and 1.0 s | 76, 77 and 64 ms |
+
+**Three gaps of 1,621, 1,686 and 1,778 ms** followed partitions of the primary 1.3-2.5 s after the spare was started again. `can_fail_over` was false, and the spare was 70-107 MB behind.
+The standby reserved an epoch within 0.6 s, which became active 1.2-1.3 s later. Each activation also came within 0.3 s of the end of the 1.5 s partition.
+Status samples show the spare catching up in that interval, but no trial with a longer partition separated the two causes. The longest such gap at `1ce14a5` was 1.44 s.
+
+At `1ce14a5`, the gap trials had medians of 319 ms, 434 ms and 3.1 s, and worst gaps of 359 ms, 556 ms and 3.9 s. The worst gaps at `ecf5e9b` are the same by coincidence.
