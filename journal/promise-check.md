@@ -320,3 +320,13 @@ The standby reserved an epoch within 0.6 s, which became active 1.2-1.3 s later.
 Status samples show the spare catching up in that interval, but no trial with a longer partition separated the two causes. The longest such gap at `1ce14a5` was 1.44 s.
 
 At `1ce14a5`, the gap trials had medians of 319 ms, 434 ms and 3.1 s, and worst gaps of 359 ms, 556 ms and 3.9 s. The worst gaps at `ecf5e9b` are the same by coincidence.
+
+`e17142e` then delayed an injected flush failure until the requesting connection closes. The `failed_flush` fault uses that path,
+so these runs were made there. None had a violation.
+
+| Run | Faults | Confirmed | Worst timeout overrun |
+|---|---|---|---|
+| tmpfs, seed 440 | 1,075 | 15,358,510 | 49 ms |
+| ext4, seed 450 | 632 | 8,909,234 | 21 ms |
+| ASan and UBSan, tmpfs, seed 460 | 213 | 1,183,705 | 61 ms |
+| TSan, tmpfs, seed 461 | 213 | 904,933 | 228 ms |
