@@ -1,5 +1,5 @@
-#include "archive/archive_marker.h"
-#include "archive/archive_upload.h"
+#include "archive/format/archive_marker.h"
+#include "archive/upload/archive_upload.h"
 #include "cli/command.h"
 #include "format/commit.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/archive_reader.h"
+#include "archive/read/archive_reader.h"
 #include "rwal/utc_time.h"
 
 namespace rwal {

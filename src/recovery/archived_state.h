@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/archive_reader.h"
+#include "archive/read/archive_reader.h"
 #include "node/log/log_state.h"
 
 namespace rwal {

@@ -2,9 +2,9 @@
 
 #include <strings.h>
 
-#include "archive/archive_branches.h"
-#include "archive/archive_marker.h"
-#include "archive/supersession_mark.h"
+#include "archive/audit/archive_branches.h"
+#include "archive/format/archive_marker.h"
+#include "archive/format/supersession_mark.h"
 
 namespace rwal {
 namespace {

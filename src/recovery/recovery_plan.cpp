@@ -1,6 +1,6 @@
 #include "recovery/recovery_plan.h"
 
-#include "archive/archive_branches.h"
+#include "archive/audit/archive_branches.h"
 #include "node/log/epoch_history.h"
 #include "node/log/record_check.h"
 #include "recovery/forced_recovery.h"

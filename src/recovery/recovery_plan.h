@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/object_store.h"
+#include "archive/store/object_store.h"
 #include "recovery/stored_log.h"
 
 namespace rwal {

@@ -1,7 +1,7 @@
 #include "recovery/restore_point.h"
 
-#include "archive/archive_lineage.h"
-#include "archive/archive_marker.h"
+#include "archive/format/archive_lineage.h"
+#include "archive/format/archive_marker.h"
 #include "format/commit.h"
 #include "recovery/archive_time_search.h"
 #include "recovery/archived_state.h"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "archive/archive_reader.h"
-#include "archive/job_runner.h"
+#include "archive/read/archive_reader.h"
+#include "archive/upload/job_runner.h"
 #include "server/node_driver.h"
 #include "server/worker_pool.h"
 

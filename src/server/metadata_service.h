@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/supersession_mark.h"
+#include "archive/format/supersession_mark.h"
 #include "metadata/etcd_store.h"
 #include "server/node_driver.h"
 #include "server/worker_pool.h"

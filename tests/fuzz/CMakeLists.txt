@@ -14,7 +14,7 @@ function(rwal_add_fuzzer name)
   endif()
 endfunction()
 
-rwal_add_fuzzer(archive rwal_archive)
+rwal_add_fuzzer(archive rwal_archive_audit rwal_archive_upload)
 rwal_add_fuzzer(input_line rwal_cli_support)
 rwal_add_fuzzer(node rwal_net rwal_simulation)
 rwal_add_fuzzer(segment rwal_storage)

@@ -1,5 +1,5 @@
-#include "archive/archive_audit.h"
-#include "archive/archive_snapshot.h"
+#include "archive/audit/archive_audit.h"
+#include "archive/format/archive_snapshot.h"
 #include "fuzz_target.h"
 #include "support/sample_batches.h"
 #include "unit/archive/memory_object_store.h"

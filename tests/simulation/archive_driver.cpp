@@ -1,6 +1,6 @@
 #include "simulation/archive_driver.h"
 
-#include "archive/job_runner.h"
+#include "archive/upload/job_runner.h"
 
 namespace rwal::simulation {
 

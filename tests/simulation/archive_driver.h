@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/archive_reader.h"
+#include "archive/read/archive_reader.h"
 #include "simulation/storage_driver.h"
 
 namespace rwal::simulation {

@@ -1,6 +1,6 @@
 #include "simulation/archive_faults.h"
 
-#include "archive/archive_expiry.h"
+#include "archive/audit/archive_expiry.h"
 #include "support/archive_batches.h"
 #include "support/sample_batches.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "archive/supersession_mark.h"
+#include "archive/format/supersession_mark.h"
 #include "recovery/node_survey.h"
 #include "recovery/recovery_plan.h"
 #include "simulation/liveness.h"

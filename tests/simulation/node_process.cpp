@@ -1,6 +1,6 @@
 #include "simulation/node_process.h"
 
-#include "archive/supersession_mark.h"
+#include "archive/format/supersession_mark.h"
 
 namespace rwal::simulation {
 

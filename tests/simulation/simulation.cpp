@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "archive/archive_marker.h"
+#include "archive/format/archive_marker.h"
 #include "simulation/fault_injector.h"
 #include "simulation/faults.h"
 #include "simulation/history_trial.h"

@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <thread>
 
-#include "archive/archive_branches.h"
-#include "archive/archive_expiry.h"
-#include "archive/fork_mark.h"
+#include "archive/audit/archive_branches.h"
+#include "archive/audit/archive_expiry.h"
+#include "archive/format/fork_mark.h"
 #include "cli/admin_calls.h"
 #include "cli/archive_selection.h"
 #include "cli/command.h"

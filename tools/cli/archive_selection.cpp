@@ -1,6 +1,6 @@
 #include "cli/archive_selection.h"
 
-#include "archive/archive_branches.h"
+#include "archive/audit/archive_branches.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "platform/thread.h"

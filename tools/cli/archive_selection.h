@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/archive_audit.h"
+#include "archive/audit/archive_audit.h"
 #include "cli/options.h"
 
 namespace rwal {

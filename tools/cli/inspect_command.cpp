@@ -1,4 +1,4 @@
-#include "archive/archive_branches.h"
+#include "archive/audit/archive_branches.h"
 #include "cli/offline_command.h"
 #include "cli/text_output.h"
 

@@ -1,7 +1,7 @@
 #include "cli/log_setup.h"
 
-#include "archive/archive_branches.h"
-#include "archive/archive_marker.h"
+#include "archive/audit/archive_branches.h"
+#include "archive/format/archive_marker.h"
 #include "metadata/etcd_store.h"
 
 namespace rwal {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/object_store.h"
+#include "archive/store/object_store.h"
 #include "config/config.h"
 
 namespace rwal {

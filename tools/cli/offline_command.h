@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/object_store.h"
+#include "archive/store/object_store.h"
 #include "cli/command.h"
 #include "platform/posix_file_system.h"
 #include "recovery/stored_log.h"

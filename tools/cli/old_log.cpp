@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "archive/archive_branches.h"
-#include "archive/archive_marker.h"
-#include "archive/archive_reader.h"
-#include "archive/supersession_mark.h"
+#include "archive/audit/archive_branches.h"
+#include "archive/format/archive_marker.h"
+#include "archive/format/supersession_mark.h"
+#include "archive/read/archive_reader.h"
 #include "cli/node_probe.h"
 #include "node/log/record_check.h"
 #include "recovery/archived_state.h"

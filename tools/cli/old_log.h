@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "archive/object_store.h"
+#include "archive/store/object_store.h"
 #include "cli/options.h"
 #include "metadata/etcd_store.h"
 #include "node/log/log_state.h"

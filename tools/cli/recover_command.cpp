@@ -1,6 +1,6 @@
 #include <set>
 
-#include "archive/archive_marker.h"
+#include "archive/format/archive_marker.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/log_setup.h"

@@ -1,5 +1,5 @@
-#include "archive/archive_marker.h"
-#include "archive/supersession_mark.h"
+#include "archive/format/archive_marker.h"
+#include "archive/format/supersession_mark.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/log_setup.h"

@@ -1,4 +1,4 @@
-#include "archive/archive_marker.h"
+#include "archive/format/archive_marker.h"
 #include "cli/archive_selection.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"

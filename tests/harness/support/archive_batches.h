@@ -1,7 +1,7 @@
 #pragma once
 
-#include "archive/archive_head.h"
-#include "archive/archive_upload.h"
+#include "archive/format/archive_head.h"
+#include "archive/upload/archive_upload.h"
 
 namespace rwal {
 

@@ -1,8 +1,8 @@
-#include "archive/archive_audit.h"
+#include "archive/audit/archive_audit.h"
 
-#include "archive/archive_expiry.h"
-#include "archive/compression.h"
-#include "archive/legacy_digest.h"
+#include "archive/audit/archive_expiry.h"
+#include "archive/format/compression.h"
+#include "archive/read/legacy_digest.h"
 #include "format/fixed_codec.h"
 #include "unit/archive/archive_fixture.h"
 

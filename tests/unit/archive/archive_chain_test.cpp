@@ -1,6 +1,6 @@
-#include "archive/archive_branches.h"
-#include "archive/archive_snapshot.h"
-#include "archive/store_check.h"
+#include "archive/audit/archive_branches.h"
+#include "archive/format/archive_snapshot.h"
+#include "archive/upload/store_check.h"
 #include "support/temporary_directory.h"
 #include "unit/archive/archive_fixture.h"
 

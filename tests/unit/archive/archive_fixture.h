@@ -7,9 +7,9 @@
 #include <mutex>
 #include <random>
 
-#include "archive/archive_reader.h"
-#include "archive/archive_upload.h"
-#include "archive/upload_verification.h"
+#include "archive/read/archive_reader.h"
+#include "archive/upload/archive_upload.h"
+#include "archive/upload/upload_verification.h"
 #include "format/commit.h"
 #include "support/error_code.h"
 #include "support/sample_batches.h"

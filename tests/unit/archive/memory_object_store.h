@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "archive/object_store.h"
+#include "archive/store/object_store.h"
 
 namespace rwal {
 

@@ -1,4 +1,4 @@
-#include "archive/object_store.h"
+#include "archive/store/object_store.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

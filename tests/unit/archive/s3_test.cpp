@@ -3,8 +3,8 @@
 
 #include <fstream>
 
-#include "archive/s3_credentials.h"
-#include "archive/stall_estimator.h"
+#include "archive/store/s3_credentials.h"
+#include "archive/store/stall_estimator.h"
 #include "support/temporary_directory.h"
 
 namespace rwal {

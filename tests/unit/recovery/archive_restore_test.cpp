@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "archive/archive_audit.h"
-#include "archive/archive_marker.h"
-#include "archive/archive_snapshot.h"
+#include "archive/audit/archive_audit.h"
+#include "archive/format/archive_marker.h"
+#include "archive/format/archive_snapshot.h"
 #include "format/commit.h"
 #include "recovery/archived_state.h"
 #include "recovery/branch_selection.h"

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "archive/archive_marker.h"
-#include "archive/supersession_mark.h"
+#include "archive/format/archive_marker.h"
+#include "archive/format/supersession_mark.h"
 #include "support/archive_batches.h"
 #include "support/sample_batches.h"
 #include "unit/archive/memory_object_store.h"

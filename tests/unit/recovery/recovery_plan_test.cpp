@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "archive/archive_marker.h"
+#include "archive/format/archive_marker.h"
 #include "recovery/forced_recovery.h"
 #include "support/archive_batches.h"
 #include "support/memory_file_system.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "archive/archive_marker.h"
+#include "archive/format/archive_marker.h"
 #include "format/commit_decoder.h"
 #include "support/archive_batches.h"
 #include "support/error_code.h"

@@ -1,0 +1,1 @@
+rwal_add_library(archive_audit PUBLIC rwal_archive_read)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "archive/audit/digest_token.h"
+
+namespace rwal {
+
+struct LsnRange {
+  Lsn first;
+  Lsn last;
+
+  friend bool operator==(const LsnRange&, const LsnRange&) = default;
+};
+
+struct AuditOptions {
+  std::optional<DigestToken> token;
+  BatchIndex first_index;  ///< Earlier batches are skipped. Not with a token.
+  /// Receives the verified and the total number of log bytes.
+  std::function<void(uint64_t, uint64_t)> report_progress;
+};
+
+struct AuditReport {
+  ChainPoint expired;  ///< As a verified control record states.
+  Lsn last_lsn;
+  std::vector<LsnRange> gaps;
+  /// An object outside the verified history that has other content for some of its batches.
+  std::optional<std::string> conflicting_key;
+};
+
+/// Downloads and verifies the whole history. With a token it trusts no digest in the store, except those of
+/// expired history. Fails with kCorruption for damage, a loss, or a history that differs from the token's.
+Result<AuditReport> audit_archive(ArchiveReader& reader, const AuditOptions& options = {});
+
+/// Returns a line for the expired history, for each gap, and for a conflict.
+std::string format_audit_report(const AuditReport& report);
+
+}  // namespace rwal

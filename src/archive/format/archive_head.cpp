@@ -1,0 +1,46 @@
+#include "archive/format/archive_head.h"
+
+#include "archive/format/archive_marker.h"
+
+namespace rwal {
+namespace {
+
+/// A listing only moves forward, so this doubles a step until it passes the end, and then bisects.
+Result<std::optional<ObjectName>> find_last_object(ObjectStore& store, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(auto page, list_objects(store, log_id, BatchIndex{1}));
+  if (page.empty()) return std::nullopt;
+  uint64_t step = page.back().last_batch_index - page.front().last_batch_index + 1;
+  for (bool has_passed_end = false; page.size() == kObjectsPerListing && step > 0;) {
+    const BatchIndex last_index = page.back().last_batch_index;
+    step = std::min(step, UINT64_MAX - last_index.value);
+    RWAL_ASSIGN_OR_RETURN(auto later, list_objects(store, log_id, last_index + step));
+    has_passed_end |= later.empty();
+    if (!later.empty()) page = std::move(later);
+    step = has_passed_end ? step - std::max<uint64_t>(step / 2, 1) : 2 * step;
+  }
+  return page.back();
+}
+
+}  // namespace
+
+ArchiveView create_object_view(const ObjectHeader& header) {
+  if (header.version == 1) return create_legacy_view(header.get_end().position);
+  return {header.get_end(), header.extent};
+}
+
+Result<ArchiveView> find_last_view(ObjectStore& store, LogId log_id) {
+  // A listing of a missing mount is empty, so the marker is read before and after the search.
+  RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
+  RWAL_ASSIGN_OR_RETURN(auto name, find_last_object(store, log_id));
+  if (!name) {
+    RWAL_ASSIGN_OR_RETURN(name, find_last_object(store, log_id));
+  }
+  RWAL_ASSIGN_OR_RETURN(const ArchiveMarker marker, read_archive_marker(store, log_id));
+  const ParentLog parent = marker.parent.value_or(ParentLog{});
+  if (!name || name->last_batch_index < parent.end.batch_index)
+    return parent.view.value_or(create_legacy_view(parent.end));
+  RWAL_ASSIGN_OR_RETURN(const StoredObject object, StoredObject::open(store, *name));
+  return create_object_view(object.header);
+}
+
+}  // namespace rwal

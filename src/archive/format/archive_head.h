@@ -1,0 +1,13 @@
+#pragma once
+
+#include "archive/format/object_catalog.h"
+
+namespace rwal {
+
+/// Returns the history that ends with the object of `header`.
+ArchiveView create_object_view(const ObjectHeader& header);
+
+/// Returns the history through the last object of a log, with a logarithmic number of requests.
+Result<ArchiveView> find_last_view(ObjectStore& store, LogId log_id);
+
+}  // namespace rwal

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "archive/format/archive_marker.h"
+
+namespace rwal {
+
+/// A log whose objects hold part of the history of a given log.
+struct ArchivedLog {
+  ObjectStore* store = nullptr;
+  LogId log_id;
+  LogPosition end;  ///< Its later batches are not part of that history.
+  /// Owns `store` if that is the source of a copy, which must not be changed.
+  std::shared_ptr<ObjectStore> source_store;
+};
+
+/// Returns `log_id` and then its ancestors. Fails with kLogMismatch if a marker is missing, which also
+/// distinguishes a missing mount from an empty archive.
+Result<std::vector<ArchivedLog>> load_lineage(ObjectStore& store, LogId log_id);
+
+}  // namespace rwal

@@ -1,0 +1,76 @@
+#include "archive/format/archive_marker.h"
+
+#include <limits>
+
+#include "archive/format/envelope.h"
+#include "format/archive_chain_schema.h"
+#include "format/fixed_codec.h"
+#include "format/verified_content.h"
+
+namespace rwal {
+
+RWAL_DEFINE_FIELDS(ParentLog, (1, log_id), (2, end), (3, source_url), (4, view));
+RWAL_DEFINE_FIELDS(ArchiveMarker, (1, log_id), (2, parent), (3, log_name));
+
+// Format 1.
+RWAL_DEFINE_LAYOUT(ParentLog, log_id, end);
+RWAL_DEFINE_LAYOUT(ArchiveMarker, log_id, parent);
+
+namespace {
+
+constexpr std::string_view kMarkerMagic = "RWALMARK";
+constexpr const char* kMarkerPrefix = "markers/";
+
+std::string format_marker_key(LogId log_id) { return fmt::format("{}{:016x}", kMarkerPrefix, log_id); }
+
+Result<ArchiveMarker> read_marker_object(ObjectStore& store, const std::string& key) {
+  RWAL_ASSIGN_OR_RETURN(const std::string bytes, store.read_object(key, 0, kMaxHeaderBytes));
+  auto marker = decode_archive_marker(bytes);
+  if (!marker)
+    return make_error(marker.error().code, "archive marker key={:?}: {}", key, marker.error().message);
+  if (format_marker_key(marker->log_id) != key) {
+    return make_error(ErrorCode::kLogMismatch, "archive marker key={:?} belongs to log_id={:016x}", key,
+                      marker->log_id);
+  }
+  return marker;
+}
+
+}  // namespace
+
+std::string encode_archive_marker(const ArchiveMarker& marker) {
+  return encode_envelope(kMarkerMagic, encode_tagged(marker));
+}
+
+Result<ArchiveMarker> decode_archive_marker(std::string_view bytes) {
+  RWAL_ASSIGN_OR_RETURN(const Envelope envelope, decode_envelope(kMarkerMagic, bytes));
+  return envelope.version == 1 ? decode_value<ArchiveMarker>(envelope.value)
+                               : decode_verified<ArchiveMarker>(envelope.value);
+}
+
+Result<void> write_archive_marker(ObjectStore& store, const ArchiveMarker& marker) {
+  // Detects a missing mount, and keeps the parent links acyclic.
+  if (marker.parent && marker.parent->source_url.empty())
+    RWAL_RETURN_IF_ERROR(read_archive_marker(store, marker.parent->log_id));
+  return store.put_object(format_marker_key(marker.log_id), encode_archive_marker(marker));
+}
+
+Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id) {
+  auto marker = read_marker_object(store, format_marker_key(log_id));
+  if (marker || marker.error().code != ErrorCode::kNotFound) return marker;
+  return make_error(ErrorCode::kLogMismatch,
+                    "the archive has no marker for log_id={:016x}: check archive_url and its mount, or run "
+                    "`rwal archive init` if the archive is new ({})",
+                    log_id, marker.error().message);
+}
+
+Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store) {
+  RWAL_ASSIGN_OR_RETURN(const auto keys,
+                        store.list_keys(kMarkerPrefix, "", std::numeric_limits<size_t>::max()));
+  std::vector<ArchiveMarker> markers;
+  for (const std::string& key : keys) {
+    RWAL_ASSIGN_OR_RETURN(markers.emplace_back(), read_marker_object(store, key));
+  }
+  return markers;
+}
+
+}  // namespace rwal

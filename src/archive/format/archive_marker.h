@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "archive/store/object_store.h"
+#include "format/archive_chain.h"
+
+namespace rwal {
+
+/// The log whose history `rwal recover` or `rwal restore` continued under a new log_id.
+struct ParentLog {
+  LogId log_id;
+  /// The archived position that the new log inherited. The parent's later batches are not part of it.
+  LogPosition end;
+  /// The store of the parent, if it is not that of the new log. It is only read.
+  std::string source_url;
+  /// The inherited history, which ends at `end`. Without it, that history counts as legacy history.
+  std::optional<ArchiveView> view;
+};
+
+/// The object that identifies a store as the archive of one log.
+struct ArchiveMarker {
+  LogId log_id;
+  std::optional<ParentLog> parent;
+  std::string log_name;  ///< Empty in format 1.
+};
+
+std::string encode_archive_marker(const ArchiveMarker& marker);
+Result<ArchiveMarker> decode_archive_marker(std::string_view bytes);
+
+/// Idempotent. Only the commands that create a log_id or set up an archive call it; a node never does.
+Result<void> write_archive_marker(ObjectStore& store, const ArchiveMarker& marker);
+
+/// Fails with kLogMismatch if `store` has no marker for `log_id`.
+Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id);
+
+/// Returns the markers of all logs in `store`.
+Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store);
+
+}  // namespace rwal

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "archive/store/object_store.h"
+#include "format/storage_messages.h"
+
+// Copies of the log's metadata, from which a restore starts instead of replaying the whole history.
+
+namespace rwal {
+
+std::string encode_archived_snapshot(const Snapshot& snapshot);
+Result<Snapshot> decode_archived_snapshot(std::string_view bytes);
+
+Result<void> store_snapshot(ObjectStore& store, LogId log_id, const Snapshot& snapshot);
+
+/// Returns the last intact snapshot of `log_id` at or before `max_index` whose position `is_in_history`
+/// accepts. Examines a bounded number of them.
+Result<std::optional<Snapshot>> find_stored_snapshot(
+    ObjectStore& store, LogId log_id, BatchIndex max_index,
+    const std::function<Result<bool>(const LogPosition&)>& is_in_history);
+
+Result<void> delete_snapshots_through(ObjectStore& store, LogId log_id, BatchIndex max_index);
+
+}  // namespace rwal

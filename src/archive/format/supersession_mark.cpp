@@ -1,0 +1,44 @@
+#include "archive/format/supersession_mark.h"
+
+#include "archive/format/archive_marker.h"
+#include "format/tagged_codec.h"
+
+namespace rwal {
+
+RWAL_DEFINE_FIELDS(Supersession, (1, log_id), (2, successor_log_id), (3, successor_log_name));
+RWAL_DEFINE_FIELDS(SupersessionMark, (1, supersession), (2, archived_index));
+
+namespace {
+
+constexpr uint64_t kMaxMarkBytes = 64 * kKiB;
+
+std::string format_mark_prefix(LogId log_id) { return fmt::format("supersessions/{:016x}/", log_id); }
+
+Result<std::vector<std::string>> list_mark_keys(ObjectStore& store, LogId log_id) {
+  return store.list_keys(format_mark_prefix(log_id), "", SIZE_MAX);
+}
+
+}  // namespace
+
+Result<void> write_supersession_mark(ObjectStore& store, LogId log_id, const SupersessionMark& mark) {
+  RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
+  RWAL_ASSIGN_OR_RETURN(const auto keys, list_mark_keys(store, log_id));
+  return store.put_object(fmt::format("{}{:010}", format_mark_prefix(log_id), keys.size()),
+                          encode_tagged(mark));
+}
+
+Result<std::optional<SupersessionMark>> read_supersession_mark(ObjectStore& store, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto keys, list_mark_keys(store, log_id));
+  if (keys.empty()) return std::nullopt;
+  RWAL_ASSIGN_OR_RETURN(std::string bytes, store.read_object(keys.back(), 0, kMaxMarkBytes));
+  const auto mark = decode_tagged<SupersessionMark>(SharedBytes(std::move(bytes)));
+  if (!mark) return make_error(mark.error().code, "archive key={:?}: {}", keys.back(), mark.error().message);
+  return *mark;
+}
+
+Result<std::optional<Supersession>> read_supersession(ObjectStore& store, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto mark, read_supersession_mark(store, log_id));
+  return mark.value_or(SupersessionMark{}).supersession;
+}
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_library(archive_read PUBLIC rwal_archive_format)

@@ -1,0 +1,182 @@
+#include "archive/read/object_locator.h"
+
+#include <algorithm>
+#include <set>
+
+#include "archive/format/fork_mark.h"
+
+namespace rwal {
+namespace {
+
+constexpr size_t kMaxKnownLinkCount = 512;
+/// Only a search around lost objects takes more steps than an object number has bits.
+constexpr size_t kMaxSearchStepCount = 128;
+
+/// Returns nothing if the object is damaged.
+Result<std::optional<LocatedObject>> open_intact_object(const ArchivedLog& log, const ObjectName& name,
+                                                        DamagedObjects& damaged) {
+  if (damaged.contains(name.format_data_key())) return std::nullopt;
+  Result<StoredObject> object = StoredObject::open(*log.store, name);
+  if (object) return LocatedObject{std::move(*object), std::min(name.last_batch_index, log.end.batch_index)};
+  if (!is_damage(object)) return make_error(object.error());
+  damaged.emplace(name.format_data_key(), object.error());
+  return std::nullopt;
+}
+
+/// Adds the object to `objects` if its chain passes through `point`.
+Result<void> add_matching_object(const ArchivedLog& log, const ObjectName& name, const ChainPoint& point,
+                                 DamagedObjects& damaged, std::vector<LocatedObject>& objects) {
+  RWAL_ASSIGN_OR_RETURN(auto object, open_intact_object(log, name, damaged));
+  if (!object) return {};
+  const Result<ChainPoint> actual = object->read_point(point.get_index());
+  if (!actual && !is_damage(actual)) return make_error(actual.error());
+  object->last_index = point.get_index();
+  if (actual && *actual == point) objects.push_back(std::move(*object));
+  return {};
+}
+
+/// Returns the objects of `log` that a search by key may select, best first.
+Result<std::vector<ObjectName>> list_candidates(const ArchivedLog& log, const ReadStart& target) {
+  // A listing of a missing mount is empty.
+  RWAL_RETURN_IF_ERROR(read_archive_marker(*log.store, log.log_id));
+  RWAL_ASSIGN_OR_RETURN(auto names, list_objects(*log.store, log.log_id, target));
+  RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(*log.store, log.log_id));
+  std::erase_if(names, [&](const ObjectName& name) {
+    return name.first_batch_index > log.end.batch_index ||
+           (!name.is_format1() && fork_index && name.last_batch_index >= *fork_index);
+  });
+  std::ranges::stable_sort(names, {}, [&](const ObjectName& name) {
+    return std::pair(name.starts_after(target) ? name.first_batch_index.value : 0, !name.is_format1());
+  });
+  return names;
+}
+
+}  // namespace
+
+std::string format_read_start(const ReadStart& start) {
+  const auto* lsn = std::get_if<Lsn>(&start);
+  return lsn != nullptr ? fmt::format("lsn={}", *lsn)
+                        : fmt::format("batch_index={}", std::get<BatchIndex>(start));
+}
+
+Result<std::optional<LocatedObject>> ObjectLocator::find_object(const ArchiveView& view,
+                                                                const ReadStart& target,
+                                                                DamagedObjects& damaged) {
+  const LogPosition& legacy_end = view.extent.legacy_end;
+  const bool is_legacy = is_within(target, legacy_end);
+  if (is_legacy) {
+    RWAL_ASSIGN_OR_RETURN(auto object, find_legacy_object(legacy_end, target, damaged));
+    if (object || view.head.get_index() <= legacy_end.batch_index) return object;
+  }
+  RWAL_ASSIGN_OR_RETURN(
+      LocatedObject object,
+      find_chained_object(view.head, is_legacy ? legacy_end.batch_index + 1 : target, damaged));
+  return object;
+}
+
+Result<std::optional<LocatedObject>> ObjectLocator::find_legacy_object(const LogPosition& legacy_end,
+                                                                       const ReadStart& target,
+                                                                       DamagedObjects& damaged) {
+  RWAL_ASSIGN_OR_RETURN(auto object, search_keys(target, damaged));
+  // A gap is a final answer, so it must not result from a mount that was missing during one listing.
+  if (!object || object->name.starts_after(target)) {
+    RWAL_ASSIGN_OR_RETURN(object, search_keys(target, damaged));
+  }
+  // Format 1 did not record its gaps. Each of them is followed by an object of that format.
+  if (!object || (object->name.starts_after(target) && (!damaged.empty() || !object->name.is_format1())))
+    return make_error(describe_loss(target, damaged));
+  if (object->name.first_batch_index > legacy_end.batch_index) return std::nullopt;
+  object->last_index = std::min(object->last_index, legacy_end.batch_index);
+  return object;
+}
+
+Result<LocatedObject> ObjectLocator::find_chained_object(const ChainPoint& head, const ReadStart& target,
+                                                         DamagedObjects& damaged) {
+  const auto is_reached = [&](const ChainPoint& point) { return is_within(target, point.position); };
+  RWAL_ASSIGN_OR_RETURN(auto object, search_chain(head, is_reached, damaged));
+  if (object) return std::move(*object);
+  if (allows_unlinked_objects_) {
+    RWAL_ASSIGN_OR_RETURN(object, search_keys(target, damaged));
+    if (object && !object->name.starts_after(target)) return std::move(*object);
+  }
+  return make_error(describe_loss(target, damaged));
+}
+
+Error ObjectLocator::describe_loss(const ReadStart& target, const DamagedObjects& damaged) {
+  // The operator may have copied the markers of ancestors to the store since the lineage was loaded.
+  auto lineage = load_lineage(store_, log_id_);
+  if (!lineage) return lineage.error();
+  for (size_t index = lineage_.size(); index < lineage->size(); ++index)
+    lineage_.push_back((*lineage)[index]);
+  if (!damaged.empty()) return damaged.begin()->second;
+  return format_error(
+      ErrorCode::kCorruption,
+      "loss: the archive object with {} of log_id={:016x} is missing, and no gap or expiry is "
+      "recorded for it",
+      format_read_start(target), log_id_);
+}
+
+Result<std::optional<LocatedObject>> ObjectLocator::search_chain(const ChainPoint& head,
+                                                                 const PointPredicate& is_reached,
+                                                                 DamagedObjects& damaged) {
+  if (known_links_.size() > kMaxKnownLinkCount) known_links_.clear();
+  known_links_[head.get_index()].end = head;
+  for (std::set<BatchIndex> visited; visited.size() < kMaxSearchStepCount;) {
+    const auto next = std::ranges::find_if(known_links_, [&](const auto& entry) {
+      return is_reached(entry.second.end) && !visited.contains(entry.first);
+    });
+    if (next == known_links_.end()) break;
+    visited.insert(next->first);
+    const ObjectLink link = next->second;
+    RWAL_ASSIGN_OR_RETURN(auto objects, list_objects_at(link.end, damaged));
+    // No link passes the point before the first object of a store.
+    if (objects.empty() && link.object_number == 0) break;
+    for (LocatedObject& object : objects) {
+      for (const ObjectLink& earlier : object.header.links) known_links_[earlier.end.get_index()] = earlier;
+      if (!is_reached(object.header.get_previous())) return std::move(object);
+    }
+  }
+  known_links_.clear();
+  return std::nullopt;
+}
+
+Result<std::vector<LocatedObject>> ObjectLocator::list_objects_at(const ChainPoint& point,
+                                                                  DamagedObjects& damaged) {
+  if (lineage_.empty()) {
+    RWAL_ASSIGN_OR_RETURN(lineage_, load_lineage(store_, log_id_));
+  }
+  const BatchIndex index = point.get_index();
+  std::vector<LocatedObject> objects;
+  for (const ArchivedLog& log : lineage_) {
+    if (!objects.empty() || index > log.end.batch_index) break;
+    RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(*log.store, log.log_id, index));
+    for (const ObjectName& name : names) {
+      const bool may_pass_through =
+          !name.is_format1() && name.first_batch_index <= index && index < name.last_batch_index;
+      if (name.ends_at(point) || (may_pass_through && objects.empty()))
+        RWAL_RETURN_IF_ERROR(add_matching_object(log, name, point, damaged, objects));
+    }
+  }
+  return objects;
+}
+
+Result<std::optional<LocatedObject>> ObjectLocator::search_keys(const ReadStart& target,
+                                                                DamagedObjects& damaged) {
+  if (lineage_.empty()) {
+    RWAL_ASSIGN_OR_RETURN(lineage_, load_lineage(store_, log_id_));
+  }
+  std::optional<LocatedObject> first;
+  for (const ArchivedLog& log : lineage_) {
+    if (!is_within(target, log.end)) break;
+    RWAL_ASSIGN_OR_RETURN(const auto names, list_candidates(log, target));
+    for (const ObjectName& name : names) {
+      if (first && name.first_batch_index >= first->name.first_batch_index) break;
+      RWAL_ASSIGN_OR_RETURN(auto object, open_intact_object(log, name, damaged));
+      if (object) first = std::move(object);
+      if (first && !first->name.starts_after(target)) return first;
+    }
+  }
+  return first;
+}
+
+}  // namespace rwal

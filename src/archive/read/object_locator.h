@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "archive/format/archive_lineage.h"
+#include "archive/format/object_catalog.h"
+
+namespace rwal {
+
+struct LocatedObject : StoredObject {
+  BatchIndex last_index;  ///< Later batches of the object are not known to be part of the history.
+};
+
+/// The errors of objects that a search must not return, by data key. Another object may hold the same
+/// batches.
+using DamagedObjects = std::map<std::string, Error>;
+
+/// Finds the objects of one branch among those of a log and its ancestors. It follows the links from the head
+/// of the branch, which takes a logarithmic number of requests and never leads to another branch. Legacy
+/// history has no links, and is found by its keys.
+class ObjectLocator {
+ public:
+  /// Monotonic along the chain: true from the point after the searched batch on.
+  using PointPredicate = std::function<bool(const ChainPoint&)>;
+
+  ObjectLocator(ObjectStore& store, LogId log_id) : store_(store), log_id_(log_id) {}
+
+  /// Also accepts objects whose links are lost, if the store is not known to hold another branch.
+  void allow_unlinked_objects() { allows_unlinked_objects_ = true; }
+
+  /// Returns the object that holds `target` or, if that is in a gap, the object after the gap, if any.
+  /// `target` must be after the expired history and within `view`. Fails with kCorruption for a loss.
+  Result<std::optional<LocatedObject>> find_object(const ArchiveView& view, const ReadStart& target,
+                                                   DamagedObjects& damaged);
+  /// Returns the first object of the chain whose end satisfies `is_reached`, or nothing if that is lost.
+  Result<std::optional<LocatedObject>> search_chain(const ChainPoint& head, const PointPredicate& is_reached,
+                                                    DamagedObjects& damaged);
+  /// Returns the objects that end at `point`, or else those that pass through it.
+  Result<std::vector<LocatedObject>> list_objects_at(const ChainPoint& point, DamagedObjects& damaged);
+
+ private:
+  /// Returns an object that holds `target`, or else the first one after it.
+  Result<std::optional<LocatedObject>> search_keys(const ReadStart& target, DamagedObjects& damaged);
+  Result<std::optional<LocatedObject>> find_legacy_object(const LogPosition& legacy_end,
+                                                          const ReadStart& target, DamagedObjects& damaged);
+  Result<LocatedObject> find_chained_object(const ChainPoint& head, const ReadStart& target,
+                                            DamagedObjects& damaged);
+  Error describe_loss(const ReadStart& target, const DamagedObjects& damaged);
+
+  ObjectStore& store_;
+  LogId log_id_;
+  bool allows_unlinked_objects_ = false;
+  std::vector<ArchivedLog> lineage_;
+  /// Links that earlier searches passed, so that a sequential reader takes few steps for each object.
+  std::map<BatchIndex, ObjectLink> known_links_;
+};
+
+std::string format_read_start(const ReadStart& start);
+
+}  // namespace rwal

@@ -1,0 +1,118 @@
+#include "archive/store/object_store.h"
+
+#include <cstdlib>
+#include <map>
+#include <ranges>
+#include <regex>
+
+#include "archive/store/file_object_store.h"
+#include "archive/store/s3_object_store.h"
+#include "base/names.h"
+
+namespace rwal {
+namespace {
+
+std::string get_environment_variable(const char* name) {
+  const char* value = secure_getenv(name);
+  return value != nullptr ? value : "";
+}
+
+// Errors do not repeat the URL, because a mistaken one may contain credentials.
+Result<S3Options> parse_s3_url(const std::string& url) {
+  std::smatch match;
+  if (!std::regex_match(url, match, std::regex(R"(s3://(\w[\w.-]*)((?:/\w[\w.-]*)*)/?(?:\?(.*))?)"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "archive_url must be file:///DIRECTORY or s3://BUCKET[/PREFIX][?NAME=VALUE&...], where "
+                      "BUCKET and each part of PREFIX consist of letters, digits, '_', '.' and '-'");
+  }
+  S3Options options{.endpoint = get_environment_variable("AWS_ENDPOINT_URL"),
+                    .region = get_environment_variable("AWS_REGION"),
+                    .bucket = match.str(1),
+                    .key_prefix = (match.str(2) + "/").substr(1),
+                    .credentials = {get_environment_variable("AWS_ACCESS_KEY_ID"),
+                                    get_environment_variable("AWS_SECRET_ACCESS_KEY"),
+                                    get_environment_variable("AWS_SESSION_TOKEN")},
+                    .profile = get_environment_variable("AWS_PROFILE")};
+  const std::map<std::string_view, std::string*> fields{{"endpoint=", &options.endpoint},
+                                                        {"region=", &options.region},
+                                                        {"ca_file=", &options.ca_file},
+                                                        {"credentials_file=", &options.credentials_file},
+                                                        {"profile=", &options.profile}};
+  const std::string query = match.str(3);
+  for (const auto part : std::views::split(query, '&')) {
+    const std::string_view parameter(part.begin(), part.end());
+    const auto field = fields.find(parameter.substr(0, parameter.find('=') + 1));
+    if (field == fields.end()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "archive_url has parameter {:?}, expected endpoint=URL, region=NAME, ca_file=PATH, "
+                        "credentials_file=PATH or profile=NAME",
+                        parameter.substr(0, parameter.find('=')));
+    }
+    *field->second = parameter.substr(field->first.size());
+  }
+  if (options.credentials_file.empty() && options.credentials.access_key_id.empty())
+    options.credentials_file = get_environment_variable("AWS_SHARED_CREDENTIALS_FILE");
+  if (options.profile.empty()) options.profile = "default";
+  if (options.region.empty()) options.region = "us-east-1";
+  if (options.endpoint.empty()) options.endpoint = fmt::format("https://s3.{}.amazonaws.com", options.region);
+  if (options.endpoint.ends_with('/')) options.endpoint.pop_back();
+  return options;
+}
+
+Result<void> validate_s3_options(const S3Options& options, bool allow_insecure_network) {
+  RWAL_RETURN_IF_ERROR(validate_url_size("the S3 region", options.region));
+  RWAL_RETURN_IF_ERROR(validate_url_size("the S3 endpoint", options.endpoint));
+  if (!std::regex_match(options.region, std::regex(R"([\w-]+)"))) {
+    return make_error(ErrorCode::kInvalidArgument, "S3 region={:?} must consist of letters, digits and '-'",
+                      options.region);
+  }
+  if (!std::regex_match(options.endpoint, std::regex(R"(https?://[\w.:\[\]-]+)"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the S3 endpoint must be https://HOST[:PORT] or http://HOST[:PORT]");
+  }
+  if (options.endpoint.starts_with("http://") && !allow_insecure_network) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "S3 endpoint={} does not use TLS, which requires allow_insecure_network=true",
+                      options.endpoint);
+  }
+  if (options.credentials_file.empty() && !options.credentials.is_valid()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an s3:// archive_url requires credentials_file=PATH, or the environment variables "
+                      "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY with printable ASCII values");
+  }
+  return {};
+}
+
+Result<std::unique_ptr<ObjectStore>> create_store(const std::string& url, bool allow_insecure_network) {
+  if (url.starts_with("file:///"))
+    return make_file_object_store(url.substr(std::string_view("file://").size()));
+  RWAL_ASSIGN_OR_RETURN(S3Options options, parse_s3_url(url));
+  RWAL_RETURN_IF_ERROR(validate_s3_options(options, allow_insecure_network));
+  return make_s3_object_store(std::move(options));
+}
+
+}  // namespace
+
+Result<void> ObjectStore::compare_existing_object(const std::string& key, std::string_view bytes) {
+  constexpr uint64_t kReadBytes = 2 * kMiB;
+  for (uint64_t offset = 0; offset <= bytes.size(); offset += kReadBytes) {
+    RWAL_ASSIGN_OR_RETURN(const std::string stored, read_object(key, offset, kReadBytes));
+    if (stored != bytes.substr(offset, kReadBytes)) {
+      return make_error(ErrorCode::kAlreadyExists, "archive object key={} exists with different bytes", key);
+    }
+  }
+  return {};
+}
+
+Result<std::unique_ptr<ObjectStore>> open_object_store(const std::string& url, bool allow_insecure_network) {
+  RWAL_RETURN_IF_ERROR(validate_url_size("archive_url", url));
+  RWAL_ASSIGN_OR_RETURN(auto store, create_store(url, allow_insecure_network));
+  store->set_allows_insecure_network(allow_insecure_network);
+  return store;
+}
+
+Result<std::unique_ptr<ObjectStore>> ObjectStore::open_other_store(const std::string& url) const {
+  return open_object_store(url, allows_insecure_network_);
+}
+
+}  // namespace rwal

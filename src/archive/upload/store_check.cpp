@@ -1,0 +1,72 @@
+#include "archive/upload/store_check.h"
+
+#include <set>
+
+#include "archive/format/fork_mark.h"
+#include "archive/read/object_locator.h"
+
+namespace rwal {
+namespace {
+
+class StoreChecker {
+ public:
+  StoreChecker(ObjectStore& store, LogId log_id, const StoreCheckJob& job)
+      : locator_(store, log_id), job_(job) {}
+
+  Result<void> check_live_history(StoreCheck& check) {
+    const BatchIndex head_index = job_.view.head.get_index();
+    std::set indexes{head_index, job_.suspect_index.value_or(head_index)};
+    if (!job_.skips_older_ends) indexes.insert(job_.live_start.batch_index + 1);
+    LogPosition& end = check.checked_end;
+    for (size_t count = 0;
+         count < kObjectsPerListing && end.batch_index < head_index && end.offset < job_.check_end_offset;
+         ++count) {
+      const auto object = find_object(end.batch_index + 1);
+      if (!object || !*object) {
+        indexes.insert(end.batch_index + 1);
+        break;
+      }
+      end = (*object)->header.get_end().position;
+    }
+    for (const BatchIndex index : indexes) {
+      if (index <= job_.live_start.batch_index || index > head_index || check.missing_live_index) continue;
+      const auto object = find_object(index);
+      if (!object && !is_damage(object)) return make_error(object.error());
+      if (!object) check.missing_live_index = index;
+    }
+    return {};
+  }
+
+  /// Other errors are ignored: the source of a copy may be unreachable, which must not stop its recycling.
+  Lsn find_lost_lsn() {
+    const Lsn first_lsn = job_.view.extent.expired.position.lsn + 1;
+    for (const Lsn lsn : {job_.live_start.lsn, first_lsn}) {
+      if (first_lsn <= job_.live_start.lsn && is_damage(find_object(lsn))) return lsn;
+    }
+    return {};
+  }
+
+ private:
+  Result<std::optional<LocatedObject>> find_object(const ReadStart& target) {
+    DamagedObjects damaged;
+    return locator_.find_object(job_.view, target, damaged);
+  }
+
+  ObjectLocator locator_;
+  const StoreCheckJob& job_;
+};
+
+}  // namespace
+
+Result<StoreCheck> check_store(ObjectStore& store, LogId log_id, const StoreCheckJob& job) {
+  RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
+  RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(store, log_id));
+  StoreCheck check{.has_other_branch = fork_index.has_value(), .checked_end = job.checked_end};
+  StoreChecker checker(store, log_id, job);
+  RWAL_RETURN_IF_ERROR(checker.check_live_history(check));
+  // A missing live object can break the links to earlier ones.
+  if (!check.missing_live_index && !job.skips_older_ends) check.lost_lsn = checker.find_lost_lsn();
+  return check;
+}
+
+}  // namespace rwal
