@@ -62,7 +62,7 @@ def test_reads_writes_and_recycles_a_log_of_release_0_1(deployment, expected):
     for node in NODES:
         deployment.start_node(node)
     assert_log_content(deployment, expected)
-    assert deployment.run_command("upgrade", "--timeout=60s") == "format_version is already 2\n"
+    assert deployment.run_command("upgrade", "--timeout=60s") == "raised format_version from 2 to 3\n"
 
     expected["digests"] += append_until_recycled(deployment, len(expected["digests"]))
     restart_all_nodes(deployment)

@@ -11,7 +11,7 @@ from deployment import BUILD_DIRECTORY, NODES, TIMEOUT_SECONDS, get_node_status,
 
 CURRENT_RELEASE = BUILD_DIRECTORY / "bin/rwal"
 NEXT_RELEASE = BUILD_DIRECTORY / "bin/rwal-next"
-VERSION = 2
+VERSION = 3
 # The tag of the new control record, its size, and the tag of the new field.
 NEXT_RECORD_PATTERN = rb"(?s)\xfa\x7f.\xfa\x7f\x0anext-field"
 
@@ -19,6 +19,8 @@ NEXT_RECORD_PATTERN = rb"(?s)\xfa\x7f.\xfa\x7f\x0anext-field"
 @pytest.fixture(autouse=True)
 def cluster(deployment, file_url):
     deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
+    deployment.wait_until_synchronized()
+    deployment.run_command("upgrade", "--timeout=60s")
 
 
 def start_release(deployment, node, executable):
