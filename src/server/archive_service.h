@@ -2,8 +2,8 @@
 
 #include "archive/read/archive_reader.h"
 #include "archive/upload/job_runner.h"
+#include "platform/worker_pool.h"
 #include "server/node_driver.h"
-#include "server/worker_pool.h"
 
 namespace rwal {
 

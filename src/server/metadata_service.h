@@ -2,8 +2,8 @@
 
 #include "archive/format/supersession_mark.h"
 #include "metadata/etcd_store.h"
+#include "platform/worker_pool.h"
 #include "server/node_driver.h"
-#include "server/worker_pool.h"
 
 namespace rwal {
 

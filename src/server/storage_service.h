@@ -1,10 +1,10 @@
 #pragma once
 
 #include "node/log/batch_cursor.h"
+#include "platform/worker_pool.h"
 #include "server/flush_predictor.h"
 #include "server/logger.h"
 #include "server/node_driver.h"
-#include "server/worker_pool.h"
 #include "server/worker_thread.h"
 #include "storage/log_store.h"
 

@@ -2,7 +2,9 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "platform/thread.h"
@@ -35,6 +37,15 @@ class WorkerPool {
         threads_.push_back(start_thread(name_, [this] { run_tasks(); }));
     }
     condition_.notify_one();
+  }
+
+  /// Like `submit_task`, for a caller that needs the result. The future's destructor does not wait.
+  template <typename Function>
+  std::future<std::invoke_result_t<Function>> submit_call(Function function) {
+    auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(std::move(function));
+    auto result = task->get_future();
+    submit_task([task = std::move(task)] { (*task)(); });
+    return result;
   }
 
  private:
