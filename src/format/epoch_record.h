@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "format/format_version.h"
 
 namespace rwal {
 
@@ -86,6 +87,8 @@ struct EpochRecord {
   std::vector<Supersession> supersessions;  ///< Of `log_id`, and of the logs that had this key before it.
   /// Of a reinstated log, whose own history does not show the restore that it undid.
   std::vector<RelatedBranch> related_branches;
+  /// The `format_version` that the first batch sets. It has no effect on a log that has a batch.
+  uint32_t initial_format_version = kMinFormatVersion;
   std::string stored_json;  ///< As read from etcd, with the fields of later releases. Not compared.
 
   [[nodiscard]] const Supersession* find_supersession(LogId old_log_id) const {
@@ -99,7 +102,7 @@ struct EpochRecord {
     const auto tie_fields = [](const EpochRecord& record) {
       return std::tie(record.log_id, record.reserved_epoch, record.active, record.member_addresses,
                       record.assigned_addresses, record.boundaries, record.supersessions,
-                      record.related_branches);
+                      record.related_branches, record.initial_format_version);
     };
     return tie_fields(left) == tie_fields(right);
   }

@@ -64,7 +64,8 @@ json encode_record(const EpochRecord& record) {
           {"assigned_addresses", record.assigned_addresses},
           {"boundaries", boundaries},
           {"supersessions", supersessions},
-          {"related_branches", related_branches}};
+          {"related_branches", related_branches},
+          {"initial_format_version", record.initial_format_version}};
 }
 
 /// A record of release 0.1 ends with `active`.
@@ -72,7 +73,8 @@ EpochRecord decode_record(const json& value) {
   EpochRecord record{.log_id = {decode_identifier(value.at("log_id"))},
                      .reserved_epoch = {value.at("reserved_epoch").get<uint64_t>()},
                      .member_addresses = value.value("member_addresses", AddressMap{}),
-                     .assigned_addresses = value.value("assigned_addresses", AddressMap{})};
+                     .assigned_addresses = value.value("assigned_addresses", AddressMap{}),
+                     .initial_format_version = value.value("initial_format_version", kMinFormatVersion)};
   if (!value.at("active").is_null()) record.active = decode_active_epoch(value.at("active"));
   for (const json& entry : value.value("boundaries", json::array())) {
     record.boundaries.push_back(

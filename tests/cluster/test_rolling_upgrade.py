@@ -20,7 +20,6 @@ NEXT_RECORD_PATTERN = rb"(?s)\xfa\x7f.\xfa\x7f\x0anext-field"
 def cluster(deployment, file_url):
     deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
     deployment.wait_until_synchronized()
-    deployment.run_command("upgrade", "--timeout=60s")
 
 
 def start_release(deployment, node, executable):

@@ -61,7 +61,8 @@ std::string read_last_line(const std::filesystem::path& path) {
 /// The running processes of a `DevLayout`.
 class DevCluster {
  public:
-  explicit DevCluster(DevLayout layout) : layout_(std::move(layout)) {
+  DevCluster(DevLayout layout, uint32_t format_version)
+      : layout_(std::move(layout)), format_version_(format_version) {
     sigemptyset(&signals_);
     for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD}) sigaddset(&signals_, signal_number);
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
@@ -134,7 +135,7 @@ class DevCluster {
       return std::filesystem::exists(node.data_directory) && !std::filesystem::is_empty(node.data_directory);
     };
     if (std::ranges::none_of(config.nodes, has_data)) {
-      const Result<LogId> log_id = create_log(config);
+      const Result<LogId> log_id = create_log(config, format_version_);
       if (!log_id && log_id.error().code != ErrorCode::kAlreadyExists) return make_error(log_id.error());
     }
     RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
@@ -158,6 +159,7 @@ class DevCluster {
   }
 
   DevLayout layout_;
+  uint32_t format_version_;
   sigset_t signals_{};
   // Nodes stop first, because their handover needs etcd. etcd is crash-safe and slow to stop, so it is
   // killed.
@@ -181,9 +183,14 @@ class DevCommand : public Command {
                      "Create certificates, and use mutual TLS on every connection");
     options.add_option("--set", options_.overrides, "Set a key in cluster.toml; repeatable")
         .set_value_name("KEY=VALUE");
+    options.add_option("--format-version", format_version_, "The format_version of a new log");
   }
 
   Result<ExitStatus> run() override {
+    if (format_version_ < kMinFormatVersion || format_version_ > kMaxFormatVersion) {
+      return make_error(ErrorCode::kInvalidArgument, "--format-version={}, expected {} to {}",
+                        format_version_, kMinFormatVersion, kMaxFormatVersion);
+    }
     RWAL_ASSIGN_OR_RETURN(const DevLayout layout, plan_dev_layout(options_));
     std::filesystem::create_directories(layout.directory);
     RWAL_RETURN_IF_ERROR(lock_directory(layout.directory));
@@ -192,7 +199,7 @@ class DevCommand : public Command {
       RWAL_RETURN_IF_ERROR(create_dev_certificates(layout.directory, layout.config));
     RWAL_RETURN_IF_ERROR(replace_text_file(layout.config_path, layout.config_text));
 
-    DevCluster cluster(layout);
+    DevCluster cluster(layout, static_cast<uint32_t>(format_version_));
     RWAL_RETURN_IF_ERROR(cluster.start_processes());
     RWAL_RETURN_IF_ERROR(write_output(fmt::format("ready: {} nodes, --config {}\n",
                                                   layout.config.nodes.size(), layout.config_path.string())));
@@ -202,6 +209,7 @@ class DevCommand : public Command {
 
  private:
   DevOptions options_;
+  uint64_t format_version_ = kMaxFormatVersion;
 };
 
 const CommandRegistration kDevCommand("dev", "Run a local cluster with its own etcd, in the foreground",

@@ -38,7 +38,7 @@ Result<std::unique_ptr<ObjectStore>> open_configured_archive(const ClusterConfig
   return open_object_store(config.archive_url, config.allow_insecure_network);
 }
 
-Result<LogId> create_log(const ClusterConfig& config) {
+Result<LogId> create_log(const ClusterConfig& config, uint32_t format_version) {
   RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
   Result<MetadataReply> reply = etcd.read_record();
   if (!reply && reply.error().code == ErrorCode::kNotFound) {
@@ -48,7 +48,7 @@ Result<LogId> create_log(const ClusterConfig& config) {
       RWAL_RETURN_IF_ERROR(check_no_archived_history(config));
       RWAL_RETURN_IF_ERROR(write_marker(config, log_id));
     }
-    reply = etcd.create_record({.log_id = log_id});
+    reply = etcd.create_record({.log_id = log_id, .initial_format_version = format_version});
   }
   RWAL_RETURN_IF_ERROR(reply);
   if (reply->is_swapped) return reply->record.log_id;

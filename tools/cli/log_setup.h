@@ -2,6 +2,7 @@
 
 #include "archive/store/object_store.h"
 #include "config/config.h"
+#include "format/format_version.h"
 
 namespace rwal {
 
@@ -9,7 +10,7 @@ namespace rwal {
 Result<std::unique_ptr<ObjectStore>> open_configured_archive(const ClusterConfig& config);
 
 /// Creates the log in etcd and, if `archive_url` is set, its archive marker. Fails with kAlreadyExists.
-Result<LogId> create_log(const ClusterConfig& config);
+Result<LogId> create_log(const ClusterConfig& config, uint32_t format_version = kMaxFormatVersion);
 
 /// Writes the marker of the existing log to `archive_url`.
 Result<LogId> add_archive(const ClusterConfig& config);

@@ -151,7 +151,7 @@ void EpochChange::select_log() {
   attempt_->step = Step::kSynchronize;
   attempt_->progress_time = now_;
   replica_.lead_epoch(attempt_->record.reserved_epoch, attempt_->plan.standby, attempt_->plan.cause,
-                      attempt_->record.related_branches);
+                      attempt_->record);
 }
 
 Result<void> EpochChange::check_selected_log() const {

@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace rwal {
+namespace {
+
+/// The nodes may run an earlier release than `rwal init` did.
+uint32_t select_initial_format_version(const EpochRecord& record, const PeerTable& peers) {
+  uint32_t version = std::min(record.initial_format_version, kMaxFormatVersion);
+  for (const auto& [connection, hello] : peers.get_hellos())
+    version = std::min(version, hello.max_format_version);
+  return version;
+}
+
+}  // namespace
 
 void Replica::start_at_fence(Epoch reserved_epoch) {
   is_started_ = true;
@@ -28,7 +39,7 @@ void Replica::learn_active_epoch(const std::optional<ActiveEpoch>& active) {
 }
 
 void Replica::lead_epoch(Epoch epoch, const Member& standby, const std::string& cause,
-                         std::vector<RelatedBranch> related_branches) {
+                         const EpochRecord& record) {
   RWAL_ASSERT(epoch >= fence_, "epoch={} is below fence_epoch={}", epoch, fence_);
   listener_.prepare_epoch();
   fence_ = epoch;
@@ -37,12 +48,17 @@ void Replica::lead_epoch(Epoch epoch, const Member& standby, const std::string& 
   AddressMap addresses;
   for (const auto& [node, address] : peers_.list_addresses()) addresses[node] = address;
   const Duration unix_time = clock_.select_batch_time(standby.node);
+  std::vector<RelatedBranch> related_branches = record.related_branches;
   std::erase_if(related_branches, [&](const RelatedBranch& branch) {
     return std::ranges::count(log_.get_state().lineage.branches, branch.log_id, &RelatedBranch::log_id) > 0;
   });
   BatchBuilder builder;
   builder.add_control_record(EpochStartRecord{options_.log_id, options_.node, proposal.list_standby_names(),
                                               unix_time, cause, addresses, related_branches});
+  if (log_.get_end() == LogPosition{}) {
+    const uint32_t version = select_initial_format_version(record, peers_);
+    if (version > kMinFormatVersion) builder.add_control_record(FormatVersionRecord{version});
+  }
   log_.append_batch(builder.build(log_.get_end(), epoch, log_.get_committed_end().batch_index, unix_time));
   is_epoch_active_ = false;
   shipper_.emplace(options_, now_, network_, observer_, retention_, last_stream_id_, log_, loader_, peers_,

@@ -47,7 +47,7 @@ class Replica {
   void learn_active_epoch(const std::optional<ActiveEpoch>& active);
   /// Fences this node at `epoch`, which it has reserved, appends the epoch's first batch and starts to ship.
   void lead_epoch(Epoch epoch, const Member& standby, const std::string& cause,
-                  std::vector<RelatedBranch> related_branches = {});
+                  const EpochRecord& record = {});
   /// Call when etcd has stored the epoch that this node leads.
   void activate_epoch();
   void stop_leading();
