@@ -52,6 +52,9 @@ struct TimeRunStart {
   Duration unix_time{};
 };
 
+/// The header of an object lists only this many of the latest runs.
+inline constexpr size_t kMaxHeaderTimeRunCount = 256;
+
 /// Returns the view of a history that has no digests.
 inline ArchiveView create_legacy_view(const LogPosition& end) { return {{end}, {.legacy_end = end}}; }
 

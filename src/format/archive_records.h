@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "format/archive_chain.h"
 
@@ -14,6 +15,15 @@ struct ArchiveGap {
   LogPosition end;
 };
 
+/// Bounds the times of the commits after those of the preceding entry. Commits without a time have the
+/// `min_unix_time` 0.
+struct TimeTableEntry {
+  Lsn last_lsn;
+  Duration min_unix_time{};
+  Duration max_unix_time{};
+  bool is_ordered = false;  ///< The times of their batches do not decrease.
+};
+
 /// One node has uploaded the log through `end`, and a second one has downloaded and verified it.
 struct ArchiveRecord {
   LogPosition end;
@@ -21,6 +31,8 @@ struct ArchiveRecord {
   Digest digest{};
   Duration unix_time{};
   std::optional<ArchiveGap> last_gap;  ///< The last gap with commits since the preceding record.
+  /// Format 3. The runs of times since lsn 1, with which a proof by time need not read the earlier history.
+  std::vector<TimeTableEntry> time_table;
 };
 
 /// The store lacks a batch after `last_index`, so the live log is archived again from there. The first such

@@ -49,12 +49,12 @@ def assert_progress_bar_only_on_a_terminal(deployment, url):
 
 
 def assert_auditor_detects_a_changed_payout(deployment, token):
-    verify_token = runpy.run_path(str(AUDITOR_SCRIPT))["verify_token"]
-    read_batches = verify_token.__globals__["read_batches"]
-    verify_token.__globals__["read_batches"] = (
+    verify_tokens = runpy.run_path(str(AUDITOR_SCRIPT))["verify_tokens"]
+    read_batches = verify_tokens.__globals__["read_batches"]
+    verify_tokens.__globals__["read_batches"] = (
         lambda path: [batch.replace(b"4420", b"1420") for batch in read_batches(path)])
     with pytest.raises(SystemExit, match="expected digest"):
-        verify_token(deployment.directory / "archive", token)
+        verify_tokens(deployment.directory / "archive", token)
 
 
 def test_documented_commands(deployment, file_url):
@@ -74,11 +74,11 @@ def test_documented_commands(deployment, file_url):
         return subprocess.check_output(["bash", "-euo", "pipefail", "-c", script], cwd=deployment.directory,
                                        env=os.environ | variables, text=True, timeout=TIMEOUT_SECONDS)
 
-    run_next_block()
     append_and_archive(deployment, "deposit")
+    run_next_block()
     assert [commit["records"] for commit in parse_json_lines(run_next_block())] == [["payout 4420"]]
-    assert run_next_block() == "matches the token through lsn=2\nintact: lsn=1 to lsn=3\n"
-    assert run_next_block() == "lsn=1 to lsn=2 matches the token\n"
+    assert run_next_block() == "matches the token through lsn=3\nintact: lsn=1 to lsn=3\n"
+    assert run_next_block() == "lsn=1 to lsn=3 matches the token\n"
     token = (deployment.directory / "token.txt").read_text()
     assert_auditor_detects_a_changed_payout(deployment, token)
     assert_clear_errors(deployment, file_url)
@@ -92,7 +92,9 @@ def test_documented_commands(deployment, file_url):
     output = run_next_block()
     assert "expired: lsn=1 to lsn=1" in output and output.endswith("intact: lsn=2 to lsn=3\n")
     assert not list(deployment.directory.glob(f"archive/*/data/**/*.lsn-{1:020}-*"))
-    subprocess.run([AUDITOR_SCRIPT, deployment.directory / "archive", token], check=True)
+    audit = [AUDITOR_SCRIPT, deployment.directory / "archive", token]
+    assert subprocess.run(audit).returncode == 1
+    subprocess.run([*audit, (deployment.directory / "expiry-token.txt").read_text()], check=True)
     assert "archive expire" in deployment.run_command("history")
     assert deployment.read_records() == ["payout 4420", "deposit"]
     for arguments in (("read", "--from=1"), ("read", "--from=1", f"--archive={file_url}"),

@@ -1,10 +1,11 @@
-#include "archive/audit/archive_audit.h"
+#include "archive/audit/range_proof.h"
 #include "archive/format/archive_snapshot.h"
+#include "format/archive_chain_schema.h"
 #include "fuzz_target.h"
 #include "support/sample_batches.h"
 #include "unit/archive/memory_object_store.h"
 
-// The input is a data object, a marker, a metadata snapshot or a digest token.
+// The input is a data object, a marker, a metadata snapshot, an archive record or a digest token.
 
 namespace rwal {
 namespace {
@@ -19,6 +20,19 @@ void check_object(const ObjectHeader& header, std::string_view bytes) {
   std::ignore = reader.read_batches({name.last_lsn});
   std::ignore = reader.find_batch_at_time(Duration(1));
   std::ignore = audit_archive(reader);
+  const auto token = create_digest_token(reader);
+  if (!token) return;
+  std::ignore = audit_archive(reader, {{*token}});
+  for (const CommitQuery& query : {CommitQuery{name.last_lsn}, CommitQuery{.min_unix_time = Duration(1)}}) {
+    if (const auto proof = prove_range(reader, std::array{*token}, query))
+      std::ignore = read_proved_commits(reader, *proof, [](auto) { return Result<void>(); });
+  }
+}
+
+void check_time_table(std::span<const TimeTableEntry> table) {
+  const auto candidates = find_candidates({.min_unix_time = Duration(5)}, {{Lsn{3}, Lsn{9}}}, table);
+  RWAL_ASSERT(!candidates || (candidates->lsns.first >= Lsn{3} && candidates->lsns.last <= Lsn{9}),
+              "a table with entry_count={} selects commits outside the unread ones", table.size());
 }
 
 }  // namespace
@@ -34,6 +48,8 @@ std::vector<std::string> create_seed_inputs() {
           encode_archive_marker(
               {LogId{8}, ParentLog{header.log_id, end.position, "file:///a", ArchiveView{end}}}),
           encode_archived_snapshot({end.position, {}, SharedBytes(std::string(99, 's'))}),
+          encode_tagged(ArchiveRecord{.time_table = {{Lsn{4}}, {Lsn{20}, Duration(2), Duration(8), true}}}),
+          format_digest_token({header.log_id, Lsn{1}, BatchIndex{2}, {}, end.digest, /*is_from_store=*/true}),
           format_digest_token({header.log_id, Lsn{1}, BatchIndex{2}, BatchIndex{1}, end.digest})};
 }
 
@@ -50,6 +66,8 @@ void check_input(std::string_view input) {
   if (const auto token = parse_digest_token(input))
     RWAL_ASSERT(parse_digest_token(format_digest_token(*token)).value() == *token,
                 "token={:?} fails a round trip", input);
+  if (const auto record = decode_tagged<ArchiveRecord>(SharedBytes(std::string(input))))
+    check_time_table(record->time_table);
   const auto header = decode_object_header(input.substr(0, kMaxHeaderBytes));
   if (!header) return;
   check_object(*header, input);

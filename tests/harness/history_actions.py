@@ -231,12 +231,12 @@ class HistoryActions(OperatorActions):
         def audit_archive() -> None:
             url, log_id = self.deployment.archive_url, self.status["log_id"]
             self.deployment.restart_until(is_writable)
-            token = self.token or self.run_command("archive digest").stdout.strip()
-            if token:
-                result = self.deployment.run_executable("verify", url, f"--digest={token}",
+            # The new token covers any expiry since the old one.
+            old_token, self.token = self.token, self.run_command("archive digest").stdout.strip()
+            if options := [f"--digest={token}" for token in (old_token, self.token) if token]:
+                result = self.deployment.run_executable("verify", url, *options,
                                                         "--allow-insecure-network", expected_status=None)
                 self.history.add_command("verify", result, must_succeed=True)
-            self.token = self.run_command("archive digest").stdout.strip()
             if self.status["archived_lsn"] > self.expired_lsn:
                 from_lsn = self.random.randint(self.expired_lsn + 1, self.status["archived_lsn"])
                 to_lsn = min(from_lsn + READ_COMMIT_COUNT, self.status["archived_lsn"])

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "archive/audit/range_proof.h"
+#include "archive/audit/token_matcher.h"
 #include "client/runtime/default_log_id.h"
 #include "format/commit_decoder.h"
 #include "recovery/archive_time_search.h"
@@ -60,21 +62,40 @@ Result<void> print_lsns(ArchiveReader& reader, const ReadRange& range, const Lsn
   return reader.scan_chunks(first.front().get_index(), last.front().get_index(), print_chunk);
 }
 
+Result<void> print_proved_range(ArchiveReader& reader, const ReadRange& range,
+                                const std::vector<DigestToken>& tokens) {
+  CommitQuery query;
+  if (range.from_lsn) query.first_lsn = Lsn{*range.from_lsn};
+  if (range.to_lsn) query.last_lsn = Lsn{*range.to_lsn};
+  if (range.from_time) query.min_unix_time = range.from_time->time_since_epoch();
+  if (range.to_time) query.max_unix_time = range.to_time->time_since_epoch();
+  RWAL_ASSIGN_OR_RETURN(const RangeProof proof, prove_range(reader, tokens, query));
+  const DigestToken token = select_last_token(tokens);
+  fmt::print(stderr, "branch: log_id={:016x}, proved through lsn={}\n", token.log_id, token.lsn);
+  CommitPrinter printer(range, token.lsn, token.lsn + 1);
+  RWAL_RETURN_IF_ERROR(
+      read_proved_commits(reader, proof, std::bind_front(&CommitPrinter::print_commits, &printer)));
+  return proof.completeness;
+}
+
 }  // namespace
 
 void ArchiveRead::declare_options(OptionList& options) {
   options.add_option("--archive", url_, "Read this archive instead of a cluster").set_value_name("URL");
   options.add_flag("--allow-insecure-network", allows_insecure_network_,
                    "Allow an http:// S3 endpoint for --archive");
-  digest_.declare_options(options);
+  digest_.declare_options(options, "Print only commits that this token proves, from its branch");
 }
 
 Result<void> ArchiveRead::print_range(const ReadRange& range) const {
   if (url_.empty()) return make_error(ErrorCode::kInvalidArgument, "--digest requires --archive");
   RWAL_ASSIGN_OR_RETURN(const auto store, open_object_store(url_, allows_insecure_network_));
-  RWAL_ASSIGN_OR_RETURN(const LogId log_id, select_default_log_id(range.log_id));
+  RWAL_ASSIGN_OR_RETURN(const LogId log_id,
+                        digest_.is_given() ? range.log_id : select_default_log_id(range.log_id));
   RWAL_ASSIGN_OR_RETURN(ArchiveReader reader,
                         digest_.open_reader(*store, log_id == LogId{} ? "" : format_log_id(log_id)));
+  RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
+  if (!tokens.empty()) return print_proved_range(reader, range, tokens);
   RWAL_ASSIGN_OR_RETURN(const LsnRange lsns, resolve_range(reader, range));
   if (lsns.last < std::max(lsns.first, Lsn{1})) return check_period_is_archived(reader, range, lsns.last);
   RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(*store, reader.get_log_id()));

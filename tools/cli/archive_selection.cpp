@@ -1,6 +1,7 @@
 #include "cli/archive_selection.h"
 
 #include "archive/audit/archive_branches.h"
+#include "archive/audit/token_matcher.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "platform/thread.h"
@@ -21,25 +22,22 @@ LogId select_token_log(ObjectStore& store, const DigestToken& token) {
 }  // namespace
 
 void DigestOption::declare_options(OptionList& options, const char* description) {
-  // An empty value, as from an unset shell variable, must not pass as no token.
-  std::string unused_default;
-  options.add_option("--digest", unused_default, description).set_value_name("TOKEN").assign =
-      [this](const std::string& text) {
-        text_ = text;
-        return Result<void>();
-      };
+  options.add_option("--digest", texts_, description).set_value_name("TOKEN");
 }
 
-Result<std::optional<DigestToken>> DigestOption::parse_token() const {
-  if (!text_) return std::nullopt;
-  RWAL_ASSIGN_OR_RETURN(const DigestToken token, parse_digest_token(*text_));
-  return token;
+Result<std::vector<DigestToken>> DigestOption::parse_tokens() const {
+  std::vector<DigestToken> tokens;
+  for (const std::string& text : texts_) {
+    RWAL_ASSIGN_OR_RETURN(tokens.emplace_back(), parse_digest_token(text));
+  }
+  return tokens;
 }
 
 Result<ArchiveReader> DigestOption::open_reader(ObjectStore& store, std::string log_id_text) const {
   // Bounds the memory of a scan to 16 times twice kMaxChunkBytes.
   constexpr unsigned kMaxScanConcurrency = 16;
-  RWAL_ASSIGN_OR_RETURN(const auto token, parse_token());
+  RWAL_ASSIGN_OR_RETURN(const auto tokens, parse_tokens());
+  const auto token = tokens.empty() ? std::nullopt : std::optional(select_last_token(tokens));
   if (token && log_id_text.empty()) log_id_text = format_log_id(select_token_log(store, *token));
   RWAL_ASSIGN_OR_RETURN(const LogId log_id, select_archived_log(store, log_id_text));
   ArchiveReader reader(store, log_id);

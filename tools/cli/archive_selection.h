@@ -5,19 +5,19 @@
 
 namespace rwal {
 
-/// `--digest`, which selects a log and its branch in an archive.
+/// `--digest`, which selects a log and its branch in an archive. It is repeatable.
 class DigestOption {
  public:
   void declare_options(OptionList& options,
                        const char* description = "Selects the branch of this token of `rwal archive digest`");
-  [[nodiscard]] bool is_given() const { return text_.has_value(); }
-  [[nodiscard]] Result<std::optional<DigestToken>> parse_token() const;
-  /// Returns a reader of the log `log_id_text`, or of the token's log, or of the only log that no other
+  [[nodiscard]] bool is_given() const { return !texts_.empty(); }
+  [[nodiscard]] Result<std::vector<DigestToken>> parse_tokens() const;
+  /// Returns a reader of the log `log_id_text`, or of the last token's log, or of the only log that no other
   /// continues.
   [[nodiscard]] Result<ArchiveReader> open_reader(ObjectStore& store, std::string log_id_text) const;
 
  private:
-  std::optional<std::string> text_;
+  std::vector<std::string> texts_;
 };
 
 /// Runs `audit_archive` with a progress bar, and prints its findings.

@@ -89,7 +89,7 @@ class RestoreCommand : public Command {
       RWAL_ASSIGN_OR_RETURN(const auto batches, reader.read_batches({.start = Lsn{*first_lsn_}}));
       options.first_index = batches.front().get_index();
     } else {
-      RWAL_ASSIGN_OR_RETURN(options.token, digest_.parse_token());
+      RWAL_ASSIGN_OR_RETURN(options.tokens, digest_.parse_tokens());
     }
     RWAL_RETURN_IF_ERROR(print_audit(reader, options));
     return {};

@@ -1,3 +1,4 @@
+#include "archive/audit/token_matcher.h"
 #include "cli/archive_selection.h"
 #include "cli/offline_command.h"
 
@@ -16,22 +17,33 @@ class VerifyCommand : public OfflineCommand {
 
  private:
   Result<ExitStatus> run_on_archive(ObjectStore& store) override {
-    RWAL_ASSIGN_OR_RETURN(const auto token, digest_.parse_token());
+    RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
     RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(store, log_id_text_));
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
-    RWAL_ASSIGN_OR_RETURN(const AuditReport report, print_audit(reader, {token}));
+    RWAL_ASSIGN_OR_RETURN(const AuditReport report, print_audit(reader, {tokens}));
     if (view.head == ChainPoint{})
       return make_error(ErrorCode::kNotFound, "the archive holds no batch of this log");
     // A token also proves that its history had the same gaps.
-    const bool has_gap = !report.gaps.empty() && report.gaps.back().last > token.value_or(DigestToken{}).lsn;
-    if (token) fmt::print("matches the token through lsn={}\n", token->lsn);
+    const bool has_gap =
+        !report.gaps.empty() && (tokens.empty() || report.gaps.back().last > select_last_token(tokens).lsn);
+    RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
+    if (!tokens.empty() && markers.size() > 1)
+      fmt::print("branch: log_id={:016x}, one of {} logs in the store\n", reader.get_log_id(),
+                 markers.size());
+    for (const DigestToken& token : tokens) {
+      if (token.batch_index > report.expired.get_index()) {
+        fmt::print("matches the token through lsn={}\n", token.lsn);
+      } else {
+        fmt::print("not checked: the token through lsn={} covers only expired history\n", token.lsn);
+      }
+    }
     if (has_gap || report.conflicting_key) return ExitStatus::kFailure;
     return report_intact_range(report.expired.position.lsn + 1, report.last_lsn);
   }
 
   Result<ExitStatus> run_on_directory(const StoredLog& log) override {
-    RWAL_ASSIGN_OR_RETURN(const auto token, digest_.parse_token());
-    if (token)
+    RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
+    if (!tokens.empty())
       return make_error(ErrorCode::kInvalidArgument,
                         "--digest requires an archive URL, such as file:///mnt/archive");
     if (const std::string text = fmt::format("{:016x}", log.identity.log_id);

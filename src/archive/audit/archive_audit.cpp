@@ -3,91 +3,58 @@
 #include <algorithm>
 
 #include "archive/audit/conflict_finder.h"
+#include "archive/audit/header_checker.h"
+#include "archive/audit/token_matcher.h"
 #include "rwal/utc_time.h"
 
 namespace rwal {
 namespace {
 
-/// Recomputes the digest chain from the batches.
-class ChainAuditor {
- public:
-  ChainAuditor(const ArchiveView& view, const AuditOptions& options)
-      : options_(options), point_(view.extent.expired), legacy_digest_(view.extent.legacy_digested.digest) {}
-
-  Result<void> add_batch(const HashedBatch& hashed) {
-    const Batch& batch = hashed.batch;
-    const Lsn next_lsn = point_.position.lsn + 1;
-    if (batch.get_header().first_lsn != next_lsn && batch.get_index() != options_.first_index)
-      report_.gaps.push_back({next_lsn, batch.get_header().first_lsn - 1});
-    const DigestToken token = options_.token.value_or(DigestToken{});
-    if (point_.get_index() <= token.legacy_index && token.legacy_index < batch.get_index())
-      legacy_digest_ = std::exchange(point_.digest, {});
-    RWAL_RETURN_IF_ERROR(extend_chain(point_, hashed));
-    report_.last_lsn = point_.position.lsn;
-    record_expiry(batch);
-    return batch.get_index() == token.batch_index ? compare_token(token) : Result<void>();
+/// A restored log serves no history before the end of the last gap by default.
+Result<void> check_gap_end(const ArchiveView& view, const AuditReport& report) {
+  const LogPosition& end = view.extent.gap_end;
+  if (end.lsn <= view.extent.expired.position.lsn || end.batch_index >= view.head.get_index() ||
+      std::ranges::count(report.gaps, end.lsn, &LsnRange::last) != 0) {
+    return {};
   }
-
-  [[nodiscard]] const AuditReport& get_report() const { return report_; }
-  [[nodiscard]] bool is_token_matched() const { return is_token_matched_; }
-
- private:
-  void record_expiry(const Batch& batch) {
-    for (Entries entries = batch.get_entries(); !entries.empty();) {
-      const Entry entry = consume_entry(entries);
-      if (!entry.is_control_record()) continue;
-      const ControlRecord record = decode_control_record(entry).value();
-      if (const auto* expiry = std::get_if<ArchiveExpiryRecord>(&record)) report_.expired = expiry->end;
-    }
-  }
-
-  Result<void> compare_token(const DigestToken& token) {
-    const Digest digest = compute_token_digest(token.legacy_index, legacy_digest_, point_.digest);
-    is_token_matched_ = digest == token.digest && point_.position.lsn == token.lsn;
-    if (is_token_matched_) return {};
-    return make_error(
-        ErrorCode::kCorruption,
-        "the history differs from the token: it reaches lsn={} with digest={}, expected lsn={} and digest={}",
-        point_.position.lsn, format_digest(digest), token.lsn, format_digest(token.digest));
-  }
-
-  const AuditOptions& options_;
-  ChainPoint point_;
-  Digest legacy_digest_;
-  AuditReport report_;
-  bool is_token_matched_ = false;
-};
-
-Error describe_unmatched_token(const DigestToken& token, const AuditReport& report) {
-  if (token.batch_index <= report.expired.get_index()) {
-    return format_error(ErrorCode::kTrimmed,
-                        "the token ends at lsn={}, and the history through lsn={} has expired", token.lsn,
-                        report.expired.position.lsn);
-  }
-  return format_error(
-      ErrorCode::kCorruption,
-      "loss: the token ends at lsn={} batch_index={}, which the archive lacks; it ends at lsn={}", token.lsn,
-      token.batch_index, report.last_lsn);
+  return make_error(ErrorCode::kCorruption,
+                    "the archive states a gap through lsn={}, which its batches do not have", end.lsn);
 }
 
-/// Trusts `view.extent.expired`.
+/// Assumes that the history through `view.extent.expired` has expired. The report is complete only if its
+/// `expired` confirms that.
 Result<AuditReport> audit_view(ArchiveReader& reader, const ArchiveView& view, const AuditOptions& options) {
   reader.set_view(view);
-  ChainAuditor auditor(view, options);
-  ConflictFinder conflicts;
-  const uint64_t start_offset = view.extent.expired.position.offset;
+  const ChainPoint& start = view.extent.expired;
+  TokenMatcher matcher(options.tokens, start, view.extent.legacy_digested.digest);
+  ExpiryEvidence expiry(options.tokens);
+  HeaderChecker headers(view.extent);
+  ConflictFinder conflicts(headers);
+  AuditReport report{.last_lsn = start.position.lsn};
   const auto add_chunk = [&](const LocatedObject& object, const Chunk& chunk) -> Result<void> {
-    for (const HashedBatch& batch : chunk) RWAL_RETURN_IF_ERROR(auditor.add_batch(batch));
+    const BatchHeader& first = chunk.front().batch.get_header();
+    if (first.first_lsn != report.last_lsn + 1 && first.batch_index != options.first_index)
+      report.gaps.push_back({report.last_lsn + 1, first.first_lsn - 1});
+    for (const HashedBatch& hashed : chunk) {
+      RWAL_RETURN_IF_ERROR(matcher.add_batch(hashed));
+      expiry.add_batch(hashed.batch);
+    }
+    RWAL_RETURN_IF_ERROR(headers.add_chunk(object, chunk));
     conflicts.add_verified_chunk(object, chunk);
+    const LogPosition end = chunk.back().batch.get_end();
+    report.last_lsn = end.lsn;
     if (options.report_progress)
-      options.report_progress(chunk.back().batch.get_end().offset - start_offset,
-                              view.head.position.offset - start_offset);
+      options.report_progress(end.offset - start.position.offset,
+                              view.head.position.offset - start.position.offset);
     return {};
   };
   RWAL_RETURN_IF_ERROR(reader.scan_chunks(options.first_index, view.head.get_index(), add_chunk));
-  AuditReport report = auditor.get_report();
-  if (options.token && !auditor.is_token_matched() && report.expired == view.extent.expired)
-    return make_error(describe_unmatched_token(*options.token, report));
+  report.expired = expiry.get_expired_point();
+  if (options.first_index == BatchIndex{}) {
+    if (report.expired != start) return report;
+    RWAL_RETURN_IF_ERROR(matcher.check_completion());
+    RWAL_RETURN_IF_ERROR(check_gap_end(view, report));
+  }
   RWAL_ASSIGN_OR_RETURN(report.conflicting_key,
                         conflicts.find_conflict(reader.get_store(), reader.get_log_id()));
   return report;
@@ -100,11 +67,13 @@ Result<AuditReport> audit_archive(ArchiveReader& reader, const AuditOptions& opt
   Result<AuditReport> report = audit_view(reader, stated_view, options);
   if (!report || report->expired == stated_view.extent.expired || options.first_index != BatchIndex{})
     return report;
-  // A header can state an expiry whose record is not archived yet. Only the record excuses missing history.
+  // A header can state an expiry whose record is not archived yet, or is not covered by the tokens.
   ArchiveView view = stated_view;
   view.extent.expired = report->expired;
   report = audit_view(reader, view, options);
   reader.set_view(stated_view);
+  if (!report && !options.tokens.empty())
+    return make_error(describe_unproved_expiry(report.error(), stated_view.extent.expired));
   if (!report || report->expired == view.extent.expired) return report;
   return make_error(ErrorCode::kCorruption, "the archive records an expiry through both lsn={} and lsn={}",
                     report->expired.position.lsn, view.extent.expired.position.lsn);

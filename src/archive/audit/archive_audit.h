@@ -12,7 +12,7 @@ struct LsnRange {
 };
 
 struct AuditOptions {
-  std::optional<DigestToken> token;
+  std::vector<DigestToken> tokens;
   BatchIndex first_index;  ///< Earlier batches are skipped. Not with a token.
   /// Receives the verified and the total number of log bytes.
   std::function<void(uint64_t, uint64_t)> report_progress;
@@ -26,8 +26,9 @@ struct AuditReport {
   std::optional<std::string> conflicting_key;
 };
 
-/// Downloads and verifies the whole history. With a token it trusts no digest in the store, except those of
-/// expired history. Fails with kCorruption for damage, a loss, or a history that differs from the token's.
+/// Downloads and verifies the whole history. With tokens it trusts nothing in the store, and an expiry that
+/// they do not cover is a loss. Fails with kCorruption for damage, a loss, a header that contradicts the
+/// batches, or a history that differs from that of a token.
 Result<AuditReport> audit_archive(ArchiveReader& reader, const AuditOptions& options = {});
 
 /// Returns a line for the expired history, for each gap, and for a conflict.

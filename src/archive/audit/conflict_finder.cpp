@@ -40,29 +40,35 @@ Result<bool> ConflictFinder::is_conflicting(const ArchivedLog& log, const Object
   const Result<StoredObject> object = StoredObject::open(*log.store, name);
   if (is_damage(object)) return false;
   RWAL_RETURN_IF_ERROR(object);
-  for (size_t index = 0; index < object->header.chunks.size(); ++index) {
+  for (size_t index = 0; index <= object->header.find_chunk(last_index); ++index) {
     const Result<Chunk> chunk = object->read_chunk(index);
     if (is_damage(chunk)) continue;
     RWAL_RETURN_IF_ERROR(chunk);
     for (const HashedBatch& other : *chunk) {
-      if (other.batch.get_index() > last_index) return false;
-      if (Result<bool> result = is_different(other); result.value_or(true)) return result;
+      if (other.batch.get_index() > last_index) break;
+      RWAL_ASSIGN_OR_RETURN(const HashedBatch* expected, load_verified_batch(other.batch.get_index()));
+      if (expected != nullptr && expected->hash != other.hash) return true;
     }
   }
+  RWAL_RETURN_IF_ERROR(headers_.check_time_runs(*object, std::min(last_index, verified_.back().last_index)));
+  // A competing uploader can have skipped batches that the chain holds.
+  if (object->header.get_previous().get_index() != object->header.start.get_index()) return false;
+  RWAL_ASSIGN_OR_RETURN(const HashedBatch* previous, load_verified_batch(name.first_batch_index - 1));
+  if (previous != nullptr)
+    RWAL_RETURN_IF_ERROR(headers_.check_previous_link(*object, get_end_point(previous->batch)));
   return false;
 }
 
-Result<bool> ConflictFinder::is_different(const HashedBatch& other) {
-  const BatchIndex index = other.batch.get_index();
+Result<const HashedBatch*> ConflictFinder::load_verified_batch(BatchIndex index) {
   const VerifiedObject* verified = find_verified_object(index);
-  if (verified == nullptr) return false;
+  if (verified == nullptr) return nullptr;
   if (verified != reference_object_ || index < reference_.front().batch.get_index() ||
       index > reference_.back().batch.get_index()) {
     RWAL_ASSIGN_OR_RETURN(const StoredObject object, StoredObject::open(*verified->store, verified->name));
     RWAL_ASSIGN_OR_RETURN(reference_, object.read_chunk(object.header.find_chunk(index)));
     reference_object_ = verified;
   }
-  return reference_.at(index - reference_.front().batch.get_index()).hash != other.hash;
+  return &reference_.at(index - reference_.front().batch.get_index());
 }
 
 }  // namespace rwal

@@ -33,8 +33,8 @@ Result<DigestToken> create_digest_token(ArchiveReader& reader) {
 }
 
 std::string format_digest_token(const DigestToken& token) {
-  return fmt::format("{:016x}-{}-{}-{}-{}", token.log_id, token.lsn, token.batch_index, token.legacy_index,
-                     format_digest(token.digest));
+  return fmt::format("{:016x}-{}-{}-{}-{}{}", token.log_id, token.lsn, token.batch_index, token.legacy_index,
+                     format_digest(token.digest), token.is_from_store ? "-store" : "");
 }
 
 Result<DigestToken> parse_digest_token(std::string_view text) {
@@ -43,8 +43,8 @@ Result<DigestToken> parse_digest_token(std::string_view text) {
   const std::string normalized = boost::to_lower_copy(boost::trim_copy(std::string(text)));
   std::vector<std::string> parts;
   boost::split(parts, normalized, [](char character) { return character == '-'; });
-  DigestToken token;
-  if (parts.size() == 5 && parts[4].size() == 2 * token.digest.size()) {
+  DigestToken token{.is_from_store = parts.size() == 6};
+  if (parts.size() >= 5 && parts[4].size() == 2 * token.digest.size()) {
     parse_number(parts[0], token.log_id.value, 16);
     parse_number(parts[1], token.lsn.value, 10);
     parse_number(parts[2], token.batch_index.value, 10);

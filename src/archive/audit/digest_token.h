@@ -11,6 +11,8 @@ struct DigestToken {
   BatchIndex batch_index;
   BatchIndex legacy_index;  ///< The chain restarts after this batch, unless it is 0.
   Digest digest{};          ///< See `compute_token_digest`.
+  /// It was computed from a store with expired history, so it is no evidence that the expiry was authorized.
+  bool is_from_store = false;
 
   friend bool operator==(const DigestToken&, const DigestToken&) = default;
 };
@@ -21,7 +23,7 @@ Digest compute_token_digest(BatchIndex legacy_index, const Digest& legacy_digest
 /// Downloads the legacy history that the log has not digested yet. Fails with kNotFound for an empty archive.
 Result<DigestToken> create_digest_token(ArchiveReader& reader);
 
-/// LOG_ID-LSN-BATCH_INDEX-LEGACY_INDEX-DIGEST
+/// LOG_ID-LSN-BATCH_INDEX-LEGACY_INDEX-DIGEST[-store]
 std::string format_digest_token(const DigestToken& token);
 /// Ignores letter case, a byte order mark and surrounding white space. Fails with kInvalidArgument.
 Result<DigestToken> parse_digest_token(std::string_view text);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "node/log/time_table.h"
+
 namespace rwal {
 
 std::pair<std::string, std::string> ArchiveCoordinator::assign_roles() {
@@ -52,7 +54,9 @@ std::optional<ControlRecord> ArchiveCoordinator::select_record(const LogState& t
     if (const auto& verified = report->verified; verified && report->rewind_count == archive.rewind_count &&
                                                  verified->start == tail.get_archive_view().head &&
                                                  log_.is_committed(verified->record.end)) {
-      return verified->record;
+      ArchiveRecord record = verified->record;
+      if (tail.format_version >= 3) record.time_table = create_time_table(log_.get_state().time_runs);
+      return record;
     }
     if (const auto& legacy = report->legacy_digest;
         legacy && legacy->digested.get_index() > archive.extent.legacy_digested.get_index())

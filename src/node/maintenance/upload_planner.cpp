@@ -12,8 +12,6 @@ constexpr uint64_t kFullObjectsPerSnapshot = 16;
 constexpr uint64_t kUploadsPerSnapshot = 32;
 /// Bounds the duration of one verification.
 constexpr uint64_t kMaxUnverifiedObjectCount = 16;
-/// Bounds the size of an object's header.
-constexpr size_t kMaxTimeRunCount = 256;
 
 }  // namespace
 
@@ -26,7 +24,7 @@ std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, 
   add_snapshot_if_due(job, starts_run);
   add_cached_batches(job);
   const std::span runs = state.time_runs.runs;
-  for (const TimeRun& run : runs.last(std::min(runs.size(), kMaxTimeRunCount)))
+  for (const TimeRun& run : runs.last(std::min(runs.size(), kMaxHeaderTimeRunCount)))
     job.time_runs.push_back({run.first_batch_index, run.first_lsn, run.first_unix_time});
   return job;
 }

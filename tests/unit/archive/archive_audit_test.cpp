@@ -1,62 +1,11 @@
-#include "archive/audit/archive_audit.h"
-
-#include "archive/audit/archive_expiry.h"
 #include "archive/format/compression.h"
 #include "archive/read/legacy_digest.h"
-#include "format/fixed_codec.h"
-#include "unit/archive/archive_fixture.h"
+#include "unit/archive/audit_fixture.h"
 
 namespace rwal {
 namespace {
 
 using testing::HasSubstr;
-
-class ArchiveAuditTest : public ArchiveTest {
- protected:
-  DigestToken create_token() {
-    ArchiveReader reader(store_, log_id_);
-    return create_digest_token(reader).value();
-  }
-
-  Result<AuditReport> run_audit(std::optional<DigestToken> token = {}) {
-    ArchiveReader reader(store_, log_id_);
-    reader.set_scan_concurrency(4);
-    return audit_archive(reader, {token});
-  }
-
-  /// Replaces the store with one whose checksums and digests are all valid for `records`.
-  void rewrite_archive(const std::vector<std::string>& records) {
-    reset_store();
-    log_.clear();
-    for (const std::string& record : records)
-      log_.push_back(create_batch(get_position(log_, log_.size()), record));
-    upload_range(0, log_.size());
-  }
-
-  void store_format1_object(size_t start_count, size_t end_count) {
-    const LogPosition start = get_position(log_, start_count);
-    const LogPosition end = get_position(log_, end_count);
-    std::string bytes = encode_envelope(
-        "RWALARCH", encode_value(log_id_) + encode_value(start) + encode_value(std::vector{end}), 1);
-    for (size_t index = start_count; index < end_count; ++index) bytes += log_[index].get_bytes().view();
-    const ObjectName name{log_id_, start.lsn + 1, end.lsn, start.batch_index + 1, end.batch_index};
-    store_.get_objects()[name.format_data_key()] = bytes;
-    ASSERT_TRUE(store_index_entry(store_, name));
-  }
-
-  /// Expires the objects before batch `first_kept_index`, and archives one more batch.
-  void expire_history(size_t first_kept_index, bool is_recorded) {
-    ArchiveReader reader(store_, log_id_);
-    extent_.expired = find_expiry_end(reader, [&](const ChainPoint& point) {
-                        return point.get_index().value >= first_kept_index;
-                      }).value();
-    const LogPosition end = log_.back().get_end();
-    log_.push_back(is_recorded ? create_control_batch(end, ArchiveExpiryRecord{extent_.expired})
-                               : create_batch(end, "record"));
-    upload_range(log_.size() - 1, log_.size());
-    EXPECT_GT(delete_expired_objects(store_, log_id_, extent_.expired.position).value(), 0);
-  }
-};
 
 TEST_F(ArchiveAuditTest, TokenDetectsEachEditOfAConsistentlyRewrittenStore) {
   using Records = std::vector<std::string>;
@@ -98,8 +47,8 @@ TEST_F(ArchiveAuditTest, RecordedExpiryIsTrimmedAndKeepsLaterTokensVerifiable) {
   upload_range(100, 300);
   const DigestToken token = create_token();
   expire_history(101, /*is_recorded=*/true);
-  EXPECT_EQ(run_audit(token).value().expired, get_point(100));
-  EXPECT_EQ(get_error_code(run_audit(early_token)), ErrorCode::kTrimmed);
+  EXPECT_EQ(run_audit({early_token, token, create_token()}).value().expired, get_point(100));
+  EXPECT_EQ(get_error_code(run_audit(early_token)), ErrorCode::kCorruption);
   EXPECT_EQ(get_error_code(read_batch(BatchIndex{100})), ErrorCode::kTrimmed);
   EXPECT_EQ(get_error_code(ArchiveReader(store_, log_id_).find_batch_at_time(get_batch_time(50), {}, {300})),
             ErrorCode::kTrimmed);

@@ -11,6 +11,7 @@
 #include "archive/upload/archive_upload.h"
 #include "archive/upload/upload_verification.h"
 #include "format/commit.h"
+#include "node/log/time_runs.h"
 #include "support/error_code.h"
 #include "support/sample_batches.h"
 #include "unit/archive/memory_object_store.h"
@@ -50,6 +51,12 @@ inline Log fork_log(Log log, size_t prefix_count, size_t batch_count, uint32_t s
     log.push_back(builder.build(get_position(log, log.size()), Epoch{1}, {}, get_batch_time(log.size() + 1)));
   }
   return log;
+}
+
+inline TimeRuns compute_time_runs(const Log& log) {
+  TimeRuns runs;
+  for (const Batch& batch : log) runs.apply_batch(batch.get_header());
+  return runs;
 }
 
 /// Allows concurrent puts, fails chosen ones, and counts reads.
@@ -94,8 +101,10 @@ class ArchiveTest : public testing::Test {
       const auto batches = rest.first(std::min<size_t>(rest.size(), 5));
       return Log(batches.begin(), batches.end());
     };
-    const UploadJob job{get_point(start_count), get_position(log_, start_count),
-                        get_position(log_, end_count), extent_};
+    UploadJob job{get_point(start_count), get_position(log_, start_count), get_position(log_, end_count),
+                  extent_};
+    for (const TimeRuns runs = compute_time_runs(log_); const TimeRun& run : runs.runs)
+      job.time_runs.push_back({run.first_batch_index, run.first_lsn, run.first_unix_time});
     RWAL_ASSIGN_OR_RETURN(const ChainPoint end,
                           upload_archive_range(store_, log_id_, job, read_local_batches, options_));
     return end.position;
