@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "net/loop_selector.h"
+#include "net/message_trace.h"
 #include "net/segment_counts.h"
 #include "net/socket_set.h"
 #include "pki/certificate_store.h"
@@ -102,6 +103,7 @@ class TcpTransport final : public Transport, private EventGroup {
                            : &loop.staged_output.emplace_back(Output{id, priority}).frames;
     if (encoder == nullptr) return;
     const size_t previous_size = encoder->get_size();
+    trace_message(message, MessageDirection::kSent);
     encode_frame(message, *encoder);
     route->second.gauge->unsent_bytes += encoder->get_size() - previous_size;
   }
@@ -189,6 +191,7 @@ class TcpTransport final : public Transport, private EventGroup {
   std::optional<NetworkEvent> take_event() override {
     while (next_event_index_ < group_.size()) {
       NetworkEvent& event = group_[next_event_index_++];
+      if (event.message) trace_message(*event.message, MessageDirection::kReceived);
       if (event.message ? routes_.contains(event.connection) : remove_route(event.connection).has_value())
         return std::move(event);
     }

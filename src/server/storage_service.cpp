@@ -1,5 +1,7 @@
 #include "server/storage_service.h"
 
+#include "base/trace.h"
+
 namespace rwal {
 namespace {
 
@@ -22,6 +24,8 @@ Result<std::vector<Batch>> StorageService::read_store(const ReadRequest& request
 }
 
 void StorageService::submit_command(StorageCommand command) {
+  if (const auto* append = std::get_if<AppendBatch>(&command); append != nullptr && is_tracing())
+    record_trace_event(TracePoint::kBatchAppended, Clock::now(), append->batch.get_end().lsn.value);
   predictor_.record_submission(std::holds_alternative<AppendBatch>(command), Clock::now());
   flush_thread_.submit_item(std::move(command));
 }
@@ -80,6 +84,11 @@ size_t StorageService::execute_commands(std::span<const StorageCommand> commands
   if (!command_count)
     logger_.exit_process(EXIT_FAILURE, "cannot write the log: " + command_count.error().message);
   const TimePoint end_time = Clock::now();
+  if (is_tracing()) {
+    const uint64_t durable_lsn = store_->get_state().durable_end.lsn.value;
+    record_trace_event(TracePoint::kFlushStarted, start_time, durable_lsn);
+    record_trace_event(TracePoint::kFlushEnded, end_time, durable_lsn);
+  }
   driver_.post_event([=, this, count = *command_count](Node& node) {
     record_flush_(end_time - start_time);
     predictor_.record_completion(count, end_time - start_time, end_time);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trace.h"
 #include "bench/load_generator.h"
 #include "bench/parallel.h"
 #include "bench/tail_reader.h"
@@ -65,11 +66,18 @@ class BenchRun {
         if (is_light) light_statistics_.record_sample(result.sample);
         if (result.sample.kind == OutcomeKind::kConfirmed) {
           record_confirmation({result.lsn, result.get_key(), result.sample.outcome_time});
+          if (is_tracing() && result.sample.arrival_time >= options_.warmup) trace_commit(result);
         } else if (result.sample.kind == OutcomeKind::kUnknown) {
           unknown_results_.push_back(result);
         }
       }
     }
+  }
+
+  void trace_commit(const CommitResult& result) const {
+    const TimePoint start = clock_.get_start();
+    record_trace_event(TracePoint::kArrival, start + result.sample.arrival_time, result.lsn.value);
+    record_trace_event(TracePoint::kCallback, start + result.sample.outcome_time, result.lsn.value);
   }
 
   void record_confirmation(const Confirmation& confirmation) {

@@ -74,11 +74,13 @@ std::optional<CommitRun> CommitQueue::take_run(TimePoint now, uint64_t window_by
     commit.unanswered_bytes = sent_bytes_;
     sent_.push_back(std::move(commit));
   }
-  return CommitRun{.generation = last_id_.generation,
-                   .first_sequence = first_sequence,
-                   .released_sequence = released_sequence_,
-                   .timeout = std::max(deadline, min_deadline_) - now,
-                   .commits = {std::move(block), {begin, end}}};
+  return CommitRun{
+      .generation = last_id_.generation,
+      .first_sequence = first_sequence,
+      .released_sequence = released_sequence_,
+      .timeout = std::max(deadline, min_deadline_) - now,
+      .commits = {std::move(block), {begin, end}},
+      .summary = {.commit_count = static_cast<uint32_t>(last_id_.sequence + 1 - first_sequence)}};
 }
 
 Duration CommitQueue::sample_latency(TimePoint now) {
