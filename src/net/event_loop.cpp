@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -21,6 +22,21 @@ void update_mean(Duration& mean, Duration sample) {
 FileDescriptor check_descriptor(int result) {
   if (result < 0) throw std::system_error(errno, std::generic_category());
   return FileDescriptor(result);
+}
+
+/// Returns the number of `events`, or -1 after a signal. A null `timeout` is infinite.
+int wait_for_events(int epoll, std::span<epoll_event> events, const timespec* timeout) {
+  // valgrind, older seccomp profiles and Linux before 5.11 lack epoll_pwait2.
+  static std::atomic<bool> has_epoll_pwait2 = true;
+  const int capacity = static_cast<int>(events.size());
+  if (has_epoll_pwait2) {
+    const int count = epoll_pwait2(epoll, events.data(), capacity, timeout, nullptr);
+    if (count >= 0 || errno == EINTR) return count;
+    has_epoll_pwait2 = false;
+  }
+  pollfd request{.fd = epoll, .events = POLLIN};
+  const int count = ppoll(&request, 1, timeout, nullptr);
+  return count > 0 ? epoll_wait(epoll, events.data(), capacity, 0) : count;
 }
 
 }  // namespace
@@ -129,11 +145,9 @@ void EventLoop::wait_for_descriptors(const FileDescriptor& epoll, TimePoint dead
   }
   std::array<epoll_event, kMaxReadyCount> events;  // NOLINT(*-member-init)
   const timespec interval = to_timespec(timeout);
-  const int count =
-      epoll_pwait2(epoll.get(), events.data(), events.size(),
-                   deadline == TimePoint::max() && timeout > Duration{} ? nullptr : &interval, nullptr);
-  RWAL_ASSERT(count >= 0 || errno == EINTR, "epoll_pwait2, which needs Linux 5.11, failed with errno={}",
-              errno);
+  const int count = wait_for_events(
+      epoll.get(), events, deadline == TimePoint::max() && timeout > Duration{} ? nullptr : &interval);
+  RWAL_ASSERT(count >= 0 || errno == EINTR, "the wait for epoll events failed with errno={}", errno);
   if (is_blocked_.load(std::memory_order_relaxed)) is_blocked_ = false;
   if (count == 0 && timeout > Duration{}) update_mean(mean_wakeup_delay_, TimePoint::clock::now() - deadline);
   ready_.clear();

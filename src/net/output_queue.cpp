@@ -43,6 +43,7 @@ bool OutputQueue::write_to(const FileDescriptor& socket, TlsSession* tls) {
     thread_local std::string buffer;
     const auto parts = peek_parts(tls->can_encrypt() ? kMaxEncryptedWriteBytes : 0);
     ciphertext = tls->encrypt(parts, buffer);
+    if (!parts.empty() && !tls->can_encrypt()) shutdown(socket.get(), SHUT_RDWR);
     for (const std::string_view part : parts) consume_bytes(part.size());
   }
   std::string(ciphertext.substr(send_parts(socket, {&ciphertext, 1}))).swap(ciphertext_);

@@ -212,7 +212,6 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
   Connection& connection = socket.connection;
   const ConnectionId id = connection.get_id();
   const bool was_unidentified = connection.get_kind() == ConnectionKind::kUnidentified;
-  const bool was_in_handshake = !connection.has_finished_handshake();
   std::vector<NetworkEvent> first_events;
   const Result<size_t> byte_count =
       connection.read_messages(socket.descriptor, max_bytes, was_unidentified ? first_events : events_);
@@ -227,7 +226,7 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
   }
   socket.read_time = now_;
   count_bytes(socket);
-  if (was_in_handshake) schedule_write(socket);
+  if (connection.has_output()) schedule_write(socket);
   if (!was_unidentified && connection.has_finished_handshake()) set_timer(socket, TimePoint::max());
 
   return *byte_count;

@@ -2,17 +2,22 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
 
 #include "pki/openssl_guard.h"
 
 namespace rwal {
 namespace {
 
-/// A KeyUpdate message that requests no update of the other direction.
-constexpr std::string_view kKeyUpdate{"\x18\0\0\1\0", 5};
-constexpr std::string_view kKeyUpdateWithRequest{"\x18\0\0\1\1", 5};
-constexpr std::string_view kBioName = "rwal";
+constexpr size_t kMaxRecordContentBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr std::array kCertificateAlerts{
+    SSL_AD_BAD_CERTIFICATE,     SSL_AD_UNSUPPORTED_CERTIFICATE, SSL_AD_CERTIFICATE_REVOKED,
+    SSL_AD_CERTIFICATE_EXPIRED, SSL_AD_CERTIFICATE_UNKNOWN,     SSL_AD_UNKNOWN_CA,
+    SSL_AD_ACCESS_DENIED,       SSL_AD_DECRYPT_ERROR,           SSL_AD_CERTIFICATE_REQUIRED};
+
+/// `SSL_get_error` needs an error queue that was empty before the call. Clearing costs more than this check.
+void clear_error_queue() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
 
 }  // namespace
 
@@ -20,96 +25,27 @@ TlsSession::TlsSession(const TlsContext& context, Side side, uint64_t records_pe
     : side_(side), log_name_(context.identity.log_name), records_per_key_(records_per_key) {
   const OpenSslGuard guard;
   if (!guard.check_usable()) return;
-  ssl_.reset(SSL_new(context.handle.get()));
-  BIO* bio = BIO_new(get_bio_method());
-  RWAL_ASSERT(ssl_ && bio != nullptr, "cannot allocate a TLS session: {}", take_openssl_error());
-  BIO_set_data(bio, this);
-  SSL_set_ciphersuites(ssl_.get(), "TLS_AES_128_GCM_SHA256");
-  static std::mutex context_mutex;
-  if (const std::scoped_lock lock(context_mutex);
-      SSL_CTX_get_keylog_callback(context.handle.get()) == nullptr)
-    SSL_CTX_set_keylog_callback(context.handle.get(), receive_secret);
-  SSL_set_bio(ssl_.get(), bio, bio);
-  // Both calls return for lack of input. The client's first message is then in `output_`.
-  std::ignore = side == Side::kClient ? SSL_connect(ssl_.get()) : SSL_accept(ssl_.get());
+  OpenSslPointer<BIO, BIO_free> bio(BIO_new(get_bio_method()));
+  if (bio) ssl_.reset(SSL_new(context.handle.get()));
+  if (!ssl_) return;
+  BIO_set_data(bio.get(), this);
+  SSL_set_bio(ssl_.get(), bio.get(), bio.get());
+  std::ignore = bio.release();
+  if (side == Side::kServer) {
+    SSL_set_accept_state(ssl_.get());
+  } else {
+    // Returns for lack of input, with the ClientHello in `output_`.
+    std::ignore = SSL_connect(ssl_.get());
+  }
+}
+
+TlsSession::~TlsSession() {
+  const OpenSslGuard guard;
+  if (SSL* ssl = ssl_.release(); guard.check_usable()) SSL_free(ssl);
 }
 
 Result<size_t> TlsSession::decrypt(std::string_view& ciphertext, std::span<char> plaintext) {
-  if ((ssl_ || !receiving_cipher_) && !ciphertext.empty())
-    RWAL_RETURN_IF_ERROR(continue_handshake(ciphertext));
-  while (!ssl_ && unread_plaintext_.empty()) {
-    RWAL_ASSIGN_OR_RETURN(const std::string_view record, consume_record(ciphertext));
-    if (record.empty()) return 0;
-    std::array<char, kMaxRecordBytes> overflow;  // NOLINT(*-member-init)
-    char* const output =
-        plaintext.size() >= RecordCipher::get_opened_size(record) ? plaintext.data() : overflow.data();
-    RWAL_ASSIGN_OR_RETURN(const auto content, receiving_cipher_->open_record(record, output));
-    std::string().swap(partial_record_);
-    if (content.type != RecordType::kApplicationData) {
-      RWAL_RETURN_IF_ERROR(handle_control_record(content.type, {output, content.size}));
-    } else if (content.size > 0) {
-      if (output == plaintext.data()) return content.size;
-      const std::string_view bytes(output, content.size);
-      const size_t size = bytes.copy(plaintext.data(), plaintext.size());
-      unread_plaintext_ = bytes.substr(size);
-      return size;
-    }
-  }
-  const size_t size = unread_plaintext_.copy(plaintext.data(), plaintext.size());
-  unread_plaintext_.substr(size).swap(unread_plaintext_);
-  return size;
-}
-
-Result<std::string_view> TlsSession::consume_record(std::string_view& ciphertext) {
-  while (!ciphertext.empty()) {
-    const size_t size = get_record_size(partial_record_.empty() ? ciphertext : partial_record_);
-    if (size > kMaxRecordBytes)
-      return make_error(ErrorCode::kUnavailable, "TLS failed: record_bytes={} exceeds {}", size,
-                        kMaxRecordBytes);
-    std::string_view record = ciphertext.substr(0, size - partial_record_.size());
-    ciphertext.remove_prefix(record.size());
-    if (record.size() < size) record = partial_record_.append(record);
-    if (record.size() == get_record_size(record)) return record;
-  }
-  return std::string_view();
-}
-
-Result<void> TlsSession::handle_control_record(RecordType type, std::string_view content) {
-  if (type == RecordType::kHandshake && (content == kKeyUpdate || content == kKeyUpdateWithRequest)) {
-    is_key_update_requested_ |= content == kKeyUpdateWithRequest;
-    receiving_cipher_->update_key();
-    return {};
-  }
-  if (type != RecordType::kAlert || content.size() != 2)
-    return make_error(ErrorCode::kUnavailable, "TLS failed: unexpected record_type={} with content_bytes={}",
-                      static_cast<int>(type), content.size());
-  const auto alert = static_cast<uint8_t>(content.back());
-  if (alert == SSL_AD_CLOSE_NOTIFY) return make_error({ErrorCode::kUnavailable, "closed by the remote side"});
-  ERR_clear_error();
-  ERR_raise(ERR_LIB_SSL, SSL_AD_REASON_OFFSET + alert);
-  return make_error(describe_failure(SSL_ERROR_SSL));
-}
-
-void TlsSession::receive_secret(const SSL* ssl, const char* line) {
-  // The metrics server shares the context. It has no session, and may use a longer secret.
-  BIO* bio = SSL_get_rbio(ssl);
-  if (BIO_method_name(bio) != kBioName) return;
-  const std::string_view text = line;
-  const bool is_from_client = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  RecordCipher::Secret secret{};
-  size_t size = 0;
-  if ((!is_from_client && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) ||
-      OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1, '\0') != 1)
-    return;
-  auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
-  (is_from_client == (session.side_ == Side::kClient) ? session.sending_cipher_ : session.receiving_cipher_)
-      .emplace(secret);
-  OPENSSL_cleanse(secret.data(), secret.size());
-}
-
-Result<void> TlsSession::continue_handshake(std::string_view& ciphertext) {
-  const OpenSslGuard guard;
-  RWAL_RETURN_IF_ERROR(guard.check_usable());
+  if (ciphertext.empty() && !has_unread_plaintext_) return 0;
   if (!first_byte_) first_byte_ = ciphertext.front();
   if (is_remote_plaintext()) {
     return make_error({ErrorCode::kPermissionDenied,
@@ -117,65 +53,77 @@ Result<void> TlsSession::continue_handshake(std::string_view& ciphertext) {
                            ? "the node requires TLS and a client certificate, but the connection has neither"
                            : "a TLS certificate is configured, but the node does not use TLS"});
   }
+  const OpenSslGuard guard;
+  RWAL_RETURN_IF_ERROR(guard.check_usable());
+  if (!ssl_) return make_error({ErrorCode::kUnavailable, "TLS failed: cannot allocate a session"});
+  clear_error_queue();
   input_ = ciphertext;
-  if (ERR_peek_error() != 0) ERR_clear_error();
-  const int status = SSL_do_handshake(ssl_.get());
+  const Result<size_t> size = read_plaintext(plaintext);
   ciphertext = std::exchange(input_, {});
-  if (const int error = SSL_get_error(ssl_.get(), status);
-      error != SSL_ERROR_NONE && error != SSL_ERROR_WANT_READ) {
-    has_failed_ = true;
-    return make_error(describe_failure(error));
+  return size;
+}
+
+Result<size_t> TlsSession::read_plaintext(std::span<char> plaintext) {
+  if (!remote_identity_) {
+    const int status = SSL_do_handshake(ssl_.get());
+    RWAL_RETURN_IF_ERROR(check_status(status));
+    if (status != 1) return 0;
+    record_count_ = 0;
+    RWAL_RETURN_IF_ERROR(verify_remote_identity());
   }
-  if (status != 1) return {};
-  RWAL_ASSERT(sending_cipher_ && receiving_cipher_, "the TLS handshake ended without traffic secrets");
-  RWAL_RETURN_IF_ERROR(verify_remote_identity());
-  ssl_.reset();
-  return {};
+  size_t size = 0;
+  RWAL_RETURN_IF_ERROR(check_status(SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size)));
+  has_unread_plaintext_ = SSL_pending(ssl_.get()) > 0;
+  has_partial_message_ = SSL_in_init(ssl_.get()) != 0;
+  return size;
+}
+
+Result<void> TlsSession::check_status(int status) {
+  const int error = SSL_get_error(ssl_.get(), status);
+  if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return {};
+  has_failed_ = true;
+  return make_error(describe_failure(error));
 }
 
 std::string_view TlsSession::encrypt(std::span<const std::string_view> plaintext, std::string& buffer) {
-  size_t end_offset = 0;
-  const auto allocate_bytes = [&](size_t size) {
-    end_offset += size;
-    if (buffer.size() < end_offset) buffer.resize(end_offset);
-    return buffer.data() + end_offset - size;
-  };
-  output_.copy(allocate_bytes(output_.size()), output_.size());
+  buffer.assign(output_);
   std::string().swap(output_);
-
-  thread_local std::vector<std::string_view> parts;
+  const OpenSslGuard guard;
+  has_failed_ |= !guard.check_usable();
+  output_target_ = &buffer;
+  // libssl has no vectored write, so the parts of one record are concatenated.
+  std::array<char, kMaxRecordContentBytes> content;  // NOLINT(*-member-init)
   size_t content_size = 0;
-  const auto update_sending_key = [&] {
-    parts.push_back(kKeyUpdate);
-    sending_cipher_->seal_record(RecordType::kHandshake, parts, kKeyUpdate.size(),
-                                 allocate_bytes(kKeyUpdate.size() + kRecordOverheadBytes));
-    sending_cipher_->update_key();
-  };
-  const auto seal_record = [&] {
-    sending_cipher_->seal_record(RecordType::kApplicationData, parts, content_size,
-                                 allocate_bytes(content_size + kRecordOverheadBytes));
-    content_size = 0;
-    if (sending_cipher_->get_record_count() + 1 >= records_per_key_) update_sending_key();
-  };
-  // RFC 8446 section 4.6.3: the answer precedes the next application data.
-  if (std::exchange(is_key_update_requested_, false)) update_sending_key();
-  for (std::string_view bytes : plaintext) {
-    while (!bytes.empty()) {
-      const size_t size = parts.emplace_back(bytes.substr(0, kMaxRecordContentBytes - content_size)).size();
-      bytes.remove_prefix(size);
-      content_size += size;
-      if (content_size == kMaxRecordContentBytes) seal_record();
+  for (const std::string_view& part : plaintext) {
+    for (std::string_view bytes = part; !bytes.empty();) {
+      const std::string_view prefix = bytes.substr(0, content.size() - content_size);
+      bytes.remove_prefix(prefix.size());
+      if (content_size == 0 && (prefix.size() == content.size() || &part == &plaintext.back())) {
+        write_record(prefix);
+        continue;
+      }
+      content_size += prefix.copy(content.data() + content_size, prefix.size());
+      if (content_size == content.size()) write_record({content.data(), std::exchange(content_size, 0)});
     }
   }
-  if (content_size > 0) seal_record();
-  return {buffer.data(), end_offset};
+  if (content_size > 0) write_record({content.data(), content_size});
+  output_target_ = &output_;
+  return buffer;
+}
+
+void TlsSession::write_record(std::string_view content) {
+  size_t size = 0;
+  has_failed_ = has_failed_ || SSL_write_ex(ssl_.get(), content.data(), content.size(), &size) != 1;
+  if (has_failed_ || record_count_ + 1 < records_per_key_) return;
+  has_failed_ =
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1 || SSL_do_handshake(ssl_.get()) != 1;
+  record_count_ = 0;
 }
 
 // OpenSSL's memory BIO would add a copy in each direction, and keep its largest size for each connection.
 const BIO_METHOD* TlsSession::get_bio_method() {
   static const BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method =
-        BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, std::string(kBioName).c_str());
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "rwal");
     BIO_meth_set_read_ex(method, [](BIO* bio, char* buffer, size_t capacity, size_t* size) {
       std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
       *size = input.copy(buffer, capacity);
@@ -184,7 +132,9 @@ const BIO_METHOD* TlsSession::get_bio_method() {
       return *size > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* bytes, size_t size, size_t* written_size) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(bytes, size);
+      auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+      session.output_target_->append(bytes, size);
+      ++session.record_count_;  // After the handshake, libssl writes each record separately.
       *written_size = size;
       return 1;
     });
@@ -211,15 +161,20 @@ Result<void> TlsSession::verify_remote_identity() {
 
 Error TlsSession::describe_failure(int ssl_error) const {
   if (ssl_error == SSL_ERROR_ZERO_RETURN) return {ErrorCode::kUnavailable, "closed by the remote side"};
-  const bool is_alert = ERR_GET_REASON(ERR_peek_error()) >= SSL_AD_REASON_OFFSET &&
-                        ERR_GET_REASON(ERR_peek_error()) != SSL_R_SSLV3_ALERT_BAD_RECORD_MAC;
+  const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
   const std::string reason = take_openssl_error();
-  if (const auto result = ssl_ ? SSL_get_verify_result(ssl_.get()) : X509_V_OK; result != X509_V_OK) {
+  if (const auto result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     return format_error(ErrorCode::kPermissionDenied,
                         "the remote certificate fails verification against ca_file: {}",
                         X509_verify_cert_error_string(result));
   }
-  if (is_alert)
+  if (alert == SSL_AD_HANDSHAKE_FAILURE) {
+    return format_error(ErrorCode::kPermissionDenied,
+                        "the remote side accepts no cipher suite, group or signature algorithm of the local "
+                        "OpenSSL policy: {}",
+                        reason);
+  }
+  if (std::ranges::count(kCertificateAlerts, alert) > 0)
     return format_error(ErrorCode::kPermissionDenied, "the remote side rejected the local certificate: {}",
                         reason);
   return format_error(remote_identity_ ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,

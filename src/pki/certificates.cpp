@@ -59,6 +59,11 @@ std::string format_alternative_names(const std::vector<std::string>& hosts) {
 Result<Credentials> generate_credentials(const Fields& subject, const Fields& extensions,
                                          std::chrono::seconds validity, const Credentials* authority) {
   Credentials credentials{Key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")), Certificate(X509_new())};
+  if (!credentials.key)
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cannot generate a P-256 key: {}; check the providers and default_properties in openssl.cnf",
+        take_openssl_error());
   const Credentials& issuer = authority != nullptr ? *authority : credentials;
   X509* certificate = credentials.certificate.get();
   X509_set_version(certificate, X509_VERSION_3);

@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <chrono>
-#include <cstdlib>
 #include <mutex>
 #include <thread>
 
@@ -26,9 +25,10 @@ void wait_for_guards() {
 bool register_guard() {
   static std::once_flag flag;
   std::call_once(flag, [] {
-    // Exit handlers run in reverse order, so OpenSSL must register its own first.
-    OPENSSL_init_ssl(0, nullptr);
-    std::ignore = std::atexit(wait_for_guards);
+    // Without OpenSSL's exit handler, a static object can still commit in its destructor. The option has no
+    // effect if the application has initialized OpenSSL already.
+    OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+    OPENSSL_atexit(wait_for_guards);
   });
   ++guard_count;
   return !is_process_exiting;

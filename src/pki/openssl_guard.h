@@ -4,8 +4,8 @@
 
 namespace rwal {
 
-/// `exit` frees OpenSSL's global state while the threads of a client that was not closed still run. A guard
-/// delays that until its destruction, by at most one second.
+/// `exit` can free OpenSSL's global state while the threads of a client that was not closed still run. A
+/// guard delays that until its destruction, by at most one second.
 class OpenSslGuard {
  public:
   OpenSslGuard();

@@ -67,13 +67,41 @@ void set_validity_period(TlsContext& context) {
   }
 }
 
+/// Keeps the cipher suites of the system's policy. AES-128-GCM, the fastest, is first if it is among them.
+Result<void> order_cipher_suites(SSL_CTX* context) {
+  std::vector<std::string_view> names;
+  const auto* ciphers = SSL_CTX_get_ciphers(context);
+  for (int index = 0; index < sk_SSL_CIPHER_num(ciphers); ++index) {
+    const SSL_CIPHER* cipher = sk_SSL_CIPHER_value(ciphers, index);
+    if (SSL_CIPHER_get_kx_nid(cipher) != NID_kx_any) continue;  // Not TLS 1.3.
+    const bool is_preferred = SSL_CIPHER_get_id(cipher) == TLS1_3_CK_AES_128_GCM_SHA256;
+    names.insert(is_preferred ? names.begin() : names.end(), SSL_CIPHER_get_name(cipher));
+  }
+  const auto max_version = SSL_CTX_get_max_proto_version(context);
+  if (names.empty() || (max_version != 0 && max_version < TLS1_3_VERSION) ||
+      (SSL_CTX_get_options(context) & SSL_OP_NO_TLSv1_3) != 0) {
+    return make_error({ErrorCode::kInvalidArgument,
+                       "the OpenSSL policy does not permit TLS 1.3: check MaxProtocol, Protocol and "
+                       "Ciphersuites in openssl.cnf"});
+  }
+  SSL_CTX_set_ciphersuites(context, fmt::format("{}", fmt::join(names, ":")).c_str());
+  return {};
+}
+
 Result<std::shared_ptr<SSL_CTX>> create_handle(const TlsOptions& options) {
+  ERR_clear_error();
   std::shared_ptr<SSL_CTX> handle(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = handle.get();
+  if (context == nullptr) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cannot create a TLS context: {}; check the providers and default_properties in openssl.cnf",
+        take_openssl_error());
+  }
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Without session resumption, each connection verifies a certificate against the current authority.
+  // Release 0.2 also closes a connection on which it receives a ticket.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // Each certificate of ca_file is a trust anchor, also an intermediate authority.
@@ -131,6 +159,7 @@ Result<TlsContext> load_certificates(const TlsOptions& options) {
 Result<TlsContext> load_tls_context(const TlsOptions& options,
                                     const std::optional<Identity>& expected_identity) {
   RWAL_ASSIGN_OR_RETURN(TlsContext context, load_certificates(options));
+  RWAL_RETURN_IF_ERROR(order_cipher_suites(context.handle.get()));
   RWAL_ASSIGN_OR_RETURN(context.identity, read_identity(SSL_CTX_get0_certificate(context.handle.get()),
                                                         ErrorCode::kInvalidArgument));
   if (expected_identity && context.identity != *expected_identity) {

@@ -23,27 +23,10 @@ std::vector<std::string_view> split_randomly(std::mt19937& random, std::string_v
   return parts;
 }
 
-TEST(AesGcmTest, BothLibrariesAgreeAndRejectEveryModification) {
-  std::mt19937 random(1);
-  const std::array ciphers{AesGcm::create({1, 2, 3}), AesGcm::create_with_openssl({1, 2, 3})};
-  for (size_t size = 1; size < 20'000; size += 1 + size / 256) {
-    const std::string text = generate_bytes(random, size);
-    for (size_t index = 0; index < 2; ++index) {
-      std::string ciphertext(size + AesGcm::kTagBytes, '\0');
-      ciphers.at(index)->encrypt({7}, "header", split_randomly(random, text), ciphertext.data());
-      std::string decrypted(size, '\0');
-      AesGcm& receiver = *ciphers.at(1 - index);
-      ASSERT_TRUE(receiver.decrypt({7}, "header", ciphertext, decrypted.data()));
-      ASSERT_EQ(decrypted, text);
-      ASSERT_FALSE(receiver.decrypt({8}, "header", ciphertext, decrypted.data()));
-      ASSERT_FALSE(receiver.decrypt({7}, "Header", ciphertext, decrypted.data()));
-      ++ciphertext[random() % ciphertext.size()];
-      ASSERT_FALSE(receiver.decrypt({7}, "header", ciphertext, decrypted.data()));
-    }
-  }
-}
+/// The header, the content type and the authentication tag.
+constexpr size_t kRecordOverheadBytes = 22;
 
-/// A server `TlsSession` whose client uses OpenSSL's own record layer.
+/// A server `TlsSession` whose client calls libssl directly.
 class TlsRecordTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -128,14 +111,74 @@ TEST_F(TlsRecordTest, RejectsAReplayedRecord) {
   EXPECT_FALSE(decrypt_at_server(record));
 }
 
-TEST_F(TlsRecordTest, RejectsShortUnencryptedAndOversizedRecords) {
-  using std::string_view_literals::operator""sv;
+TEST_F(TlsRecordTest, SendsFullRecordsAndNoSessionTicket) {
   ASSERT_TRUE(decrypt_at_server(take_client_output()));
-  for (std::string_view record : {"\x17\3\3\0\0"sv, "\x15\3\3\0\2\1\0"sv, "\x17\3\3\xFF\xFF"sv}) {
-    std::array<char, 8> buffer{};
-    EXPECT_FALSE(server_.decrypt(record, buffer));
+  EXPECT_FALSE(server_.has_output());
+  const std::string text = generate_bytes(random_, 10 * SSL3_RT_MAX_PLAIN_LENGTH + 1);
+  send_to_client(text);
+  EXPECT_EQ(BIO_ctrl_pending(SSL_get_rbio(client_.get())), text.size() + 11 * kRecordOverheadBytes);
+}
+
+TEST_F(TlsRecordTest, ClientAcceptsFragmentedSessionTickets) {
+  TlsSession client(context_, TlsSession::Side::kClient);
+  const OpenSslPointer<SSL, SSL_free> server(SSL_new(context_.handle.get()));
+  SSL_set_bio(server.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_set_num_tickets(server.get(), 2);
+  const uint8_t session_context = 1;
+  SSL_set_session_id_context(server.get(), &session_context, 1);
+  SSL_set_max_send_fragment(server.get(), 512);
+  SSL_set_accept_state(server.get());
+  std::array<char, 8> buffer{};
+  const auto send_to_server = [&](std::string_view text) {
+    std::string ciphertext;
+    client.encrypt({&text, 1}, ciphertext);
+    BIO_write(SSL_get_rbio(server.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
+    return SSL_read(server.get(), buffer.data(), buffer.size());
+  };
+  send_to_server({});
+  size_t deferred_count = 0;
+  for (char byte = 0; BIO_read(SSL_get_wbio(server.get()), &byte, 1) == 1;) {
+    std::string_view ciphertext(&byte, 1);
+    ASSERT_EQ(client.decrypt(ciphertext, buffer).value(), 0);
+    if (client.can_encrypt()) {
+      ASSERT_EQ(send_to_server("bet"), 3);
+    } else if (client.get_remote_identity()) {
+      ++deferred_count;
+    }
+  }
+  EXPECT_GT(deferred_count, 0);
+  EXPECT_TRUE(client.can_encrypt());
+}
+
+class TlsRecordLimitTest : public TlsRecordTest {
+ protected:
+  TlsRecordLimitTest() { SSL_set_tlsext_max_fragment_length(client_.get(), TLSEXT_max_fragment_length_512); }
+};
+
+TEST_F(TlsRecordLimitTest, RespectsTheNegotiatedRecordSize) {
+  ASSERT_TRUE(decrypt_at_server(take_client_output()));
+  const std::string text = generate_bytes(random_, size_t{100} * 512);
+  send_to_client(text);
+  std::array<char, 1024> buffer{};
+  for (size_t offset = 0; offset < text.size(); offset += 512) {
+    ASSERT_EQ(SSL_read(client_.get(), buffer.data(), buffer.size()), 512);
+    ASSERT_EQ(std::string_view(buffer.data(), 512), text.substr(offset, 512));
   }
 }
+
+class InvalidTlsRecordTest : public TlsRecordTest, public testing::WithParamInterface<std::string_view> {};
+
+TEST_P(InvalidTlsRecordTest, FailsWithARetryableError) {
+  ASSERT_TRUE(decrypt_at_server(take_client_output("bet")));
+  const auto result = decrypt_at_server(std::string(GetParam()) + take_client_output("payout"));
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+}
+
+INSTANTIATE_TEST_SUITE_P(ShortUnencryptedAndOversized, InvalidTlsRecordTest,
+                         testing::Values(std::string_view("\x17\3\3\0\0", 5),
+                                         std::string_view("\x15\3\3\0\2\1\0", 7),
+                                         std::string_view("\x17\3\3\xFF\xFF")));
 
 }  // namespace
 }  // namespace rwal

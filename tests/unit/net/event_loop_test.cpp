@@ -1,0 +1,45 @@
+#include "net/event_loop.h"
+
+#include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <array>
+
+namespace rwal {
+namespace {
+
+/// Makes epoll_pwait2 fail with `error_number` in the calling thread and in the threads that it starts.
+bool disable_epoll_pwait2(uint32_t error_number) {
+  std::array<sock_filter, 4> filter{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_epoll_pwait2, 0, 1),
+                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error_number),
+                                     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+void wait_for_timer_without_epoll_pwait2(uint32_t error_number) {
+  if (!disable_epoll_pwait2(error_number)) std::_Exit(EXIT_FAILURE);
+  EventLoop loop({});
+  const TimePoint deadline = TimePoint::clock::now() + std::chrono::milliseconds(20);
+  loop.start("test-loop", [&](auto) {
+    if (TimePoint::clock::now() >= deadline) std::_Exit(EXIT_SUCCESS);
+    return deadline;
+  });
+  loop.post_task([] {});
+  std::this_thread::sleep_for(std::chrono::seconds(30));
+  std::_Exit(EXIT_FAILURE);
+}
+
+TEST(EventLoopDeathTest, RunsTasksAndTimersWithoutEpollPwait2) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(wait_for_timer_without_epoll_pwait2(ENOSYS), testing::ExitedWithCode(EXIT_SUCCESS), "");
+  EXPECT_EXIT(wait_for_timer_without_epoll_pwait2(EPERM), testing::ExitedWithCode(EXIT_SUCCESS), "");
+}
+
+}  // namespace
+}  // namespace rwal
