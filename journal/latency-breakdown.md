@@ -1,0 +1,38 @@
+# Latency breakdown
+
+Release 0.2 had only end-to-end figures and CPU profiles, and could not explain its p99.9.
+
+## Design
+
+| Option | Decision |
+|---|---|
+| Time stamps inside the frames | Rejected: it changes the wire format and the state machines, and the clocks of separate machines differ anyway |
+| eBPF or uprobes | Rejected: they need privileges, and a uprobe costs microseconds |
+| Each process appends events to a mapped file, and a script joins them by sequence and lsn | Kept. The probes are in the transport and the storage service, so the state machines still have no clock |
+
+The first commit of a run has waited longest, so sampling runs would be biased. A commit is sampled by its sequence instead.
+Tracing raised the nodes' CPU from 7.1-7.3 to 7.4-7.5 s per million.
+
+## Release 0.2, before any change
+
+Eight Zen 5 cores, engine shape, TLS, flush-only; single runs, in µs. The host was nearly quiet in both.
+
+| Stage | 250,000/s: all | Slowest 1% | Slowest 0.1% | 40,000/s: all | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|---|---|---|
+| submission | 147 | 365 | 218 | 93 | 356 | 397 |
+| client_to_primary | 154 | 537 | 597 | 75 | 400 | 159 |
+| sequencing | 16 | 46 | 40 | 7 | 27 | 18 |
+| primary_to_standby | 129 | 278 | 172 | 115 | 463 | 401 |
+| flush_wait | 303 | 538 | 1,218 | 293 | 798 | 2,029 |
+| flush | 586 | 686 | 1,011 | 560 | 928 | 1,523 |
+| flush_to_ack | 25 | 80 | 51 | 23 | 259 | 436 |
+| standby_to_primary | 60 | 212 | 677 | 51 | 183 | 73 |
+| confirmation | 47 | 108 | 199 | 32 | 117 | 282 |
+| primary_to_client | 116 | 209 | 241 | 43 | 88 | 140 |
+| callback | 9 | 13 | 15 | 2 | 8 | 7 |
+
+At 250,000/s the primary's loop ran for 68% of the time, the standby's for 54% and the client's for 97%. Each waited for a core for about 1%.
+At 40,000/s the primary's loop still ran for 52-59%, two thirds of it in the kernel: the number of messages sets its cost, not the bytes.
+
+In profiles, the first touch of bytes that another core wrote is expensive. The same cipher took 4% of a core where its input was in the
+cache (the primary), and 11% where it was not (the client's network thread).
