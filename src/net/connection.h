@@ -40,6 +40,9 @@ class Connection {
 
   [[nodiscard]] bool has_output() const { return output_.has_output(find_output_tls()); }
   [[nodiscard]] bool has_finished_handshake() const { return !tls_ || tls_->get_remote_identity(); }
+  /// A TLS client finishes its handshake before the server. The preamble shows that both have.
+  [[nodiscard]] bool is_established() const { return !tls_ || frame_reader_.has_preamble(); }
+  [[nodiscard]] bool has_started_tls() const { return tls_ != nullptr; }
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] ConnectionKind get_kind() const { return kind_; }
   [[nodiscard]] const std::string& get_remote_address() const { return remote_address_; }

@@ -21,6 +21,7 @@ class FrameReader {
   Result<std::optional<SharedBytes>> consume_frame(std::string_view& input, size_t max_frame_bytes);
   /// Returns the size of the allocation for the incomplete frame, or 0.
   [[nodiscard]] size_t get_partial_frame_bytes() const { return body_ ? body_size_ : 0; }
+  [[nodiscard]] bool has_preamble() const { return has_preamble_; }
 
  private:
   /// Moves bytes from `input` to `header_`, and returns true once that has `size` bytes.

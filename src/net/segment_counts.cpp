@@ -5,11 +5,22 @@
 #include <netinet/in.h>
 
 namespace rwal {
+namespace {
 
-SegmentCounts read_segment_counts(int descriptor) {
+/// Returns zeros if `descriptor` is not a TCP socket.
+tcp_info read_tcp_info(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
+
+bool is_retransmitting(int descriptor) { return read_tcp_info(descriptor).tcpi_retransmits > 0; }
+
+SegmentCounts read_segment_counts(int descriptor) {
+  const tcp_info info = read_tcp_info(descriptor);
   // The receiver reports a needless retransmission, such as a tail loss probe, as a duplicate.
   return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups};
 }

@@ -12,21 +12,14 @@ namespace {
 
 /// Bounds the memory of a round's events, and the wait of the first. Each ready socket still gets one read.
 constexpr size_t kMaxRoundBytes = 512 * kKiB;
-/// Further TLS handshakes wait for the next round, so that they delay no timeout and no heartbeat.
+/// Further outgoing TLS handshakes wait for the next round, so that they delay no timeout and no heartbeat.
 constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
 
-/// Returns true if the remote side closed an accepted connection before its first read. A backlog of such
-/// handshakes would make each new connection time out too.
+/// Returns true if the remote side closed an accepted connection before its handshake started. A backlog of
+/// such handshakes would make each new connection time out too.
 bool is_abandoned(const Socket& socket) {
   pollfd request{.fd = socket.descriptor.get(), .events = POLLRDHUP};
-  return socket.connection.get_kind() == ConnectionKind::kUnidentified && socket.read_time == TimePoint{} &&
-         poll(&request, 1, 0) > 0;
-}
-
-void write_until_full(Socket& socket) {
-  while (!socket.dialer && socket.connection.has_output() &&
-         socket.connection.write_output(socket.descriptor)) {
-  }
+  return !socket.connection.has_started_tls() && poll(&request, 1, 0) > 0;
 }
 
 }  // namespace
@@ -37,19 +30,18 @@ void SocketSet::add_socket(const std::shared_ptr<Socket>& socket) {
   sockets_.emplace(id, socket);
   if (socket->read_error) return handle_read_error(id, *socket->read_error);
   now_ = TimePoint::clock::now();
-  socket->setup_deadline = now_ + options_.connect_timeout;
   if (socket->is_between_nodes) peer_ids_.insert(id);
   if (kind == ConnectionKind::kOutgoing) {
-    socket->dialer.emplace(socket->connection.get_remote_address(), *options_.resolver);
-    return start_connect_attempt(*socket);
+    if (!socket->is_connect_limited) return start_dialer(*socket);
+    socket->gauge->is_handshake_pending = true;
+    return connect_limiter_.add_connection(id, socket->connection.get_remote_address());
   }
   if (kind == ConnectionKind::kUnidentified) {
     unidentified_ids_.insert(id);
+    if (!socket->connection.has_started_tls()) socket->setup_deadline = now_ + options_.connect_timeout;
     set_timer(*socket, socket->setup_deadline);
-    start_tls(*socket);
-  } else {
-    schedule_write(*socket);
   }
+  if (kind != ConnectionKind::kUnidentified || socket->connection.has_started_tls()) schedule_write(*socket);
   if (const auto added = loop_.add_descriptor(socket->descriptor, id); !added)
     reject_socket(id, added.error());
 }
@@ -83,6 +75,15 @@ void SocketSet::reject_socket(ConnectionId id, const Error& reason) {
   close_socket(id, reason);
 }
 
+void SocketSet::set_preferred_sources(const std::vector<std::string>& addresses) {
+  std::set<std::string> hosts;
+  for (const std::string& address : addresses) {
+    if (const auto numeric_hosts = options_.resolver->get_addresses(split_address(address).first))
+      hosts.insert(numeric_hosts->begin(), numeric_hosts->end());
+  }
+  handshake_queue_.set_preferred_hosts(std::move(hosts));
+}
+
 void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready) {
   now_ = TimePoint::clock::now();
   round_input_bytes_ = 0;
@@ -100,11 +101,13 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready) 
       schedule_write(*socket);
     }
     if (!is_readable) continue;
+    if (const Connection& connection = socket->connection;
+        options_.certificates && connection.get_kind() == ConnectionKind::kUnidentified &&
+        (!connection.has_started_tls() || !connection.has_finished_handshake())) {
+      queue_handshake_step(*socket);
+      continue;
+    }
     if (!socket->connection.has_finished_handshake()) {
-      if (is_abandoned(*socket)) {
-        remove_socket(*socket);
-        continue;
-      }
       const TimePoint time = TimePoint::clock::now();
       if (time > handshake_deadline) continue;
       handshake_deadline = std::min(handshake_deadline, time + kMaxRoundHandshakeTime);
@@ -118,14 +121,17 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready) 
     }
   }
   run_timers();
-  enforce_limit(
-      partial_frame_bytes_, limits_.max_partial_frame_bytes, "partial_frame_bytes",
-      [](const Socket& socket) -> int64_t {
-        return socket.counted_partial_frame_bytes == 0 ? 0 : (TimePoint::max() - socket.read_time).count();
-      });
+  enforce_limit(partial_frame_bytes_, limits_.max_partial_frame_bytes, "partial_frame_bytes",
+                [](const Socket& socket) -> int64_t {
+                  return socket.counted_partial_frame_bytes == 0
+                             ? 0
+                             : (TimePoint::max() - socket.gauge->read_time.load()).count();
+                });
 }
 
 TimePoint SocketSet::write_sockets() {
+  while (const auto id = connect_limiter_.start_connection()) start_dialer(*find_socket(*id));
+  start_handshake_steps();
   // Reading resumes after this many writes, because what arrives may be more urgent than what remains.
   constexpr std::array kMaxWriteCounts{EventLoop::kMaxReadyCount, EventLoop::kMaxReadyCount, size_t{1}};
   bool has_remaining_writes = false;
@@ -147,6 +153,16 @@ void SocketSet::write_remaining_output() {
   for (const auto& [id, socket] : sockets_) write_until_full(*socket);
 }
 
+void SocketSet::write_until_full(Socket& socket) const {
+  while (can_write(socket) && socket.connection.has_output() &&
+         socket.connection.write_output(socket.descriptor)) {
+  }
+}
+
+bool SocketSet::can_write(const Socket& socket) const {
+  return options_.certificates ? socket.connection.has_started_tls() : !socket.dialer;
+}
+
 Socket* SocketSet::find_socket(ConnectionId id) const {
   const auto entry = sockets_.find(id);
   return entry == sockets_.end() ? nullptr : entry->second.get();
@@ -159,6 +175,9 @@ std::shared_ptr<Socket> SocketSet::remove_socket(Socket& socket) {
   count_bytes(socket, /*is_removed=*/true);
   socket.is_write_scheduled = socket.is_output_blocked = false;
   socket.gauge->descriptor = -1;
+  socket.gauge->is_handshake_pending = false;
+  connect_limiter_.remove_connection(id, socket.connection.get_remote_address());
+  handshake_queue_.remove_connection(id);
   unidentified_ids_.erase(id);
   peer_ids_.erase(id);
   return std::move(sockets_.extract(id).mapped());
@@ -182,6 +201,16 @@ void SocketSet::run_timers() {
   }
 }
 
+void SocketSet::start_dialer(Socket& socket) {
+  now_ = TimePoint::clock::now();
+  // The wait in the limiter does not count against the caller's timeout.
+  if (socket.is_connect_limited) socket.gauge->read_time = now_;
+  socket.gauge->is_handshake_pending = false;
+  socket.setup_deadline = now_ + options_.connect_timeout;
+  socket.dialer.emplace(socket.connection.get_remote_address(), *options_.resolver);
+  start_connect_attempt(socket);
+}
+
 void SocketSet::start_connect_attempt(Socket& socket) {
   const ConnectionId id = socket.connection.get_id();
   loop_.remove_descriptor(std::exchange(socket.descriptor, {}));
@@ -199,7 +228,7 @@ void SocketSet::finish_connect_attempt(Socket& socket) {
   if (!socket.dialer->finish_attempt(socket.descriptor)) return start_connect_attempt(socket);
   socket.dialer.reset();
   start_tls(socket);
-  set_timer(socket, socket.connection.has_finished_handshake() ? TimePoint::max() : socket.setup_deadline);
+  record_connect_progress(socket, /*has_finished_step=*/true);
   loop_.watch_writability(socket.descriptor, socket.connection.get_id(), false);
   schedule_write(socket);
 }
@@ -208,10 +237,62 @@ void SocketSet::start_tls(Socket& socket) const {
   if (options_.certificates) socket.connection.start_tls(options_.certificates->get_context());
 }
 
+void SocketSet::record_connect_progress(Socket& socket, bool has_finished_step) {
+  const Connection& connection = socket.connection;
+  socket.gauge->is_handshake_pending = !connection.is_established();
+  if (connection.is_established()) {
+    set_timer(socket, TimePoint::max());
+    connect_limiter_.remove_connection(connection.get_id(), connection.get_remote_address());
+  } else if (has_finished_step) {
+    set_timer(socket, socket.setup_deadline = now_ + options_.connect_timeout);
+  }
+}
+
+void SocketSet::queue_handshake_step(Socket& socket) {
+  const Connection& connection = socket.connection;
+  loop_.remove_descriptor(socket.descriptor);
+  if (connection.has_started_tls()) return handshake_queue_.push_started(connection.get_id());
+  const std::string& address = connection.get_remote_address();
+  handshake_queue_.push_new(connection.get_id(), split_address(address).first);
+}
+
+void SocketSet::start_handshake_steps() {
+  // A second step for each thread keeps it busy until this loop's next round.
+  while (running_step_count_ < 2 * options_.handshake_thread_count) {
+    const std::optional<ConnectionId> id = handshake_queue_.pop_connection();
+    if (!id) return;
+    const std::shared_ptr<Socket> socket = remove_socket(*find_socket(*id));
+    if (is_abandoned(*socket)) continue;
+    ++running_step_count_;
+    handshake_threads_.submit_task([this, socket] {
+      if (!socket->connection.has_started_tls()) {
+        socket->setup_deadline = TimePoint::clock::now() + options_.connect_timeout;
+        start_tls(*socket);
+      }
+      std::vector<NetworkEvent> events;
+      if (const auto result = socket->connection.read_messages(socket->descriptor, 0, events); !result)
+        socket->read_error = result.error();
+      loop_.post_task([this, socket, events = std::move(events)]() mutable {
+        finish_handshake_step(socket, std::move(events));
+      });
+    });
+  }
+}
+
+void SocketSet::finish_handshake_step(const std::shared_ptr<Socket>& socket,
+                                      std::vector<NetworkEvent> first_events) {
+  --running_step_count_;
+  if (first_events.empty()) return add_socket(socket);
+  callbacks_.on_identified(socket, std::move(first_events));
+}
+
 size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
   Connection& connection = socket.connection;
   const ConnectionId id = connection.get_id();
   const bool was_unidentified = connection.get_kind() == ConnectionKind::kUnidentified;
+  const bool was_connecting =
+      connection.get_kind() == ConnectionKind::kOutgoing && !connection.is_established();
+  const bool was_in_handshake = !connection.has_finished_handshake();
   std::vector<NetworkEvent> first_events;
   const Result<size_t> byte_count =
       connection.read_messages(socket.descriptor, max_bytes, was_unidentified ? first_events : events_);
@@ -224,11 +305,11 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
     handle_read_error(id, byte_count.error());
     return 0;
   }
-  socket.read_time = now_;
+  if (*byte_count > 0) socket.gauge->read_time.store(now_, std::memory_order_relaxed);
   count_bytes(socket);
   if (connection.has_output()) schedule_write(socket);
-  if (!was_unidentified && connection.has_finished_handshake()) set_timer(socket, TimePoint::max());
-
+  if (was_connecting)
+    record_connect_progress(socket, was_in_handshake && connection.has_finished_handshake());
   return *byte_count;
 }
 
@@ -247,7 +328,7 @@ void SocketSet::schedule_write(Socket& socket) {
 void SocketSet::write_socket(Socket& socket) {
   Connection& connection = socket.connection;
   socket.is_write_scheduled = false;
-  if (!socket.dialer && !socket.is_output_blocked && connection.has_output()) {
+  if (can_write(socket) && !socket.is_output_blocked && connection.has_output()) {
     const size_t previous_bytes = connection.get_unsent_bytes();
     // A round must be able to write more than it can read. Background output only has to keep up.
     const size_t max_bytes =
@@ -261,7 +342,7 @@ void SocketSet::write_socket(Socket& socket) {
     } else if (connection.has_output()) {
       schedule_write(socket);
     }
-    OutputGauge& gauge = *socket.gauge;
+    ConnectionGauge& gauge = *socket.gauge;
     gauge.descriptor.store(socket.descriptor.get(), std::memory_order_relaxed);
     const int64_t unsent_bytes = gauge.unsent_bytes -=
         static_cast<int64_t>(previous_bytes - connection.get_unsent_bytes());

@@ -5,37 +5,44 @@
 #include <set>
 #include <unordered_map>
 
+#include "net/connect_limiter.h"
 #include "net/connection.h"
 #include "net/event_loop.h"
+#include "net/handshake_queue.h"
 #include "net/transport_options.h"
+#include "platform/worker_pool.h"
 
 namespace rwal {
 
-/// The output of a connection that its socket has not accepted. The handler's loop shares it with the owner.
-struct OutputGauge {
+/// The state of a connection that the handler's loop shares with the owner.
+struct ConnectionGauge {
+  /// The output that the socket has not accepted.
   std::atomic<int64_t> unsent_bytes = kConnectionPreamble.size();
   /// The handler waits until `unsent_bytes` is below this. Zero if it does not wait.
   std::atomic<int64_t> wakeup_bytes = 0;
   /// Only for statistics: the owner may close it at any time.
   std::atomic<int> descriptor = -1;
+  std::atomic<TimePoint> read_time;  ///< When bytes last arrived.
+  /// The connection is outgoing, and waits in the `ConnectLimiter` or for the remote side's TLS handshake.
+  std::atomic<bool> is_handshake_pending = false;
 };
 
 /// A connection, and its state in the loop that owns it.
 struct Socket {
   Connection connection;
   FileDescriptor descriptor;
-  std::shared_ptr<OutputGauge> gauge = std::make_shared<OutputGauge>();
+  std::shared_ptr<ConnectionGauge> gauge = std::make_shared<ConnectionGauge>();
   std::optional<Dialer> dialer;     ///< Present until the TCP connection exists.
   std::optional<Error> read_error;  ///< It followed the first messages, and takes effect after them.
   TimePoint setup_deadline;
   TimePoint timer = TimePoint::max();
-  TimePoint read_time;
   size_t counted_partial_frame_bytes = 0;
   size_t counted_unsent_bytes = 0;
   SendPriority priority = SendPriority::kCommitPath;
   bool is_write_scheduled = false;
   bool is_output_blocked = false;
   bool is_between_nodes = false;
+  bool is_connect_limited = false;  ///< See `ConnectLimiter`.
 };
 
 /// The connections of one event loop. Only that loop's thread may use it.
@@ -59,6 +66,8 @@ class SocketSet {
   void close_socket(ConnectionId id, const Error& reason);
   /// Like `close_socket`. An accepted connection first logs `reason` and sends `ConnectionRejected`.
   void reject_socket(ConnectionId id, const Error& reason);
+  /// See `Network::set_preferred_sources`. Skips a name whose first lookup has not ended.
+  void set_preferred_sources(const std::vector<std::string>& addresses);
 
   // The steps of a round.
   void read_sockets(std::span<const EventLoop::ReadyDescriptor> ready);
@@ -71,13 +80,22 @@ class SocketSet {
   [[nodiscard]] const std::set<ConnectionId>& get_unidentified_ids() const { return unidentified_ids_; }
 
  private:
+  /// Writes until the socket's buffer is full.
+  void write_until_full(Socket& socket) const;
+  /// Returns false before the TCP connection exists, and before a configured TLS session does.
+  [[nodiscard]] bool can_write(const Socket& socket) const;
   [[nodiscard]] Socket* find_socket(ConnectionId id) const;
   std::shared_ptr<Socket> remove_socket(Socket& socket);
   void set_timer(Socket& socket, TimePoint time);
   void run_timers();
+  void start_dialer(Socket& socket);
   void start_connect_attempt(Socket& socket);
   void finish_connect_attempt(Socket& socket);
   void start_tls(Socket& socket) const;
+  void queue_handshake_step(Socket& socket);
+  void start_handshake_steps();
+  void finish_handshake_step(const std::shared_ptr<Socket>& socket, std::vector<NetworkEvent> first_events);
+  void record_connect_progress(Socket& socket, bool has_finished_step);
   size_t read_socket(Socket& socket, size_t max_bytes);
   void handle_read_error(ConnectionId id, const Error& error);
   void schedule_write(Socket& socket);
@@ -102,6 +120,12 @@ class SocketSet {
   size_t round_input_bytes_ = 0;
   size_t partial_frame_bytes_ = 0;
   size_t unsent_bytes_ = 0;
+
+  ConnectLimiter connect_limiter_;
+  HandshakeQueue handshake_queue_;
+  size_t running_step_count_ = 0;
+  /// A socket leaves the set while one of these threads runs a step of its handshake.
+  WorkerPool handshake_threads_{"rwal-handshake", options_.handshake_thread_count};
 };
 
 }  // namespace rwal

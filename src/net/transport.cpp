@@ -56,7 +56,7 @@ struct Route {
   size_t loop_index = 0;
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
   bool is_client = false;
-  std::shared_ptr<OutputGauge> gauge;
+  std::shared_ptr<ConnectionGauge> gauge;
 };
 
 class TcpTransport final : public Transport, private EventGroup {
@@ -116,7 +116,7 @@ class TcpTransport final : public Transport, private EventGroup {
     // share.
     if (route->second.is_client)
       limit = options_.client_limits.max_unsent_bytes / 8 / std::max<size_t>(1, selector_.get_reader_count());
-    OutputGauge& gauge = *route->second.gauge;
+    ConnectionGauge& gauge = *route->second.gauge;
     if (gauge.unsent_bytes < limit) return true;
     gauge.wakeup_bytes = limit;
     return gauge.unsent_bytes < limit;
@@ -125,6 +125,21 @@ class TcpTransport final : public Transport, private EventGroup {
   SegmentCounts get_segment_counts(ConnectionId id) override {
     const auto route = routes_.find(id);
     return route == routes_.end() ? SegmentCounts{} : read_segment_counts(route->second.gauge->descriptor);
+  }
+
+  Duration get_idle_time(ConnectionId id) override {
+    const auto route = routes_.find(id);
+    if (route == routes_.end()) return Duration::max();
+    const ConnectionGauge& gauge = *route->second.gauge;
+    if (gauge.is_handshake_pending && !is_retransmitting(gauge.descriptor)) return {};
+    const TimePoint read_time = gauge.read_time;
+    return read_time == TimePoint{} ? Duration::max() : TimePoint::clock::now() - read_time;
+  }
+
+  void set_preferred_sources(const std::vector<std::string>& addresses) override {
+    if (!options_.certificates) return;
+    run_on_loop(loops_.size() - 1,
+                [addresses](SocketSet& sockets) { sockets.set_preferred_sources(addresses); });
   }
 
   void close(ConnectionId id) override {
@@ -282,6 +297,8 @@ class TcpTransport final : public Transport, private EventGroup {
     const size_t loop_index = selector_.add_connection(purpose);
     client_count_ += is_client ? 1 : 0;
     socket->is_between_nodes = std::holds_alternative<PeerHello>(first_message);
+    socket->is_connect_limited = options_.certificates && (purpose == ConnectionPurpose::kCommits ||
+                                                           purpose == ConnectionPurpose::kReads);
     routes_[socket->connection.get_id()] = {loop_index, purpose, is_client, socket->gauge};
     run_on_loop(loop_index, [socket](SocketSet& sockets) { sockets.add_socket(socket); });
   }

@@ -22,14 +22,17 @@ struct TransportOptions {
   size_t socket_loop_count = 0;
   size_t handler_connection_count = 0;
   bool has_stream_loop = false;  ///< The first socket loop serves the replication stream instead.
-  /// Event loops that accept connections, run their TLS handshakes and serve readers. They never poll.
+  /// Event loops that accept connections and serve readers. They never poll.
   size_t background_loop_count = 0;
+  /// Threads for the TLS handshakes of accepted connections. They start on demand.
+  size_t handshake_thread_count = 1;
 
   /// The transport reloads these files on demand.
   std::optional<TlsOptions> tls;
   /// Replaces `tls` with a store that the caller has opened.
   std::shared_ptr<CertificateStore> certificates;
-  /// Bounds name resolution, the TCP and TLS handshakes and, on an accepted connection, the first message.
+  /// Bounds each step of a new connection: name resolution with the TCP handshake, the wait in the node's
+  /// handshake queue, the TLS handshake and the first message.
   Duration connect_timeout = std::chrono::seconds(10);
   /// How long a busy loop polls before it blocks.
   Duration poll_duration{};

@@ -43,6 +43,14 @@ class Network {
   /// Returns zeros if `connection` is closed.
   [[nodiscard]] virtual SegmentCounts get_segment_counts(ConnectionId /*connection*/) { return {}; }
 
+  /// Returns the time since bytes last arrived on the outgoing `connection`, also those of a handshake or of
+  /// an incomplete message. It is zero while the handshake waits in a queue of either side, and
+  /// `Duration::max()` if the connection is closed or the remote side has not responded.
+  [[nodiscard]] virtual Duration get_idle_time(ConnectionId /*connection*/) { return Duration::max(); }
+
+  /// Handshakes from the hosts of `addresses`, each HOST:PORT, get priority. Replaces the previous list.
+  virtual void set_preferred_sources(const std::vector<std::string>& /*addresses*/) {}
+
   void send(ConnectionId connection, const Message& message) {
     send_with_priority(connection, message, SendPriority::kCommitPath);
   }

@@ -89,6 +89,10 @@ void Session::fail_if_primary_changed() {
 
 void Session::fail_on_receive_timeout() {
   if (get_time() < receive_deadline_) return;
+  if (const Duration idle_time = core_.network_.get_idle_time(connection_); idle_time < receive_timeout_) {
+    receive_deadline_ = get_time() + receive_timeout_ - idle_time;
+    return;
+  }
   const Duration expired_timeout = receive_timeout_;
   receive_timeout_ = std::min(2 * receive_timeout_, kMaxReceiveTimeoutFactor * policy_.receive_timeout);
   fail_connection(format_error(ErrorCode::kUnavailable, "address={}: no message within receive_timeout={}s",

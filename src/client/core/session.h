@@ -18,7 +18,8 @@ bool is_permanent_error(const Error& error);
 
 struct RetryPolicy {
   Duration max_backoff;
-  /// A connection fails if an expected message takes this long. Doubles, twice at most, while none arrives.
+  /// A connection that expects a message fails after this long without progress. Doubles, twice at most,
+  /// while no message arrives.
   Duration receive_timeout;
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
 };

@@ -1,9 +1,11 @@
 #include "net/tls.h"
 
+#include <poll.h>
+
 #include <fstream>
 #include <thread>
 
-#include "net/tls.h"
+#include "net/connect_limiter.h"
 #include "pki/certificate_store.h"
 #include "pki/certificates.h"
 #include "unit/net/test_endpoint.h"
@@ -121,6 +123,50 @@ TEST_F(TlsTest, UpdatesTheKeyOfALongConnection) {
   }
   // Every third record is a KeyUpdate message of 27 bytes.
   EXPECT_THAT(sizes, testing::ElementsAre(23, 50, 23, 50));
+}
+
+TEST_F(TlsTest, HandshakesWaitForABusyNodeAndAreLimitedPerAddress) {
+  const ListeningSocket listener = open_listener("127.0.0.1:0").value();
+  TestEndpoint client({.tls = issue("write"), .connect_timeout = std::chrono::hours(1)});
+  const auto open_connection = [&](ConnectionPurpose purpose) {
+    return client.run_task([&] {
+      const ConnectionId id = client.get_transport().connect(fmt::format("127.0.0.1:{}", listener.port));
+      client.get_transport().send(id, ClientHello{.purpose = purpose});
+      return id;
+    });
+  };
+  const auto wait_until_readable = [](const FileDescriptor& descriptor) {
+    pollfd request{.fd = descriptor.get(), .events = POLLIN};
+    ASSERT_EQ(poll(&request, 1, 60'000), 1);
+  };
+  std::vector<FileDescriptor> accepted_sockets;
+  const auto accept_client_hello = [&] {
+    wait_until_readable(listener.descriptor);
+    wait_until_readable(accepted_sockets.emplace_back(accept_socket(listener.descriptor)->descriptor));
+  };
+  std::vector<ConnectionId> ids(2 * ConnectLimiter::kMaxStartedCount);
+  for (ConnectionId& id : ids) id = open_connection(ConnectionPurpose::kCommits);
+  ids.push_back(open_connection(ConnectionPurpose::kControl));
+  for (size_t count = 0; count <= ConnectLimiter::kMaxStartedCount; ++count) accept_client_hello();
+  for (const ConnectionId id : ids)
+    EXPECT_EQ(client.run_task([&] { return client.get_transport().get_idle_time(id); }), Duration{});
+  EXPECT_FALSE(accept_socket(listener.descriptor)->descriptor.is_open());
+
+  client.run_task([&] { client.get_transport().close(ids.front()); });
+  accept_client_hello();
+}
+
+TEST_F(TlsTest, EstablishesMoreConnectionsThanTheLimit) {
+  constexpr size_t kConnectionCount = 3 * ConnectLimiter::kMaxStartedCount;
+  TestEndpoint server({.background_loop_count = 1, .handshake_thread_count = 3, .tls = issue("node", "n1")});
+  TestEndpoint client({.tls = issue("write")});
+  for (size_t index = 0; index < kConnectionCount; ++index)
+    client.connect_and_send(server,
+                            ClientHello{.client_index = index, .purpose = ConnectionPurpose::kCommits});
+  std::set<uint64_t> indexes;
+  for (size_t count = 0; count < kConnectionCount; ++count)
+    indexes.insert(server.take_message<ClientHello>().client_index);
+  EXPECT_EQ(indexes.size(), kConnectionCount);
 }
 
 TEST_F(TlsTest, NodeRejectsInvalidClientCertificates) {

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "net/frame_reader.h"
+#include "pki/certificate_store.h"
 #include "pki/certificates.h"
 #include "support/temporary_directory.h"
 #include "unit/net/test_endpoint.h"
@@ -269,32 +270,34 @@ TEST(EventLoopTest, DeliversWakeupBetweenLongOperations) {
   transport->stop();
 }
 
-TEST(EventLoopTest, DeliversWakeupBetweenSlowHandshakes) {
-  constexpr size_t kClientCount = 4;
+TEST(EventLoopTest, DeliversWakeupDuringASlowHandshake) {
   const TemporaryDirectory directory;
   ASSERT_TRUE(create_authority(directory.get_path()));
-  std::vector<size_t> handler_call_counts;
-  size_t handler_call_count = 0;
-  std::unique_ptr<Transport> server;
-  // The warning about an invalid ClientHello takes as long as a valid one.
-  const auto delay_handshake = [&](std::string_view /*warning*/) {
-    handler_call_counts.push_back(handler_call_count);
-    server->request_wakeup(TimePoint::clock::now());
-    std::this_thread::sleep_for(2ms);
-  };
-  server =
-      Transport::create({.tls = issue_certificate(directory.get_path(), {"wallet", "node", "n1"}).value(),
-                         .log_warning = delay_handshake},
-                        [&](EventGroup&) { ++handler_call_count; })
-          .value();
+  const TlsOptions files = issue_certificate(directory.get_path(), {"wallet", "node", "n1"}).value();
+  const auto store = CertificateStore::open({.files = files, .reloads_on_demand = false}).value();
+  struct Progress {
+    std::promise<void> handshake_start;
+    std::promise<void> wakeup;
+    std::promise<std::future_status> wakeup_status;
+  } progress;
+  SSL_CTX_set_client_hello_cb(
+      store->get_context().handle.get(),
+      [](SSL*, int*, void* argument) {
+        auto& [handshake_start, wakeup, wakeup_status] = *static_cast<Progress*>(argument);
+        handshake_start.set_value();
+        wakeup_status.set_value(wakeup.get_future().wait_for(30s));
+        return SSL_CLIENT_HELLO_ERROR;
+      },
+      &progress);
+  const auto server =
+      Transport::create({.certificates = store}, [&](EventGroup&) { progress.wakeup.set_value(); }).value();
   const uint16_t port = server->listen("127.0.0.1:0").value();
-  const std::list<RawClient> clients(kClientCount);
-  for (const RawClient& client : clients) client.connect_and_send(port, std::string(100, '\x16'));
   server->start_accepting();
-  for (const RawClient& client : clients) client.wait_for_close();
-  server->stop();
-  ASSERT_EQ(handler_call_counts.size(), kClientCount);
-  EXPECT_GE(handler_call_counts.back() - handler_call_counts.front(), kClientCount - 1);
+  TestEndpoint client({.tls = files});
+  client.send_message(client.connect(fmt::format("127.0.0.1:{}", port)), WatchTopology{});
+  progress.handshake_start.get_future().wait();
+  server->post_task([&] { server->request_wakeup(TimePoint::clock::now()); });
+  EXPECT_EQ(progress.wakeup_status.get_future().get(), std::future_status::ready);
 }
 
 TEST(EventLoopTest, DeliversRepeatedWakeupsWithEqualDeadlines) {
