@@ -84,9 +84,8 @@ void Node::handle_tick() {
 }
 
 void Node::handle_message(ConnectionId connection, Message message) {
-  components_->is_control_path_due |=
-      !holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit, OpenWriter, LeaseRequest>(
-          message);
+  components_->is_control_path_due |= !holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit,
+                                                    OpenWriter, ReleaseWriter, LeaseRequest>(message);
   if (const auto result = components_->router.route_message(connection, std::move(message)); !result) {
     components_->router.close_connection({connection, result.error()});
   }
@@ -100,9 +99,11 @@ void Node::handle_certificate_state(CertificateState state) {
   components_->access.set_certificate_state(std::move(state));
 }
 
-void Node::handle_storage_progress(uint64_t command_count, StorageState state) {
-  if (command_count > 0)
+void Node::handle_storage_progress(uint64_t command_count, StorageState state, Duration flush_duration) {
+  if (command_count > 0) {
     components_->scheduler.record_flush(components_->now - components_->disk.get_flush_start_time());
+    components_->disk.record_flush_duration(flush_duration);
+  }
   components_->log.handle_storage_progress(command_count, std::move(state));
   if (Follower* follower = components_->replica.find_follower()) follower->request_ack();
 }

@@ -92,7 +92,7 @@ size_t StorageService::execute_commands(std::span<const StorageCommand> commands
   driver_.post_event([=, this, count = *command_count](Node& node) {
     record_flush_(end_time - start_time);
     predictor_.record_completion(count, end_time - start_time, end_time);
-    node.handle_storage_progress(count, store_->get_state());
+    node.handle_storage_progress(count, store_->get_state(), end_time - start_time);
   });
   return *command_count;
 }

@@ -83,10 +83,10 @@ void StorageDriver::schedule_commands() {
   }
   owner_.world.scheduler.schedule(
       disk_.draw_latency() + disk_.get_transfer_time(round_up_to_block(byte_count)),
-      [this] { execute_commands(); });
+      [this, start_time = owner_.world.get_time()] { execute_commands(start_time); });
 }
 
-void StorageDriver::execute_commands() {
+void StorageDriver::execute_commands(TimePoint start_time) {
   if (!owner_.process.is_running()) return;
   World& world = owner_.world;
   if (std::holds_alternative<TruncateLog>(commands_.front())) {
@@ -109,7 +109,7 @@ void StorageDriver::execute_commands() {
   }
   if (!count) return fail_process(count.error());
   commands_.erase(commands_.begin(), commands_.begin() + static_cast<ptrdiff_t>(*count));
-  report_state(*count);
+  report_state(*count, world.get_time() - start_time);
   schedule_commands();
 }
 
@@ -154,14 +154,14 @@ void StorageDriver::schedule_maintenance(std::function<Result<bool>()> run_step)
   });
 }
 
-void StorageDriver::report_state(uint64_t command_count) {
+void StorageDriver::report_state(uint64_t command_count, Duration flush_duration) {
   StorageState state = store_->get_state();
   if (state.extra_free_bytes > 0) disk_.record_exhausted_reserve();
   require(disk_.was_ever_damaged() || !(state.damaged_range || store_->get_tail_damage()),
           "storage: node={} reports damage on an intact disk", node_);
   owner_.world.log_checker.record_durable_end(node_, state.durable_end);
-  owner_.process.post_event([this, command_count, state = std::move(state)]() mutable {
-    owner_.node.handle_storage_progress(command_count, std::move(state));
+  owner_.process.post_event([this, command_count, flush_duration, state = std::move(state)]() mutable {
+    owner_.node.handle_storage_progress(command_count, std::move(state), flush_duration);
   });
 }
 

@@ -37,10 +37,10 @@ class StorageDriver final : public DiskPort {
 
  private:
   void schedule_commands();
-  void execute_commands();
+  void execute_commands(TimePoint start_time);
   /// `run_step` returns true if it has prewritten.
   void schedule_maintenance(std::function<Result<bool>()> run_step);
-  void report_state(uint64_t command_count);
+  void report_state(uint64_t command_count, Duration flush_duration = {});
   void fail_process(const Error& error);
 
   PortOwner owner_;

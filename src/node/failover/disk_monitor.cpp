@@ -20,10 +20,13 @@ void DiskMonitor::record_completions(uint64_t command_count) {
   RWAL_ASSERT(command_count <= pending_count_, "command_count={} exceeds pending_count={}", command_count,
               pending_count_);
   pending_count_ -= command_count;
-  const Duration sample = std::min(now_ - flush_start_time_, kMaxLatencySample);
+  flush_start_time_ = completion_time_ = now_;
+}
+
+void DiskMonitor::record_flush_duration(Duration duration) {
+  const Duration sample = std::min(duration, kMaxLatencySample);
   const double weight = -std::expm1(-to_seconds(now_ - completion_time_) / to_seconds(kAveragingTime));
   flush_latency_ += std::chrono::duration_cast<Duration>((sample - flush_latency_) * weight);
-  flush_start_time_ = completion_time_ = now_;
 }
 
 void DiskMonitor::probe_if_idle() {

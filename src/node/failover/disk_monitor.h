@@ -13,7 +13,10 @@ class DiskMonitor final : public CommandQueue {
 
   void submit_command(StorageCommand command) override;
   void record_completions(uint64_t command_count) override;
-  /// An idle disk proves nothing, so it is given a flush from time to time.
+  /// `duration` is measured where the flush runs, so it excludes the time that the node's loop needed to
+  /// receive the completion. Call it before `record_completions`.
+  void record_flush_duration(Duration duration);
+  /// Submits `ProbeDisk` after `failure_timeout / 4` without a completed flush.
   void probe_if_idle();
 
   [[nodiscard]] uint64_t get_pending_count() const override { return pending_count_; }

@@ -17,21 +17,6 @@ EpochPlan create_plan(std::string cause, const std::vector<const NodeView*>& par
   return {std::move(cause), partners.empty() ? Member{} : partners.front()->member};
 }
 
-struct DiskFault {
-  std::string_view description;
-  Duration delay;
-};
-
-/// Returns why `spare` would be a better member than `member`.
-std::optional<DiskFault> find_disk_fault(const NodeView& member, const NodeView& spare,
-                                         bool is_spare_link_slow) {
-  if (member.state.disk.is_stalled) return DiskFault{"has a stalled disk", {}};
-  if (!member.state.disk.has_space) return DiskFault{"lacks space", {}};
-  if (has_slower_disk(member, spare) && !is_spare_link_slow)
-    return DiskFault{"has a slow disk", kSlowMemberDelay};
-  return std::nullopt;
-}
-
 }  // namespace
 
 void FailoverPolicy::evaluate(const ClusterView& view) {
@@ -95,7 +80,23 @@ void FailoverPolicy::start_shutdown() {
   if (!shutdown_deadline_) shutdown_deadline_ = now_ + kHandoverTimeout;
 }
 
+std::optional<FailoverPolicy::DiskFault> FailoverPolicy::find_disk_fault(const NodeView& member,
+                                                                         const NodeView& spare,
+                                                                         bool is_spare_link_slow) const {
+  if (member.state.disk.is_stalled) {
+    // A stall is reported after one `failure_timeout`.
+    return DiskFault{"has a stalled disk",
+                     (stalled_disk_backoff_.get_delay_factor() - 1) * options_.failure_timeout};
+  }
+  if (!member.state.disk.has_space) return DiskFault{"lacks space", {}};
+  if (has_slower_disk(member, spare) && !is_spare_link_slow)
+    return DiskFault{"has a slow disk", slow_disk_backoff_.get_delay_factor() * kSlowMemberDelay};
+  return std::nullopt;
+}
+
 void FailoverPolicy::update_backoffs(const ClusterView& view) {
+  slow_disk_backoff_.record_view(view);
+  stalled_disk_backoff_.record_view(view);
   if (view.get_self().state.role == Role::kPrimary) {
     standby_backoff_.evaluate_trial(view);
     switchover_backoff_.evaluate_trial(view);

@@ -3,6 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "node/failover/disk_backoff.h"
+#include "node/failover/slowness.h"
 #include "node/failover/trial_backoff.h"
 
 namespace rwal {
@@ -46,7 +48,15 @@ class FailoverPolicy {
     Duration probe_duration{};  ///< The first part of `delay`. See `get_probed_spare`.
   };
 
+  struct DiskFault {
+    std::string_view description;
+    Duration delay;
+  };
+
   void update_backoffs(const ClusterView& view);
+  /// Returns why `spare` would be a better member than `member`.
+  [[nodiscard]] std::optional<DiskFault> find_disk_fault(const NodeView& member, const NodeView& spare,
+                                                         bool is_spare_link_slow) const;
   [[nodiscard]] std::optional<Proposal> propose_as_primary(const ClusterView& view) const;
   [[nodiscard]] std::optional<Proposal> propose_standby_replacement(const ClusterView& view,
                                                                     const Member& member) const;
@@ -67,6 +77,8 @@ class FailoverPolicy {
   std::optional<Handover> handover_;
   TrialBackoff standby_backoff_{now_};
   TrialBackoff switchover_backoff_{now_};
+  DiskBackoff slow_disk_backoff_{now_, has_slower_disk};
+  DiskBackoff stalled_disk_backoff_{now_, has_only_stalled_disk};
   std::string probed_spare_;
   std::string switchover_target_;
   TimePoint switchover_deadline_;

@@ -46,6 +46,10 @@ Duration get_slow_threshold(const NodeView& first, const NodeView& second, Durat
 
 }  // namespace
 
+bool has_only_stalled_disk(const NodeView& node, const NodeView& other) {
+  return node.state.disk.is_stalled && other.state.disk.is_responsive;
+}
+
 bool has_slower_disk(const NodeView& node, const NodeView& other) {
   return node.state.disk.flush_latency >
          std::max(kMinSlowLatency, kSlowRatio * other.state.disk.flush_latency);

@@ -6,6 +6,8 @@
 
 namespace rwal {
 
+/// Returns true if the disk of `node` is stalled and that of `other` is responsive.
+bool has_only_stalled_disk(const NodeView& node, const NodeView& other);
 /// Returns true if the flushes of `node` are so much slower than those of `other` that `other` should replace
 /// it.
 bool has_slower_disk(const NodeView& node, const NodeView& other);

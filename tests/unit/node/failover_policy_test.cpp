@@ -7,6 +7,8 @@
 namespace rwal {
 namespace {
 
+using namespace std::chrono_literals;
+
 /// n1 is the primary, n2 the standby and n3 a spare.
 class FailoverPolicyTest : public testing::Test, public NullEnvironment {
  protected:
@@ -16,13 +18,34 @@ class FailoverPolicyTest : public testing::Test, public NullEnvironment {
     receive_heartbeat("n3", Role::kSpare, state_.end);
   }
 
-  void receive_heartbeat(const std::string& node, Role role, const LogPosition& end) {
+  void receive_heartbeat(const std::string& node, Role role, const LogPosition& end,
+                         const DiskHealth& disk = {}) {
     peers_.handle_heartbeat(1, {.sender = {node}, .rack = node},
-                            {.role = role, .log = {end}, .reachable_nodes = {"n1"}});
+                            {.role = role,
+                             .log = {end},
+                             .disk = disk,
+                             .is_synchronized = disk.is_responsive,
+                             .reachable_nodes = {"n1"}});
   }
 
   [[nodiscard]] ClusterView create_view() const {
     return {{membership_.self, "n1", {.role = Role::kPrimary, .active = membership_.active}}, peers_, state_};
+  }
+
+  /// Gives the standby `disk` for at most `duration`. Returns the time until the spare has replaced it.
+  Duration run_until_replaced(const DiskHealth& disk, Duration duration = 1h) {
+    const TimePoint start_time = now_;
+    Member& standby = membership_.active->standbys.front();
+    for (; now_ - start_time < duration; now_ += 50ms) {
+      receive_heartbeat(standby.node, Role::kStandby, state_.end, disk);
+      receive_heartbeat(standby.node == "n2" ? "n3" : "n2", Role::kSpare, state_.end,
+                        {.is_responsive = true});
+      policy_.evaluate(create_view());
+      if (!policy_.get_plan()) continue;
+      standby = policy_.get_plan()->standby;
+      break;
+    }
+    return now_ - start_time;
   }
 
   const NodeOptions options_{.node = "n1", .rack = "n1", .nodes = {{"n1"}, {"n2"}, {"n3"}}};
@@ -42,6 +65,16 @@ TEST_F(FailoverPolicyTest, DefersSwitchoverWhileTargetIsBehind) {
   receive_heartbeat("n3", Role::kSpare, state_.end);
   policy_.evaluate(create_view());
   EXPECT_EQ(policy_.get_plan().value_or(EpochPlan{}).standby.node, "n3");
+}
+
+TEST_F(FailoverPolicyTest, BacksOffWhileEachNewStandbyHasTheSameDiskSymptom) {
+  for (const auto& [disk, expected_delays] :
+       {std::pair(DiskHealth{.flush_latency = 20ms}, std::array<Duration, 3>{1s, 4s, 16s}),
+        std::pair(DiskHealth{.is_stalled = true}, std::array<Duration, 3>{0s, 750ms, 3750ms})}) {
+    for (const Duration expected_delay : expected_delays) EXPECT_EQ(run_until_replaced(disk), expected_delay);
+    EXPECT_EQ(run_until_replaced({.is_responsive = true}, 4s), 4s);
+    EXPECT_EQ(run_until_replaced(disk), expected_delays.front());
+  }
 }
 
 }  // namespace

@@ -70,6 +70,18 @@ TEST_F(FailureDetectionTest, ReportsStalledProbeExactlyAtFailureTimeout) {
   EXPECT_EQ(node_.get_tick_delay(), 50ms);
 }
 
+TEST_F(FailureDetectionTest, DoesNotCountTheDelayOfItsLoopAsFlushLatency) {
+  for (Duration elapsed = 100ms; elapsed < 2s; elapsed += 200ms) {
+    node_.begin_events(kStartTime + elapsed);
+    node_.handle_tick();  // Submits a probe.
+    node_.finish_events();
+    node_.begin_events(kStartTime + elapsed + 40ms);
+    node_.handle_storage_progress(1, {}, /*flush_duration=*/1ms);
+    node_.finish_events();
+  }
+  EXPECT_NEAR(to_seconds(sent_heartbeat_.disk.flush_latency), 0.001, 0.0001);
+}
+
 TEST_F(FailureDetectionTest, RepairDoesNotMoveHeartbeatConnectionToBackground) {
   receive_first_heartbeat();
   node_.handle_message(kInboundConnection, FetchBatches{BatchIndex{1}});

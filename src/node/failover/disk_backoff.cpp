@@ -1,0 +1,32 @@
+#include "node/failover/disk_backoff.h"
+
+#include <algorithm>
+
+namespace rwal {
+namespace {
+
+/// A replacement has helped once no member has had the symptom for this long. It covers the reconnection of
+/// the clients, whose load may cause the symptom.
+constexpr Duration kSymptomFreeDuration = std::chrono::seconds(3);
+constexpr int kMaxDelayFactor = 1024;
+
+}  // namespace
+
+void DiskBackoff::record_view(const ClusterView& view) {
+  const std::optional<ActiveEpoch>& active = view.get_self().state.active;
+  if (!active) return;
+  const auto is_member = [&](const std::string& node) { return active->find_member(node) != nullptr; };
+  std::erase_if(symptom_times_,
+                [&](const auto& entry) { return now_ - entry.second >= kSymptomFreeDuration; });
+  if (std::erase_if(symptom_times_, [&](const auto& entry) { return !is_member(entry.first); }) > 0)
+    delay_factor_ = std::min(4 * delay_factor_, kMaxDelayFactor);
+  if (now_ - last_symptom_time_ >= kSymptomFreeDuration) delay_factor_ = 1;
+  for (const NodeView* member : view.get_nodes()) {
+    for (const NodeView* spare : view.get_nodes()) {
+      if (is_member(member->member.node) && !is_member(spare->member.node) && has_symptom_(*member, *spare))
+        last_symptom_time_ = symptom_times_[member->member.node] = now_;
+    }
+  }
+}
+
+}  // namespace rwal
