@@ -146,7 +146,7 @@ Result<void> MessageRouter::open_writer(ConnectionId connection, const OpenWrite
   if (services == nullptr) return make_error(replica_.create_not_primary_error());
   RWAL_RETURN_IF_ERROR(check_log_id(open.log_id));
   RWAL_RETURN_IF_ERROR(services->leases.check_takeover(open));
-  services->writers.handle_open(connection, open);
+  services->writers.handle_open(connection, clients_.find_connection(connection)->hello, open);
   return {};
 }
 

@@ -9,6 +9,9 @@ constexpr RetryPolicy kWriterPolicy{.max_backoff = std::chrono::milliseconds(250
                                     .receive_timeout = std::chrono::seconds(1),
                                     .purpose = ConnectionPurpose::kCommits};
 
+/// Many times the primary's work for one `OpenWriter`, so that retries use a small part of its loop.
+constexpr Duration kReopenIntervalPerWriter = std::chrono::microseconds(100);
+
 WriterSession* find_writer(const auto& writers, uint64_t key) {
   const auto entry = writers.find(key);
   return entry == writers.end() ? nullptr : entry->second;
@@ -47,6 +50,10 @@ void WriterChannel::add_waiting_count(int difference) {
   const bool was_waiting = waiting_count_ > 0;
   waiting_count_ += difference;
   if (was_waiting != (waiting_count_ > 0)) schedule_advance();
+}
+
+Duration WriterChannel::get_reopen_interval() const {
+  return (std::ssize(writers_) - 1) * kReopenIntervalPerWriter;
 }
 
 void WriterChannel::handle_message(Message& message) {

@@ -30,6 +30,8 @@ class WriterChannel final : public Session {
   void request_send(WriterSession& writer);
   /// Counts the writers that wait for a message.
   void add_waiting_count(int difference);
+  /// Returns the interval between the opens of each refused writer that bounds their rate on this channel.
+  [[nodiscard]] Duration get_reopen_interval() const;
 
  private:
   void handle_message(Message& message) override;

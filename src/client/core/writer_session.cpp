@@ -1,9 +1,12 @@
 #include "client/core/writer_session.h"
 
+#include "base/jitter.h"
+
 namespace rwal {
 namespace {
 
-constexpr Duration kRefusedOpenRetryInterval = std::chrono::milliseconds(10);
+constexpr Duration kMinOpenBackoff = std::chrono::milliseconds(10);
+constexpr Duration kMaxOpenBackoff = std::chrono::milliseconds(250);
 constexpr Duration kMaxProgressTimeout = std::chrono::hours(24);
 
 }  // namespace
@@ -49,6 +52,7 @@ void WriterSession::handle_connection_failure(const Error& cause) {
   schedule_advance();
   if (state_ == State::kOpening && is_permanent_error(cause)) refuse_open(cause);
   refusal_reason_.reset();
+  reopen_time_ = {};
   state_ = State::kClosed;
 }
 
@@ -89,6 +93,7 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
   queue_.start_generation(opened.writer_id, opened.generation, opened.max_commit_bytes);
   window_bytes_ = opened.window_bytes;
   state_ = State::kOpen;
+  open_backoff_ = {};
   refusal_reason_.reset();
 
   if (!open_call_ || !open_call_->is_sent) return;
@@ -111,6 +116,8 @@ void WriterSession::handle_refused(const CommitsRefused& refused) {
   schedule_advance();
   if (state_ == State::kOpen) state_ = State::kClosed;
   refusal_reason_ = refused.reason;
+  if (refused.reason.code == ErrorCode::kOverloaded)
+    reopen_time_ = open_time_ + apply_jitter(channel_.get_reopen_interval(), core_.generate_random());
   const uint64_t sent_end_index = queue_.get_first_unsent_index();
   queue_.sample_latency(get_time());
   queue_.requeue_commits(refused.first_sequence);
@@ -123,10 +130,17 @@ void WriterSession::handle_ended(const Error& reason) {
   schedule_advance();
   if (reason.code == ErrorCode::kWriterFenced) fence_error_ = reason;
   state_ = State::kClosed;
-  reopen_time_ = get_time() + kRefusedOpenRetryInterval;
+  // Another reason refuses the waiting commits, so the next open is the first attempt for new ones.
+  const Duration max_backoff = reason.code == ErrorCode::kOverloaded
+                                   ? std::max(kMaxOpenBackoff, channel_.get_reopen_interval())
+                                   : kMinOpenBackoff;
+  open_backoff_ = std::clamp(2 * open_backoff_, kMinOpenBackoff, max_backoff);
+  reopen_time_ = get_time() + apply_jitter(open_backoff_, core_.generate_random());
   refusal_reason_ = reason;
   if (reason.code == ErrorCode::kLogFull || reason.code == ErrorCode::kTooLarge || is_permanent_error(reason))
     refuse_open(reason);
+  // An anonymous writer needs no generation until its first commit.
+  if (name_.empty() && get_writer_id() == 0) finish_open_call(make_error(reason));
 }
 
 std::optional<CommitRun> WriterSession::take_run() {
@@ -157,7 +171,7 @@ void WriterSession::confirm_commits(std::span<const SequenceRun> runs) {
 void WriterSession::expire_calls() {
   queue_.expire_commits(get_time(), [this] { return get_timeout_cause(); });
   if (open_call_ && open_call_->deadline <= get_time())
-    finish_open_call(make_error(channel_.get_primary_error()));
+    finish_open_call(make_error(refusal_reason_.value_or(channel_.get_primary_error())));
 }
 
 void WriterSession::send_open() {
@@ -168,6 +182,7 @@ void WriterSession::send_open() {
                            .open_token = open_token_,
                            .expected_holder = expected_holder_});
   state_ = State::kOpening;
+  open_time_ = get_time();
   open_submission_index_ = queue_.get_next_submission_index();
   if (open_call_) open_call_->is_sent = true;
 }

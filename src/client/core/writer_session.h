@@ -84,7 +84,9 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   uint64_t window_bytes_ = 0;
   bool is_send_requested_ = false;
   bool is_waiting_ = false;
+  TimePoint open_time_;  ///< When the last `OpenWriter` was sent.
   TimePoint reopen_time_;
+  Duration open_backoff_{};
   /// The next submission index when the last `OpenWriter` was sent. Its refusal applies to earlier commits.
   uint64_t open_submission_index_ = 0;
   std::optional<OpenCall> open_call_;

@@ -5,58 +5,76 @@
 #include <unordered_map>
 #include <vector>
 
+#include "node/service/fair_schedule.h"
 #include "protocol/network.h"
 
 namespace rwal {
 
 /// Identifies one writer on one connection.
-using SessionId = uint64_t;
+struct SessionId {
+  uint64_t client = 0;  ///< Equal for the writers of one process.
+  uint64_t writer = 0;
+
+  friend auto operator<=>(const SessionId&, const SessionId&) = default;
+};
 
 struct QueuedCommits {
-  SessionId session = 0;
+  SessionId session;
   CommitRun commits;
   TimePoint arrival_time;
   TimePoint refusal_time;  ///< The last moment at which a refusal still reaches the writer in time.
 };
 
-/// Commits that have no lsn yet. Bounded in bytes, and drained by start-time fair queueing: waiting
-/// sessions get equal bytes, and one that uses less than that share is served first.
+/// Commits that have no lsn yet. Its space and its output are shared equally by the waiting clients, and each
+/// client's share by its waiting writers.
 class IntakeQueue {
  public:
   explicit IntakeQueue(uint64_t max_bytes) : max_bytes_(max_bytes) {}
 
-  /// Half of the queue is shared. The other half is divided among the `writer_count` open writers.
-  [[nodiscard]] bool has_space(SessionId session, uint64_t byte_count, uint64_t writer_count) const;
+  /// The caller must then remove the commits of `list_excess_sessions`.
   void push(QueuedCommits queued);
   /// The queue must not be empty.
   QueuedCommits pop();
   /// Removes and returns the commits of `session`, in order. Its past use of its share still counts.
   std::list<QueuedCommits> take_commits(SessionId session);
   void remove_session(SessionId session);
-  [[nodiscard]] std::vector<SessionId> list_sessions_due_by(TimePoint time) const;
 
-  /// Returns the first `refusal_time`, or `TimePoint::max()`. Visits every queued run.
-  [[nodiscard]] TimePoint find_refusal_time() const;
+  /// Returns nothing up to `max_bytes`. Above it, returns the writers with the most bytes of the clients with
+  /// the most bytes.
+  [[nodiscard]] std::vector<SessionId> list_excess_sessions() const;
+  /// Returns the earliest `refusal_time`, or `TimePoint::max()`.
+  [[nodiscard]] TimePoint get_refusal_time() const {
+    return empty() ? TimePoint::max() : refusal_times_.begin()->first;
+  }
+  /// Returns the session with the earliest `refusal_time`. The queue must not be empty.
+  [[nodiscard]] SessionId get_earliest_session() const { return refusal_times_.begin()->second; }
+  /// Returns the part of `total_bytes` that is due to each waiting writer of `client`.
+  [[nodiscard]] uint64_t compute_writer_share(uint64_t client, uint64_t total_bytes) const;
 
-  /// Returns true if `pop` would return the commits of a writer that uses less than its share.
-  [[nodiscard]] bool has_light_writer() const { return !empty() && waiting_.begin()->first < virtual_time_; }
-  [[nodiscard]] bool empty() const { return waiting_.empty(); }
+  /// Returns true if `pop` would return the commits of a client that uses less than its share, or those of
+  /// such a writer of the only waiting client.
+  [[nodiscard]] bool has_light_writer() const;
+  [[nodiscard]] bool empty() const { return refusal_times_.empty(); }
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
-  [[nodiscard]] uint64_t get_session_count() const { return waiting_.size(); }
 
  private:
-  struct Backlog {
+  struct WriterBacklog {
     std::list<QueuedCommits> queue;
     uint64_t bytes = 0;
-    uint64_t start_tag = 0;  ///< The virtual time, in bytes, at which its next frame is due.
   };
+  struct ClientBacklog {
+    std::unordered_map<uint64_t, WriterBacklog> writers;
+    FairSchedule schedule;
+    uint64_t bytes = 0;
+  };
+
+  void release_run(ClientBacklog& client, WriterBacklog& writer, const QueuedCommits& queued);
 
   const uint64_t max_bytes_;
   uint64_t bytes_ = 0;
-  uint64_t virtual_time_ = 0;
-  std::unordered_map<SessionId, Backlog> backlogs_;
-  /// The sessions that have commits, by `start_tag`.
-  std::set<std::pair<uint64_t, SessionId>> waiting_;
+  std::unordered_map<uint64_t, ClientBacklog> clients_;
+  FairSchedule schedule_;
+  std::multiset<std::pair<TimePoint, SessionId>> refusal_times_;  ///< One for each queued run.
 };
 
 }  // namespace rwal

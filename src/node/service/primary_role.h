@@ -57,6 +57,7 @@ class PrimaryRole final : public RoleListener {
   void add_problems(std::vector<Problem>& problems) const {
     if (!services_) return;
     services_->requests.add_problems(problems);
+    services_->writers.add_problems(problems);
     const LogState& state = log_.get_state();
     add_format_problems(state.format_version, list_format_support(options_.node, peers_, state), problems);
   }

@@ -2,10 +2,22 @@
 
 namespace rwal {
 
-std::vector<std::string> get_client_path(const ClientHello& client) {
+std::vector<std::string> get_process_path(const ClientHello& client) {
   const std::string& address = client.sender.address;
   return {client.sender.get_certificate_name(), address.substr(0, address.rfind(':')),
-          std::to_string(client.process_id), std::to_string(client.client_index)};
+          std::to_string(client.process_id)};
+}
+
+std::string describe_process(const ClientHello& client) {
+  const std::string name = client.sender.get_certificate_name();
+  return fmt::format("the client with address={} process_id={}{}", client.sender.address, client.process_id,
+                     name.empty() ? "" : fmt::format(" certificate_name={:?}", name));
+}
+
+std::vector<std::string> get_client_path(const ClientHello& client) {
+  std::vector<std::string> path = get_process_path(client);
+  path.push_back(std::to_string(client.client_index));
+  return path;
 }
 
 std::optional<ConnectionId> SharedLimit::find_eviction_candidate(const ClientHello& client) const {

@@ -38,7 +38,11 @@ class SharedLimit {
   std::map<Path, Group> groups_;
 };
 
-/// Returns the certificate name, host, process and index of `client`.
+/// Returns the certificate name, host and process of `client`.
+std::vector<std::string> get_process_path(const ClientHello& client);
+/// Names the process of `client` for an operator.
+std::string describe_process(const ClientHello& client);
+/// Returns the path of its process, followed by the index of `client`.
 std::vector<std::string> get_client_path(const ClientHello& client);
 
 }  // namespace rwal

@@ -6,8 +6,6 @@ namespace rwal {
 namespace {
 
 constexpr uint64_t kMinWriterWindowBytes = 16 * kKiB;
-/// A scan visits the whole intake queue.
-constexpr Duration kMinRefusalScanInterval = std::chrono::milliseconds(2);
 
 SpaceClass get_space_class(const OpenWriter& open) {
   // A writer that only needs a new generation cannot use it until commits fit again.
@@ -18,8 +16,8 @@ SpaceClass get_space_class(const OpenWriter& open) {
 
 }  // namespace
 
-void WriterService::handle_open(ConnectionId connection, const OpenWriter& open) {
-  const Result<Session*> added = sessions_.add_session(connection, open.open_token);
+void WriterService::handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open) {
+  const Result<Session*> added = admit_session(connection, client, open.open_token);
   if (!added) return network_.send(connection, WriterEnded{added.error(), open.open_token});
   Session& session = **added;
   intake_.take_commits(session.id);
@@ -82,8 +80,8 @@ void WriterService::sequence_commits() {
   if (intake_.empty() && arrivals_.empty()) return;
   if (const auto space = sequencer_.check_log_space(SpaceClass::kCommit); !space) {
     queue_arrivals();
-    for (const SessionId session : intake_.list_sessions_due_by(TimePoint::max()))
-      refuse_commits(intake_.take_commits(session), space.error());
+    while (!intake_.empty())
+      refuse_commits(intake_.take_commits(intake_.get_earliest_session()), space.error());
     return;
   }
   const auto [max_bytes, max_light_bytes] = sequencer_.get_admission_limits();
@@ -107,17 +105,14 @@ void WriterService::queue_arrivals() {
 }
 
 void WriterService::queue_run(QueuedCommits queued) {
-  const SessionId session = queued.session;
-  const bool has_space = intake_.has_space(session, queued.commits.commits.size(), sessions_.size());
   // The bound on the queue would not hold if a run kept its whole frame in memory.
   queued.commits.commits = SharedBytes(std::string(queued.commits.commits.view()));
-  refusal_time_ = std::min(get_refusal_time(), queued.refusal_time);
   intake_.push(std::move(queued));
-  if (has_space) return;
-  const Error reason = format_error(ErrorCode::kOverloaded,
-                                    "the writer exceeds its share of max_intake_bytes={} at intake_bytes={}",
-                                    options_.max_intake_bytes, intake_.get_bytes());
-  refuse_commits(intake_.take_commits(session), reason);
+  for (const SessionId session : intake_.list_excess_sessions()) {
+    refuse_commits(intake_.take_commits(session),
+                   format_error(ErrorCode::kOverloaded, "the writer exceeds its share of max_intake_bytes={}",
+                                options_.max_intake_bytes));
+  }
 }
 
 uint64_t WriterService::sequence_run(QueuedCommits queued) {
@@ -165,7 +160,8 @@ void WriterService::confirm_commits() {
     counters_.confirmed_count += confirmed.run.commit_count;
     const auto [index, is_new] = message_indexes.try_emplace(connection, messages.size());
     if (is_new)
-      messages.emplace_back(connection, CommitsConfirmed{.window_bytes = get_writer_window_bytes()});
+      messages.emplace_back(connection,
+                            CommitsConfirmed{.window_bytes = get_writer_window_bytes(connection)});
     messages[index->second].second.runs.push_back(confirmed);
   }
   // Waiting longer merges no frames if a connection has about one commit in each flush.
@@ -177,20 +173,44 @@ void WriterService::confirm_commits() {
 }
 
 void WriterService::refuse_overdue_commits(bool has_standby) {
-  if (now_ < get_refusal_time()) return;
-  for (const SessionId session : intake_.list_sessions_due_by(now_)) {
+  while (intake_.get_refusal_time() <= now_) {
     refuse_commits(
-        intake_.take_commits(session),
+        intake_.take_commits(intake_.get_earliest_session()),
         has_standby ? format_error(ErrorCode::kOverloaded, "the timeout expired behind uncommitted_bytes={}",
                                    log_.get_uncommitted_bytes())
                     : format_error(ErrorCode::kUnavailable, "primary={} has no standby", options_.node));
   }
-  refusal_time_ = std::max(intake_.find_refusal_time(), now_ + kMinRefusalScanInterval);
 }
 
 void WriterService::end_writers(const Error& reason) {
   const Message message = WriterEnded{reason};
   for (const ConnectionId connection : sessions_.list_connections()) network_.send(connection, message);
+}
+
+Result<WriterService::Session*> WriterService::admit_session(ConnectionId connection,
+                                                             const ClientHello& client, uint64_t open_token) {
+  if (Session* session = sessions_.find_by_token(connection, open_token)) return session;
+  RWAL_RETURN_IF_ERROR(sequencer_.check_deferral_limit());
+  RWAL_ASSIGN_OR_RETURN(Session* const evicted, sessions_.select_eviction(connection, client));
+  if (evicted != nullptr) evict_session(*evicted);
+  return &sessions_.add_session(connection, client, open_token);
+}
+
+void WriterService::evict_session(Session& session) {
+  const Error reason = format_error(
+      ErrorCode::kOverloaded, "the primary serves max_writer_count={}, and this process has the most writers",
+      kMaxWriterCount);
+  queue_arrivals();
+  if (const auto queued = intake_.take_commits(session.id); !queued.empty()) refuse_commits(queued, reason);
+  if (session.generation != 0) {
+    // The refusal must follow the generation's `WriterOpened`, which may still be deferred.
+    sequencer_.defer_action([this, connection = session.connection,
+                             refused = CommitsRefused{session.generation, session.next_sequence, reason}] {
+      network_.send(connection, refused);
+    });
+  }
+  intake_.remove_session(session.id);
+  sessions_.remove_session(session);
 }
 
 Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& open) {
@@ -222,7 +242,7 @@ void WriterService::send_opened(ConnectionId connection, const WriterOpenRecord&
   WriterOpened opened{.writer_id = record.writer_id,
                       .generation = record.generation,
                       .end_lsn = end_lsn,
-                      .window_bytes = get_writer_window_bytes(),
+                      .window_bytes = get_writer_window_bytes(connection),
                       .open_token = record.open_token,
                       .max_commit_bytes = options_.max_commit_bytes};
   if (const Generation* previous = log_.get_state().writers.find_generation(record.previous_generation)) {
@@ -241,10 +261,13 @@ void WriterService::refuse_commits(const std::list<QueuedCommits>& refused, cons
                 CommitsRefused{first.commits.generation, first.commits.first_sequence, reason});
 }
 
-uint64_t WriterService::get_writer_window_bytes() const {
+uint64_t WriterService::get_writer_window_bytes(ConnectionId connection) {
   // Together the waiting writers may send a few admission windows, which keeps the intake queue short.
   const uint64_t total_bytes = std::min(4 * sequencer_.get_window_bytes(), options_.max_intake_bytes / 2);
-  return std::max(kMinWriterWindowBytes, total_bytes / std::max<uint64_t>(1, intake_.get_session_count()));
+  const Session* session = intake_.empty() ? nullptr : sessions_.find_by_connection(connection);
+  return std::max(kMinWriterWindowBytes, session == nullptr
+                                             ? total_bytes
+                                             : intake_.compute_writer_share(session->id.client, total_bytes));
 }
 
 }  // namespace rwal

@@ -32,7 +32,7 @@ class WriterService {
         intake_(options.max_intake_bytes),
         random_(options.random_seed + log.get_end().epoch.value) {}
 
-  void handle_open(ConnectionId connection, const OpenWriter& open);
+  void handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open);
   Result<void> handle_commits(ConnectionId connection, SubmitCommits commits);
   void handle_release(ConnectionId connection, const ReleaseWriter& release);
   void handle_disconnect(ConnectionId connection);
@@ -49,15 +49,14 @@ class WriterService {
   void end_writers(const Error& reason);
 
   /// Returns when `refuse_overdue_commits` may next have work.
-  [[nodiscard]] TimePoint get_refusal_time() const {
-    return intake_.empty() ? TimePoint::max() : refusal_time_;
-  }
+  [[nodiscard]] TimePoint get_refusal_time() const { return intake_.get_refusal_time(); }
   [[nodiscard]] uint64_t get_writer_count() const { return sessions_.size(); }
   /// Returns the token of each writer of `connection`.
   [[nodiscard]] std::vector<uint64_t> list_open_tokens(ConnectionId connection) const {
     return sessions_.list_open_tokens(connection);
   }
   [[nodiscard]] uint64_t get_intake_bytes() const { return intake_.get_bytes(); }
+  void add_problems(std::vector<Problem>& problems) const { sessions_.add_problems(problems); }
 
  private:
   using Session = WriterSessions::Session;
@@ -66,6 +65,9 @@ class WriterService {
     ConfirmedRun confirmed;
   };
 
+  /// Returns the existing session, or a new one. Fails with kOverloaded.
+  Result<Session*> admit_session(ConnectionId connection, const ClientHello& client, uint64_t open_token);
+  void evict_session(Session& session);
   Result<WriterOpenRecord> append_open_record(const OpenWriter& open);
   void send_opened(ConnectionId connection, const WriterOpenRecord& record, Lsn end_lsn);
   void queue_run(QueuedCommits queued);
@@ -74,7 +76,7 @@ class WriterService {
   [[nodiscard]] Result<void> check_run(const QueuedCommits& queued) const;
   /// Ends the generation of `refused`, which are all unsequenced commits of one writer.
   void refuse_commits(const std::list<QueuedCommits>& refused, const Error& reason);
-  [[nodiscard]] uint64_t get_writer_window_bytes() const;
+  [[nodiscard]] uint64_t get_writer_window_bytes(ConnectionId connection);
 
   const NodeOptions& options_;
   const TimePoint& now_;
@@ -85,7 +87,6 @@ class WriterService {
   WriterSessions sessions_;
   /// The runs of the current round. They enter `intake_` only if they have to wait.
   std::vector<QueuedCommits> arrivals_;
-  TimePoint refusal_time_ = TimePoint::max();
   IntakeQueue intake_;
   std::mt19937_64 random_;
   std::deque<UnconfirmedRun> unconfirmed_;

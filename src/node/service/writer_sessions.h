@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <unordered_map>
 
@@ -7,11 +8,14 @@
 
 namespace rwal {
 
-/// The writers that have opened on the primary's connections.
+inline constexpr size_t kMaxWriterCount = 16384;
+
+/// The writers that have opened on the primary's connections. Client processes share the limit on their
+/// count.
 class WriterSessions {
  public:
   struct Session {
-    SessionId id = 0;
+    SessionId id;
     ConnectionId connection = 0;
     uint64_t open_token = 0;
     uint64_t writer_id = 0;   ///< Zero until an open has succeeded.
@@ -19,8 +23,13 @@ class WriterSessions {
     uint64_t next_sequence = 1;
   };
 
-  /// Returns the existing session, or a new one. Fails with kOverloaded at the limit.
-  Result<Session*> add_session(ConnectionId connection, uint64_t open_token);
+  explicit WriterSessions(size_t max_count = kMaxWriterCount) : max_count_(max_count) {}
+
+  /// Returns the session that must be removed before `connection` adds one, or null if there is space.
+  /// It is a writer of the client that has the most, and an idle one if possible. Fails with kOverloaded if
+  /// the client of `connection` has its share.
+  Result<Session*> select_eviction(ConnectionId connection, const ClientHello& hello);
+  Session& add_session(ConnectionId connection, const ClientHello& hello, uint64_t open_token);
   void remove_session(Session& session);
   /// Zero ends the current generation.
   void set_generation(Session& session, uint64_t generation);
@@ -32,11 +41,31 @@ class WriterSessions {
   [[nodiscard]] std::vector<ConnectionId> list_connections() const;
   [[nodiscard]] std::vector<uint64_t> list_open_tokens(ConnectionId connection) const;
   [[nodiscard]] size_t size() const { return sessions_.size(); }
+  void add_problems(std::vector<Problem>& problems) const;
 
  private:
+  struct EvictionCandidate {
+    Session* session = nullptr;
+    /// The generation and the `next_sequence` when `select_eviction` last visited the session.
+    std::pair<uint64_t, uint64_t> visited_position;
+  };
+  struct ClientWriters {
+    ClientHello hello;
+    std::map<uint64_t, EvictionCandidate> candidates;  ///< By `SessionId::writer`.
+    uint64_t last_visited_writer = 0;
+  };
+
+  /// Returns zero if the process has no session.
+  [[nodiscard]] uint64_t find_client(ConnectionId connection, const ClientHello& hello);
+  static Session& select_idle_session(ClientWriters& client);
+
+  const size_t max_count_;
+  std::map<std::vector<std::string>, uint64_t> clients_by_path_;
+  std::unordered_map<uint64_t, ClientWriters> clients_;
+  std::set<std::pair<size_t, uint64_t>> clients_by_count_;  ///< The session count and the id of each client.
   std::map<std::pair<ConnectionId, uint64_t>, Session> sessions_;
   std::unordered_map<uint64_t, Session*> sessions_by_generation_;
-  SessionId last_id_ = 0;
+  uint64_t last_id_ = 0;
 };
 
 }  // namespace rwal

@@ -9,10 +9,11 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-void push_frames(IntakeQueue& queue, SessionId session, size_t frame_count, size_t frame_bytes) {
+void push_frames(IntakeQueue& queue, uint64_t writer, size_t frame_count, size_t frame_bytes,
+                 uint64_t client = 0) {
   for (size_t index = 0; index < frame_count; ++index) {
-    queue.push(
-        {session, {.first_sequence = index + 1, .commits = SharedBytes(std::string(frame_bytes, 'x'))}});
+    queue.push({{client, writer},
+                {.first_sequence = index + 1, .commits = SharedBytes(std::string(frame_bytes, 'x'))}});
   }
 }
 
@@ -20,38 +21,56 @@ TEST(IntakeQueueTest, GivesWritersEqualBytesWhateverTheirFrameSize) {
   IntakeQueue queue(64 * kMiB);
   push_frames(queue, 1, 100, 64 * kKiB);
   push_frames(queue, 2, 6400, kKiB);
-  std::map<SessionId, double> byte_counts;
-  std::map<SessionId, uint64_t> sequences;
+  std::map<uint64_t, double> byte_counts;
+  std::map<uint64_t, uint64_t> sequences;
   for (int index = 0; index < 2000; ++index) {
     const QueuedCommits queued = queue.pop();
-    EXPECT_EQ(queued.commits.first_sequence, ++sequences[queued.session]);
-    byte_counts[queued.session] += static_cast<double>(queued.commits.commits.size());
+    EXPECT_EQ(queued.commits.first_sequence, ++sequences[queued.session.writer]);
+    byte_counts[queued.session.writer] += static_cast<double>(queued.commits.commits.size());
   }
   EXPECT_NEAR(byte_counts[1], byte_counts[2], 72.0 * kKiB);
 }
 
-TEST(IntakeQueueTest, KeepsSpaceForALightWriterWhenAHeavyOneIsRefused) {
+TEST(IntakeQueueTest, GivesClientsEqualBytesWhateverTheirWriterCount) {
+  IntakeQueue queue(64 * kMiB);
+  for (uint64_t writer = 1; writer <= 1000; ++writer) push_frames(queue, writer, 2, kKiB);
+  push_frames(queue, 2000, 1000, kKiB, /*client=*/1);
+  int second_client_count = 0;
+  for (int index = 0; index < 1000; ++index) second_client_count += queue.pop().session.client == 1 ? 1 : 0;
+  EXPECT_EQ(second_client_count, 500);
+  EXPECT_EQ(queue.compute_writer_share(0, 2'000'000), 1000);
+  EXPECT_EQ(queue.compute_writer_share(1, 2'000'000), 1'000'000);
+}
+
+TEST(IntakeQueueTest, DropsTheLargestWritersOfTheLargestClientWhenFull) {
   IntakeQueue queue(kMiB);
-  while (queue.has_space(1, kKiB, 2)) push_frames(queue, 1, 1, kKiB);
-  EXPECT_LE(queue.get_bytes(), kMiB);
-  EXPECT_TRUE(queue.has_space(2, kKiB, 2));
-  queue.remove_session(1);
+  push_frames(queue, 1, 300, kKiB, /*client=*/1);
+  push_frames(queue, 2, 1, kKiB);
+  for (uint64_t writer = 3; writer < 2000; ++writer) {
+    push_frames(queue, writer, 2, kKiB);
+    for (const SessionId session : queue.list_excess_sessions()) {
+      ASSERT_GE(session.writer, 3);
+      queue.take_commits(session);
+    }
+    ASSERT_LE(queue.get_bytes(), kMiB);
+  }
+  while (!queue.empty()) queue.remove_session(queue.get_earliest_session());
   EXPECT_EQ(queue.get_bytes(), 0);
 }
 
 TEST(IntakeQueueTest, ServesAWriterJustBelowItsShareFirst) {
-  constexpr SessionId kLight = 100;
-  constexpr SessionId kHeavyCount = 20;
+  constexpr uint64_t kLight = 100;
+  constexpr uint64_t kHeavyCount = 20;
   IntakeQueue queue(64 * kMiB);
   for (int round = 0; round < 100; ++round) {
-    for (SessionId heavy = 1; heavy <= kHeavyCount; ++heavy) {
-      if (round % 10 == 0) queue.remove_session(heavy);  // A reconnect.
+    for (uint64_t heavy = 1; heavy <= kHeavyCount; ++heavy) {
+      if (round % 10 == 0) queue.remove_session({0, heavy});  // A reconnect.
       push_frames(queue, heavy, 2, 120 * kKiB);
     }
     push_frames(queue, kLight, 200, kKiB);
     for (int index = 0; index < 200 && round >= 20; ++index) {
       ASSERT_TRUE(queue.has_light_writer());
-      ASSERT_EQ(queue.pop().session, kLight);
+      ASSERT_EQ(queue.pop().session.writer, kLight);
     }
     EXPECT_FALSE(round >= 20 && queue.has_light_writer());
     while (!queue.empty()) queue.pop();
@@ -62,10 +81,10 @@ TEST(IntakeQueueTest, ChargesARefusedWriterForItsLastFrame) {
   IntakeQueue queue(64 * kMiB);
   push_frames(queue, 1, 2, 100 * kKiB);
   push_frames(queue, 2, 100, kKiB);
-  ASSERT_EQ(queue.pop().session, 1);
-  EXPECT_EQ(queue.take_commits(1).size(), 1);
+  ASSERT_EQ(queue.pop().session.writer, 1);
+  EXPECT_EQ(queue.take_commits({0, 1}).size(), 1);
   push_frames(queue, 1, 1, 100 * kKiB);
-  for (int index = 0; index < 100; ++index) ASSERT_EQ(queue.pop().session, 2);
+  for (int index = 0; index < 100; ++index) ASSERT_EQ(queue.pop().session.writer, 2);
 }
 
 /// Returns the latency and the rate in bytes per second at which a saturated window settles.
