@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/control_record.h"
 #include "format/storage_messages.h"
 
 // The blocking jobs that a node's archiver submits, and their results.
@@ -26,6 +27,12 @@ struct VerificationJob {
   ChainPoint end;
 };
 
+/// The state of a repeated search of the recycled history for commits that the store lacks.
+struct LossScan {
+  std::map<Lsn, Lsn> lost_ranges;  ///< The last lsn of each range, by its first.
+  Lsn scanned_lsn;                 ///< The progress of the current pass; 0 between passes.
+};
+
 /// Checks that the store still has the objects at both ends of the recycled and of the live part of `view`.
 struct StoreCheckJob {
   ArchiveView view;
@@ -35,6 +42,8 @@ struct StoreCheckJob {
   LogPosition checked_end;
   uint64_t check_end_offset = 0;
   bool skips_older_ends = false;  ///< Of the four ends only the head is checked, which needs no search.
+  LossScan loss_scan;             ///< Is continued unless `skips_older_ends`.
+  std::vector<EpochHistoryEntry> epochs;
 };
 
 struct StoreCheck {
@@ -42,6 +51,7 @@ struct StoreCheck {
   Lsn lost_lsn;  ///< If nonzero, the store lacks recycled history, at least this commit.
   bool has_other_branch = false;
   LogPosition checked_end;
+  LossScan loss_scan;
 };
 
 /// Extends `view.extent.legacy_digested` by a bounded number of bytes.
@@ -49,9 +59,29 @@ struct LegacyDigestJob {
   ArchiveView view;
 };
 
-using ArchiveJob = std::variant<UploadJob, VerificationJob, StoreCheckJob, LegacyDigestJob>;
+/// Reports whether the log depends on the archive that `rwal restore --source` read.
+struct HistoryCopyJob {
+  bool copies_objects = false;  ///< Also copies a bounded number of inherited objects to the log's own store.
+  BatchIndex expired_index;     ///< The batches through here are not copied.
+  BatchIndex resume_index;      ///< If nonzero, the job continues after this batch, beyond a lost object.
+  BatchIndex known_lost_index;  ///< The objects after this lost batch have been copied.
+  std::vector<EpochHistoryEntry> epochs;
+};
+
+enum class HistoryOwnership : uint8_t { kOwned, kCopying, kShared };
+
+struct HistoryCopyProgress {
+  HistoryOwnership ownership = HistoryOwnership::kOwned;
+  Lsn copied_lsn;  ///< The end of the prefix that the log's own store has.
+  Lsn inherited_lsn;
+  BatchIndex resume_index;     ///< For the next job. 0 unless it must continue beyond a lost object.
+  BatchIndex lost_index;       ///< If nonzero, the first batch that the job found in neither store.
+  std::optional<Error> error;  ///< The cause of that loss, or of the job's early end.
+};
+
+using ArchiveJob = std::variant<UploadJob, VerificationJob, StoreCheckJob, LegacyDigestJob, HistoryCopyJob>;
 /// Has the same index as its job.
-using ArchiveJobResult =
-    std::variant<Result<ChainPoint>, Result<ArchiveRecord>, Result<StoreCheck>, Result<LegacyDigestRecord>>;
+using ArchiveJobResult = std::variant<Result<ChainPoint>, Result<ArchiveRecord>, Result<StoreCheck>,
+                                      Result<LegacyDigestRecord>, Result<HistoryCopyProgress>>;
 
 }  // namespace rwal

@@ -35,4 +35,8 @@ void ArchiveService::read_batches(uint64_t read_id, const ReadRequest& request, 
   });
 }
 
+void ArchiveService::set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) {
+  download_thread_.submit_task([this, epochs] { reader_.set_epoch_history(epochs); });
+}
+
 }  // namespace rwal

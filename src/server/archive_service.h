@@ -15,6 +15,7 @@ class ArchiveService final : public ArchivePort {
 
   void submit_job(ArchiveJob job) override;
   void read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) override;
+  void set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) override;
 
  private:
   const std::unique_ptr<ObjectStore> store_;
@@ -23,7 +24,7 @@ class ArchiveService final : public ArchivePort {
   ArchiveReader reader_;
   std::array<WorkerPool, std::variant_size_v<ArchiveJob>> job_threads_{
       WorkerPool("rwal-upload"), WorkerPool("rwal-verify"), WorkerPool("rwal-check"),
-      WorkerPool("rwal-digest")};
+      WorkerPool("rwal-digest"), WorkerPool("rwal-copy")};
   WorkerPool download_thread_{"rwal-download"};
 };
 

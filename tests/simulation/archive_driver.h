@@ -12,6 +12,9 @@ class ArchiveDriver final : public ArchivePort {
 
   void submit_job(ArchiveJob job) override;
   void read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) override;
+  void set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) override {
+    reader_.set_epoch_history(epochs);
+  }
 
  private:
   void post_call(Action call);

@@ -28,6 +28,10 @@ Result<std::unique_ptr<FileSystem>> open_unused_directory(const std::filesystem:
                     data_directory.string(), identity->log_id);
 }
 
+bool is_owning_copy(const ArchiveMarker& marker) {
+  return marker.parent && !marker.parent->source_url.empty() && !marker.parent->shares_history;
+}
+
 Result<void> write_copy_marker(const ClusterConfig& config, const ArchiveMarker& marker) {
   RWAL_ASSIGN_OR_RETURN(const auto archive, open_configured_archive(config));
   if (!archive)
@@ -38,6 +42,14 @@ Result<void> write_copy_marker(const ClusterConfig& config, const ArchiveMarker&
     return make_error(ErrorCode::kInvalidArgument,
                       "archive_url holds log_id={:016x} of --source; set it to an empty store for the copy",
                       marker.parent->log_id);
+  }
+  // Two copies would inherit objects under the same keys, and an expiry on one would delete those of both.
+  for (const ArchiveMarker& other : markers) {
+    if (is_owning_copy(marker) && is_owning_copy(other) && other.log_name != marker.log_name) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "archive_url holds the copy log_name={:?}; set it to an empty store for this copy",
+                        other.log_name);
+    }
   }
   return write_archive_marker(*archive, marker);
 }
@@ -57,6 +69,8 @@ class RestoreCommand : public Command {
     options
         .add_option("--source", source_url_, "Start a copy of the log in this archive, which is not changed")
         .set_value_name("URL");
+    options.add_flag("--share-history", shares_history_,
+                     "For drills: read the history from --source instead of copying its objects");
     options.add_option("--to-lsn", target_.lsn, "The last commit to restore (default: the last archived one)")
         .set_value_name("LSN");
     options.add_option("--to-time", target_.time,
@@ -69,6 +83,8 @@ class RestoreCommand : public Command {
   Result<ExitStatus> run() override {
     if (target_.lsn && target_.time)
       return make_error(ErrorCode::kInvalidArgument, "--to-lsn excludes --to-time");
+    if (shares_history_ && source_url_.empty())
+      return make_error(ErrorCode::kInvalidArgument, "--share-history requires --source");
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config());
     RWAL_ASSIGN_OR_RETURN(const auto store,
                           open_object_store(source_url_.empty() ? config.archive_url : source_url_,
@@ -134,8 +150,9 @@ class RestoreCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const auto files, open_unused_directory(node.data_directory));
 
     const LogId log_id = generate_log_id();
-    const ArchiveMarker marker{log_id, ParentLog{source_id, state.end, source_url_, state.get_archive_view()},
-                               config.log_name};
+    const ArchiveMarker marker{
+        log_id, ParentLog{source_id, state.end, source_url_, state.get_archive_view(), shares_history_},
+        config.log_name};
     if (source_url_.empty()) {
       RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
       RWAL_RETURN_IF_ERROR(write_archive_marker(store, marker));
@@ -156,6 +173,9 @@ class RestoreCommand : public Command {
     if (!reply.is_swapped) return make_existing_log_error(config, reply);
     fmt::print("created log {:?} with log_id={:016x}, which continues at lsn={}; start all nodes now\n",
                config.log_name, log_id, point.get_last_lsn() + 1);
+    if (!source_url_.empty() && !shares_history_)
+      fmt::print(
+          "the nodes copy the history in the background; keep --source while `rwal status` reports that\n");
     return {};
   }
 
@@ -177,6 +197,7 @@ class RestoreCommand : public Command {
   std::string node_;
   std::string log_id_text_;
   std::optional<uint64_t> first_lsn_;
+  bool shares_history_ = false;
   bool is_dry_run_ = false;
 };
 

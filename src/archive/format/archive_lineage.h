@@ -13,8 +13,14 @@ struct ArchivedLog {
   std::shared_ptr<ObjectStore> source_store;
 };
 
+enum class LineageScope : uint8_t {
+  kAllStores,
+  kOwnStore,  ///< Ends before the first ancestor that is read from the source of a copy.
+};
+
 /// Returns `log_id` and then its ancestors. Fails with kLogMismatch if a marker is missing, which also
 /// distinguishes a missing mount from an empty archive.
-Result<std::vector<ArchivedLog>> load_lineage(ObjectStore& store, LogId log_id);
+Result<std::vector<ArchivedLog>> load_lineage(ObjectStore& store, LogId log_id,
+                                              LineageScope scope = LineageScope::kAllStores);
 
 }  // namespace rwal

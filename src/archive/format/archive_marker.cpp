@@ -9,8 +9,8 @@
 
 namespace rwal {
 
-RWAL_DEFINE_FIELDS(ParentLog, (1, log_id), (2, end), (3, source_url), (4, view));
-RWAL_DEFINE_FIELDS(ArchiveMarker, (1, log_id), (2, parent), (3, log_name));
+RWAL_DEFINE_FIELDS(ParentLog, (1, log_id), (2, end), (3, source_url), (4, view), (5, shares_history));
+RWAL_DEFINE_FIELDS(ArchiveMarker, (1, log_id), (2, parent), (3, log_name), (4, is_inherited));
 
 // Format 1.
 RWAL_DEFINE_LAYOUT(ParentLog, log_id, end);
@@ -68,7 +68,8 @@ Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store) {
                         store.list_keys(kMarkerPrefix, "", std::numeric_limits<size_t>::max()));
   std::vector<ArchiveMarker> markers;
   for (const std::string& key : keys) {
-    RWAL_ASSIGN_OR_RETURN(markers.emplace_back(), read_marker_object(store, key));
+    RWAL_ASSIGN_OR_RETURN(ArchiveMarker marker, read_marker_object(store, key));
+    if (!marker.is_inherited) markers.push_back(std::move(marker));
   }
   return markers;
 }

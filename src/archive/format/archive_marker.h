@@ -17,6 +17,8 @@ struct ParentLog {
   std::string source_url;
   /// The inherited history, which ends at `end`. Without it, that history counts as legacy history.
   std::optional<ArchiveView> view;
+  /// With `source_url`: the inherited objects are not copied to the store of the new log.
+  bool shares_history = false;
 };
 
 /// The object that identifies a store as the archive of one log.
@@ -24,6 +26,8 @@ struct ArchiveMarker {
   LogId log_id;
   std::optional<ParentLog> parent;
   std::string log_name;  ///< Empty in format 1.
+  /// The store is not this log's archive: it only has the objects that a copy inherited from the log.
+  bool is_inherited = false;
 };
 
 std::string encode_archive_marker(const ArchiveMarker& marker);
@@ -35,7 +39,7 @@ Result<void> write_archive_marker(ObjectStore& store, const ArchiveMarker& marke
 /// Fails with kLogMismatch if `store` has no marker for `log_id`.
 Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id);
 
-/// Returns the markers of all logs in `store`.
+/// Returns the markers of all logs in `store`, except inherited ones.
 Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store);
 
 }  // namespace rwal

@@ -77,6 +77,22 @@ Result<std::optional<Snapshot>> find_stored_snapshot(
   return std::nullopt;
 }
 
+Result<void> copy_snapshots(ObjectStore& source, ObjectStore& target, LogId log_id, BatchIndex first_index,
+                            BatchIndex last_index) {
+  const std::string end_stem = format_snapshot_stem(log_id, first_index - 1);
+  for (std::string start_after = format_snapshot_stem(log_id, last_index);;) {
+    RWAL_ASSIGN_OR_RETURN(const auto keys,
+                          source.list_keys(format_snapshot_prefix(log_id), start_after, kObjectsPerListing));
+    for (const std::string& key : keys) {
+      if (key > end_stem) return {};
+      RWAL_ASSIGN_OR_RETURN(const std::string bytes, source.read_object(key, 0, kMaxStateBytes));
+      RWAL_RETURN_IF_ERROR(target.put_object(key, bytes));
+    }
+    if (keys.size() < kObjectsPerListing) return {};
+    start_after = keys.back();
+  }
+}
+
 Result<void> delete_snapshots_through(ObjectStore& store, LogId log_id, BatchIndex max_index) {
   RWAL_ASSIGN_OR_RETURN(const auto keys, list_snapshot_keys(store, log_id, max_index, SIZE_MAX));
   for (const std::string& key : keys) RWAL_RETURN_IF_ERROR(store.delete_object(key));

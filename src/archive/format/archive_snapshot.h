@@ -20,6 +20,10 @@ Result<std::optional<Snapshot>> find_stored_snapshot(
     ObjectStore& store, LogId log_id, BatchIndex max_index,
     const std::function<Result<bool>(const LogPosition&)>& is_in_history);
 
+/// Copies the snapshots from `first_index` through `last_index`.
+Result<void> copy_snapshots(ObjectStore& source, ObjectStore& target, LogId log_id, BatchIndex first_index,
+                            BatchIndex last_index);
+
 Result<void> delete_snapshots_through(ObjectStore& store, LogId log_id, BatchIndex max_index);
 
 }  // namespace rwal

@@ -23,6 +23,10 @@ class ArchiveReader {
 
   /// Selects the branch and its end. All views of one reader must be of the same branch.
   void set_view(const ArchiveView& view) { view_ = view; }
+  /// Lets a reader with a view also find the objects of its branch whose links are lost.
+  void set_epoch_history(std::vector<EpochHistoryEntry> epochs) {
+    locator_.set_epoch_history(std::move(epochs));
+  }
   /// The number of chunks that a scan downloads and verifies at once. 1, the default, starts no thread.
   void set_scan_concurrency(size_t chunk_count) { scan_concurrency_ = chunk_count; }
 

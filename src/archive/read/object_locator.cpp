@@ -4,6 +4,7 @@
 #include <set>
 
 #include "archive/format/fork_mark.h"
+#include "archive/read/epoch_comparison.h"
 
 namespace rwal {
 namespace {
@@ -95,11 +96,56 @@ Result<LocatedObject> ObjectLocator::find_chained_object(const ChainPoint& head,
   const auto is_reached = [&](const ChainPoint& point) { return is_within(target, point.position); };
   RWAL_ASSIGN_OR_RETURN(auto object, search_chain(head, is_reached, damaged));
   if (object) return std::move(*object);
-  if (allows_unlinked_objects_) {
-    RWAL_ASSIGN_OR_RETURN(object, search_keys(target, damaged));
-    if (object && !object->name.starts_after(target)) return std::move(*object);
+  if (allows_unlinked_objects_ || !epochs_.empty()) {
+    RWAL_ASSIGN_OR_RETURN(object, find_unlinked_object(target, damaged));
+    if (object) return std::move(*object);
   }
   return make_error(describe_loss(target, damaged));
+}
+
+Result<std::optional<LocatedObject>> ObjectLocator::find_unlinked_object(const ReadStart& target,
+                                                                         DamagedObjects& damaged) {
+  RWAL_ASSIGN_OR_RETURN(auto object, search_keys(target, damaged));
+  if (!object || is_within(target, object->header.get_previous().position)) return std::nullopt;
+  if (epochs_.empty()) return object;
+  RWAL_ASSIGN_OR_RETURN(const ChainPoint end, object->read_point(object->last_index));
+  const EpochHistoryEntry* epoch = find_epoch_of_batch(epochs_, end.get_index());
+  if (epoch != nullptr ? end.position.epoch != epoch->epoch : end.position.epoch >= epochs_.front().epoch)
+    return std::nullopt;
+  const bool continues_compared_chain =
+      end == unlinked_end_ || object->header.get_previous() == unlinked_end_;
+  if (epoch != nullptr &&
+      (!continues_compared_chain || unlinked_end_.get_index() < epoch->start_batch_index)) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_other_branch, has_other_epoch_start(store_, log_id_, end, *epoch));
+    if (is_other_branch) return std::nullopt;
+  }
+  unlinked_end_ = end;
+  return object;
+}
+
+Result<std::optional<LocatedObject>> ObjectLocator::find_object_after_loss(const ArchiveView& view,
+                                                                           const ReadStart& lost) {
+  RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(store_, log_id_));
+  std::optional<LocatedObject> first;
+  for (const ArchivedLog& log : lineage) {
+    const LogPosition end =
+        select_earlier(log.end, first ? first->header.start.position : view.head.position);
+    RWAL_RETURN_IF_ERROR(
+        visit_objects(*log.store, log.log_id, lost, [&](const ObjectName& name) -> Result<bool> {
+          const auto start = std::holds_alternative<Lsn>(lost) ? ReadStart(name.first_lsn)
+                                                               : ReadStart(name.first_batch_index);
+          if (!is_within(start, end)) return false;
+          if (!name.starts_after(lost)) return true;
+          DamagedObjects damaged;
+          auto object = find_object(view, start, damaged);
+          if (is_damage(object)) return true;
+          RWAL_RETURN_IF_ERROR(object);
+          if (!*object || !(*object)->name.starts_after(lost)) return true;
+          first = std::move(*object);
+          return false;
+        }));
+  }
+  return first;
 }
 
 Error ObjectLocator::describe_loss(const ReadStart& target, const DamagedObjects& damaged) {

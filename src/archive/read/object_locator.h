@@ -4,6 +4,7 @@
 
 #include "archive/format/archive_lineage.h"
 #include "archive/format/object_catalog.h"
+#include "format/control_record.h"
 
 namespace rwal {
 
@@ -27,11 +28,16 @@ class ObjectLocator {
 
   /// Also accepts objects whose links are lost, if the store is not known to hold another branch.
   void allow_unlinked_objects() { allows_unlinked_objects_ = true; }
+  /// Like `allow_unlinked_objects`, but accepts only objects that agree with `epochs`, the branch's last
+  /// epochs.
+  void set_epoch_history(std::vector<EpochHistoryEntry> epochs) { epochs_ = std::move(epochs); }
 
   /// Returns the object that holds `target` or, if that is in a gap, the object after the gap, if any.
   /// `target` must be after the expired history and within `view`. Fails with kCorruption for a loss.
   Result<std::optional<LocatedObject>> find_object(const ArchiveView& view, const ReadStart& target,
                                                    DamagedObjects& damaged);
+  /// Returns the first object of `view` that starts after `lost`, or nothing if all of them are lost.
+  Result<std::optional<LocatedObject>> find_object_after_loss(const ArchiveView& view, const ReadStart& lost);
   /// Returns the first object of the chain whose end satisfies `is_reached`, or nothing if that is lost.
   Result<std::optional<LocatedObject>> search_chain(const ChainPoint& head, const PointPredicate& is_reached,
                                                     DamagedObjects& damaged);
@@ -45,11 +51,14 @@ class ObjectLocator {
                                                           const ReadStart& target, DamagedObjects& damaged);
   Result<LocatedObject> find_chained_object(const ChainPoint& head, const ReadStart& target,
                                             DamagedObjects& damaged);
+  Result<std::optional<LocatedObject>> find_unlinked_object(const ReadStart& target, DamagedObjects& damaged);
   Error describe_loss(const ReadStart& target, const DamagedObjects& damaged);
 
   ObjectStore& store_;
   LogId log_id_;
   bool allows_unlinked_objects_ = false;
+  std::vector<EpochHistoryEntry> epochs_;
+  ChainPoint unlinked_end_;  ///< Of the last unlinked object that agreed with `epochs_`.
   std::vector<ArchivedLog> lineage_;
   /// Links that earlier searches passed, so that a sequential reader takes few steps for each object.
   std::map<BatchIndex, ObjectLink> known_links_;

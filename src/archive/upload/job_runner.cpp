@@ -1,6 +1,7 @@
 #include "archive/upload/job_runner.h"
 
 #include "archive/read/legacy_digest.h"
+#include "archive/upload/history_copy.h"
 #include "archive/upload/store_check.h"
 #include "archive/upload/upload_verification.h"
 
@@ -20,6 +21,9 @@ ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job) const {
             ArchiveReader reader(store, log_id);
             reader.set_view(digest.view);
             return digest_legacy_history(reader, options.max_object_count * options.object_bytes);
+          },
+          [&](const HistoryCopyJob& copy) {
+            return copy_inherited_history(store, log_id, copy, options.max_objects_in_flight > 1);
           },
       },
       job);

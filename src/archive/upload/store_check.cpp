@@ -4,6 +4,7 @@
 
 #include "archive/format/fork_mark.h"
 #include "archive/read/object_locator.h"
+#include "archive/upload/loss_scan.h"
 
 namespace rwal {
 namespace {
@@ -39,6 +40,7 @@ class StoreChecker {
 
   /// Other errors are ignored: the source of a copy may be unreachable, which must not stop its recycling.
   Lsn find_lost_lsn() {
+    locator_.set_epoch_history(job_.epochs);
     const Lsn first_lsn = job_.view.extent.expired.position.lsn + 1;
     for (const Lsn lsn : {job_.live_start.lsn, first_lsn}) {
       if (first_lsn <= job_.live_start.lsn && is_damage(find_object(lsn))) return lsn;
@@ -61,11 +63,17 @@ class StoreChecker {
 Result<StoreCheck> check_store(ObjectStore& store, LogId log_id, const StoreCheckJob& job) {
   RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
   RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(store, log_id));
-  StoreCheck check{.has_other_branch = fork_index.has_value(), .checked_end = job.checked_end};
+  StoreCheck check{
+      .has_other_branch = fork_index.has_value(), .checked_end = job.checked_end, .loss_scan = job.loss_scan};
   StoreChecker checker(store, log_id, job);
   RWAL_RETURN_IF_ERROR(checker.check_live_history(check));
   // A missing live object can break the links to earlier ones.
-  if (!check.missing_live_index && !job.skips_older_ends) check.lost_lsn = checker.find_lost_lsn();
+  if (!check.missing_live_index && !job.skips_older_ends) {
+    check.lost_lsn = checker.find_lost_lsn();
+    check.loss_scan = continue_loss_scan(store, log_id, job).value_or(job.loss_scan);
+  }
+  if (const auto& ranges = check.loss_scan.lost_ranges; !ranges.empty())
+    check.lost_lsn = std::max(check.lost_lsn, ranges.rbegin()->second);
   return check;
 }
 

@@ -61,6 +61,8 @@ class ArchivePort {
   /// `handle_read_result`. Lsn 0 selects the first archived batch. kTrimmed if `view` does not hold the
   /// start.
   virtual void read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) = 0;
+  /// Later reads identify the objects below a loss by these committed `epochs`.
+  virtual void set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) = 0;
 };
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };

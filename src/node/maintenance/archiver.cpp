@@ -46,7 +46,10 @@ void Archiver::advance(Role role, const Peer* primary) {
     coordinator_.reset_timeout();
   }
   const LogState& state = log_.get_state();
-  if (archive_ == nullptr || state.needs_chain_start()) return;
+  if (archive_ == nullptr) return;
+  publish_epoch_history();
+  advance_history_copy();
+  if (state.needs_chain_start()) return;
   advance_upload();
   advance_verification();
   advance_legacy_digest();
@@ -120,6 +123,18 @@ void Archiver::advance_legacy_digest() {
   if (!result && can_submit<LegacyDigestJob>()) submit_job(LegacyDigestJob{view});
 }
 
+void Archiver::advance_history_copy() {
+  if (!can_submit<HistoryCopyJob>()) return;
+  if (auto job = copy_planner_.plan_job(log_.get_state(), report_.uploader == options_.node))
+    submit_job(std::move(*job));
+}
+
+void Archiver::publish_epoch_history() {
+  const LogState& state = log_.get_state();
+  if (std::exchange(published_epoch_, state.end.epoch) != state.end.epoch)
+    archive_->set_epoch_history(state.history);
+}
+
 void Archiver::handle_job_result(const ArchiveJobResult& result) {
   JobSlot& slot = slots_.at(result.index());
   slot.is_running = false;
@@ -172,6 +187,7 @@ void Archiver::add_problems(std::vector<Problem>& problems) const {
                         "archive_url_missing"});
   }
   monitor_.add_problems(problems);
+  copy_planner_.add_problems(problems);
 }
 
 }  // namespace rwal

@@ -4,6 +4,7 @@
 
 #include "node/log/problem_registry.h"
 #include "node/maintenance/archive_coordinator.h"
+#include "node/maintenance/history_copy_planner.h"
 #include "node/maintenance/storage_scheduler.h"
 #include "node/maintenance/store_monitor.h"
 #include "node/maintenance/upload_planner.h"
@@ -48,10 +49,13 @@ class Archiver {
   void advance_upload();
   void advance_verification();
   void advance_legacy_digest();
+  void advance_history_copy();
+  void publish_epoch_history();
   void handle_success(const ChainPoint& uploaded_end);
   void handle_success(const ArchiveRecord& record);
   void handle_success(const StoreCheck& check);
   void handle_success(const LegacyDigestRecord& record);
+  void handle_success(const HistoryCopyProgress& progress) { copy_planner_.record_progress(progress); }
   void add_problems(std::vector<Problem>& problems) const;
 
   const NodeOptions& options_;
@@ -65,6 +69,8 @@ class Archiver {
   ArchiveCoordinator coordinator_{options_, now_, observer_, log_, peers_, report_};
   UploadPlanner planner_{options_, now_, log_};
   StoreMonitor monitor_{options_, now_, log_};
+  HistoryCopyPlanner copy_planner_{options_, now_};
+  Epoch published_epoch_;  ///< The last one that `archive_` knows.
   std::array<JobSlot, std::variant_size_v<ArchiveJob>> slots_;
   uint64_t last_run_id_ = options_.random_seed;
   // Of the last verification that was started.

@@ -7,6 +7,24 @@ namespace {
 constexpr int kIntervalsPerFullCheck = 12;
 constexpr uint64_t kChecksPerCapacity = 16;
 
+std::string format_lost_ranges(const StoreCheck& check) {
+  constexpr size_t kMaxListedRangeCount = 100;
+  const auto& ranges = check.loss_scan.lost_ranges;
+  std::vector<std::string> parts;
+  for (const auto& [first, last] : ranges) {
+    if (parts.size() == kMaxListedRangeCount) {
+      parts.push_back(fmt::format("and {} more ranges through lsn={}", ranges.size() - parts.size(),
+                                  ranges.rbegin()->second));
+      break;
+    }
+    parts.push_back(fmt::format("lsn={} to lsn={}", first, last));
+  }
+  // The scan has not reached this loss yet.
+  if (ranges.empty() || ranges.rbegin()->second < check.lost_lsn)
+    parts.push_back(fmt::format("a range with lsn={}", check.lost_lsn));
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
 }  // namespace
 
 std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> suspect_index) {
@@ -21,13 +39,16 @@ std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> 
   if (now_ < check_time_ && suspect_index == suspect_index_ && !has_aged_object) return std::nullopt;
   suspect_index_ = suspect_index;
   planned_head_index_ = state.archived.batch_index;
-  is_full_check_ = now_ >= full_check_time_ || suspect_index || last_check_.lost_lsn != Lsn{};
-  return StoreCheckJob{state.get_archive_view(), live_start, suspect_index, checked_end, end_offset,
-                       !is_full_check_};
+  is_full_check_ =
+      now_ >= full_check_time_ || suspect_index || last_check_.lost_lsn != Lsn{} || !has_scanned_history_;
+  return StoreCheckJob{
+      state.get_archive_view(), live_start,   suspect_index, checked_end, end_offset, !is_full_check_,
+      last_check_.loss_scan,    state.history};
 }
 
 void StoreMonitor::record_success(const StoreCheck& check) {
   last_check_ = check;
+  has_scanned_history_ |= !check.missing_live_index && check.loss_scan.scanned_lsn == Lsn{};
   if (is_full_check_) full_check_time_ = now_ + kIntervalsPerFullCheck * options_.archive_interval;
   check_time_ = now_ + options_.archive_interval;
 }
@@ -47,8 +68,8 @@ void StoreMonitor::add_problems(std::vector<Problem>& problems) const {
   }
   if (last_check_.lost_lsn != Lsn{}) {
     problems.push_back(
-        {fmt::format("the archive has a gap: recycled history with lsn={} is missing from the store",
-                     last_check_.lost_lsn),
+        {fmt::format("the archive has a gap: recycled history is missing from the store: {}",
+                     format_lost_ranges(last_check_)),
          "copy the objects from the previous store or a backup, or accept the loss with `rwal archive "
          "expire`",
          "archive_loss"});

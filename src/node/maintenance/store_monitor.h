@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/archive_jobs.h"
 #include "node/log/local_log.h"
 
 namespace rwal {
@@ -26,6 +27,7 @@ class StoreMonitor {
   TimePoint check_time_;
   TimePoint full_check_time_;
   bool is_full_check_ = false;
+  bool has_scanned_history_ = false;  ///< The first pass of the loss scan has ended.
   std::optional<BatchIndex> suspect_index_;
   BatchIndex planned_head_index_;
 };

@@ -1,0 +1,33 @@
+#include "archive/read/epoch_comparison.h"
+
+#include <algorithm>
+
+#include "archive/read/archive_reader.h"
+
+namespace rwal {
+
+const EpochHistoryEntry* find_epoch_of_batch(std::span<const EpochHistoryEntry> epochs, BatchIndex index) {
+  const auto next = std::ranges::upper_bound(epochs, index, {}, &EpochHistoryEntry::start_batch_index);
+  return next == epochs.begin() ? nullptr : &*std::prev(next);
+}
+
+Result<bool> has_other_epoch_start(ObjectStore& store, LogId log_id, const ChainPoint& end,
+                                   const EpochHistoryEntry& epoch) {
+  // A restore creates an entry without a record for an epoch whose start is not archived.
+  if (epoch.start.log_id == LogId{}) return false;
+  ArchiveReader reader(store, log_id);
+  reader.set_view({end});
+  const auto batches = reader.read_batches({epoch.start_batch_index});
+  if (is_damage(batches) || (!batches && batches.error().code == ErrorCode::kTrimmed)) return false;
+  RWAL_RETURN_IF_ERROR(batches);
+  for (Entries entries = batches->front().get_entries(); !entries.empty();) {
+    const Entry entry = consume_entry(entries);
+    if (!entry.is_control_record()) continue;
+    RWAL_ASSIGN_OR_RETURN(const ControlRecord record, decode_control_record(entry));
+    if (const auto* start = std::get_if<EpochStartRecord>(&record))
+      return start->unix_time != epoch.start.unix_time || start->primary != epoch.start.primary;
+  }
+  return true;
+}
+
+}  // namespace rwal

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "archive/store/object_store.h"
+#include "format/archive_jobs.h"
+
+namespace rwal {
+
+/// Copies inherited objects unchanged and oldest first, after it has verified each one. The progress is in
+/// `store`, so any node can continue. Fails only if `store` is unreadable; the result holds other errors.
+Result<HistoryCopyProgress> copy_inherited_history(ObjectStore& store, LogId log_id,
+                                                   const HistoryCopyJob& job, bool uses_threads);
+
+}  // namespace rwal

@@ -1,0 +1,76 @@
+"""A copy and a moved archive keep all history that their store has received."""
+
+import re
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from deployment import NODES, Deployment
+from test_archive_authority import append_and_archive
+from test_one_history import kill_nodes, start_nodes
+
+RECORDS = [f"payout {lsn}" for lsn in range(1, 5)]
+
+
+def list_problems(status, kind):
+    return [problem["description"] for problem in status["problems"] if problem["kind"] == kind]
+
+
+@pytest.fixture
+def copy(deployment, file_url):
+    """Starts the source cluster, and returns a configuration with the same etcd and an empty store."""
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    with ExitStack() as exit_stack:
+        copy = Deployment(deployment.directory / "copy", exit_stack, deployment.base_port + 20)
+        copy.config_path.parent.mkdir(parents=True)
+        (copy.directory / "archive").mkdir()
+        config = deployment.config_path.read_text().replace(file_url, f"file://{copy.directory}/archive")
+        for offset in range(2 * len(NODES)):
+            config = config.replace(f':{deployment.base_port + offset}"', f':{copy.base_port + offset}"')
+        copy.config_path.write_text('log_name = "copy"\n' + config)
+        yield copy
+        print(copy.read_node_logs())
+
+
+def test_copy_resumes_after_a_restart_and_then_needs_no_source(deployment, file_url, copy):
+    append_and_archive(deployment, RECORDS)
+    token = deployment.run_command("archive", "digest")
+    kill_nodes(deployment)
+    copy.run_command("restore", "--node=n1", f"--source={file_url}")
+    source = deployment.directory / "archive"
+    unmounted_source = source.rename(deployment.directory / "unmounted")
+    start_nodes(copy)
+    copy.append_records(["own"])
+    status = copy.wait_for_status(lambda status: list_problems(status, "history_copy_failing"))
+    assert "through lsn=4 depends on the source" in list_problems(status, "history_copying")[0]
+
+    kill_nodes(copy)
+    unmounted_source.rename(source)
+    start_nodes(copy)
+    copy.wait_for_status(lambda status: status["archived_lsn"] == 5 and not status["problems"])
+    shutil.rmtree(source)
+    assert copy.read_records("--from=1") == [*RECORDS, "own"]
+    copy.run_executable("verify", f"file://{copy.directory}/archive", f"--digest={token}")
+    assert "ends at lsn=5" in copy.run_command("restore", "--node=n1", "--dry-run")
+
+
+def test_moved_archive_serves_the_history_below_its_missing_objects(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    append_and_archive(deployment, RECORDS[:2])
+    moved = shutil.copytree(deployment.directory / "archive", deployment.directory / "moved")
+    append_and_archive(deployment, RECORDS[2:])
+    # After a restore, all earlier commits are recycled.
+    kill_nodes(deployment)
+    for node in NODES:
+        shutil.rmtree(deployment.get_data_directory(node))
+    deployment.config_path.write_text('log_name = "restored"\n' + deployment.config_path.read_text())
+    deployment.run_command("restore", "--node=n1")
+    shutil.copytree(deployment.directory / "archive/markers", moved / "markers", dirs_exist_ok=True)
+    start_nodes(deployment, f"--set=archive_url=file://{moved}")
+    append_and_archive(deployment, ["moved"])
+
+    assert deployment.run_command("read", "--from=1", "--to=2", "--timeout=10s").count("payout") == 2
+    status = deployment.wait_for_status(lambda status: list_problems(status, "archive_loss"))
+    assert re.findall(r"lsn=(\d+)", list_problems(status, "archive_loss")[0]) == ["3", "4"]
+    assert "loss" in deployment.run_command("read", "--from=3", "--to=3", "--timeout=2s", expected_status=1)

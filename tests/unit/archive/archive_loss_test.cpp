@@ -1,0 +1,91 @@
+#include "archive/upload/store_check.h"
+#include "unit/archive/archive_fixture.h"
+
+namespace rwal {
+namespace {
+
+class ArchiveLossTest : public ArchiveTest {
+ protected:
+  static constexpr size_t kBatchCount = 300;
+
+  ArchiveLossTest() {
+    options_.object_bytes = kKiB;
+    epochs_.push_back(start_epoch(0, Duration(1)));
+  }
+
+  /// Replaces the batches after `prefix_count`. The first new one has an epoch start with `unix_time`.
+  EpochHistoryEntry start_epoch(size_t prefix_count, Duration unix_time) {
+    const EpochStartRecord start{.log_id = kLogId, .primary = "n1", .unix_time = unix_time};
+    const LogPosition previous = get_position(log_, prefix_count);
+    BatchBuilder builder;
+    builder.add_control_record(start);
+    log_.resize(prefix_count);
+    log_.push_back(builder.build(previous, Epoch{1}, {}, get_batch_time(prefix_count + 1)));
+    log_ = fork_log(log_, prefix_count + 1, kBatchCount, static_cast<uint32_t>(unix_time.count()));
+    return {Epoch{1}, previous.batch_index + 1, previous.lsn + 1, start};
+  }
+
+  std::map<Lsn, Lsn> run_scan_pass() {
+    const ChainPoint head = get_point(kBatchCount);
+    do {
+      scan_ =
+          check_store(store_, log_id_,
+                      {.view = {head}, .live_start = head.position, .loss_scan = scan_, .epochs = epochs_})
+              .value()
+              .loss_scan;
+    } while (scan_.scanned_lsn != Lsn{});
+    return scan_.lost_ranges;
+  }
+
+  ArchiveReader create_reader() {
+    ArchiveReader reader = create_node_reader(kBatchCount);
+    reader.set_epoch_history(epochs_);
+    return reader;
+  }
+
+  std::vector<EpochHistoryEntry> epochs_;
+  LossScan scan_;
+};
+
+TEST_F(ArchiveLossTest, ReadsEachRemainingObjectAndReportsExactlyTheOthers) {
+  upload_range(0, kBatchCount);
+  const std::vector<ObjectName> names = list_names();
+  const auto objects = store_.get_objects();
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    store_.get_objects() = objects;
+    std::map<Lsn, Lsn> expected_ranges;
+    bool is_lost = seed % 2 == 0;
+    for (const ObjectName& name : names) {
+      is_lost ^= random() % (2 + seed) == 0;
+      if (!is_lost) continue;
+      ASSERT_TRUE(delete_object_and_index_entry(store_, name));
+      if (name.first_lsn > name.last_lsn) continue;
+      const bool extends_range =
+          !expected_ranges.empty() && expected_ranges.rbegin()->second + 1 == name.first_lsn;
+      (extends_range ? expected_ranges.rbegin()->second : expected_ranges[name.first_lsn]) = name.last_lsn;
+    }
+    ArchiveReader reader = create_reader();
+    for (const ObjectName& name : names)
+      ASSERT_EQ(reader.read_batches({name.last_batch_index}).has_value(),
+                store_.get_objects().contains(name.format_data_key()));
+    ASSERT_EQ(run_scan_pass(), expected_ranges);
+  }
+}
+
+TEST_F(ArchiveLossTest, RejectsUnlinkedObjectsOfAnotherBranchWithTheSameEpochNumber) {
+  upload_range(0, 50);
+  start_epoch(50, Duration(2));
+  upload_range(50, 100);
+  epochs_.push_back(start_epoch(50, Duration(3)));
+  upload_range(150, kBatchCount);
+  ArchiveReader reader = create_reader();
+  for (uint64_t index = 1; index <= kBatchCount; ++index)
+    ASSERT_EQ(reader.read_batches({BatchIndex{index}}).has_value(), index <= 50 || index > 150) << index;
+  EXPECT_THAT(run_scan_pass(),
+              testing::ElementsAre(std::pair(get_position(log_, 50).lsn + 1, get_position(log_, 150).lsn)));
+}
+
+}  // namespace
+}  // namespace rwal
