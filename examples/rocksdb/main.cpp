@@ -20,6 +20,9 @@ CLI::Option* add_duration_option(CLI::App& command, const char* name, rwal::Time
 
 int main(int argc, char** argv) {
   WorkloadOptions options;
+  // With `envname`, a subcommand that is not selected would overwrite the --config of the selected one.
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
+  if (const char* path = std::getenv("RWAL_CONFIG")) options.config_path = path;
   CLI::App program("rwal-rocksdb: RocksDB with rwal as its write-ahead log", "rwal-rocksdb");
   program.require_subcommand(1);
   CLI::App& load = *program.add_subcommand("load", "Run threads that each write a transaction and wait");
@@ -28,8 +31,8 @@ int main(int argc, char** argv) {
   load.footer("Example: rwal-rocksdb load --config cluster.toml --directory a --instance a --duration 10s");
   list.footer("Example: rwal-rocksdb list --config cluster.toml --directory a --instance a");
   for (CLI::App* command : {&load, &list}) {
-    command->add_option("--config", options.config_path, "Cluster configuration file")
-        ->envname("RWAL_CONFIG");
+    command->add_option("--config", options.config_path,
+                        "Cluster configuration file; the default is $RWAL_CONFIG");
     command->add_option("--directory", options.directory, "RocksDB directory; created if absent")->required();
     command->add_option("--instance", options.instance, "Unique name of this instance; required on rwal");
     add_duration_option(*command, "--timeout", options.run.timeout, "Timeout of each commit or request")

@@ -39,8 +39,8 @@ CLI::Option* add_file_option(CLI::App& command, const char* name, Target& target
 }
 
 void add_connection_options(CLI::App& command, Arguments& arguments) {
-  add_file_option(command, "--config", arguments.config_path, "Cluster configuration file")
-      ->envname("RWAL_CONFIG");
+  add_file_option(command, "--config", arguments.config_path,
+                  "Cluster configuration file; the default is $RWAL_CONFIG");
   command.add_option("--servers", arguments.servers, "Node addresses; overrides those of --config")
       ->type_name("HOST:PORT")
       ->delimiter(',');
@@ -168,6 +168,9 @@ int run_program(int argument_count, char** argument_values) {
   program.get_formatter()->column_width(36);
   program.require_subcommand(0, 1);
   Arguments arguments;
+  // With `envname`, a subcommand that is not selected would overwrite the --config of the selected one.
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
+  if (const char* path = std::getenv("RWAL_CONFIG")) arguments.config_path = path;
   const CLI::App& audit = add_audit_command(program, arguments);
   const CLI::App& load = add_load_command(program, arguments);
   add_seed_command(program, arguments);

@@ -2,7 +2,10 @@
 
 import shutil
 
+import pytest
+
 from deployment import NODES, parse_json_lines, wait_until
+from engine_instances import WALLET
 from etcd_control import delete_record
 from test_one_history import append_and_archive, kill_nodes, list_other_site, start_nodes
 
@@ -46,3 +49,15 @@ def test_offline_read_fails_if_the_archive_ends_before_the_period_does(deploymen
                                        expected_status=1)
     assert [commit["records"] for commit in parse_json_lines(result.stdout)] == [["first"]]
     assert "commits after lsn=1 may" in result.stderr
+
+
+@pytest.mark.parametrize("command", [
+    "rwal status", "rwal init", "rwal-wallet audit --database=a.db",
+    "rwal-wallet load --database=a.db --rate=1 --duration=1s", "rwal-rocksdb list --directory=a --instance=a",
+    "rwal-rocksdb load --directory=a --instance=a --duration=1s"])
+def test_config_option_wins_over_the_environment(deployment, monkeypatch, command):
+    monkeypatch.setenv("RWAL_CONFIG", "production.toml")
+    program, *arguments = command.split()
+    for options, expected_path in ([], "production.toml"), (["--config=drill.toml"], "drill.toml"):
+        result = deployment.run_program(WALLET.with_name(program), *arguments, *options, expected_status=2)
+        assert f"cannot read configuration file {expected_path}" in result.stderr
