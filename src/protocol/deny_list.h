@@ -20,7 +20,7 @@ struct DenyList {
 /// Returns the hexadecimal `digits` in the form of `Identity::serial_number`.
 std::string normalize_serial_number(std::string digits);
 
-/// Each line of `text` is `serial=HEXADECIMAL`, `name=NAME` or empty. `#` starts a comment.
+/// Each line of `text` is `serial=HEXADECIMAL`, `name=NAME`, `name="NAME"` or empty. `#` starts a comment.
 Result<DenyList> parse_deny_list(std::string_view text);
 
 }  // namespace rwal

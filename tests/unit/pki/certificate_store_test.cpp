@@ -54,8 +54,34 @@ TEST(DenyListTest, AcceptsFilesAsEditorsAndOpenSslWriteThem) {
   EXPECT_EQ(list, (DenyList{{"Old engine"}, {"AB1", "F"}}));
 }
 
+TEST(DenyListTest, AcceptsQuotedNamesConcatenatedFilesAndCarriageReturns) {
+  EXPECT_EQ(
+      parse_deny_list("# lost\rname='a, b #1'\r\xEF\xBB\xBFname=c.example\n#name=d\n# was name=e").value(),
+      (DenyList{{"a, b #1", "c.example"}, {}}));
+}
+
 TEST(DenyListTest, NamesInvalidLine) {
-  for (const std::string line : {"engine", "name=", "serial=engine", "role=12"}) {
+  for (const std::string line : {"engine",
+                                 "name=",
+                                 "serial=engine",
+                                 "role=12",
+                                 "name=old-engine, other",
+                                 "name=old-engine other",
+                                 "name=a;b",
+                                 "name=aname=b",
+                                 "name=aserial=0F",
+                                 "serial=0Fname=a",
+                                 "serial=0F 1A",
+                                 R"(name="a", "b")",
+                                 R"(name="a"name="b")",
+                                 R"(name="a)",
+                                 "name=a # lostserial=0F",
+                                 "# lostname=a",
+                                 "name=engine-*",
+                                 "name=a#1",
+                                 "name=CN=a",
+                                 "name=\u201Ca\u201D",
+                                 "name=a\u00A0"}) {
     const Result<DenyList> list = parse_deny_list("\n" + line);
     ASSERT_FALSE(list) << line;
     EXPECT_THAT(list.error().message, HasSubstr("line 2"));
