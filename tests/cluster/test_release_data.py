@@ -55,6 +55,17 @@ def assert_intact_directories(deployment, format_version):
         deployment.run_executable("verify", directory)
 
 
+def test_status_advises_no_override_while_the_live_log_is_archived_again(deployment, expected):
+    def is_archived(status):
+        kinds = [problem["kind"] for problem in status["problems"]]
+        assert "archive_stalled" in kinds or "override" not in json.dumps(status["problems"])
+        return status["writable"] and status["archived_lsn"] == len(expected["digests"]) and not kinds
+
+    for node in NODES:
+        deployment.start_node(node)
+    deployment.wait_for_status(is_archived)
+
+
 def test_reads_writes_and_recycles_a_log_of_release_0_1(deployment, expected):
     assert expected["first_lsn"] > 1, "the first commits must exist only in the archive"
     assert [kind for kind, _ in expected["state"]["outcomes"]] == ["confirmed", "refused"] * 2

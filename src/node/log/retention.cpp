@@ -99,10 +99,13 @@ Result<void> Retention::check_expiry(const LogState& state, const ChainPoint& en
   return {};
 }
 
-Problem Retention::describe_holder(const LogState& state) const {
+Problem Retention::describe_holder(const LogState& state, bool is_archive_stalled) const {
   if (is_archive_required(state)) {
-    return {fmt::format("the archive holds the log at archived_lsn={}", state.archived.lsn),
-            "restore access to archive_url, or accept a gap in the archive with `rwal archive override`"};
+    return {
+        fmt::format("the archive holds the log at archived_lsn={} of {}", state.archived.lsn, state.end.lsn),
+        is_archive_stalled
+            ? "restore access to archive_url, or accept a gap in the archive with `rwal archive override`"
+            : "wait: archiving is in progress, and releases the log as archived_lsn advances"};
   }
   if (const auto consumer = state.find_slowest_consumer()) return describe_consumer(state, *consumer);
   return {

@@ -62,7 +62,7 @@ class Retention {
   [[nodiscard]] Result<void> check_new_consumer(const LogState& state, Lsn lsn) const;
   [[nodiscard]] Result<void> check_expiry(const LogState& state, const ChainPoint& end) const;
   /// Names what keeps the oldest commits in the log, and how to release them.
-  [[nodiscard]] Problem describe_holder(const LogState& state) const;
+  [[nodiscard]] Problem describe_holder(const LogState& state, bool is_archive_stalled = false) const;
 
   /// Returns the last released end among this node's oldest `segment_count` segments.
   [[nodiscard]] std::optional<LogPosition> find_trim_position(uint64_t segment_count = UINT64_MAX) const;

@@ -113,7 +113,8 @@ void StatusReporter::add_primary_status(NodeStatus& status) const {
   status.can_fail_over = !failover_problem;
   if (failover_problem && has_standby) status.problems.push_back(*failover_problem);
   append_link_problems(view, status.problems);
-  const Problem holder = retention_.describe_holder(services.sequencer.get_tail_state());
+  const Problem holder =
+      retention_.describe_holder(services.sequencer.get_tail_state(), progress_.is_archive_stalled());
   if (!space) {
     status.seconds_until_full = 0;
     status.problems.push_back({fmt::format("commits are refused with log_full: {}", space.error().message),
@@ -129,7 +130,7 @@ void StatusReporter::add_primary_status(NodeStatus& status) const {
   }
   if (status.is_archive_overridden && options_.has_archive) {
     status.problems.push_back({"the archive override lets commits be discarded before they are archived",
-                               "turn it off with `rwal archive` when the archive works again",
+                               "turn it off with `rwal archive override --end` when the archive works again",
                                "archive_overridden"});
   }
 }

@@ -58,6 +58,13 @@ TEST_F(RetentionTest, RefusesNewConsumerBelowAGapAnExpiryOrALoss) {
   expect_limit(intact);
 }
 
+TEST_F(RetentionTest, AdvisesTheOverrideOnlyIfTheArchiveIsStalled) {
+  node_.retention.set_archive_health({.has_peer_with_store = true});
+  for (const bool is_stalled : {false, true})
+    EXPECT_EQ(node_.retention.describe_holder({}, is_stalled).action.find("override") != std::string::npos,
+              is_stalled);
+}
+
 TEST_F(RetentionTest, RequiresTheArchiveThatOnlyAPeerHasConfigured) {
   const LogState state{.consumers = {{"audit", Lsn{1}}}};
   node_.retention.set_archive_health({.has_peer_with_store = true});
