@@ -89,6 +89,8 @@ struct EpochRecord {
   std::vector<RelatedBranch> related_branches;
   /// The `format_version` that the first batch sets. It has no effect on a log that has a batch.
   uint32_t initial_format_version = kMinFormatVersion;
+  /// From `rwal node remove`. Only `rwal node add` reads it, when no primary answers.
+  std::vector<std::string> removed_nodes;
   std::string stored_json;  ///< As read from etcd, with the fields of later releases. Not compared.
 
   [[nodiscard]] const Supersession* find_supersession(LogId old_log_id) const {
@@ -102,7 +104,7 @@ struct EpochRecord {
     const auto tie_fields = [](const EpochRecord& record) {
       return std::tie(record.log_id, record.reserved_epoch, record.active, record.member_addresses,
                       record.assigned_addresses, record.boundaries, record.supersessions,
-                      record.related_branches, record.initial_format_version);
+                      record.related_branches, record.initial_format_version, record.removed_nodes);
     };
     return tie_fields(left) == tie_fields(right);
   }

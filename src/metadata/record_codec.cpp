@@ -62,6 +62,7 @@ json encode_record(const EpochRecord& record) {
           {"active", record.active ? encode_active_epoch(*record.active) : json()},
           {"member_addresses", record.member_addresses},
           {"assigned_addresses", record.assigned_addresses},
+          {"removed_nodes", record.removed_nodes},
           {"boundaries", boundaries},
           {"supersessions", supersessions},
           {"related_branches", related_branches},
@@ -85,6 +86,7 @@ EpochRecord decode_record(const json& value) {
                                     {decode_identifier(entry.at("successor_log_id"))},
                                     entry.at("successor_log_name")});
   }
+  record.removed_nodes = value.value("removed_nodes", record.removed_nodes);
   for (const json& entry : value.value("related_branches", json::array())) {
     record.related_branches.push_back(
         {{decode_identifier(entry.at("log_id"))}, {entry.at("shared_lsn").get<uint64_t>()}});

@@ -61,3 +61,20 @@ def test_config_option_wins_over_the_environment(deployment, monkeypatch, comman
     for options, expected_path in ([], "production.toml"), (["--config=drill.toml"], "drill.toml"):
         result = deployment.run_program(WALLET.with_name(program), *arguments, *options, expected_status=2)
         assert f"cannot read configuration file {expected_path}" in result.stderr
+
+
+def test_node_add_of_a_removed_node_fails_without_a_primary(deployment):
+    deployment.start_cluster()
+    roles = deployment.wait_until_synchronized()
+    node, members = roles["spare"], (roles["primary"], roles["standby"])
+    address = f"127.0.0.1:{deployment.base_port + 2 * NODES.index(node)}"
+    add_node = ("node", "add", f"--node={node}", f"--address={address}")
+    deployment.run_command("node", "remove", f"--node={node}", "--timeout=60s")
+    for member in members:
+        deployment.kill_node(member)
+        assert "was removed" in deployment.run_command(*add_node, "--timeout=300ms", expected_status=1)
+    for member in members:
+        deployment.start_node(member)
+    assert "added" in deployment.run_command(*add_node, "--timeout=60s")
+    kill_nodes(deployment, members)
+    assert "etcd now records" in deployment.run_command(*add_node, "--timeout=300ms")

@@ -1,11 +1,32 @@
 #include <algorithm>
 
 #include "cli/admin_calls.h"
+#include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "metadata/etcd_store.h"
 
 namespace rwal {
 namespace {
+
+/// `log_id` is that of the nodes that answered, or 0. With --servers, the configuration can name another log.
+Result<void> update_etcd_record(
+    const ConnectionOptions& connection, LogId log_id,
+    const std::function<Result<void>(const ClusterConfig&, EpochRecord&)>& change_record) {
+  if (connection.get_config_path().empty())
+    return make_error(ErrorCode::kInvalidArgument, "--config is required");
+  RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, load_config(connection.get_config_path()));
+  RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
+  RWAL_ASSIGN_OR_RETURN(MetadataReply reply, etcd.read_record());
+  while (!reply.is_swapped) {
+    if (log_id != LogId{} && reply.record.log_id != log_id) {
+      return make_error(ErrorCode::kLogMismatch, "etcd has log_id={:016x}, but the nodes have log_id={:016x}",
+                        reply.record.log_id, log_id);
+    }
+    RWAL_RETURN_IF_ERROR(change_record(config, reply.record));
+    RWAL_ASSIGN_OR_RETURN(reply, etcd.swap_record(reply.revision, reply.record));
+  }
+  return {};
+}
 
 class AddNodeCommand : public Command {
  public:
@@ -25,7 +46,7 @@ class AddNodeCommand : public Command {
     if (!primary && primary.error().code != ErrorCode::kUnavailable &&
         primary.error().code != ErrorCode::kOutcomeUnknown)
       return make_error(primary.error());
-    const Result<void> assigned = assign_address_in_etcd(/*must_be_known=*/!primary);
+    const Result<void> assigned = assign_address_in_etcd(primary);
     if (!primary && !assigned) {
       return report_failure(format_error(primary.error().code, "{}; etcd's record is unchanged: {}",
                                          primary.error().message, assigned.error().message));
@@ -59,22 +80,32 @@ class AddNodeCommand : public Command {
     return status;
   }
 
-  [[nodiscard]] Result<void> assign_address_in_etcd(bool must_be_known) const {
-    if (connection_.get_config_path().empty())
-      return make_error(ErrorCode::kInvalidArgument, "--config is required");
-    RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, load_config(connection_.get_config_path()));
-    RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
-    RWAL_ASSIGN_OR_RETURN(MetadataReply reply, etcd.read_record());
-    while (!reply.is_swapped) {
-      AddressMap addresses = reply.record.assigned_addresses;
-      addresses.insert(reply.record.member_addresses.begin(), reply.record.member_addresses.end());
-      RWAL_RETURN_IF_ERROR(check_address_unused(addresses));
-      if (must_be_known && !addresses.contains(record_.node))
-        RWAL_RETURN_IF_ERROR(find_node(config, record_.node));
-      reply.record.assigned_addresses[record_.node] = record_.address;
-      RWAL_ASSIGN_OR_RETURN(reply, etcd.swap_record(reply.revision, reply.record));
+  [[nodiscard]] tl::unexpected<Error> make_removed_node_error() const {
+    return make_error(ErrorCode::kUnavailable, "node={} was removed, and only a primary can add it again",
+                      record_.node);
+  }
+
+  [[nodiscard]] Result<void> assign_address_in_etcd(const Result<NodeStatus>& primary) const {
+    NodeStatus status = primary.value_or(NodeStatus{});
+    if (!primary) {
+      RWAL_ASSIGN_OR_RETURN(const ClientOptions options, connection_.get_client_options());
+      RWAL_ASSIGN_OR_RETURN(const ClusterStatus cluster,
+                            query_cluster_status(options, connection_.get_timeout()));
+      status = cluster.log;
+      if (std::ranges::count(status.removed_nodes, record_.node) > 0) return make_removed_node_error();
     }
-    return {};
+    return update_etcd_record(
+        connection_, status.log_id, [&](const ClusterConfig& config, EpochRecord& record) -> Result<void> {
+          AddressMap addresses = record.assigned_addresses;
+          addresses.insert(record.member_addresses.begin(), record.member_addresses.end());
+          RWAL_RETURN_IF_ERROR(check_address_unused(addresses));
+          if (std::erase(record.removed_nodes, record_.node) > 0 && !primary)
+            return make_removed_node_error();
+          if (!primary && !addresses.contains(record_.node))
+            RWAL_RETURN_IF_ERROR(find_node(config, record_.node));
+          record.assigned_addresses[record_.node] = record_.address;
+          return {};
+        });
   }
 
   [[nodiscard]] bool is_moving_member(const NodeStatus& status) const {
@@ -97,13 +128,32 @@ class RemoveNodeCommand : public Command {
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
     RWAL_ASSIGN_OR_RETURN(record_.address, find_node_address(admin, record_.node));
+    RWAL_ASSIGN_OR_RETURN(const auto status, extract_response<NodeStatus>(
+                                                 admin.call_primary(GetStatus{}, connection_.get_timeout())));
+    // etcd comes first: a later change would fail the compare-and-swap of the epoch change that replaces a
+    // member.
+    std::vector<std::string> removed_nodes = status.removed_nodes;
+    removed_nodes.push_back(record_.node);
+    set_removed_nodes_in_etcd(status.log_id, removed_nodes);
     const auto response = admin.call_primary(record_, connection_.get_timeout());
+    if (!response && response.error().code != ErrorCode::kOutcomeUnknown)
+      set_removed_nodes_in_etcd(status.log_id, status.removed_nodes);
     if (!response) return report_failure(response.error());
     fmt::print("removed node {}\n", record_.node);
     return ExitStatus::kSuccess;
   }
 
  private:
+  void set_removed_nodes_in_etcd(LogId log_id, const std::vector<std::string>& nodes) const {
+    const auto result =
+        update_etcd_record(connection_, log_id, [&](const ClusterConfig&, EpochRecord& record) {
+          record.removed_nodes = nodes;
+          return Result<void>();
+        });
+    if (!result)
+      fmt::print(stderr, "warning: cannot update removed_nodes in etcd: {}\n", result.error().message);
+  }
+
   ConnectionOptions connection_;
   NodeRecord record_{.is_removed = true};
 };
