@@ -108,3 +108,9 @@ def test_deny_list_disconnects_a_node_until_its_certificate_is_renewed(deploymen
     assert get_node_status(deployment.get_status(), spare)["durable_lsn"] == 5
     issue_certificate(deployment, "node", spare)
     deployment.wait_for_status(lambda status: get_node_status(status, spare)["durable_lsn"] == 6)
+
+
+def test_status_names_a_deny_list_line_with_two_entries(deployment, deny_list_path):
+    for line_number, text in enumerate(("name=old-engine, other\n", "\nname=oldserial=0F\n"), start=1):
+        deny_list_path.write_text(text)
+        deployment.wait_for_status(lambda status: has_problem(status, f"line {line_number} is not"))
