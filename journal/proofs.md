@@ -45,6 +45,11 @@ longer runs without any token. It is marked with `-store` instead, and excuses a
 A token that ends in expired history cannot be checked. Failing for it would force an auditor to sort tokens after each expiry,
 so it is reported as `not checked` if another token of the same log covers the expiry.
 
+## Restore
+
+A restore must not read the whole history. With a token it proves only its end: the digest that the new log inherits, and that
+`--to-time` selects the same commit. An earlier commit that was altered then fails the new log's first verification.
+
 ## Fields that were examined
 
 | Object | Field | Effect of a forgery | Check |

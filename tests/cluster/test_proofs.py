@@ -90,13 +90,23 @@ def test_time_run_that_only_a_header_states_is_detected(deployment, file_url, pa
         assert result.returncode == 1 and "run" in result.stderr
 
 
+def test_read_by_time_needs_no_earlier_history(deployment, file_url, payout):
+    directory = deployment.directory / "archive"
+    read = ("read", f"--archive={file_url}", f"--digest={payout.tokens[0]}", "--show-time")
+    *_, deposit = parse_json_lines(deployment.run_executable(*read).stdout)
+    forgery.delete_object(directory, forgery.list_data_objects(directory)[0])
+    result = deployment.run_executable(*read, f"--from-time={deposit['time']}")
+    assert parse_json_lines(result.stdout) == [deposit]
+    assert "loss" in deployment.run_executable(*read, expected_status=1).stderr
+
+
 def test_read_uses_the_branch_of_the_token(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
     deployment.append_records(["bet"])
     start_time = datetime.now(UTC).isoformat()
     append_and_archive(deployment, "payout 4420")
     token, read = create_token(deployment), ("read", f"--archive={file_url}")
-    replace_log(deployment, "--to-lsn=1")
+    replace_log(deployment, "--to-lsn=1", f"--digest={token}")
     append_and_archive(deployment, "payout 1")
     for arguments in ((*read, f"--from-time={start_time}"), (*read, "--from=2", "--to=2")):
         result = deployment.run_executable(*arguments, f"--digest={token}")

@@ -1,6 +1,7 @@
 #include "cli/archive_selection.h"
 
 #include "archive/audit/archive_branches.h"
+#include "archive/audit/restore_proof.h"
 #include "archive/audit/token_matcher.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
@@ -44,6 +45,18 @@ Result<ArchiveReader> DigestOption::open_reader(ObjectStore& store, std::string 
   reader.set_scan_concurrency(std::min(2 * get_core_count(), kMaxScanConcurrency));
   if (token) RWAL_RETURN_IF_ERROR(select_archive_branch(reader, *token));
   return reader;
+}
+
+Result<void> DigestOption::prove_restore_point(ArchiveReader& reader, const RestoreTarget& target,
+                                               const RestorePoint& point) const {
+  RWAL_ASSIGN_OR_RETURN(const auto tokens, parse_tokens());
+  if (tokens.empty()) return {};
+  RestoredPrefix prefix{point.state.get_archive_view(), point.get_last_lsn()};
+  if (target.time) prefix.max_unix_time = target.time->time_since_epoch();
+  RWAL_RETURN_IF_ERROR(prove_restored_prefix(reader, tokens, prefix));
+  if (const Lsn lsn = select_last_token(tokens).lsn; lsn < prefix.last_lsn)
+    fmt::print("not covered by the token: lsn={} to lsn={}\n", lsn + 1, prefix.last_lsn);
+  return {};
 }
 
 Result<AuditReport> print_audit(ArchiveReader& reader, AuditOptions options) {

@@ -2,6 +2,7 @@
 
 #include "archive/audit/archive_audit.h"
 #include "cli/options.h"
+#include "recovery/restore_point.h"
 
 namespace rwal {
 
@@ -15,6 +16,9 @@ class DigestOption {
   /// Returns a reader of the log `log_id_text`, or of the last token's log, or of the only log that no other
   /// continues.
   [[nodiscard]] Result<ArchiveReader> open_reader(ObjectStore& store, std::string log_id_text) const;
+  /// Proves the end of `point` if a token is given, and prints how far the tokens cover it.
+  [[nodiscard]] Result<void> prove_restore_point(ArchiveReader& reader, const RestoreTarget& target,
+                                                 const RestorePoint& point) const;
 
  private:
   std::vector<std::string> texts_;

@@ -114,6 +114,7 @@ class RestoreCommand : public Command {
   Result<RestorePoint> load_point(ArchiveReader& reader) const {
     if (is_dry_run_ || first_lsn_) RWAL_RETURN_IF_ERROR(verify_history(reader));
     RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_restore_point(reader, target_));
+    RWAL_RETURN_IF_ERROR(digest_.prove_restore_point(reader, target_, point));
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
     const Lsn end_lsn = view.head.position.lsn;
     fmt::print("the history of log_id={:016x} ends at lsn={}; later commits are not in the archive\n",

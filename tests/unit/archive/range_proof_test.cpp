@@ -1,5 +1,6 @@
 #include "archive/audit/range_proof.h"
 
+#include "archive/audit/restore_proof.h"
 #include "node/log/time_table.h"
 #include "unit/archive/audit_fixture.h"
 
@@ -199,6 +200,24 @@ TEST_F(RangeProofTest, FailsOnlyIfAGapMayOverlapTheRange) {
   EXPECT_EQ(get_error_code(read_period({token}, get_time(120), get_time(121))), ErrorCode::kTrimmed);
   EXPECT_EQ(get_error_code(read_lsns({token}, {get_position(log_, 120).lsn})), ErrorCode::kTrimmed);
   EXPECT_EQ(get_error_code(read_lsns({token}, {})), ErrorCode::kTrimmed);
+}
+
+TEST_F(RangeProofTest, ProvesOnlyTheTrueEndOfARestore) {
+  upload_range(0, 200);
+  const DigestToken token = create_token();
+  upload_range(200, 300);
+  ArchiveReader reader(store_, log_id_);
+  const auto prove_end = [&](size_t batch_index, std::optional<Duration> unix_time) {
+    return prove_restored_prefix(reader, {token},
+                                 {{get_point(batch_index)}, get_position(log_, batch_index).lsn, unix_time});
+  };
+  for (const size_t index : {101, 200, 251}) {
+    EXPECT_TRUE(prove_end(index, std::nullopt));
+    EXPECT_TRUE(prove_end(index, get_time(index)));
+    EXPECT_EQ(get_error_code(prove_end(index, get_time(150))), ErrorCode::kCorruption);
+  }
+  log_ = fork_log(log_, 50, 300, 2);
+  EXPECT_EQ(get_error_code(prove_end(101, std::nullopt)), ErrorCode::kCorruption);
 }
 
 TEST_F(RangeProofTest, ProvesTheHistoryOfFormat1) {
