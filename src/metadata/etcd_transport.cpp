@@ -8,7 +8,7 @@
 #include <list>
 
 #include "config/units.h"
-#include "net/resolver.h"
+#include "net/resolve_entry.h"
 #include "pki/certificate_store.h"
 
 namespace rwal {
@@ -39,13 +39,8 @@ ErrorCode classify_response(long status, std::string_view response) {
 /// lookup. The result is empty for a numeric host, and until the first lookup has succeeded.
 std::string format_known_addresses(const std::string& endpoint) {
   const auto [host, port] = split_address(endpoint.substr(endpoint.find("//") + 2));
-  const Result<HostAddresses> addresses = Resolver::get_default()->get_addresses(host);
-  if (!addresses || addresses->empty() || addresses->front() == host) return {};
-  std::string entry = fmt::format("{}:{}:", host, port);
-  for (const std::string& address : *addresses)
-    entry += address.find(':') == std::string::npos ? address + "," : fmt::format("[{}],", address);
-  entry.pop_back();
-  return entry;
+  return format_resolve_entry(host, port,
+                              Resolver::get_default()->get_addresses(host).value_or(HostAddresses()));
 }
 
 /// One HTTP request in progress. Destroying it aborts the request.

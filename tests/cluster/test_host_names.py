@@ -1,11 +1,14 @@
-"""Failovers while name lookups fail. A delayed lookup gets no reply during the test."""
+"""Failovers and archiving while name lookups fail. A delayed lookup gets no reply during the test."""
 
 import json
 
 import pytest
 
-from deployment import format_commit_line
+from deployment import NODES, format_commit_line
+from isolated_deployment import ADDRESSES
 from named_deployment import HOST_NAMES, NAMESERVERS, NamedDeployment
+from s3_store import S3Store
+from seaweedfs import ARCHIVE_URL, CLIENT_ENVIRONMENT
 
 
 @pytest.fixture
@@ -44,3 +47,19 @@ def test_node_rejoins_and_new_client_commits_after_the_loss_of_the_primary(deplo
         # The default timeout of `rwal status` is shorter than that of a nameserver.
         deployment.wait_until_replaced(nodes["primary"])
     assert deployment.read_records() == ["before", "after"]
+
+
+def test_archiving_to_s3_continues_with_a_silent_first_nameserver(deployment, monkeypatch):
+    deployment.start_cluster()
+    for name, value in CLIENT_ENVIRONMENT.items():
+        monkeypatch.setenv(name, value)
+    endpoint = S3Store(deployment, ADDRESSES["client"]).endpoint
+    monkeypatch.setenv("AWS_ENDPOINT_URL", endpoint.replace(ADDRESSES["client"], HOST_NAMES["client"]))
+    deployment.config_path.write_text(f'archive_url = "{ARCHIVE_URL}"\n' + deployment.config_path.read_text())
+    deployment.run_command("archive", "init")
+    with deployment.delay_lookups(NAMESERVERS[0]):
+        for node in NODES:
+            deployment.kill_node(node)
+            deployment.start_node(node)
+        deployment.append_records(["without the first nameserver"])
+        deployment.wait_for_status(lambda status: status["archived_lsn"] == 1)

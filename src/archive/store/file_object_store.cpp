@@ -8,6 +8,8 @@
 #include <cerrno>
 #include <cstdio>
 
+#include "archive/store/part_reader.h"
+
 namespace rwal {
 namespace {
 
@@ -49,11 +51,32 @@ Result<std::vector<std::string>> list_directory(const path& directory) {
   return names;
 }
 
+/// Returns once `parts` are durable, or returns false and sets `errno`. Writeback proceeds in steps, so that
+/// a slow mount shows its progress and the device's queue stays short.
+bool write_parts(std::FILE* file, ObjectParts parts, const ProgressHandler& report_progress) {
+  constexpr uint64_t kWritebackBytes = kMiB;
+  PartReader reader(parts);
+  uint64_t written_back_bytes = 0;
+  for (std::string_view bytes; !(bytes = reader.read_bytes(kTransferStepBytes)).empty();) {
+    if (std::fwrite(bytes.data(), 1, bytes.size(), file) != bytes.size()) return false;
+    if (reader.get_offset() - written_back_bytes < kWritebackBytes) continue;
+    if (sync_file_range(fileno(file), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) return false;
+    written_back_bytes = reader.get_offset();
+    report_progress(written_back_bytes);
+  }
+  return std::fflush(file) == 0 && fsync(fileno(file)) == 0;
+}
+
 class FileObjectStore : public ObjectStore {
  public:
   explicit FileObjectStore(path root) : root_(std::move(root)) {}
 
   Result<void> put_object(const std::string& key, std::string_view bytes) override {
+    return put_object_parts(key, {&bytes, 1}, ignore_progress);
+  }
+
+  Result<void> put_object_parts(const std::string& key, ObjectParts parts,
+                                const ProgressHandler& report_progress) override {
     path directory = root_;
     for (const path& name : path(key).parent_path()) {
       if (mkdir((directory / name).c_str(), S_IRWXU) != 0 && errno != EEXIST) {
@@ -66,10 +89,22 @@ class FileObjectStore : public ObjectStore {
     std::string temporary_path = directory / ".upload-XXXXXX";
     const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
     if (descriptor < 0) return make_file_error("create a file in", directory);
-    const auto result = publish_file(File(fdopen(descriptor, "w")), temporary_path, key, bytes);
+    const auto result =
+        publish_file(File(fdopen(descriptor, "w")), temporary_path, key, parts, report_progress);
     unlink(temporary_path.c_str());
     RWAL_RETURN_IF_ERROR(result);
     return sync_directory(directory);
+  }
+
+  Result<void> stream_object(const std::string& key, const ByteSink& sink) override {
+    const path file_path = root_ / key;
+    const File file(std::fopen(file_path.c_str(), "re"));
+    if (!file) return make_file_error("open", file_path);
+    std::string buffer(kTransferStepBytes, '\0');
+    while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get()))
+      RWAL_RETURN_IF_ERROR(sink({buffer.data(), size}));
+    if (std::ferror(file.get()) != 0) return make_file_error("read", file_path);
+    return {};
   }
 
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
@@ -115,17 +150,15 @@ class FileObjectStore : public ObjectStore {
 
  private:
   Result<void> publish_file(const File& file, const path& temporary_path, const std::string& key,
-                            std::string_view bytes) {
-    if (!file || std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() ||
-        std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0) {
+                            ObjectParts parts, const ProgressHandler& report_progress) {
+    if (!file || !write_parts(file.get(), parts, report_progress))
       return make_file_error("write", temporary_path);
-    }
     // Objects are rarely read, so they should not displace other pages.
     posix_fadvise(fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED);
     // link never replaces its target and, unlike RENAME_NOREPLACE, works on NFS.
     const path file_path = root_ / key;
     if (link(temporary_path.c_str(), file_path.c_str()) == 0) return {};
-    if (errno == EEXIST) return compare_existing_object(key, bytes);
+    if (errno == EEXIST) return compare_existing_object(key, parts, report_progress);
     return make_file_error("link", file_path);
   }
 

@@ -6,11 +6,15 @@
 #include <regex>
 
 #include "archive/store/file_object_store.h"
+#include "archive/store/part_reader.h"
 #include "archive/store/s3_object_store.h"
 #include "base/names.h"
 
 namespace rwal {
 namespace {
+
+/// Identifies the error, because its code must be one that clients of every release know.
+constexpr std::string_view kColdStorageMessage = "an archive object is in cold storage";
 
 std::string get_environment_variable(const char* name) {
   const char* value = secure_getenv(name);
@@ -31,8 +35,7 @@ Result<S3Options> parse_s3_url(const std::string& url) {
                     .key_prefix = (match.str(2) + "/").substr(1),
                     .credentials = {get_environment_variable("AWS_ACCESS_KEY_ID"),
                                     get_environment_variable("AWS_SECRET_ACCESS_KEY"),
-                                    get_environment_variable("AWS_SESSION_TOKEN")},
-                    .profile = get_environment_variable("AWS_PROFILE")};
+                                    get_environment_variable("AWS_SESSION_TOKEN")}};
   const std::map<std::string_view, std::string*> fields{{"endpoint=", &options.endpoint},
                                                         {"region=", &options.region},
                                                         {"ca_file=", &options.ca_file},
@@ -50,8 +53,11 @@ Result<S3Options> parse_s3_url(const std::string& url) {
     }
     *field->second = parameter.substr(field->first.size());
   }
-  if (options.credentials_file.empty() && options.credentials.access_key_id.empty())
+  // As in Amazon's tools, an explicit profile overrides the keys in the environment.
+  if (options.credentials_file.empty() &&
+      (!options.profile.empty() || options.credentials.access_key_id.empty()))
     options.credentials_file = get_environment_variable("AWS_SHARED_CREDENTIALS_FILE");
+  if (options.profile.empty()) options.profile = get_environment_variable("AWS_PROFILE");
   if (options.profile.empty()) options.profile = "default";
   if (options.region.empty()) options.region = "us-east-1";
   if (options.endpoint.empty()) options.endpoint = fmt::format("https://s3.{}.amazonaws.com", options.region);
@@ -93,14 +99,48 @@ Result<std::unique_ptr<ObjectStore>> create_store(const std::string& url, bool a
 
 }  // namespace
 
-Result<void> ObjectStore::compare_existing_object(const std::string& key, std::string_view bytes) {
-  constexpr uint64_t kReadBytes = 2 * kMiB;
-  for (uint64_t offset = 0; offset <= bytes.size(); offset += kReadBytes) {
-    RWAL_ASSIGN_OR_RETURN(const std::string stored, read_object(key, offset, kReadBytes));
-    if (stored != bytes.substr(offset, kReadBytes)) {
-      return make_error(ErrorCode::kAlreadyExists, "archive object key={} exists with different bytes", key);
+uint64_t count_bytes(ObjectParts parts) {
+  uint64_t byte_count = 0;
+  for (const std::string_view part : parts) byte_count += part.size();
+  return byte_count;
+}
+
+tl::unexpected<Error> make_cold_storage_error(const std::string& key) {
+  return make_error(ErrorCode::kUnavailable, "{}: restore key={}", kColdStorageMessage, key);
+}
+
+bool is_in_cold_storage(const Error& error) {
+  return error.code == ErrorCode::kUnavailable && error.message.starts_with(kColdStorageMessage);
+}
+
+Result<void> ObjectStore::put_object_parts(const std::string& key, ObjectParts parts,
+                                           const ProgressHandler& /*report_progress*/) {
+  std::string bytes;
+  for (const std::string_view part : parts) bytes += part;
+  return put_object(key, bytes);
+}
+
+Result<void> ObjectStore::stream_object(const std::string& key, const ByteSink& sink) {
+  RWAL_ASSIGN_OR_RETURN(const std::string bytes, read_object(key, 0, UINT64_MAX));
+  return sink(bytes);
+}
+
+Result<void> ObjectStore::compare_existing_object(const std::string& key, ObjectParts parts,
+                                                  const ProgressHandler& report_progress) {
+  const auto mismatch =
+      make_error(ErrorCode::kAlreadyExists, "archive object key={} exists with different bytes", key);
+  const uint64_t size = count_bytes(parts);
+  PartReader expected(parts);
+  RWAL_RETURN_IF_ERROR(stream_object(key, [&](std::string_view stored) -> Result<void> {
+    while (!stored.empty()) {
+      const std::string_view bytes = expected.read_bytes(stored.size());
+      if (bytes.empty() || !stored.starts_with(bytes)) return mismatch;
+      stored.remove_prefix(bytes.size());
     }
-  }
+    report_progress(size + expected.get_offset());
+    return {};
+  }));
+  if (expected.get_offset() != size) return mismatch;
   return {};
 }
 

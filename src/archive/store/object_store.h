@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,6 +10,18 @@
 #include "base/error.h"
 
 namespace rwal {
+
+/// The most bytes that one step of a transfer reads, writes or hashes.
+inline constexpr size_t kTransferStepBytes = 128 * kKiB;
+
+/// The consecutive parts of an object.
+using ObjectParts = std::span<const std::string_view>;
+/// Receives the number of bytes that a call has transferred so far. A retry starts again at 0.
+using ProgressHandler = std::function<void(uint64_t byte_count)>;
+/// Receives the consecutive parts of a download. An error ends the download.
+using ByteSink = std::function<Result<void>(std::string_view bytes)>;
+
+inline void ignore_progress(uint64_t /*byte_count*/) {}
 
 /// Immutable objects under keys of the characters [0-9a-z._/-]. All methods block and are thread-safe.
 class ObjectStore {
@@ -18,7 +32,16 @@ class ObjectStore {
   /// Fails with kAlreadyExists, and changes nothing, if it holds different bytes.
   virtual Result<void> put_object(const std::string& key, std::string_view bytes) = 0;
 
-  /// Returns `size` bytes from `offset`, or fewer if the object ends first. Fails with kNotFound.
+  /// Like `put_object`, for a large object that the caller verifies by a download. The production stores
+  /// neither copy nor hash `parts`, so only a CRC protects them in transit.
+  virtual Result<void> put_object_parts(const std::string& key, ObjectParts parts,
+                                        const ProgressHandler& report_progress);
+
+  /// Passes a whole object to `sink`, each byte once. Fails like `read_object`, or with the error of `sink`.
+  virtual Result<void> stream_object(const std::string& key, const ByteSink& sink);
+
+  /// Returns `size` bytes from `offset`, or fewer if the object ends first. Fails with kNotFound, or with
+  /// `make_cold_storage_error`.
   virtual Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) = 0;
 
   /// Returns, in ascending order, the first `max_count` keys that start with `prefix` and exceed
@@ -35,11 +58,22 @@ class ObjectStore {
 
  protected:
   /// Returns the result of `put_object` for a `key` that exists.
-  Result<void> compare_existing_object(const std::string& key, std::string_view bytes);
+  Result<void> compare_existing_object(const std::string& key, ObjectParts parts,
+                                       const ProgressHandler& report_progress);
 
  private:
   bool allows_insecure_network_ = false;
 };
+
+uint64_t count_bytes(ObjectParts parts);
+
+/// The object exists, but cannot be read until an operator restores it.
+tl::unexpected<Error> make_cold_storage_error(const std::string& key);
+bool is_in_cold_storage(const Error& error);
+template <typename Value>
+bool is_in_cold_storage(const Result<Value>& result) {
+  return !result && is_in_cold_storage(result.error());
+}
 
 /// Performs no I/O. `url` has one of these forms:
 ///   file:///DIRECTORY

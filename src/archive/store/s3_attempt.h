@@ -5,9 +5,20 @@
 #include <memory>
 #include <vector>
 
+#include "archive/store/part_reader.h"
 #include "archive/store/s3_options.h"
 
 namespace rwal {
+
+/// The part of an object that a GET has yet to pass to `sink`. All attempts share it, so a retry resumes.
+struct S3Download {
+  ByteSink sink;
+  uint64_t offset = 0;
+  uint64_t end_offset = UINT64_MAX;
+  Result<void> sink_result;
+
+  [[nodiscard]] bool is_finished() const { return !sink_result || offset == end_offset; }
+};
 
 struct S3Request {
   enum class Kind : uint8_t { kList, kGet, kPut, kDelete };
@@ -15,8 +26,11 @@ struct S3Request {
   Kind kind = Kind::kGet;
   std::string url;
   std::vector<std::string> headers;
-  std::string_view body;
-  uint64_t transfer_bytes = 0;  ///< The size of the body or of the requested range.
+  ObjectParts body;
+  uint64_t transfer_bytes = 0;                        ///< The size of the body or of the requested range.
+  bool signs_body = true;                             ///< False saves the SHA-256 of `body`.
+  S3Download* download = nullptr;                     ///< Receives the body of a successful response.
+  ProgressHandler report_progress = ignore_progress;  ///< For `body`.
 
   [[nodiscard]] const char* get_method() const;
 };
@@ -25,15 +39,17 @@ struct S3Response {
   int64_t status = 0;
   std::string body;
 
-  /// Returns the `Code` of an error document. The rest of the document can repeat the session token.
-  [[nodiscard]] std::string get_error_code() const;
+  /// Returns the text of the element `name` of an error document.
+  [[nodiscard]] std::string get_error_field(const char* name) const;
+  [[nodiscard]] std::string get_error_code() const { return get_error_field("Code"); }
 };
 
 /// One HTTP transfer of a request, which runs in `multi` until this object is destroyed.
 class S3Attempt {
  public:
+  /// `resolve_entry` is a result of `format_resolve_entry`.
   S3Attempt(CURLM* multi, const S3Options& options, const S3Request& request, S3Credentials credentials,
-            bool is_retry);
+            const std::string& resolve_entry, bool is_retry);
   S3Attempt(const S3Attempt&) = delete;
   S3Attempt& operator=(const S3Attempt&) = delete;
   ~S3Attempt();
@@ -47,8 +63,13 @@ class S3Attempt {
   [[nodiscard]] const S3Credentials& get_credentials() const { return credentials_; }
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   [[nodiscard]] Duration get_max_idle_time() const { return max_idle_time_; }
+  /// Returns the offset in the object that this attempt has reached.
+  [[nodiscard]] uint64_t get_object_offset() const { return download_offset_ + body_.get_offset(); }
 
  private:
+  using StringList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+  static size_t write_response(const char* data, size_t element_size, size_t size, S3Attempt* attempt);
   static size_t read_body(char* buffer, size_t element_size, size_t size, S3Attempt* attempt);
   /// libcurl rewinds the body to send it again when the server has closed an idle connection.
   static int seek_body(S3Attempt* attempt, curl_off_t offset, int origin);
@@ -56,16 +77,21 @@ class S3Attempt {
   void add_header(const std::string& header);
   void set_connection_options(const S3Options& options, bool is_retry);
   void set_upload_options();
+  void set_download_options();
+  /// Passes the bytes that no other attempt has received to the sink.
+  void deliver_bytes(std::string_view bytes);
 
   CURLM* multi_;
   S3Credentials credentials_;
-  std::string_view body_;
-  size_t body_offset_ = 0;
+  const S3Request& request_;
+  PartReader body_;
+  uint64_t download_offset_ = 0;
   S3Response response_;
   curl_off_t transferred_bytes_ = 0;
   TimePoint progress_time_ = TimePoint::clock::now();
   Duration max_idle_time_{};
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
+  StringList headers_{nullptr, curl_slist_free_all};
+  StringList addresses_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
 };
 

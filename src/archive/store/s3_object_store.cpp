@@ -1,7 +1,9 @@
 #include "archive/store/s3_object_store.h"
 
+#include <atomic>
 #include <pugixml.hpp>
 
+#include "archive/store/s3_checksums.h"
 #include "archive/store/s3_transport.h"
 
 // libcurl 7.88 signs the path and the query exactly as given, so this file sorts and percent-encodes query
@@ -11,6 +13,7 @@ namespace rwal {
 namespace {
 
 constexpr size_t kMaxKeysPerListing = 1000;
+constexpr uint64_t kMaxReservedBytes = 4 * kMiB;
 
 enum HttpStatus : int64_t {
   kOk = 200,
@@ -40,32 +43,27 @@ class S3ObjectStore : public ObjectStore {
         transport_(std::move(options)) {}
 
   Result<void> put_object(const std::string& key, std::string_view bytes) override {
-    const S3Request request{.kind = S3Request::Kind::kPut,
-                            .url = get_object_url(key),
-                            .headers = {"If-None-Match: *"},
-                            .body = bytes,
-                            .transfer_bytes = bytes.size()};
-    const Result<S3Response> response = transport_.send_request(request);
-    // A server may reject an existing key by closing the connection during the upload, which loses its
-    // status.
-    if (!response && compare_existing_object(key, bytes)) return {};
-    if (!response) return make_error(response.error());
-    if (response->status == kPreconditionFailed) return compare_existing_object(key, bytes);
-    if (response->status != kOk) return make_response_error(request, *response);
+    return upload_object(key, {.body = {&bytes, 1}});
+  }
 
-    return {};
+  Result<void> put_object_parts(const std::string& key, ObjectParts parts,
+                                const ProgressHandler& report_progress) override {
+    return upload_object(key, {.body = parts, .signs_body = false, .report_progress = report_progress});
+  }
+
+  Result<void> stream_object(const std::string& key, const ByteSink& sink) override {
+    return download_range(key, {sink});
   }
 
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
-    const S3Request request{.url = get_object_url(key),
-                            .headers = {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)},
-                            .transfer_bytes = size};
-    RWAL_ASSIGN_OR_RETURN(S3Response response, transport_.send_request(request));
-    if (response.status == kRangeNotSatisfiable) return std::string();
-    // A server may answer a range that covers the whole object with status 200.
-    if (response.status == kOk) return response.body.substr(std::min(offset, response.body.size()), size);
-    if (response.status != kPartialContent) return make_response_error(request, response);
-    return std::move(response.body);
+    std::string bytes;
+    bytes.reserve(std::min(size, kMaxReservedBytes));
+    const auto append_part = [&](std::string_view part) {
+      bytes += part;
+      return Result<void>();
+    };
+    RWAL_RETURN_IF_ERROR(download_range(key, {append_part, offset, offset + size}));
+    return bytes;
   }
 
   Result<std::vector<std::string>> list_keys(const std::string& prefix, const std::string& start_after,
@@ -106,6 +104,48 @@ class S3ObjectStore : public ObjectStore {
   }
 
  private:
+  Result<void> upload_object(const std::string& key, S3Request request) {
+    request.kind = S3Request::Kind::kPut;
+    request.url = get_object_url(key);
+    request.transfer_bytes = count_bytes(request.body);
+    Result<S3Response> response = send_put_request(request);
+    if (response && is_md5_required(*response)) {
+      requires_md5_ = true;
+      response = send_put_request(request);
+    }
+    const auto compare_object = [&] {
+      return compare_existing_object(key, request.body, request.report_progress);
+    };
+    // A server may reject an existing key by closing the connection during the upload, which loses its
+    // status.
+    if (!response && compare_object()) return {};
+    if (!response) return make_error(response.error());
+    if (response->status == kPreconditionFailed) return compare_object();
+    if (response->status != kOk) return make_response_error(request, *response);
+    return {};
+  }
+
+  Result<S3Response> send_put_request(S3Request request) {
+    request.headers = {"If-None-Match: *", format_crc32c_header(request.body)};
+    // Some servers verify only Content-MD5.
+    if (request.signs_body || requires_md5_) {
+      if (auto header = format_md5_header(request.body)) request.headers.push_back(std::move(*header));
+    }
+    return transport_.send_request(std::move(request));
+  }
+
+  Result<void> download_range(const std::string& key, S3Download download) {
+    const S3Request request{.url = get_object_url(key),
+                            .transfer_bytes = download.end_offset - download.offset,
+                            .download = &download};
+    RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
+    if (response.status == kOk || response.status == kPartialContent ||
+        response.status == kRangeNotSatisfiable)
+      return download.sink_result;
+    if (is_cold_storage_response(response)) return make_cold_storage_error(key_prefix_ + key);
+    return make_response_error(request, response);
+  }
+
   [[nodiscard]] std::string get_object_url(const std::string& key) const {
     return fmt::format("{}/{}{}", bucket_url_, key_prefix_, key);
   }
@@ -113,6 +153,7 @@ class S3ObjectStore : public ObjectStore {
   std::string bucket_url_;
   std::string key_prefix_;
   S3Transport transport_;
+  std::atomic<bool> requires_md5_ = false;
 };
 
 }  // namespace

@@ -1,11 +1,12 @@
 #include "archive/store/s3_transport.h"
 
-#include <fmt/ranges.h>
-#include <openssl/evp.h>
-
 #include <list>
 #include <optional>
 #include <random>
+#include <thread>
+
+#include "archive/store/s3_checksums.h"
+#include "net/resolve_entry.h"
 
 namespace rwal {
 namespace {
@@ -15,29 +16,25 @@ using namespace std::chrono_literals;
 constexpr unsigned kMaxAttemptCount = 10;
 /// Doubles with each attempt, so that the attempts of one request span 2.5 to 5 s.
 constexpr Duration kInitialBackoff = 10ms;
-/// No attempt starts later than this after the first.
+/// No attempt starts later than this after the first, or after the last new byte of a download.
 constexpr Duration kRetryPeriod = 20s;
 constexpr uint64_t kMaxSmallTransferBytes = 512 * kKiB;
 constexpr int64_t kMaxRunningAttemptCount = 2;
+constexpr Duration kLookupPollInterval = 2ms;
 
-std::vector<unsigned char> hash_body(const S3Request& request, const EVP_MD* algorithm) {
-  std::vector<unsigned char> digest(EVP_MD_get_size(algorithm));
-  const int status =
-      EVP_Digest(request.body.data(), request.body.size(), digest.data(), nullptr, algorithm, nullptr);
-  RWAL_ASSERT(status == 1, "OpenSSL cannot compute algorithm={}", EVP_MD_get0_name(algorithm));
-  return digest;
-}
-
-/// libcurl 7.88 adds no x-amz-content-sha256 header. Object Lock requires a checksum header as well.
-/// SeaweedFS 4.18 verifies Content-MD5, but no SHA-256 header.
-void add_digest_headers(S3Request& request) {
-  request.headers.push_back(
-      fmt::format("x-amz-content-sha256: {:02x}", fmt::join(hash_body(request, EVP_sha256()), "")));
-  if (request.kind != S3Request::Kind::kPut) return;
-  const std::vector<unsigned char> md5 = hash_body(request, EVP_md5());
-  std::vector<char> base64(2 * md5.size());
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(base64.data()), md5.data(), static_cast<int>(md5.size()));
-  request.headers.push_back(fmt::format("Content-MD5: {}", base64.data()));
+/// Returns the last known addresses of `endpoint`, so only the first request waits for a nameserver. Each
+/// `attempt_index` starts with another address.
+Result<std::string> resolve_endpoint(const std::string& endpoint, size_t attempt_index) {
+  std::string address = endpoint.substr(endpoint.find("//") + 2);
+  if (address.starts_with('[')) return std::string();
+  if (address.find(':') == std::string::npos) address += endpoint.starts_with("https:") ? ":443" : ":80";
+  const auto [host, port] = split_address(address);
+  for (;; std::this_thread::sleep_for(kLookupPollInterval)) {
+    RWAL_ASSIGN_OR_RETURN(HostAddresses addresses, Resolver::get_default()->get_addresses(host));
+    if (addresses.empty()) continue;
+    std::swap(addresses.front(), addresses[attempt_index % addresses.size()]);
+    return format_resolve_entry(host, port, addresses);
+  }
 }
 
 bool is_transient(const S3Response& response) {
@@ -66,6 +63,7 @@ bool is_transient(CURLcode code) {
 
 /// ExpiredToken has status 400.
 bool may_reject_credentials(const S3Response& response) {
+  if (is_cold_storage_response(response) || is_md5_required(response)) return false;
   return response.status == 400 || response.status == 401 || response.status == 403;
 }
 
@@ -90,18 +88,22 @@ class S3Transport::Exchange {
 
   Result<S3Response> run_attempts() {
     while (true) {
-      if (TimePoint::clock::now() >= get_next_attempt_time()) RWAL_RETURN_IF_ERROR(start_attempt());
       int unused_count = 0;
       curl_multi_perform(multi_, &unused_count);
-      for (S3Attempt& attempt : attempts_) attempt.update_progress(TimePoint::clock::now());
+      update_progress();
       while (const CURLMsg* message = curl_multi_info_read(multi_, &unused_count)) {
         const auto attempt = std::ranges::find(attempts_, message->easy_handle, &S3Attempt::get_handle);
         if (auto result = finish_attempt(*attempt, message->data.result)) return std::move(*result);
         attempts_.erase(attempt);
         backoff_end_time_ = TimePoint::clock::now() + draw_backoff(attempt_count_);
       }
+      if (request_.download != nullptr && request_.download->is_finished()) return S3Response{.status = 206};
       const TimePoint next_time = get_next_attempt_time();
       if (attempts_.empty() && next_time == TimePoint::max()) return make_failure();
+      if (TimePoint::clock::now() >= next_time) {
+        RWAL_RETURN_IF_ERROR(start_attempt());
+        continue;
+      }
       const Duration timeout = std::clamp<Duration>(next_time - TimePoint::clock::now(), 0s, 1s);
       curl_multi_poll(multi_, nullptr, 0,
                       static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()),
@@ -110,6 +112,21 @@ class S3Transport::Exchange {
   }
 
  private:
+  void update_progress() {
+    const TimePoint now = TimePoint::clock::now();
+    for (S3Attempt& attempt : attempts_) attempt.update_progress(now);
+    // A duplicate would take bandwidth from the attempt that has resumed.
+    if (attempts_.size() > 1 && attempts_.front().get_progress_time() == now &&
+        attempts_.front().get_object_offset() > attempts_.back().get_object_offset())
+      attempts_.pop_back();
+    for (const S3Attempt& attempt : attempts_) request_.report_progress(attempt.get_object_offset());
+    const S3Download* download = request_.download;
+    if (download != nullptr && std::exchange(download_offset_, download->offset) != download->offset) {
+      start_time_ = now;
+      attempt_count_ = std::min(attempt_count_, 1U);
+    }
+  }
+
   [[nodiscard]] TimePoint get_next_attempt_time() const {
     TimePoint time = backoff_end_time_;
     for (const S3Attempt& attempt : attempts_)
@@ -119,10 +136,16 @@ class S3Transport::Exchange {
 
   Result<void> start_attempt() {
     RWAL_ASSIGN_OR_RETURN(S3Credentials credentials, transport_.load_credentials());
+    const auto resolve_entry = resolve_endpoint(transport_.options_.endpoint, attempt_count_);
+    if (!resolve_entry) {
+      failure_cause_ = resolve_entry.error().message;
+      backoff_end_time_ = TimePoint::clock::now() + draw_backoff(++attempt_count_);
+      return {};
+    }
     if (!attempts_.empty()) stall_threshold_ *= 2;
     // On a server that is merely slow, the oldest attempt finishes first.
     if (std::ssize(attempts_) == kMaxRunningAttemptCount) attempts_.pop_back();
-    attempts_.emplace_back(multi_, transport_.options_, request_, std::move(credentials),
+    attempts_.emplace_back(multi_, transport_.options_, request_, std::move(credentials), *resolve_entry,
                            /*is_retry=*/attempt_count_ > 0);
     ++attempt_count_;
     return {};
@@ -132,7 +155,8 @@ class S3Transport::Exchange {
   std::optional<Result<S3Response>> finish_attempt(S3Attempt& attempt, CURLcode code) {
     if (code != CURLE_OK) {
       failure_cause_ = curl_easy_strerror(code);
-      if (is_transient(code)) return std::nullopt;
+      if (is_transient(code) || (request_.download != nullptr && request_.download->is_finished()))
+        return std::nullopt;
       return make_failure();
     }
     S3Response response = attempt.take_response();
@@ -161,12 +185,13 @@ class S3Transport::Exchange {
   TimePoint start_time_ = TimePoint::clock::now();
   TimePoint backoff_end_time_ = start_time_;
   unsigned attempt_count_ = 0;
+  uint64_t download_offset_ = 0;  ///< At the last `update_progress`.
   std::string failure_cause_;
   std::list<S3Attempt> attempts_;  ///< The running ones, oldest first.
 };
 
 Result<S3Response> S3Transport::send_request(S3Request request) {
-  add_digest_headers(request);
+  request.headers.push_back(request.signs_body ? format_sha256_header(request.body) : kUnsignedPayloadHeader);
   std::unique_lock lock(mutex_);
   StallEstimator& estimator = estimators_[{request.kind, request.transfer_bytes > kMaxSmallTransferBytes}];
   if (idle_handles_.empty()) {
@@ -197,7 +222,18 @@ tl::unexpected<Error> make_request_error(ErrorCode code, const S3Request& reques
 }
 
 std::string describe_response(const S3Response& response) {
-  return fmt::format("status={} code={:?}", response.status, response.get_error_code());
+  constexpr size_t kMaxMessageBytes = 512;
+  return fmt::format("status={} code={:?} message={:?}", response.status,
+                     response.get_error_code().substr(0, kMaxMessageBytes),
+                     response.get_error_field("Message").substr(0, kMaxMessageBytes));
+}
+
+bool is_cold_storage_response(const S3Response& response) {
+  return response.status == 403 && response.get_error_code() == "InvalidObjectState";
+}
+
+bool is_md5_required(const S3Response& response) {
+  return response.status == 400 && response.body.find("MD5") != std::string::npos;
 }
 
 }  // namespace rwal

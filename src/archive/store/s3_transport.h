@@ -37,5 +37,8 @@ class S3Transport {
 
 tl::unexpected<Error> make_request_error(ErrorCode code, const S3Request& request, std::string_view cause);
 std::string describe_response(const S3Response& response);
+bool is_cold_storage_response(const S3Response& response);
+/// A server that does not know x-amz-checksum headers requires Content-MD5 for a bucket with Object Lock.
+bool is_md5_required(const S3Response& response);
 
 }  // namespace rwal

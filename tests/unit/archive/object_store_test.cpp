@@ -8,6 +8,7 @@
 #include <fstream>
 #include <random>
 
+#include "support/error_code.h"
 #include "unit/archive/memory_object_store.h"
 
 namespace rwal {
@@ -63,6 +64,25 @@ TEST_P(ObjectStoreTest, RepeatsAPutButNeverReplacesDifferentBytes) {
     }
     EXPECT_TRUE(store_->read_object(key, 0, 4 * kMiB).value() == bytes);
   }
+}
+
+TEST_P(ObjectStoreTest, StreamsAnObjectThatWasStoredInParts) {
+  const std::string large_part(3 * kMiB, 'x');
+  const std::vector<std::string_view> parts{"first", "", large_part, "last"};
+  ASSERT_TRUE(store_->put_object_parts("a/b", parts, ignore_progress));
+  ASSERT_TRUE(store_->put_object_parts("a/b", parts, ignore_progress));
+  EXPECT_FALSE(store_->put_object_parts("a/b", std::span(parts).first(3), ignore_progress));
+  std::string bytes;
+  ASSERT_TRUE(store_->stream_object("a/b", [&](std::string_view part) {
+    bytes += part;
+    return Result<void>();
+  }));
+  EXPECT_TRUE(bytes == "first" + large_part + "last");
+  const auto reject_part = [](std::string_view) -> Result<void> {
+    return make_error(ErrorCode::kCorruption, "rejected");
+  };
+  EXPECT_EQ(get_error_code(store_->stream_object("a/b", reject_part)), ErrorCode::kCorruption);
+  EXPECT_EQ(get_error_code(store_->stream_object("a/c", reject_part)), ErrorCode::kNotFound);
 }
 
 TEST_P(ObjectStoreTest, DeletesOnlyTheGivenKeyAndRepeatsADeletion) {
