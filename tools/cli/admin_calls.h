@@ -27,14 +27,6 @@ std::vector<std::pair<NodeAddress, Result<ResponseBody>>> call_all_nodes(AdminCl
                                                                          const RequestBody& request,
                                                                          Duration timeout);
 
-/// Returns the `Body` alternative of `response`.
-template <typename Body>
-Result<Body> extract_response(Result<ResponseBody> response) {
-  RWAL_RETURN_IF_ERROR(response);
-  if (auto* body = std::get_if<Body>(&*response)) return std::move(*body);
-  return make_error(ErrorCode::kProtocolViolation, "unexpected response type {}", response->index());
-}
-
 /// Fails with kInvalidArgument if the cluster has no such `node`.
 Result<std::string> find_node_address(const AdminClient& admin, const std::string& node);
 

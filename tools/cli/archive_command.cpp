@@ -1,6 +1,6 @@
 #include "cli/admin_calls.h"
 #include "cli/command.h"
-#include "cli/log_setup.h"
+#include "recovery/operations/log_setup.h"
 
 namespace rwal {
 namespace {

@@ -72,4 +72,11 @@ Result<ClientOptions> ConnectionOptions::get_client_options() const {
   return options;
 }
 
+void declare_assume_stopped(OptionList& options, std::vector<std::string>& nodes) {
+  options
+      .add_option("--assume-stopped", nodes,
+                  "Proceed although this old node is silent or rejects the certificate; repeatable")
+      .set_value_name("NODE");
+}
+
 }  // namespace rwal

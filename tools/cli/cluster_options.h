@@ -38,4 +38,6 @@ class ConnectionOptions {
   Duration timeout_;
 };
 
+void declare_assume_stopped(OptionList& options, std::vector<std::string>& nodes);
+
 }  // namespace rwal

@@ -9,13 +9,13 @@
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
-#include "cli/log_setup.h"
 #include "cli/text_output.h"
 #include "config/units.h"
 #include "dev_cluster/child_processes.h"
 #include "dev_cluster/dev_certificates.h"
 #include "dev_cluster/dev_layout.h"
 #include "metadata/etcd_store.h"
+#include "recovery/operations/log_setup.h"
 
 namespace rwal {
 namespace {

@@ -3,9 +3,9 @@
 #include "cli/admin_calls.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
-#include "cli/log_setup.h"
-#include "cli/node_probe.h"
-#include "cli/old_log.h"
+#include "recovery/operations/log_setup.h"
+#include "recovery/operations/node_probe.h"
+#include "recovery/operations/old_log.h"
 
 namespace rwal {
 namespace {

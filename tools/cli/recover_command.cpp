@@ -1,133 +1,42 @@
-#include <set>
-
-#include "archive/format/archive_marker.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
-#include "cli/log_setup.h"
-#include "cli/old_log.h"
-#include "node/log/record_check.h"
-#include "platform/posix_file_system.h"
-#include "recovery/forced_recovery.h"
-#include "recovery/recovery_plan.h"
+#include "recovery/operations/log_recovery.h"
 
 namespace rwal {
 namespace {
-
-/// A successor under this etcd key is ended like the log itself. Any other one would continue beside it.
-Result<void> check_no_other_successor(const ClusterConfig& config, const EpochRecord& record,
-                                      ObjectStore* archive, LogId log_id) {
-  if (const Supersession* supersession = record.find_supersession(log_id)) {
-    if (supersession->successor_log_name == config.log_name) return {};
-    return make_error(convert_to_error(describe_supersession("etcd", *supersession)));
-  }
-  return check_archive_mark(archive, log_id);
-}
 
 class RecoverCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml --node n1");
     config_options_.declare_options(options);
-    options.add_option("--node", node_, "The local node, whose log is kept. All nodes must be stopped")
+    options
+        .add_option("--node", request_.node, "The local node, whose log is kept. All nodes must be stopped")
         .set_value_name("NODE")
         .set_required();
     options
-        .add_option("--accept-loss-after", accepted_lsn_,
+        .add_option("--accept-loss-after", request_.accepted_lsn,
                     "Confirms the last kept lsn. Without it, only prints what may be lost")
         .set_value_name("LSN");
-    declare_assume_stopped(options, assumed_stopped_);
+    declare_assume_stopped(options, request_.assumed_stopped);
     options.add_flag(
-        "--keep-unverified", keeps_unverified_,
+        "--keep-unverified", request_.keeps_unverified,
         "Keep the node's last commits although etcd cannot show that no later epoch replaced them");
   }
 
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config());
-    RWAL_ASSIGN_OR_RETURN(const NodeConfig node, find_node(config, node_));
-    RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
-    RWAL_ASSIGN_OR_RETURN(const auto files,
-                          open_data_directory(node.data_directory, accepted_lsn_ ? AccessMode::kReadWrite
-                                                                                 : AccessMode::kReadOnly));
-    RWAL_ASSIGN_OR_RETURN(MetadataReply current, read_record_if_present(etcd));
-    RWAL_ASSIGN_OR_RETURN(const auto archive, open_configured_archive(config));
-    RWAL_ASSIGN_OR_RETURN(const StoredLog log, read_stored_log(*files));
-    // etcd's key may hold another log than the directory. Both end.
-    std::set log_ids{log.identity.log_id, current.record.log_id};
-    log_ids.erase(LogId{});
-    for (const LogId log_id : log_ids)
-      RWAL_RETURN_IF_ERROR(check_no_other_successor(config, current.record, archive.get(), log_id));
-
-    if (archive) RWAL_RETURN_IF_ERROR(read_archive_marker(*archive, log.identity.log_id));
-
-    RecoveryOptions options{current.record, archive.get(), keeps_unverified_};
-    std::map<LogId, OldLog> old_logs;
-    for (const LogId log_id : log_ids) {
-      RWAL_ASSIGN_OR_RETURN(OldLog old_log, OldLog::open(config, etcd, archive.get(), log_id));
-      RWAL_RETURN_IF_ERROR(validate_assumed_nodes(assumed_stopped_, old_log.list_nodes(log.state)));
-      RWAL_ASSIGN_OR_RETURN(
-          const Epoch probed_epoch,
-          old_log.check_stopped(log.state, node.tls, /*probes_configured_nodes=*/true, assumed_stopped_));
-      options.probed_epoch = std::max(options.probed_epoch, probed_epoch);
-      if (log_id == current.record.log_id && old_log.get_revision() != current.revision)
-        return make_error(ErrorCode::kAlreadyExists, "a node has changed etcd's record; repeat this command");
-      old_logs.emplace(log_id, std::move(old_log));
-    }
-    RWAL_ASSIGN_OR_RETURN(const LogState state, confirm_plan(*files, log, options));
-
-    EpochRecord record{.log_id = generate_log_id(),
-                       .reserved_epoch = std::max(current.record.reserved_epoch, log.state.end.epoch) + 1,
-                       .active = create_single_member_epoch(node_, state),
-                       .member_addresses = {{node_, node.address}},
-                       .supersessions = current.record.supersessions};
-    for (const auto& [log_id, shared_lsn] : current.record.related_branches) {
-      if (log_id != log.identity.log_id)
-        record.related_branches.push_back({log_id, current.record.log_id == log.identity.log_id
-                                                       ? std::min(shared_lsn, state.end.lsn)
-                                                       : Lsn{}});
-    }
-    for (auto& [log_id, old_log] : old_logs) {
-      add_supersession(record, {log_id, record.log_id, config.log_name});
-      RWAL_RETURN_IF_ERROR(old_log.mark_superseded(record.log_id, state.archived.batch_index));
-      if (log_id == current.record.log_id) current.revision = old_log.get_revision();
-    }
-    // The marker precedes the directory, so a repeated command finds one for whichever log_id the directory
-    // has. The record comes last, because nodes can start as soon as it matches the directory.
-    if (archive) {
-      RWAL_RETURN_IF_ERROR(write_archive_marker(
-          *archive,
-          {record.log_id, ParentLog{log.identity.log_id, state.archived, "", state.get_archive_view()},
-           config.log_name}));
-    }
-    RWAL_RETURN_IF_ERROR(
-        rewrite_stored_log(*files, {record.log_id, log.identity.segment_bytes}, config.log_budget, state));
-    if (current.record.log_id != log.identity.log_id) {
-      RWAL_RETURN_IF_ERROR(
-          record_replaced_branch(*files, record.log_id, config.log_budget, state, current.record.log_id));
-    }
-    RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
+    RWAL_ASSIGN_OR_RETURN(const ContinuedLog log, recover_stored_log(config, request_));
     fmt::print(
         "log {:?} now has log_id={:016x} and continues at lsn={}; move the data directories of the other "
         "nodes away, then start all nodes\n",
-        config.log_name, record.log_id, state.end.lsn + 1);
+        config.log_name, log.log_id, log.next_lsn);
     return ExitStatus::kSuccess;
   }
 
  private:
-  /// Prints what may be lost, and fails unless the operator has accepted exactly that.
-  Result<LogState> confirm_plan(FileSystem& files, const StoredLog& log,
-                                const RecoveryOptions& options) const {
-    RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, plan_recovery(files, log, options));
-    RWAL_RETURN_IF_ERROR(write_output(plan.report + "\n"));
-    if (accepted_lsn_ == plan.state.end.lsn.value) return plan.state;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "nothing was changed; to continue, pass --accept-loss-after={}", plan.state.end.lsn);
-  }
-
   ConfigOptions config_options_;
-  std::string node_;
-  std::optional<uint64_t> accepted_lsn_;
-  std::vector<std::string> assumed_stopped_;
-  bool keeps_unverified_ = false;
+  RecoveryRequest request_{.report_plan = write_output};
 };
 
 const CommandRegistration kRecoverCommand(

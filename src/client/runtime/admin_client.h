@@ -23,4 +23,12 @@ class AdminClient {
   Client client_;
 };
 
+/// Returns the `Body` alternative of `response`.
+template <typename Body>
+Result<Body> extract_response(Result<ResponseBody> response) {
+  RWAL_RETURN_IF_ERROR(response);
+  if (auto* body = std::get_if<Body>(&*response)) return std::move(*body);
+  return make_error(ErrorCode::kProtocolViolation, "unexpected response type {}", response->index());
+}
+
 }  // namespace rwal

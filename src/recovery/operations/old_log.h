@@ -3,13 +3,11 @@
 #include <set>
 
 #include "archive/store/object_store.h"
-#include "cli/options.h"
 #include "metadata/etcd_store.h"
 #include "node/log/log_state.h"
 
 namespace rwal {
 
-void declare_assume_stopped(OptionList& options, std::vector<std::string>& nodes);
 Result<void> validate_assumed_nodes(const std::vector<std::string>& assumed_stopped,
                                     const std::set<std::string>& nodes);
 

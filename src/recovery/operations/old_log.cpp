@@ -1,4 +1,4 @@
-#include "cli/old_log.h"
+#include "recovery/operations/old_log.h"
 
 #include <algorithm>
 
@@ -6,9 +6,9 @@
 #include "archive/format/archive_marker.h"
 #include "archive/format/supersession_mark.h"
 #include "archive/read/archive_reader.h"
-#include "cli/node_probe.h"
 #include "node/log/record_check.h"
 #include "recovery/archived_state.h"
+#include "recovery/operations/node_probe.h"
 #include "recovery/restore_point.h"
 
 namespace rwal {
@@ -56,13 +56,6 @@ KnownNodes list_known_nodes(LogId log_id, const LogState& state,
 }
 
 }  // namespace
-
-void declare_assume_stopped(OptionList& options, std::vector<std::string>& nodes) {
-  options
-      .add_option("--assume-stopped", nodes,
-                  "Proceed although this old node is silent or rejects the certificate; repeatable")
-      .set_value_name("NODE");
-}
 
 Result<void> validate_assumed_nodes(const std::vector<std::string>& assumed_stopped,
                                     const std::set<std::string>& nodes) {

@@ -1,11 +1,11 @@
-#include "cli/node_probe.h"
+#include "recovery/operations/node_probe.h"
 
 #include <netdb.h>
 
 #include <algorithm>
 #include <future>
 
-#include "cli/admin_calls.h"
+#include "client/runtime/admin_client.h"
 #include "net/resolver.h"
 #include "platform/file_descriptor.h"
 

@@ -1,4 +1,4 @@
-#include "cli/replaced_logs.h"
+#include "recovery/operations/replaced_logs.h"
 
 namespace rwal {
 

@@ -1,4 +1,4 @@
-#include "cli/log_setup.h"
+#include "recovery/operations/log_setup.h"
 
 #include "archive/audit/archive_branches.h"
 #include "archive/format/archive_marker.h"

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "cli/old_log.h"
+#include "recovery/operations/old_log.h"
 
 namespace rwal {
 

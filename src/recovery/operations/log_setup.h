@@ -6,6 +6,12 @@
 
 namespace rwal {
 
+/// A log that `rwal restore` or `rwal recover` has created.
+struct ContinuedLog {
+  LogId log_id;
+  Lsn next_lsn;
+};
+
 /// Returns null without `archive_url`.
 Result<std::unique_ptr<ObjectStore>> open_configured_archive(const ClusterConfig& config);
 

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "recovery/operations/log_setup.h"
+#include "recovery/restore_point.h"
+
+namespace rwal {
+
+struct RestoreRequest {
+  std::string node;
+  std::string source_url;  ///< If not empty, the new log is a copy, and the archived log continues.
+  bool shares_history = false;
+  RestoreTarget target;
+  std::vector<std::string> assumed_stopped;
+};
+
+/// Creates a log that continues the history of `reader`. Calls `load_point`, which can be slow, only if the
+/// configured log_name is unused.
+Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveReader& reader,
+                                          const RestoreRequest& request,
+                                          const std::function<Result<RestorePoint>()>& load_point);
+
+}  // namespace rwal
