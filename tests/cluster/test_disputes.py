@@ -21,13 +21,11 @@ def append_and_archive(deployment, record):
     return datetime.now(UTC).isoformat()
 
 
-def write_drill_config(deployment, production_url):
-    directory = deployment.directory / "drill-archive"
-    directory.mkdir()
-    config = deployment.config_path.read_text().replace(production_url, f"file://{directory}")
+def write_drill_config(deployment):
+    config = re.sub("archive_url = .*", "", deployment.config_path.read_text())
     for port in range(deployment.base_port, deployment.base_port + 2 * len(NODES)):
         config = config.replace(f':{port}"', f':{port + 20}"')
-    (deployment.directory / "drill.toml").write_text('log_name = "drill"\n' + config)
+    (deployment.directory / "drill.toml").write_text(config)
 
 
 def assert_clear_errors(deployment, url):
@@ -61,7 +59,7 @@ def test_documented_commands(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
     (deployment.directory / "cluster.toml").symlink_to(deployment.config_path)
     (deployment.directory / "scripts").symlink_to(AUDITOR_SCRIPT.parent)
-    write_drill_config(deployment, file_url)
+    write_drill_config(deployment)
     deployment.run_command("checkpoint", "--consumer=engine", "--lsn=0")
     start_time = append_and_archive(deployment, "bet")
     variables = {"PATH": f"{deployment.executable.parent}:{os.environ['PATH']}", "ARCHIVE": file_url,

@@ -1,14 +1,16 @@
 """A copy and a moved archive keep all history that their store has received."""
 
+import os
 import re
 import shutil
 from contextlib import ExitStack
+from datetime import UTC, datetime
 
 import pytest
 
-from deployment import NODES, Deployment
+from deployment import NODES, SOURCE_DIRECTORY, Deployment
 from test_archive_authority import append_and_archive
-from test_one_history import kill_nodes, start_nodes
+from test_one_history import get_other_address, kill_nodes, start_nodes
 
 RECORDS = [f"payout {lsn}" for lsn in range(1, 5)]
 
@@ -74,3 +76,24 @@ def test_moved_archive_serves_the_history_below_its_missing_objects(deployment, 
     status = deployment.wait_for_status(lambda status: list_problems(status, "archive_loss"))
     assert re.findall(r"lsn=(\d+)", list_problems(status, "archive_loss")[0]) == ["3", "4"]
     assert "loss" in deployment.run_command("read", "--from=3", "--to=3", "--timeout=2s", expected_status=1)
+
+
+def test_documented_drill_runs_twice_with_tls(deployment, file_url):
+    deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
+    deployment.append_records(["before"])
+    end_time = datetime.now(UTC).isoformat()
+    append_and_archive(deployment, ["after"])
+    section = (SOURCE_DIRECTORY / "docs/disputes.md").read_text().partition("## Run a restore drill")[2]
+    tls_settings, script = re.findall("```(?:toml|sh)\n(.*?)```", section, re.S)[:2]
+    etcd_files = {"ca": "ca.crt", "certificate": "client.crt", "key": "client.key"}
+    (deployment.directory / "drill.toml").write_text("\n".join([
+        tls_settings, 'log_budget = "256MiB"', f"etcd.endpoints = {deployment.list_etcd_endpoints()}",
+        *(f'etcd.tls.{key}_file = "{deployment.config_path.parent}/certs/etcd/{name}"'
+          for key, name in etcd_files.items()),
+        *(f'nodes.{node}.rack = "{node}"\nnodes.{node}.address = "{get_other_address(deployment, node)}"'
+          for node in NODES)]))
+    for _ in range(2):
+        output = deployment.run_program(
+            "env", f"PATH={deployment.executable.parent}:{os.environ['PATH']}", f"ARCHIVE={file_url}",
+            f"END={end_time}", "bash", "-euc", "trap 'jobs -p | xargs -r kill' EXIT\n" + script).stdout
+        assert re.findall(r'"records":\["(.*?)"', output) == ["before", "drill"]
