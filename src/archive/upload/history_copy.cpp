@@ -48,7 +48,7 @@ class InheritedHistoryCopy {
   Result<void> copy_objects_after(const CopyMark& start) {
     copied_ = start;
     copied_.batch_index = std::max(start.batch_index, job_.resume_index);
-    const Result<void> result = copy_consecutive_objects();
+    Result<void> result = copy_consecutive_objects();
     if (job_.resume_index != BatchIndex{}) {
       progress_.resume_index = has_reached_end() ? BatchIndex{} : copied_.batch_index;
     } else if (has_reached_end()) {
@@ -76,8 +76,7 @@ class InheritedHistoryCopy {
     DamagedObjects damaged;
     for (size_t remaining_count = kObjectsPerCopyJob; remaining_count > 0; --remaining_count) {
       // An error is returned only when it recurs after all earlier objects.
-      const Result<void> started =
-          start_copies(std::min(remaining_count, kMaxCopiesInFlight), copies, damaged);
+      Result<void> started = start_copies(std::min(remaining_count, kMaxCopiesInFlight), copies, damaged);
       if (copies.empty()) {
         if (started) copied_.batch_index = view_.head.get_index();
         return started;
