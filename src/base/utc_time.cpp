@@ -39,10 +39,13 @@ class TimeScanner {
 
   chrono::minutes consume_offset() {
     chrono::minutes offset{};
+    consume_character(" ");
     if (consume_character("+")) {
-      offset = consume_hours_and_minutes();
+      offset = consume_offset_magnitude();
     } else if (consume_character("-")) {
-      offset = -consume_hours_and_minutes();
+      offset = -consume_offset_magnitude();
+    } else if (rest_ == "UTC") {
+      rest_ = {};
     } else {
       require_separator("Zz", "'Z' or an offset such as +01:00 after the second");
     }
@@ -68,15 +71,20 @@ class TimeScanner {
     if (!consume_character(candidates)) record_failure(description);
   }
 
-  std::string_view consume_digits() {
-    const std::string_view digits = rest_.substr(0, rest_.find_first_not_of("0123456789"));
+  std::string_view consume_digits(size_t max_count = SIZE_MAX) {
+    const std::string_view digits =
+        rest_.substr(0, std::min(max_count, rest_.find_first_not_of("0123456789")));
     rest_.remove_prefix(digits.size());
     return digits;
   }
 
-  /// Returns `min_value` after a failure.
   int consume_number(std::string_view name, size_t digit_count, int min_value, int max_value) {
-    const std::string_view digits = consume_digits();
+    return parse_number(consume_digits(), name, digit_count, min_value, max_value);
+  }
+
+  /// Returns `min_value` after a failure.
+  int parse_number(std::string_view digits, std::string_view name, size_t digit_count, int min_value,
+                   int max_value) {
     const int value = digits.size() == digit_count ? std::stoi(std::string(digits)) : -1;
     if (value >= min_value && value <= max_value) return value;
     record_failure(fmt::format("a {}-digit {} from {} to {}", digit_count, name, min_value, max_value));
@@ -89,8 +97,17 @@ class TimeScanner {
     return hours + chrono::minutes(consume_number("minute", 2, 0, 59));
   }
 
+  /// Accepts HH:MM, HHMM and HH.
+  chrono::minutes consume_offset_magnitude() {
+    const chrono::hours hours(parse_number(consume_digits(2), "hour", 2, 0, 23));
+    if (rest_.empty()) return hours;
+    consume_character(":");
+    return hours + chrono::minutes(consume_number("minute", 2, 0, 59));
+  }
+
   Duration consume_fraction() {
-    if (!consume_character(".")) return {};
+    // `date -Ins` prints a comma.
+    if (!consume_character(".,")) return {};
     const std::string_view digits = consume_digits();
     if (!digits.empty() && digits.size() <= 9) return Duration(std::stoi(fmt::format("{:0<9}", digits)));
     record_failure("1 to 9 digits after '.'");

@@ -21,6 +21,15 @@ TEST(UtcTimeTest, ParsesEachFormOfRfc3339) {
   }
 }
 
+TEST(UtcTimeTest, ParsesTheOutputOfDateAndPostgreSql) {
+  for (const char* text :
+       {"2027-01-08T18:30:00.5+0100", "2027-01-08 18:30:00.5+01", "2027-01-08 12:00:00.5 -0530",
+        "2027-01-08T18:30:00,500000000+01:00", "2027-01-08 17:30:00.500 UTC"})
+    EXPECT_EQ(format_utc_time(parse_utc_time(text).value()), "2027-01-08T17:30:00.500000000Z") << text;
+  for (const std::string offset : {"+1", "+010", "+01:", "+01000", "+0160", "+01:00:00", " CET", " ", "+"})
+    EXPECT_FALSE(parse_utc_time("2027-01-08 18:30:00" + offset)) << offset;
+}
+
 TEST(UtcTimeTest, RejectsMalformedAndNonexistentTimes) {
   for (const char* text :
        {"", "yesterday", "1700000000", "2027-01-08", "2027-01-08T17:30Z", "2027-01-08T17:30:00",
