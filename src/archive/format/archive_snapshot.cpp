@@ -95,7 +95,11 @@ Result<void> copy_snapshots(ObjectStore& source, ObjectStore& target, LogId log_
 
 Result<void> delete_snapshots_through(ObjectStore& store, LogId log_id, BatchIndex max_index) {
   RWAL_ASSIGN_OR_RETURN(const auto keys, list_snapshot_keys(store, log_id, max_index, SIZE_MAX));
-  for (const std::string& key : keys) RWAL_RETURN_IF_ERROR(store.delete_object(key));
+  for (const std::string& key : keys) {
+    // A snapshot is stored after its batches, so its lock ends later. The next expiry deletes it.
+    RWAL_ASSIGN_OR_RETURN(const auto lock, store.find_object_lock(key));
+    if (!lock) RWAL_RETURN_IF_ERROR(store.delete_object(key));
+  }
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -49,8 +50,15 @@ class ObjectStore {
   virtual Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                                      const std::string& start_after, size_t max_count) = 0;
 
-  /// Succeeds if `key` does not exist. Only commands of an operator call it; a node never does.
+  /// Deletes every version of `key`, or fails and leaves it readable. Succeeds if `key` does not exist. Only
+  /// commands of an operator call it; a node never does.
   virtual Result<void> delete_object(const std::string& key) = 0;
+
+  /// Returns the description of a retention period or a legal hold that forbids the deletion of `key`, if
+  /// any.
+  virtual Result<std::optional<std::string>> find_object_lock(const std::string& /*key*/) {
+    return std::nullopt;
+  }
 
   /// Opens `url` with the network policy of this store.
   [[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_other_store(const std::string& url) const;

@@ -2,9 +2,11 @@
 
 #include <atomic>
 #include <pugixml.hpp>
+#include <ranges>
 
 #include "archive/store/s3_checksums.h"
 #include "archive/store/s3_transport.h"
+#include "rwal/utc_time.h"
 
 // libcurl 7.88 signs the path and the query exactly as given, so this file sorts and percent-encodes query
 // parameters.
@@ -22,6 +24,7 @@ enum HttpStatus : int64_t {
   kNotFound = 404,
   kPreconditionFailed = 412,
   kRangeNotSatisfiable = 416,
+  kNotImplemented = 501,
 };
 
 std::string escape_query_value(const std::string& value) {
@@ -97,13 +100,98 @@ class S3ObjectStore : public ObjectStore {
   }
 
   Result<void> delete_object(const std::string& key) override {
-    const S3Request request{.kind = S3Request::Kind::kDelete, .url = get_object_url(key)};
+    RWAL_ASSIGN_OR_RETURN(const BucketProtection protection, load_bucket_protection());
+    if (!protection.has_versions) return delete_url(get_object_url(key));
+    // A DELETE without a version would only hide the object behind a delete marker, even a locked one.
+    RWAL_ASSIGN_OR_RETURN(const auto versions, list_versions(key));
+    for (const ObjectVersion& version : versions | std::views::reverse)
+      RWAL_RETURN_IF_ERROR(delete_url(fmt::format("{}?{}", get_object_url(key), version.query)));
+    return {};
+  }
+
+  Result<std::optional<std::string>> find_object_lock(const std::string& key) override {
+    RWAL_ASSIGN_OR_RETURN(const BucketProtection protection, load_bucket_protection());
+    if (!protection.has_object_lock) return std::nullopt;
+    RWAL_ASSIGN_OR_RETURN(const auto versions, list_versions(key));
+    for (const auto& [query, is_delete_marker] : versions) {
+      if (is_delete_marker) continue;
+      RWAL_ASSIGN_OR_RETURN(
+          const std::string hold,
+          read_setting(fmt::format("{}?legal-hold=&{}", get_object_url(key), query), "Status"));
+      if (hold == "ON") return "a legal hold";
+      RWAL_ASSIGN_OR_RETURN(
+          const std::string date,
+          read_setting(fmt::format("{}?retention=&{}", get_object_url(key), query), "RetainUntilDate"));
+      if (date.empty()) continue;
+      RWAL_ASSIGN_OR_RETURN(const UtcTime end_time, parse_utc_time(date));
+      if (end_time >= std::chrono::system_clock::now())
+        return fmt::format("Object Lock until time={}", format_utc_time(end_time));
+    }
+    return std::nullopt;
+  }
+
+ private:
+  struct BucketProtection {
+    bool has_versions = false;  ///< Also while versioning is suspended.
+    bool has_object_lock = false;
+  };
+  struct ObjectVersion {
+    std::string query;  ///< The URL parameter that selects the version.
+    bool is_delete_marker = false;
+  };
+
+  Result<void> delete_url(std::string url) {
+    const S3Request request{.kind = S3Request::Kind::kDelete, .url = std::move(url)};
     RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
     if (response.status == kOk || response.status == kNoContent || response.status == kNotFound) return {};
     return make_response_error(request, response);
   }
 
- private:
+  /// Returns the text of `element` in the document at `url`, or no text if the server has no such setting.
+  Result<std::string> read_setting(std::string url, const char* element) {
+    const S3Request request{.url = std::move(url)};
+    RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
+    if (response.status == kNotFound || response.status == kNotImplemented) return std::string();
+    pugi::xml_document document;
+    if (response.status != kOk || !document.load_string(response.body.c_str()))
+      return make_response_error(request, response);
+    return document.document_element().child_value(element);
+  }
+
+  Result<BucketProtection> load_bucket_protection() {
+    const std::scoped_lock lock(protection_mutex_);
+    if (protection_) return *protection_;
+    RWAL_ASSIGN_OR_RETURN(const std::string versioning, read_setting(bucket_url_ + "?versioning=", "Status"));
+    if (versioning.empty()) return protection_.emplace(BucketProtection{});
+    RWAL_ASSIGN_OR_RETURN(const std::string object_lock,
+                          read_setting(bucket_url_ + "?object-lock=", "ObjectLockEnabled"));
+    return protection_.emplace(
+        BucketProtection{.has_versions = true, .has_object_lock = !object_lock.empty()});
+  }
+
+  /// Returns the newest version first.
+  Result<std::vector<ObjectVersion>> list_versions(const std::string& key) {
+    const std::string full_key = key_prefix_ + key;
+    const S3Request request{
+        .kind = S3Request::Kind::kList,
+        .url = fmt::format("{}?prefix={}&versions=", bucket_url_, escape_query_value(full_key))};
+    RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
+    pugi::xml_document document;
+    const bool is_parsed = document.load_string(response.body.c_str());
+    const pugi::xml_node listing = document.child("ListVersionsResult");
+    if (response.status != kOk || !is_parsed || listing.empty())
+      return make_response_error(request, response);
+    if (listing.child("IsTruncated").text().as_bool() && listing.child_value("NextKeyMarker") == full_key)
+      return make_request_error(ErrorCode::kIoError, request, "the versions of the key exceed one listing");
+    std::vector<ObjectVersion> versions;
+    for (const pugi::xml_node& entry : listing.children()) {
+      if (entry.child_value("Key") != full_key) continue;
+      versions.push_back({"versionId=" + escape_query_value(entry.child_value("VersionId")),
+                          std::string_view(entry.name()) == "DeleteMarker"});
+    }
+    return versions;
+  }
+
   Result<void> upload_object(const std::string& key, S3Request request) {
     request.kind = S3Request::Kind::kPut;
     request.url = get_object_url(key);
@@ -154,6 +242,8 @@ class S3ObjectStore : public ObjectStore {
   std::string key_prefix_;
   S3Transport transport_;
   std::atomic<bool> requires_md5_ = false;
+  std::mutex protection_mutex_;
+  std::optional<BucketProtection> protection_;
 };
 
 }  // namespace
