@@ -122,6 +122,8 @@ struct ReaderOptions {
   LogId log_id{};
   /// Starts at the first commit with this time or a later one. Excludes `from_lsn`.
   std::optional<UtcTime> from_time = std::nullopt;
+  /// The search for `from_time` omits the runs of times that end before this lsn. See docs/time.md.
+  Lsn min_run_lsn{};
 };
 
 struct Commit {

@@ -41,6 +41,7 @@ struct ClusterConfig {
   Duration poll_duration{};
   Duration failure_timeout = std::chrono::milliseconds(250);
   std::string archive_url;
+  Duration min_archive_retention = std::chrono::days(30);
   bool allow_insecure_network = false;
   bool allow_fault_injection = false;
   bool allow_benchmark = false;

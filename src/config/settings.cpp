@@ -115,6 +115,7 @@ std::vector<Setting> bind_cluster_settings(ClusterConfig& config, const path& ba
       bind_duration("poll_duration", config.poll_duration, 0ms, 10ms),
       bind_duration("failure_timeout", config.failure_timeout, 10ms, 1h),
       bind_string("archive_url", config.archive_url, validate_archive_url),
+      bind_duration("min_archive_retention", config.min_archive_retention, 0s, std::chrono::days(36500)),
       bind_boolean("allow_insecure_network", config.allow_insecure_network),
       bind_path("deny_list_file", base_directory,
                 [&config](const path& file) { config.deny_list_file = file; }),

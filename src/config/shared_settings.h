@@ -15,7 +15,8 @@ inline std::map<std::string, std::string> list_shared_settings(const ClusterConf
           {"failure_timeout", format_duration(config.failure_timeout)},
           {"log_budget", format_size(config.log_budget)},
           {"max_commit_bytes", format_size(config.max_commit_bytes)},
-          {"max_connections", fmt::to_string(config.max_connections)}};
+          {"max_connections", fmt::to_string(config.max_connections)},
+          {"min_archive_retention", format_duration(config.min_archive_retention)}};
 }
 
 }  // namespace rwal

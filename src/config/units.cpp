@@ -18,6 +18,7 @@ struct Unit {
 
 // Both tables are in descending order of factor.
 constexpr auto kDurationUnits = std::to_array<Unit>({
+    {"d", 86'400'000'000'000},
     {"h", 3'600'000'000'000},
     {"m", 60'000'000'000},
     {"s", 1'000'000'000},

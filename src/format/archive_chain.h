@@ -45,6 +45,16 @@ struct ArchiveView {
   friend bool operator==(const ArchiveView&, const ArchiveView&) = default;
 };
 
+/// Consecutive batches whose times do not decrease.
+struct TimeRun {
+  BatchIndex first_batch_index;
+  BatchIndex last_batch_index;
+  Lsn first_lsn;
+  Lsn last_lsn;  ///< Below `first_lsn` if the run has no commit.
+  Duration first_unix_time{};
+  Duration last_unix_time{};
+};
+
 /// The first of consecutive batches whose times do not decrease.
 struct TimeRunStart {
   BatchIndex batch_index;

@@ -154,6 +154,7 @@ struct Subscribe {
   uint64_t credit_bytes = 0;  ///< The node sends while the credit exceeds the size of all sent batches.
   LogId position_log_id;      ///< The branch of the commit before `from_lsn`, or zero.
   std::optional<Duration> from_unix_time;  ///< Replaces `from_lsn`.
+  Lsn min_run_lsn;  ///< The search for `from_unix_time` omits the runs of times that end before this lsn.
 };
 
 /// Precedes the batches of a subscription. A node that lags may also send batches before `from_unix_time`.

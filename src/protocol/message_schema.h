@@ -35,7 +35,8 @@ RWAL_DEFINE_FIELDS(NodeStatus, (1, node), (2, rack), (3, log_id), (4, role), (5,
                    (30, flush_count), (31, confirmed_count), (32, truncation_count), (33, reseed_count),
                    (34, repair_count), (35, refusal_counts), (60, last_stored_epoch), (61, consumer_owners),
                    (62, lagging_consumers), (63, removed_nodes), (64, certificate_expiry_times),
-                   (121, is_ready), (122, has_archive), (123, format_version), (124, max_format_version));
+                   (70, time_runs), (71, min_archive_retention), (121, is_ready), (122, has_archive),
+                   (123, format_version), (124, max_format_version));
 RWAL_DEFINE_FIELDS(ClosedGeneration, (1, last_sequence), (2, runs));
 RWAL_DEFINE_FIELDS(CheckpointAdvanced, (1, previous_released_lsn), (2, released_lsn));
 RWAL_DEFINE_FIELDS(LogReport, (1, end), (2, commit_batch_index), (3, is_tail_damaged));
@@ -63,7 +64,7 @@ RWAL_DEFINE_FIELDS(CommitsRefused, (1, generation), (2, first_sequence), (3, rea
 RWAL_DEFINE_FIELDS(WriterEnded, (1, reason), (2, open_token));
 RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_closed));
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
-                   (5, from_unix_time));
+                   (5, from_unix_time), (10, min_run_lsn));
 RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn));
 RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout));
 RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time));

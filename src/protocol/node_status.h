@@ -89,6 +89,8 @@ struct NodeStatus {
 
   std::map<std::string, ConsumerOwner> consumer_owners;
   std::vector<std::string> lagging_consumers;
+  std::vector<TimeRun> time_runs;  ///< Release 0.2 sends none.
+  std::optional<Duration> min_archive_retention;
   std::vector<std::string> removed_nodes;
   /// The Unix time in seconds at which each certificate, "node" or "etcd", or its authority expires.
   std::map<std::string, int64_t> certificate_expiry_times;

@@ -96,6 +96,7 @@ NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& n
                       .max_cache_bytes = get_cache_bytes(config)};
   options.max_connections = get_max_connections(config);
   options.network_thread_count = std::max<uint64_t>(config.network_threads, 1);
+  options.min_archive_retention = config.min_archive_retention;
   options.shared_settings = list_shared_settings(config);
   for (const NodeConfig& member : config.nodes) options.nodes.push_back({member.name, member.address});
   return options;

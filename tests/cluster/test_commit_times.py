@@ -1,11 +1,13 @@
 """The time of each commit, reads by time, and wrong clocks."""
 
-import sysconfig
+import itertools
+import json
+import shutil
 from datetime import datetime, timedelta, timezone
 
-from deployment import NODES, has_problem, parse_json_lines
+from deployment import NODES, has_problem, parse_json_lines, wait_until
+from fake_clocks import restart_with_fake_clocks, set_clocks
 
-FAKETIME_LIBRARY = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
 DAY = timedelta(days=1)
 
 
@@ -42,33 +44,22 @@ def test_read_selects_commits_by_time(deployment):
 
 
 def test_time_follows_a_clock_step_only_on_both_members_and_goes_back_only_by_a_reset(deployment):
-    def set_clock(node, offset):
-        (deployment.directory / "clock").write_text(f"+{offset.days}d")
-        (deployment.directory / "clock").rename(deployment.directory / f"{node}.clock")
-
     def commit_and_get_lead_days(record):
         deployment.append_records([record])
         return round((datetime.fromisoformat(read_times(deployment)[-1]) - datetime.now(timezone.utc)) / DAY)
 
     deployment.start_cluster("--nodes=2", "--set=failure_timeout=2s")
-    for node in NODES[:2]:
-        deployment.kill_node(node)
-        set_clock(node, 0 * DAY)
-        deployment.start_node(node, launcher=(
-            "env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME_TIMESTAMP_FILE={node}.clock",
-            "FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1"))
-    roles = deployment.wait_until_synchronized()
+    roles = restart_with_fake_clocks(deployment, NODES[:2])
 
-    set_clock(roles["primary"], 100 * DAY)
+    set_clocks(deployment, [roles["primary"]], 100)
     deployment.wait_for_status(lambda status: has_problem(status, "clocks disagree"))
     assert commit_and_get_lead_days("capped") == 0
     assert "clocks disagree" in deployment.run_command("time", "reset", "--reason=early", expected_status=1)
-    set_clock(roles["standby"], 100 * DAY)
+    set_clocks(deployment, [roles["standby"]], 100)
     deployment.wait_for_status(lambda status: status["writable"] and not has_problem(status, "clocks"))
     assert commit_and_get_lead_days("wrong") == 100
 
-    for node in roles.values():
-        set_clock(node, 0 * DAY)
+    set_clocks(deployment, roles.values(), 0)
     deployment.wait_for_status(lambda status: has_problem(status, "ahead of the clocks"))
     assert commit_and_get_lead_days("held") == 100
     deployment.run_command("time", "reset", "--reason=wrong time server")
@@ -77,5 +68,82 @@ def test_time_follows_a_clock_step_only_on_both_members_and_goes_back_only_by_a_
     assert "wrong time server" in deployment.run_command("history")
 
     right_time = read_times(deployment)[3]
-    assert deployment.read_records(f"--from-time={right_time}") == ["right", "last"]
-    assert deployment.read_records(f"--to-time={right_time}") == ["capped", "wrong", "held", "right"]
+    assert deployment.read_records(f"--from-time={right_time}") == ["wrong", "held", "right", "last"]
+    assert deployment.read_records(f"--to-time={right_time}") == ["capped", "right"]
+    start = list_changes(deployment)[0]
+    assert start["change"].startswith("time uncertain: clocks disagree") and start["after_lsn"] == 0
+
+
+def list_changes(deployment):
+    epochs = json.loads(deployment.run_command("history", "--json"))
+    return [change for epoch in epochs for change in epoch["changes"]]
+
+
+def assert_next_commit_has_true_time(deployment):
+    tolerance = timedelta(seconds=1)
+    start_time = datetime.now(timezone.utc)
+    for record in ("first", "second"):
+        deployment.append_records([record])
+    first_time, second_time = map(datetime.fromisoformat, read_times(deployment)[-2:])
+    assert start_time - tolerance < first_time < second_time < datetime.now(timezone.utc) + tolerance
+
+
+def test_one_wrong_clock_of_three_does_not_move_commit_times(deployment):
+    deployment.start_cluster("--set=failure_timeout=5s")
+    roles = restart_with_fake_clocks(deployment, NODES)
+    for node, offset_days in itertools.product(NODES, (-100, 100)):
+        set_clocks(deployment, [node], offset_days)
+        deployment.wait_for_status(lambda status: has_problem(status, "clocks disagree"))
+        assert_next_commit_has_true_time(deployment)
+        set_clocks(deployment, [node], 0)
+        deployment.wait_for_status(lambda status: status["writable"] and not has_problem(status, "clocks"))
+    assert not list_changes(deployment)
+
+    deployment.kill_node(roles["spare"])
+    set_clocks(deployment, [roles["standby"]], -100)
+    lsn = deployment.wait_for_status(lambda status: has_problem(status, "clocks disagree"))["commit_lsn"]
+    assert_next_commit_has_true_time(deployment)
+    deployment.start_node(roles["spare"])
+    deployment.wait_until_synchronized()
+    deployment.run_command("switchover")
+    assert_next_commit_has_true_time(deployment)
+    periods = [(change["change"].split(":")[0], change["after_lsn"]) for change in list_changes(deployment)
+               if change["change"].startswith("time")]
+    assert periods == [("time uncertain", lsn), ("time certain", lsn + 2)]
+
+
+def test_commits_before_a_reset_to_the_past_are_kept_and_found(deployment, file_url):
+    deployment.start_cluster("--set=failure_timeout=5s", f"--set=archive_url={file_url}")
+    restart_with_fake_clocks(deployment, NODES)
+    now = datetime.now(timezone.utc)
+    deployment.append_records(["payout"])
+    set_clocks(deployment, NODES, -2200)
+    deployment.wait_for_status(
+        lambda status: has_problem(status, "ahead of the clocks") and not has_problem(status, "disagree"))
+    deployment.run_command("time", "reset", "--reason=mistake")
+    deployment.append_records(["backdated"])
+    deployment.wait_for_status(lambda status: status["archived_lsn"] == 2)
+    cutoff = (now - 1826 * DAY).isoformat()
+    assert "no history has expired" in deployment.run_command("archive", "expire", f"--before-time={cutoff}")
+    set_clocks(deployment, NODES, 0)
+    wait_until(lambda: deployment.append_records(["probe"]) and read_times(deployment)[-1] > cutoff)
+    deployment.wait_for_status(lambda status: status["archived_lsn"] == status["commit_lsn"])
+    assert "no history has expired" in deployment.run_command("archive", "expire", f"--before-time={cutoff}")
+
+    times = read_times(deployment)
+    for source in ([], [f"--archive={file_url}"]):
+        for from_index, to_index, expected_records in (
+                (0, 0, ["payout"]), (1, 1, ["backdated"]), (0, -1, ["payout", "probe"]), (-1, -1, ["probe"])):
+            period = f"--from-time={times[from_index]}", f"--to-time={times[to_index]}"
+            assert deployment.read_records(*source, *period) == expected_records
+        assert deployment.read_records(*source, f"--to-time={times[1]}") == ["backdated"]
+        for option, message in (("--from-time=2200-01-01T00:00:00Z", "after every"),
+                                ("--to-time=2001-01-01T00:00:00Z", "before the first")):
+            assert message in deployment.run_command("read", *source, option, expected_status=1)
+
+    for node in NODES:
+        deployment.kill_node(node)
+        shutil.rmtree(deployment.get_data_directory(node))
+    output = deployment.run_command("restore", "--node=n1", "--set=log_name=restored",
+                                    f"--to-time={times[1]}", expected_status=2)
+    assert "run of times from lsn=1 to 1" in output and "run of times from lsn=2" in output

@@ -56,7 +56,7 @@ def assert_auditor_detects_a_changed_payout(deployment, token):
 
 
 def test_documented_commands(deployment, file_url):
-    deployment.start_cluster(f"--set=archive_url={file_url}")
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
     (deployment.directory / "cluster.toml").symlink_to(deployment.config_path)
     (deployment.directory / "scripts").symlink_to(AUDITOR_SCRIPT.parent)
     write_drill_config(deployment)

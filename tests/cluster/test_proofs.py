@@ -50,7 +50,7 @@ def payout(deployment, file_url, history):
     """Archives a payout once for the module, and keeps a copy and a token before and after an expiry."""
     directory = deployment.directory / "archive"
     if not history.tokens:
-        deployment.start_cluster(f"--set=archive_url={file_url}")
+        deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
         times = [append_and_archive(deployment, record) for record in ("bet", "payout 4420", "deposit")]
         token = create_token(deployment)
         stop_nodes(deployment)

@@ -44,6 +44,7 @@ class IsolatedDeployment(Deployment):
     nodes: Sequence[str] = NODES
     log_name = "default"
     waits_for_prewriting = True
+    allows_recent_expiry = False  # Releases before 0.3 refuse the setting.
     data_directory_format = "/run/{node}/data"
 
     def __init__(self, directory: Path, exit_stack: ExitStack, base_port: int = BASE_PORT) -> None:
@@ -194,6 +195,8 @@ class IsolatedDeployment(Deployment):
                  f"etcd.endpoints = {json.dumps(self.list_etcd_endpoints())}"]
         if self.log_name != "default":
             lines.append(f'log_name = "{self.log_name}"')
+        if self.allows_recent_expiry:
+            lines.append('min_archive_retention = "0s"')
         if self.archive_url:
             lines.append(f'archive_url = "{self.archive_url}"')
         if self.uses_tls:

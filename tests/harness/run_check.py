@@ -70,6 +70,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def start_cluster(deployment: SupervisedDeployment, arguments: argparse.Namespace) -> None:
     deployment.executable = arguments.previous_release or arguments.binary_directory.resolve() / "rwal"
+    deployment.allows_recent_expiry = not arguments.previous_release
     deployment.nodes = [f"n{index + 1}" for index in range(arguments.nodes)]
     deployment.archive_url = deployment.archive_url or f"file://{deployment.directory}/archive"
     (deployment.directory / "archive").mkdir(parents=True)
@@ -88,6 +89,8 @@ def upgrade_cluster(deployment: SupervisedDeployment, executable: Path, history:
     for node in deployment.nodes:
         deployment.kill_node(node, signal.SIGTERM)
     deployment.executable = executable
+    deployment.allows_recent_expiry = True
+    deployment.write_config()
 
 
 def run_random_rounds(injector: OperatorActions, arguments: argparse.Namespace) -> None:

@@ -120,6 +120,7 @@ LogChecker::BatchState& LogChecker::add_batch(BatchState& parent, const Batch& b
   if (!is_new) return state;
 
   state.unix_time = Duration(batch.get_header().unix_time_ns);
+  state.commit_batch_index = batch.get_header().commit_batch_index;
   if (!are_commits_lost_) state.commits = list_commit_keys(batch);
   for (Entries entries = batch.get_entries(); !entries.empty();) {
     const Entry entry = consume_entry(entries);
@@ -170,10 +171,11 @@ void LogChecker::commit_batch(std::string_view node, BatchState& batch) {
     committed_.push_back(new_batch);
     for (const CommitKey key : new_batch->commits) history_.record_commit(key);
     for (const ControlRecord& record : new_batch->control_records) apply_control_record(record);
-    const bool has_reset = std::ranges::any_of(new_batch->control_records, [](const ControlRecord& record) {
-      return holds_any_of<TimeResetRecord>(record);
-    });
-    if (commit_observer_) commit_observer_({new_batch->end.lsn, new_batch->unix_time, has_reset});
+    TimeChecker::BatchTime time{.last_lsn = new_batch->end.lsn,
+                                .unix_time = new_batch->unix_time,
+                                .commit_batch_index = new_batch->commit_batch_index};
+    for (const ControlRecord& record : new_batch->control_records) time.apply_record(record);
+    if (commit_observer_) commit_observer_(time);
   }
 }
 

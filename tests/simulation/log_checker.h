@@ -59,6 +59,7 @@ class LogChecker {
     /// A bit for each node that flushed the batch and has not truncated it. Disk faults do not clear it.
     uint32_t holder_mask = 0;
     Duration unix_time{};
+    BatchIndex commit_batch_index;
   };
 
   struct NodeState {

@@ -1,5 +1,7 @@
 #include "simulation/simulated_clocks.h"
 
+#include <algorithm>
+
 namespace rwal::simulation {
 namespace {
 
@@ -18,8 +20,9 @@ SimulatedClocks::SimulatedClocks(uint64_t seed, const std::map<std::string, std:
 Duration SimulatedClocks::draw_offset(const std::string& node) {
   Clock& clock = clocks_.at(node);
   if (random_.draw_bool(clock.step_probability))
-    clock.offset = kTrueOffset + random_.draw_element<Duration>({-1h, -300ms, 0s, 0s, 300ms, 5s, 1h});
+    clock.offset = kTrueOffset + random_.draw_element<Duration>({-1h, -2s, -300ms, 0s, 0s, 300ms, 5s, 1h});
   clock.max_offset = std::max(clock.max_offset, clock.offset);
+  clock.was_wrong |= clock.offset != kTrueOffset;
   return clock.offset;
 }
 
@@ -31,6 +34,12 @@ Duration SimulatedClocks::get_highest_shared_offset() const {
     highest = std::max(highest, clock.max_offset);
   }
   return second_highest;
+}
+
+std::optional<Duration> SimulatedClocks::find_majority_offset() const {
+  const auto wrong_count =
+      std::ranges::count_if(clocks_, [](const auto& entry) { return entry.second.was_wrong; });
+  return wrong_count <= 1 ? std::optional(kTrueOffset) : std::nullopt;
 }
 
 }  // namespace rwal::simulation

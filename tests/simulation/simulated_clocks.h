@@ -16,12 +16,15 @@ class SimulatedClocks {
   Duration draw_offset(const std::string& node);
   /// Returns the highest offset that two nodes have each reached so far.
   [[nodiscard]] Duration get_highest_shared_offset() const;
+  /// Returns the true offset, or nothing once the clocks of two nodes have differed from it.
+  [[nodiscard]] std::optional<Duration> find_majority_offset() const;
 
  private:
   struct Clock {
     double step_probability;
     Duration offset;
     Duration max_offset;
+    bool was_wrong = false;
   };
 
   Random random_;

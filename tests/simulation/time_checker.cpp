@@ -1,32 +1,56 @@
 #include "simulation/time_checker.h"
 
+#include <algorithm>
+
+#include "node/service/uncertain_period_recorder.h"
+
 namespace rwal::simulation {
 
-void TimeChecker::record_committed_batch(const BatchTime& batch, Duration shared_clock) {
+void TimeChecker::BatchTime::apply_record(const ControlRecord& record) {
+  has_reset |= std::holds_alternative<TimeResetRecord>(record);
+  const auto* request = std::get_if<RequestRecord>(&record);
+  if (request == nullptr || !request->change) return;
+  if (request->change->description.starts_with(kUncertainPeriodStart)) is_uncertain = true;
+  if (request->change->description.starts_with(kUncertainPeriodEnd)) is_uncertain = false;
+}
+
+void TimeChecker::record_committed_batch(const BatchTime& batch, const Clocks& clocks) {
+  const Duration shared_clock = clocks.shared_time;
   require(batch.unix_time <= std::max(last_time_, shared_clock + 1s),
           "time: lsn={} has unix_time={}s, beyond shared_clock={}s", batch.last_lsn,
           to_seconds(batch.unix_time), to_seconds(shared_clock));
   if (batch.unix_time < last_time_) {
     require(batch.has_reset, "time: lsn={} has unix_time={}s after {}s", batch.last_lsn,
             to_seconds(batch.unix_time), to_seconds(last_time_));
-    decreases_.push_back({Lsn{commit_times_.size()}, batch.unix_time});
+  }
+  is_uncertain_ = batch.is_uncertain.value_or(is_uncertain_);
+  if (clocks.true_time) {
+    if (!is_uncertain_ && batch.last_lsn.value > commit_times_.size())
+      check_accuracy(batch, *clocks.true_time);
+    true_commit_times_.push_back(*clocks.true_time);
   }
   last_time_ = batch.unix_time;
+  batches_.push_back(batch);
   commit_times_.resize(batch.last_lsn.value, batch.unix_time);
 }
 
+void TimeChecker::check_accuracy(const BatchTime& batch, Duration true_time) const {
+  const Duration min_true_time = true_commit_times_.at(batch.commit_batch_index.value);
+  require(batch.unix_time >= min_true_time - 1s && batch.unix_time <= true_time + 1s,
+          "time: lsn={} has unix_time={}s outside an uncertain period, but was ordered between {}s and {}s",
+          batch.last_lsn, to_seconds(batch.unix_time), to_seconds(min_true_time), to_seconds(true_time));
+}
+
+std::pair<Lsn, Lsn> TimeChecker::find_search_bounds(Duration unix_time) const {
+  const auto is_late = [&](Duration time) { return time >= unix_time; };
+  const auto batch = std::ranges::find_if(batches_, is_late, &BatchTime::unix_time);
+  const auto commit = std::ranges::find_if(commit_times_, is_late);
+  return {batch == batches_.begin() ? Lsn{} : std::prev(batch)->last_lsn,
+          Lsn{static_cast<uint64_t>(commit - commit_times_.begin()) + 1}};
+}
+
 void TimeChecker::check_reader_start(Duration from_unix_time, Lsn lsn) const {
-  const auto find_first_lsn = [&](Lsn previous_lsn) {
-    uint64_t index = previous_lsn.value;
-    while (index < commit_times_.size() && commit_times_[index] < from_unix_time) ++index;
-    return Lsn{index + 1};
-  };
-  // The node may not have known of a reset after `lsn`.
-  Lsn expected_lsn = find_first_lsn({});
-  for (const BatchTime& decrease : decreases_) {
-    if (decrease.last_lsn < lsn && decrease.unix_time <= from_unix_time && expected_lsn != lsn)
-      expected_lsn = find_first_lsn(decrease.last_lsn);
-  }
+  const Lsn expected_lsn = find_search_bounds(from_unix_time).second;
   require(lsn == expected_lsn, "time: a reader from unix_time={}s started at lsn={}, expected lsn={}",
           to_seconds(from_unix_time), lsn, expected_lsn);
 }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "format/control_record.h"
 #include "simulation/context.h"
 
 namespace rwal::simulation {
@@ -13,10 +14,23 @@ class TimeChecker {
     Lsn last_lsn;
     Duration unix_time{};
     bool has_reset = false;
+    BatchIndex commit_batch_index;  ///< The batch was formed after this one was committed.
+    /// Set if the batch starts (true) or ends (false) a period of uncertain times.
+    std::optional<bool> is_uncertain;
+
+    void apply_record(const ControlRecord& record);
   };
 
-  /// `shared_clock` is the highest time that the clocks of two nodes have shown.
-  void record_committed_batch(const BatchTime& batch, Duration shared_clock);
+  struct Clocks {
+    Duration shared_time{};             ///< The highest time that the clocks of two nodes have shown.
+    std::optional<Duration> true_time;  ///< Set while at most one clock has ever been wrong.
+  };
+
+  /// Call for each batch, from batch 1 on, at the time of its commit.
+  void record_committed_batch(const BatchTime& batch, const Clocks& clocks);
+  /// Returns the commit before the first batch at or after `unix_time`, and the first such commit. A search
+  /// needs no commit outside them.
+  [[nodiscard]] std::pair<Lsn, Lsn> find_search_bounds(Duration unix_time) const;
   /// `lsn` is the first one that a reader with `from_unix_time` has received.
   void check_reader_start(Duration from_unix_time, Lsn lsn) const;
 
@@ -24,9 +38,13 @@ class TimeChecker {
   [[nodiscard]] const std::vector<Duration>& get_commit_times() const { return commit_times_; }
 
  private:
+  void check_accuracy(const BatchTime& batch, Duration true_time) const;
+
   std::vector<Duration> commit_times_;
-  std::vector<BatchTime> decreases_;  ///< Each with the lsn before its batch.
+  std::vector<BatchTime> batches_;
+  std::vector<Duration> true_commit_times_{Duration{}};  ///< By batch index.
   Duration last_time_{1};
+  bool is_uncertain_ = false;
 };
 
 }  // namespace rwal::simulation

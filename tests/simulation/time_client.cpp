@@ -26,15 +26,10 @@ void TimeClient::check_first_result() {
     world.time_checker.check_reader_start(from_unix_time_, batches->front().get_header().first_lsn);
     return world.count_event("read.from_time");
   }
-  // The search needs the commits on both sides of the time.
-  const std::vector<Duration>& times = world.time_checker.get_commit_times();
+  const auto [first_lsn, last_lsn] = world.time_checker.find_search_bounds(from_unix_time_);
   bool is_boundary_discarded = false;
-  for (uint64_t lsn = 0; lsn <= times.size(); ++lsn) {
-    is_boundary_discarded |=
-        (lsn == 0 || times[lsn - 1] < from_unix_time_) &&
-        (lsn == times.size() || times[lsn] >= from_unix_time_) &&
-        (world.log_checker.is_discarded(Lsn{lsn}) || world.log_checker.is_discarded(Lsn{lsn + 1}));
-  }
+  for (Lsn lsn = first_lsn; lsn <= last_lsn; lsn = lsn + 1)
+    is_boundary_discarded |= world.log_checker.is_discarded(lsn);
   require(batches.error().code == ErrorCode::kTrimmed && is_boundary_discarded,
           "time: reading from unix_time={}s failed: {}", to_seconds(from_unix_time_),
           batches.error().message);

@@ -16,8 +16,11 @@ struct World : Context {
         scenario(fixed_scenario ? *fixed_scenario : draw_scenario(random)),
         clocks(seed, scenario.racks) {
     log_checker.set_commit_observer([this](const TimeChecker::BatchTime& batch) {
-      time_checker.record_committed_batch(batch,
-                                          get_time().time_since_epoch() + clocks.get_highest_shared_offset());
+      const Duration now = get_time().time_since_epoch();
+      TimeChecker::Clocks readings{now + clocks.get_highest_shared_offset()};
+      if (const auto offset = clocks.find_majority_offset()) readings.true_time = now + *offset;
+      time_checker.record_committed_batch(batch, readings);
+      if (batch.is_uncertain.value_or(false)) count_event("time.uncertain");
       if (batch.has_reset) count_event("time.reset");
     });
   }

@@ -4,10 +4,16 @@
 #include "archive/audit/archive_expiry.h"
 #include "archive/format/fork_mark.h"
 #include "cli/live_archive_command.h"
+#include "config/units.h"
 #include "node/log/log_state.h"
 
 namespace rwal {
 namespace {
+
+struct ExpiryPlan {
+  ChainPoint end;
+  std::string holder;  ///< Says what keeps history that is before the cutoff. Empty if nothing does.
+};
 
 class ArchiveExpireCommand : public LiveArchiveCommand {
  public:
@@ -18,11 +24,13 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
         .add_option("--before-time", before_time_,
                     "Objects whose commits are all before this RFC 3339 time expire")
         .set_required();
+    options.add_flag("--dry-run", is_dry_run_, "Print what would expire, and change nothing");
   }
 
  private:
   Result<std::string> run_on_archive(AdminClient& client, const NodeStatus& status,
                                      ArchiveReader& reader) override {
+    RWAL_RETURN_IF_ERROR(check_cutoff(status));
     RWAL_RETURN_IF_ERROR(read_archive_marker(reader.get_store(), status.log_id));
     RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(reader.get_store(), status.log_id));
     if (fork_index) {
@@ -30,28 +38,79 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
                         "another branch of log_id={:016x} shares this history; see `rwal archive prune`",
                         status.log_id);
     }
-    const Duration unix_time = before_time_.value_or(UtcTime()).time_since_epoch();
-    const Consumer slowest = status.consumers.empty()
-                                 ? Consumer{.lsn = {UINT64_MAX}}
-                                 : std::ranges::min(status.consumers, {}, &Consumer::lsn);
-    const auto find_end = [&](Lsn max_lsn) {
-      return find_expiry_end(reader, [&](const ChainPoint& point) {
-        return point.unix_time >= unix_time || point.position.lsn > max_lsn;
-      });
-    };
-    RWAL_ASSIGN_OR_RETURN(ChainPoint end, find_end(Lsn{UINT64_MAX}));
-    std::string holder;
-    if (end.position.lsn > slowest.lsn) {
-      holder = fmt::format("; consumer={:?} holds the history after lsn={}", slowest.name, slowest.lsn);
-      RWAL_ASSIGN_OR_RETURN(end, find_end(slowest.lsn));
+    RWAL_ASSIGN_OR_RETURN(const ExpiryPlan plan, plan_expiry(status, reader));
+    const LogPosition& end = plan.end.position;
+    if (end.lsn == Lsn{})
+      return (is_dry_run_ ? "no history would expire" : "no history has expired") + plan.holder;
+    if (is_dry_run_) {
+      RWAL_ASSIGN_OR_RETURN(const uint64_t object_count,
+                            count_expired_objects(reader.get_store(), status.log_id, end));
+      return fmt::format("the history through lsn={} would expire: would delete object_count={}{}", end.lsn,
+                         object_count, plan.holder);
     }
-    if (end.position.lsn == Lsn{}) return "no history has expired" + holder;
-    RWAL_RETURN_IF_ERROR(client.call_primary(ArchiveExpiryRecord{end}, get_timeout()));
-    RWAL_RETURN_IF_ERROR(wait_for_snapshot(client, reader, end));
-    RWAL_ASSIGN_OR_RETURN(const uint64_t object_count,
-                          delete_expired_objects(reader.get_store(), status.log_id, end.position));
-    return fmt::format("the history through lsn={} has expired: deleted object_count={}{}", end.position.lsn,
-                       object_count, holder);
+    RWAL_RETURN_IF_ERROR(client.call_primary(ArchiveExpiryRecord{plan.end}, get_timeout()));
+    RWAL_RETURN_IF_ERROR(wait_for_snapshot(client, reader, plan.end));
+    // The token is the evidence that the deletion is authorized, so it must survive an interruption.
+    RWAL_ASSIGN_OR_RETURN(const DigestToken token, create_digest_token(reader));
+    RWAL_RETURN_IF_ERROR(write_output(fmt::format("token: {}\n", format_digest_token(token))));
+    const Result<uint64_t> object_count = delete_expired_objects(reader.get_store(), status.log_id, end);
+    if (!object_count) {
+      return make_error(object_count.error().code,
+                        "the history through lsn={} has expired, but some of its objects remain; repeat the "
+                        "command: {}",
+                        end.lsn, object_count.error().message);
+    }
+    return fmt::format("the history through lsn={} has expired: deleted object_count={}{}", end.lsn,
+                       *object_count, plan.holder);
+  }
+
+  [[nodiscard]] UtcTime get_cutoff() const { return before_time_.value_or(UtcTime()); }
+
+  /// The primary applies the same limit, with the time of the nodes' clocks, to the history that expires.
+  [[nodiscard]] Result<void> check_cutoff(const NodeStatus& status) const {
+    if (!status.min_archive_retention) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "primary={} does not enforce min_archive_retention: upgrade it to release 0.3",
+                        status.node);
+    }
+    const UtcTime max_cutoff = std::chrono::system_clock::now() - *status.min_archive_retention;
+    if (get_cutoff() <= max_cutoff) return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--before-time {} is after {}, the latest that min_archive_retention={} of primary={} allows",
+        format_utc_time(get_cutoff()), format_utc_time(max_cutoff),
+        format_duration(*status.min_archive_retention), status.node);
+  }
+
+  Result<ExpiryPlan> plan_expiry(const NodeStatus& status, ArchiveReader& reader) const {
+    const Duration cutoff = get_cutoff().time_since_epoch();
+    const auto find_end_before = [&](BatchIndex index) {
+      return find_expiry_end(reader, [&](const ChainPoint& point) { return point.get_index() >= index; });
+    };
+    ExpiryPlan plan;
+    RWAL_ASSIGN_OR_RETURN(const auto recent_index,
+                          find_first_recent_object(reader, status.time_runs, cutoff));
+    RWAL_ASSIGN_OR_RETURN(plan.end, find_end_before(recent_index.value_or(BatchIndex{UINT64_MAX})));
+    for (const TimeRun& run : status.time_runs) {
+      if (recent_index && run.first_batch_index > *recent_index && run.first_unix_time < cutoff)
+        plan.holder = fmt::format("; later times precede {}", format_time_run(run));
+    }
+    for (const Consumer& consumer : status.consumers) {
+      if (consumer.lsn >= plan.end.position.lsn) continue;
+      plan.holder =
+          fmt::format("; consumer={:?} holds the history after lsn={}", consumer.name, consumer.lsn);
+      const auto is_needed = [&](const ChainPoint& point) { return point.position.lsn > consumer.lsn; };
+      RWAL_ASSIGN_OR_RETURN(plan.end, find_expiry_end(reader, is_needed));
+    }
+    RWAL_ASSIGN_OR_RETURN(const auto locked, find_first_locked_object(reader.get_store(), status.log_id,
+                                                                      status.archive.extent.expired.position,
+                                                                      plan.end.position));
+    if (locked) {
+      RWAL_ASSIGN_OR_RETURN(plan.end, find_end_before(locked->name.first_batch_index));
+      plan.holder = fmt::format("; the history after lsn={} is under {}", plan.end.position.lsn,
+                                locked->lock_description);
+    }
+    return plan;
   }
 
   /// The archive must hold the expiry record and a later snapshot before anything is deleted.
@@ -73,6 +132,7 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
   }
 
   std::optional<UtcTime> before_time_;
+  bool is_dry_run_ = false;
 };
 
 const CommandRegistration kArchiveExpireCommand("archive expire",

@@ -4,6 +4,7 @@
 
 #include "archive/audit/range_proof.h"
 #include "archive/audit/token_matcher.h"
+#include "cli/time_run_read.h"
 #include "client/runtime/default_log_id.h"
 #include "format/commit_decoder.h"
 #include "recovery/archive_time_search.h"
@@ -11,43 +12,20 @@
 namespace rwal {
 namespace {
 
+Result<void> check_period_is_archived(ArchiveReader& reader, const ReadRange& range) {
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  if (!range.to_time || *range.to_time <= UtcTime(view.head.unix_time)) return {};
+  return make_error(
+      ErrorCode::kNotFound, "commits after lsn={} may precede --to-time {}: the archive ends at time={}",
+      view.head.position.lsn, format_utc_time(*range.to_time), format_utc_time(UtcTime(view.head.unix_time)));
+}
+
 /// The first lsn is 0 for the first one that is archived.
-Result<LsnRange> resolve_range(ArchiveReader& reader, const ReadRange& range) {
-  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
-  const Lsn end_lsn = view.head.position.lsn;
-  LsnRange lsns{Lsn{range.from_lsn.value_or(0)}, Lsn{range.to_lsn.value_or(end_lsn.value)}};
-  if (range.from_time) {
-    RWAL_ASSIGN_OR_RETURN(lsns.first, find_archived_lsn(reader, *range.from_time));
-    if (lsns.first > end_lsn) {
-      return make_error(ErrorCode::kNotFound, "--from-time {} is after every archived commit through lsn={}",
-                        format_utc_time(*range.from_time), end_lsn);
-    }
-  }
-  if (range.to_time) {
-    RWAL_ASSIGN_OR_RETURN(const Lsn late_lsn, find_archived_lsn(reader, *range.to_time + Duration(1)));
-    if (late_lsn == Lsn{1})
-      return make_error(ErrorCode::kNotFound, "--to-time {} is before the first archived commit",
-                        format_utc_time(*range.to_time));
-    lsns.last = late_lsn - 1;
-  }
-  if (const Lsn lsn = std::max(lsns.first, lsns.last); lsn > end_lsn)
-    return make_error(ErrorCode::kNotFound, "the archive ends at lsn={}, before lsn={}", end_lsn, lsn);
-  return lsns;
-}
-
-Result<void> check_period_is_archived(ArchiveReader& reader, const ReadRange& range, Lsn last_lsn) {
-  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
-  if (!range.to_time || last_lsn < view.head.position.lsn || *range.to_time <= UtcTime(view.head.unix_time))
-    return {};
-  return make_error(ErrorCode::kNotFound,
-                    "commits after lsn={} may precede --to-time {}: the archive ends at time={}", last_lsn,
-                    format_utc_time(*range.to_time), format_utc_time(UtcTime(view.head.unix_time)));
-}
-
 Result<void> print_lsns(ArchiveReader& reader, const ReadRange& range, const LsnRange& lsns) {
+  if (lsns.last < std::max(lsns.first, Lsn{1})) return {};
   RWAL_ASSIGN_OR_RETURN(const auto first, reader.read_batches({lsns.first}));
   RWAL_ASSIGN_OR_RETURN(const auto last, reader.read_batches({lsns.last}));
-  CommitPrinter printer(range, lsns.last, lsns.last + 1);
+  CommitPrinter printer(range, lsns.last);
   CommitDecoder decoder;
   Lsn next_lsn = first.front().get_header().first_lsn;
   const auto print_chunk = [&](const LocatedObject&, const Chunk& chunk) -> Result<void> {
@@ -62,6 +40,39 @@ Result<void> print_lsns(ArchiveReader& reader, const ReadRange& range, const Lsn
   return reader.scan_chunks(first.front().get_index(), last.front().get_index(), print_chunk);
 }
 
+/// Prints the commits of `bounds` that are within the times of `range`.
+Result<void> print_period(ArchiveReader& reader, const ReadRange& range, const LsnRange& bounds) {
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  bool has_later_commit = !range.from_time;
+  bool has_earlier_commit = !range.to_time;
+  if (view.head.position.lsn != Lsn{}) {
+    RWAL_ASSIGN_OR_RETURN(const TimeRuns runs, load_time_runs(reader));
+    for (const TimeRun& run : runs.runs) {
+      // The search omits such a run if it is outside the range.
+      if (&run == &runs.runs.back()) break;
+      has_later_commit |= UtcTime(run.first_unix_time) >= range.from_time;
+      has_earlier_commit |= UtcTime(run.last_unix_time) <= range.to_time;
+    }
+    RWAL_RETURN_IF_ERROR(print_time_runs(runs, range, [&](const TimeRun& run) -> Result<void> {
+      RWAL_ASSIGN_OR_RETURN(LsnRange lsns, find_archived_range(reader, run, range.from_time, range.to_time));
+      has_later_commit |= lsns.first <= run.last_lsn;
+      if (!range.from_time && run.first_batch_index == runs.runs.front().first_batch_index) lsns.first = {};
+      has_earlier_commit |= lsns.last >= run.first_lsn || runs.runs.front().first_lsn > Lsn{1};
+      return print_lsns(reader, range,
+                        {std::max(lsns.first, bounds.first), std::min(lsns.last, bounds.last)});
+    }));
+  }
+  if (range.from_time && !has_later_commit) {
+    return make_error(ErrorCode::kNotFound, "--from-time {} is after every archived commit through lsn={}",
+                      format_utc_time(*range.from_time), view.head.position.lsn);
+  }
+  if (range.to_time && !has_earlier_commit) {
+    return make_error(ErrorCode::kNotFound, "--to-time {} is before the first archived commit",
+                      format_utc_time(*range.to_time));
+  }
+  return check_period_is_archived(reader, range);
+}
+
 Result<void> print_proved_range(ArchiveReader& reader, const ReadRange& range,
                                 const std::vector<DigestToken>& tokens) {
   CommitQuery query;
@@ -72,7 +83,7 @@ Result<void> print_proved_range(ArchiveReader& reader, const ReadRange& range,
   RWAL_ASSIGN_OR_RETURN(const RangeProof proof, prove_range(reader, tokens, query));
   const DigestToken token = select_last_token(tokens);
   fmt::print(stderr, "branch: log_id={:016x}, proved through lsn={}\n", token.log_id, token.lsn);
-  CommitPrinter printer(range, token.lsn, token.lsn + 1);
+  CommitPrinter printer(range, token.lsn);
   RWAL_RETURN_IF_ERROR(
       read_proved_commits(reader, proof, std::bind_front(&CommitPrinter::print_commits, &printer)));
   return proof.completeness;
@@ -96,8 +107,11 @@ Result<void> ArchiveRead::print_range(const ReadRange& range) const {
                         digest_.open_reader(*store, log_id == LogId{} ? "" : format_log_id(log_id)));
   RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
   if (!tokens.empty()) return print_proved_range(reader, range, tokens);
-  RWAL_ASSIGN_OR_RETURN(const LsnRange lsns, resolve_range(reader, range));
-  if (lsns.last < std::max(lsns.first, Lsn{1})) return check_period_is_archived(reader, range, lsns.last);
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  const Lsn end_lsn = view.head.position.lsn;
+  const LsnRange lsns{Lsn{range.from_lsn.value_or(0)}, Lsn{range.to_lsn.value_or(end_lsn.value)}};
+  if (const Lsn lsn = std::max(lsns.first, lsns.last); lsn > end_lsn)
+    return make_error(ErrorCode::kNotFound, "the archive ends at lsn={}, before lsn={}", end_lsn, lsn);
   RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(*store, reader.get_log_id()));
   // As in a cluster, an lsn above a fork is ambiguous.
   if (const Lsn fork_lsn = lineage.back().end.lsn;
@@ -107,8 +121,8 @@ Result<void> ArchiveRead::print_range(const ReadRange& range) const {
         "the history forks after lsn={}, so --from {} needs --log-id; the current one is {:016x}", fork_lsn,
         lsns.first, reader.get_log_id());
   }
-  RWAL_RETURN_IF_ERROR(print_lsns(reader, range, lsns));
-  return check_period_is_archived(reader, range, lsns.last);
+  return range.from_time || range.to_time ? print_period(reader, range, lsns)
+                                          : print_lsns(reader, range, lsns);
 }
 
 }  // namespace rwal

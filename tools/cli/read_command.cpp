@@ -2,6 +2,7 @@
 #include "cli/archive_read.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/time_run_read.h"
 #include "client/runtime/default_log_id.h"
 
 namespace rwal {
@@ -40,6 +41,57 @@ class ReadCommand : public Command {
     if (!node_.empty()) RWAL_RETURN_IF_ERROR(find_node_address(AdminClient(client), node_));
     RWAL_RETURN_IF_ERROR(check_branch_of_end(client));
     RWAL_ASSIGN_OR_RETURN(const ReadEnd end, find_end(client));
+    if ((range_.from_time || range_.to_time) && end.certainty) {
+      AdminClient admin(client);
+      const auto status =
+          extract_response<NodeStatus>(admin.call_primary(GetStatus{}, connection_.get_timeout()));
+      if (status && status->time_runs.size() > 1) return read_time_runs(client, *status, end.lsn);
+      // Without --to-time, one reader passes through all later runs.
+      if (range_.to_time) RWAL_RETURN_IF_ERROR(status);
+    }
+    return read_consecutive_commits(client, end);
+  }
+
+  Result<void> read_time_runs(Client& client, const NodeStatus& primary, Lsn end_lsn) const {
+    const std::vector<TimeRun>& runs = primary.time_runs;
+    if (!is_following_) {
+      if (range_.from_time > UtcTime(std::ranges::max(runs, {}, &TimeRun::last_unix_time).last_unix_time))
+        return make_late_start_error(end_lsn);
+      if (range_.to_time &&
+          range_.to_time < UtcTime(std::ranges::min(runs, {}, &TimeRun::first_unix_time).first_unix_time))
+        return make_early_end_error();
+    }
+    // This checks the branch of --from.
+    if (range_.from_lsn)
+      RWAL_RETURN_IF_ERROR(find_start_lsn(client, {Lsn{*range_.from_lsn}, node_, range_.log_id}));
+    return print_time_runs({runs}, range_, [&](const TimeRun& run) {
+      const bool is_last = run.first_batch_index == runs.back().first_batch_index;
+      return read_time_run(client, primary, run, is_last ? end_lsn : std::min(end_lsn, run.last_lsn));
+    });
+  }
+
+  Result<void> read_time_run(Client& client, const NodeStatus& primary, const TimeRun& run,
+                             Lsn last_lsn) const {
+    const bool is_first = run.first_batch_index == primary.time_runs.front().first_batch_index;
+    Lsn first_lsn = std::max(Lsn{range_.from_lsn.value_or(0)}, is_first ? Lsn{} : run.first_lsn);
+    if (first_lsn > last_lsn || (range_.to_time && range_.to_time < UtcTime(run.first_unix_time))) return {};
+    if (range_.from_time) {
+      // Another node may not know of the run yet.
+      RWAL_ASSIGN_OR_RETURN(first_lsn, find_start_lsn(client, {.node = primary.node,
+                                                               .log_id = range_.log_id,
+                                                               .from_time = range_.from_time,
+                                                               .min_run_lsn = run.first_lsn}));
+    }
+    if (std::max(first_lsn, Lsn{1}) > last_lsn) return {};
+    ReaderOptions options{.node = node_, .log_id = range_.log_id};
+    if (first_lsn != Lsn{}) options = {first_lsn, node_, primary.log_id};
+    RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
+    CommitPrinter printer(range_, last_lsn);
+    while (!printer.is_finished()) RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, last_lsn));
+    return {};
+  }
+
+  Result<void> read_consecutive_commits(Client& client, const ReadEnd& end) const {
     ReaderOptions options{.node = node_, .log_id = range_.log_id, .from_time = range_.from_time};
     if (range_.from_lsn) options.from_lsn = Lsn{*range_.from_lsn};
     RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
@@ -49,11 +101,10 @@ class ReadCommand : public Command {
     }
     if (end.lsn < options.from_lsn.value_or(Lsn{1})) {
       if (!range_.from_time || !end.certainty) return end.certainty;
-      return make_error(ErrorCode::kNotFound, "--from-time {} is after every commit through lsn={}",
-                        format_utc_time(*range_.from_time), end.lsn);
+      return make_late_start_error(end.lsn);
     }
-    RWAL_ASSIGN_OR_RETURN(const Lsn late_lsn, find_lsn_after_to_time(client));
-    CommitPrinter printer(range_, end.lsn, late_lsn);
+    RWAL_RETURN_IF_ERROR(check_to_time(client));
+    CommitPrinter printer(range_, end.lsn);
     while (!printer.is_finished()) RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, end.lsn));
     return printer.has_passed_to_time() ? Result<void>() : end.certainty;
   }
@@ -93,15 +144,27 @@ class ReadCommand : public Command {
     return highest_lsn;
   }
 
-  Result<Lsn> find_lsn_after_to_time(Client& client) const {
-    if (!range_.to_time) return Lsn{};
-    RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader({.node = node_,
-                                                             .log_id = range_.log_id,
-                                                             .from_time = *range_.to_time + Duration(1)}));
-    RWAL_ASSIGN_OR_RETURN(const Lsn lsn, reader.get_start_lsn(connection_.get_timeout()));
-    if (lsn > Lsn{1} || is_following_) return lsn;
+  Result<Lsn> find_start_lsn(Client& client, const ReaderOptions& options) const {
+    RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
+    return reader.get_start_lsn(connection_.get_timeout());
+  }
+
+  Result<void> check_to_time(Client& client) const {
+    if (!range_.to_time) return {};
+    const ReaderOptions options{
+        .node = node_, .log_id = range_.log_id, .from_time = *range_.to_time + Duration(1)};
+    RWAL_ASSIGN_OR_RETURN(const Lsn lsn, find_start_lsn(client, options));
+    return lsn > Lsn{1} || is_following_ ? Result<void>() : make_early_end_error();
+  }
+
+  [[nodiscard]] Result<void> make_late_start_error(Lsn end_lsn) const {
+    return make_error(ErrorCode::kNotFound, "--from-time {} is after every commit through lsn={}",
+                      format_utc_time(range_.from_time.value_or(UtcTime())), end_lsn);
+  }
+
+  [[nodiscard]] Result<void> make_early_end_error() const {
     return make_error(ErrorCode::kNotFound, "--to-time {} is before the first commit",
-                      format_utc_time(*range_.to_time));
+                      format_utc_time(range_.to_time.value_or(UtcTime())));
   }
 
   Result<void> print_next_commits(Reader& reader, CommitPrinter& printer, Lsn last_lsn) const {

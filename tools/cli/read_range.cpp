@@ -35,9 +35,9 @@ Result<void> CommitPrinter::print_commits(std::span<const Commit> commits) {
   lines_.clear();
   for (const Commit& commit : commits) {
     if (commit.lsn > last_lsn_) break;
-    has_passed_to_time_ |= range_.to_time && commit.lsn >= late_lsn_ && commit.time > range_.to_time;
+    has_passed_to_time_ |= range_.to_time && commit.time > range_.to_time;
     if (has_passed_to_time_) break;
-    append_commit_line(commit, range_.shows_time, lines_);
+    if (commit.time >= range_.from_time) append_commit_line(commit, range_.shows_time, lines_);
     printed_lsn_ = commit.lsn;
   }
   return write_output(lines_);

@@ -18,13 +18,12 @@ struct ReadRange {
   [[nodiscard]] Result<void> validate_options() const;
 };
 
-/// Writes consecutive commits to the standard output, until the end of a range.
+/// Writes consecutive commits to the standard output, except those before `range.from_time`.
 class CommitPrinter {
  public:
-  /// The range ends at `last_lsn`, or before the first commit from `late_lsn` on that is after
-  /// `range.to_time`. Earlier commits can have such a time only if `rwal time reset` has declared it wrong.
-  CommitPrinter(const ReadRange& range, Lsn last_lsn, Lsn late_lsn)
-      : range_(range), last_lsn_(last_lsn), late_lsn_(late_lsn) {}
+  /// The output ends at `last_lsn`, or before the first commit that is after `range.to_time`. Each run of
+  /// times therefore needs its own printer.
+  CommitPrinter(const ReadRange& range, Lsn last_lsn) : range_(range), last_lsn_(last_lsn) {}
 
   /// Fails with kTrimmed if `commits` start after `last_lsn`.
   Result<void> print_commits(std::span<const Commit> commits);
@@ -35,7 +34,6 @@ class CommitPrinter {
  private:
   const ReadRange& range_;
   Lsn last_lsn_;
-  Lsn late_lsn_;
   Lsn printed_lsn_;
   bool has_passed_to_time_ = false;
   std::string lines_;

@@ -18,7 +18,7 @@ class TimeResetCommand : public Command {
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient client, connect_admin_client(connection_));
     RWAL_RETURN_IF_ERROR(client.call_primary(record_, connection_.get_timeout()));
-    RWAL_RETURN_IF_ERROR(write_output("time reset: later commits get the time of the primary's clock\n"));
+    RWAL_RETURN_IF_ERROR(write_output("time reset: later commits get the time of the nodes' clocks\n"));
     return ExitStatus::kSuccess;
   }
 
@@ -29,7 +29,7 @@ class TimeResetCommand : public Command {
 
 const CommandRegistration kTimeCommand("time", "Correct the time that commits get");
 const CommandRegistration kTimeResetCommand("time reset",
-                                            "Let commit times go back after both members' clocks were ahead",
+                                            "Let commit times go back after most nodes' clocks were ahead",
                                             make_command<TimeResetCommand>);
 
 }  // namespace

@@ -5,8 +5,27 @@
 namespace rwal {
 
 /// Returns the end of the last object before the first point that `is_kept` selects, and at least the end of
-/// the history that has already expired.
+/// the history that has already expired. `is_kept` must be monotonic along the chain.
 Result<ChainPoint> find_expiry_end(ArchiveReader& reader, const ObjectLocator::PointPredicate& is_kept);
+
+/// Returns the index of a batch in the first retained object that has any time at or after `unix_time`, or
+/// nothing. `runs` are all runs of times of the log.
+Result<std::optional<BatchIndex>> find_first_recent_object(ArchiveReader& reader,
+                                                           std::span<const TimeRun> runs, Duration unix_time);
+
+struct LockedObject {
+  ObjectName name;
+  std::string lock_description;
+};
+
+/// Returns the first object that ends after `start` and at or before `end`, and that the store forbids to
+/// delete.
+Result<std::optional<LockedObject>> find_first_locked_object(ObjectStore& store, LogId log_id,
+                                                             const LogPosition& start,
+                                                             const LogPosition& end);
+
+/// Returns the number of data objects that `delete_expired_objects` would delete.
+Result<uint64_t> count_expired_objects(ObjectStore& store, LogId log_id, const LogPosition& expired);
 
 /// Deletes the objects and snapshots of a log and of its ancestors in the same store that end at or before
 /// `expired`. Returns the number of data objects. Can be repeated after an interruption.

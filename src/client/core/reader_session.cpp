@@ -15,6 +15,7 @@ constexpr int64_t kMinGrantBytes = ReaderSession::kCreditBytes / 8;
 ReaderSession::ReaderSession(ClientCore& core, const ReaderOptions& options)
     : Session(core, kReaderPolicy),
       required_node_(options.node),
+      min_run_lsn_(std::max(options.min_run_lsn, Lsn{1})),
       next_lsn_(options.from_lsn.value_or(Lsn{})),
       position_log_id_(get_branch().select_log_id(options.log_id, options.from_lsn.value_or(Lsn{1}) - 1)) {
   if (options.from_time) from_unix_time_ = options.from_time->time_since_epoch();
@@ -127,7 +128,7 @@ void ReaderSession::subscribe_to_best_node() {
   connect({best->second->node, best->first});
   const uint64_t credit_bytes = kCreditBytes - std::min(buffered_bytes_, kCreditBytes);
   send(Subscribe{get_watcher().get_topology().log_id, from_unix_time_ ? Lsn{} : next_lsn_, credit_bytes,
-                 position_log_id_, from_unix_time_});
+                 position_log_id_, from_unix_time_, min_run_lsn_});
   credit_bytes_ = static_cast<int64_t>(credit_bytes);
 }
 

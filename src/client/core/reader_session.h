@@ -42,6 +42,7 @@ class ReaderSession final : public Session {
   void subscribe_to_best_node();
 
   std::string required_node_;
+  Lsn min_run_lsn_;
   Lsn next_lsn_;           ///< Zero until the first batch if the reader starts at the first retained lsn.
   LogId position_log_id_;  ///< The branch of the commit before `next_lsn_`, or zero.
   std::optional<Duration> from_unix_time_;  ///< Until the first batch that is late enough.

@@ -13,6 +13,15 @@ void mark_unreachable(Peer& peer) {
   peer.is_connected = false;
 }
 
+/// The heartbeats of each direction bound the offset from one side. The previous value is kept while it is
+/// within these bounds, so that a delayed heartbeat does not change it.
+void update_monotonic_offset(Peer& peer, const std::string& own_node, bool is_new_process) {
+  const Duration min_offset = -peer.heartbeat_transit;
+  const Duration max_offset = peer.get_link(own_node).heartbeat_transit.value_or(Duration::max());
+  peer.monotonic_offset =
+      is_new_process ? min_offset : std::max(min_offset, std::min(peer.monotonic_offset, max_offset));
+}
+
 }  // namespace
 
 LinkHealth NodeView::get_link(const std::string& node) const {
@@ -111,12 +120,13 @@ void PeerTable::handle_heartbeat(ConnectionId connection, const PeerHello& hello
   // Two processes with one name may both have sent their hello before either sent a heartbeat.
   if (peer.heartbeat_connection == 0 && std::exchange(peer.address, hello.address) != hello.address)
     close_connections(peer);
-  peer.member = hello.sender;
+  const bool is_new_process = std::exchange(peer.member, hello.sender) != hello.sender;
   peer.rack = hello.rack;
   peer.state = std::move(heartbeat);
   peer.heartbeat_connection = connection;
   peer.heartbeat_time = now_;
   peer.heartbeat_transit = now_.time_since_epoch() - peer.state.send_time;
+  update_monotonic_offset(peer, options_.node, is_new_process);
   peer.is_connected = peer.receives_from(options_.node);
 }
 

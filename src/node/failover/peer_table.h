@@ -38,6 +38,8 @@ struct Peer : NodeView {
   bool is_connected = false;  ///< Heartbeats arrive in both directions.
   TimePoint heartbeat_time;
   Duration heartbeat_transit{};  ///< See `LinkHealth`.
+  /// The peer's monotonic clock minus this node's, less the shortest delay of a heartbeat.
+  Duration monotonic_offset{};
   TimePoint reconnect_time;
   std::optional<DuplicateProcess> duplicate;
   std::string recorded_address;  ///< Of the last node record that was applied to this peer.

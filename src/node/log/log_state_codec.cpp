@@ -12,8 +12,6 @@ RWAL_DEFINE_FIELDS(NameHolder, (1, writer_id), (2, open_token));
 RWAL_DEFINE_FIELDS(WriterTable, (1, next_generation), (2, use_count), (3, run_count), (4, generations),
                    (5, names));
 RWAL_DEFINE_FIELDS(Lineage, (1, branches));
-RWAL_DEFINE_FIELDS(TimeRun, (1, first_batch_index), (2, last_batch_index), (3, first_lsn), (4, last_lsn),
-                   (5, first_unix_time), (6, last_unix_time));
 RWAL_DEFINE_FIELDS(TimeRuns, (1, runs));
 RWAL_DEFINE_FIELDS(RequestTable, (1, expired_result_count), (2, results), (3, expired_change_count),
                    (4, changes));

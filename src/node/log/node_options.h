@@ -32,6 +32,7 @@ struct NodeOptions {
   uint64_t archive_object_bytes = 16 * kMiB;
   /// Committed commits are uploaded after this time even if they do not fill an object.
   Duration archive_interval = std::chrono::seconds(5);
+  Duration min_archive_retention{};  ///< Younger history does not expire.
   /// The text of each setting that should be equal on all nodes, by key.
   std::map<std::string, std::string> shared_settings;
 

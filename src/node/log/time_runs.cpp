@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "rwal/utc_time.h"
-
 namespace rwal {
 
 void TimeRuns::apply_batch(const BatchHeader& header) {
@@ -25,19 +23,44 @@ void TimeRuns::apply_batch(const BatchHeader& header) {
   run.last_unix_time = unix_time;
 }
 
-Result<TimeRun> TimeRuns::select_run(Duration unix_time) const {
+Result<std::vector<TimeRun>> TimeRuns::select_runs(std::optional<UtcTime> from_time,
+                                                   std::optional<UtcTime> to_time) const {
   if (runs.empty())
     return make_error(ErrorCode::kNotFound, "no commit has a time: release 0.1 wrote them all");
-  const auto run = std::find_if(runs.rbegin(), runs.rend(), [&](const TimeRun& candidate) {
-    return candidate.first_unix_time <= unix_time;
+  const TimeRun& first = runs.front();
+  const bool has_untimed_commits = first.first_lsn > Lsn{1};
+  const UtcTime max_time = to_time.value_or(UtcTime::max());
+  if (const UtcTime time = from_time.value_or(max_time);
+      has_untimed_commits && time < UtcTime(first.first_unix_time)) {
+    return make_error(
+        ErrorCode::kNotFound,
+        "time={} is before first_time={}: release 0.1 wrote the commits through lsn={} without a time",
+        format_utc_time(time), format_utc_time(UtcTime(first.first_unix_time)), first.first_lsn - 1);
+  }
+  std::vector<TimeRun> selected;
+  std::ranges::copy_if(runs, std::back_inserter(selected), [&](const TimeRun& run) {
+    if (&run == &runs.back() || (&run == &first && has_untimed_commits && !from_time)) return true;
+    return run.first_lsn <= run.last_lsn && UtcTime(run.first_unix_time) <= max_time &&
+           UtcTime(run.last_unix_time) >= from_time.value_or(UtcTime::min());
   });
-  if (run != runs.rend()) return *run;
-  if (runs.front().first_lsn == Lsn{1}) return runs.front();
-  return make_error(
-      ErrorCode::kNotFound,
-      "time={} is before first_time={}: release 0.1 wrote the commits through lsn={} without a time",
-      format_utc_time(UtcTime(unix_time)), format_utc_time(UtcTime(runs.front().first_unix_time)),
-      runs.front().first_lsn - 1);
+  return selected;
+}
+
+Result<TimeRun> TimeRuns::select_run(Duration unix_time, Lsn min_lsn) const {
+  RWAL_ASSIGN_OR_RETURN(const auto selected, select_runs(UtcTime(unix_time), std::nullopt));
+  return *std::find_if(selected.begin(), selected.end() - 1,
+                       [&](const TimeRun& run) { return run.last_lsn >= min_lsn; });
+}
+
+std::string format_time_run(const TimeRun& run) {
+  return fmt::format("the run of times from lsn={} to {} with first_time={}", run.first_lsn, run.last_lsn,
+                     format_utc_time(UtcTime(run.first_unix_time)));
+}
+
+Error create_time_run_error(const TimeRun& run, const Error& cause) {
+  constexpr std::string_view kPrefix = "cannot search";
+  if (cause.message.starts_with(kPrefix)) return cause;
+  return format_error(cause.code, "{} {}: {}", kPrefix, format_time_run(run), cause.message);
 }
 
 }  // namespace rwal

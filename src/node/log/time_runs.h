@@ -1,20 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "format/archive_chain.h"
 #include "format/batch.h"
+#include "rwal/utc_time.h"
 
 namespace rwal {
-
-/// Consecutive batches whose times do not decrease.
-struct TimeRun {
-  BatchIndex first_batch_index;
-  BatchIndex last_batch_index;
-  Lsn first_lsn;
-  Lsn last_lsn;  ///< Below `first_lsn` if the run has no commit.
-  Duration first_unix_time{};
-  Duration last_unix_time{};
-};
 
 /// The times of a log's batches. There is one run, and one more for each reset that moved the time back.
 struct TimeRuns {
@@ -27,9 +20,19 @@ struct TimeRuns {
   [[nodiscard]] Duration get_last_time() const {
     return runs.empty() ? Duration{} : runs.back().last_unix_time;
   }
-  /// Returns the run in which to search for `unix_time`: the last one that starts no later, because a reset
-  /// declares the higher times before it wrong. Fails with kNotFound if commits without a time may be later.
-  [[nodiscard]] Result<TimeRun> select_run(Duration unix_time) const;
+  /// Returns, in lsn order, each run that may have a commit from `from_time` through `to_time`, and the last
+  /// run, which can still grow. Without `from_time`, that includes the first run if commits without a time
+  /// precede it. Fails with kNotFound if such commits may be on either side of a given time.
+  [[nodiscard]] Result<std::vector<TimeRun>> select_runs(std::optional<UtcTime> from_time,
+                                                         std::optional<UtcTime> to_time) const;
+  /// Returns the first run that may have a commit at or after `unix_time`, or else the last run. Omits the
+  /// runs that end before `min_lsn`. Fails like `select_runs`.
+  [[nodiscard]] Result<TimeRun> select_run(Duration unix_time, Lsn min_lsn = {}) const;
 };
+
+/// Returns the lsns and the times of `run`, for an error message.
+std::string format_time_run(const TimeRun& run);
+/// Returns `cause`, with a message that names the run whose search has failed.
+Error create_time_run_error(const TimeRun& run, const Error& cause);
 
 }  // namespace rwal

@@ -15,6 +15,12 @@ TimeSearch::TimeSearch(const LocalLog& log, BatchLoader& loader, const TimeRun& 
       is_bounded_(high_lsn_ > run.last_lsn) {}
 
 Result<std::optional<Lsn>> TimeSearch::advance() {
+  auto lsn = bisect_run();
+  if (lsn || log_->get_state().time_runs.runs.size() < 2) return lsn;
+  return make_error(create_time_run_error(run_, lsn.error()));
+}
+
+Result<std::optional<Lsn>> TimeSearch::bisect_run() {
   if (unix_time_ <= run_.first_unix_time || run_.last_lsn < run_.first_lsn) return run_.first_lsn;
   if (unix_time_ > run_.last_unix_time) return run_.last_lsn + 1;
   if (low_lsn_ < high_lsn_) trimmed_ = log_->get_state().trimmed;

@@ -19,6 +19,7 @@ class TimeSearch {
   }
 
  private:
+  Result<std::optional<Lsn>> bisect_run();
   Result<std::optional<Lsn>> search_trimmed_batches();
 
   const LocalLog* log_;

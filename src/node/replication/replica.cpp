@@ -47,7 +47,7 @@ void Replica::lead_epoch(Epoch epoch, const Member& standby, const std::string& 
   ActiveEpoch proposal{epoch, log_.get_end().batch_index + 1, options_.get_self(), {standby}};
   AddressMap addresses;
   for (const auto& [node, address] : peers_.list_addresses()) addresses[node] = address;
-  const Duration unix_time = clock_.select_batch_time(standby.node);
+  const Duration unix_time = clock_.select_batch_time().unix_time;
   std::vector<RelatedBranch> related_branches = record.related_branches;
   std::erase_if(related_branches, [&](const RelatedBranch& branch) {
     return std::ranges::count(log_.get_state().lineage.branches, branch.log_id, &RelatedBranch::log_id) > 0;

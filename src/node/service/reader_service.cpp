@@ -15,6 +15,17 @@ constexpr uint64_t kTotalReadBytes = kMaxStartedReads * kMaxIoBytes;
 /// Bounds the sum of one message for each reader, by which they can exceed the network's output space.
 constexpr uint64_t kTotalMessageBytes = 64 * kMiB;
 
+/// A client of release 0.2, which sends no `min_run_lsn`, ends a range of times within the first run.
+Result<void> check_single_run(const TimeRuns& time_runs, const TimeRun& selected, Duration unix_time) {
+  for (const TimeRun& run : time_runs.runs) {
+    if (run.first_batch_index > selected.first_batch_index && run.first_unix_time < unix_time) {
+      return make_error(ErrorCode::kNotFound, "a search of both {} and {} needs a client of release 0.3",
+                        format_time_run(selected), format_time_run(run));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> ReaderService::handle_subscribe(ConnectionId connection, const Subscribe& subscribe) {
@@ -31,7 +42,10 @@ Result<void> ReaderService::handle_subscribe(ConnectionId connection, const Subs
   }
   Subscription subscription{{}, connection, BatchCursor(log_, loader_, from_lsn), subscribe.credit_bytes};
   if (subscribe.from_unix_time) {
-    RWAL_ASSIGN_OR_RETURN(const TimeRun run, state.time_runs.select_run(*subscribe.from_unix_time));
+    RWAL_ASSIGN_OR_RETURN(const TimeRun run,
+                          state.time_runs.select_run(*subscribe.from_unix_time, subscribe.min_run_lsn));
+    if (subscribe.min_run_lsn == Lsn{})
+      RWAL_RETURN_IF_ERROR(check_single_run(state.time_runs, run, *subscribe.from_unix_time));
     subscription.search.emplace(log_, loader_, run, *subscribe.from_unix_time);
   }
   RWAL_RETURN_IF_ERROR(admit_reader(connection));

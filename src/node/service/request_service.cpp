@@ -3,6 +3,7 @@
 #include <set>
 
 #include "node/log/names.h"
+#include "node/service/expiry_guard.h"
 #include "node/service/format_upgrade.h"
 
 namespace rwal {
@@ -165,6 +166,8 @@ Result<ResponseBody> RequestService::purge_node(const NodePurgeRecord& record) {
 
 Result<ResponseBody> RequestService::expire_archive(const ArchiveExpiryRecord& record) {
   RWAL_RETURN_IF_ERROR(retention_.check_expiry(sequencer_.get_tail_state(), record.end));
+  RWAL_RETURN_IF_ERROR(check_archive_retention(log_.get_state(), record.end, options_.min_archive_retention,
+                                               sequencer_.get_clock().compute_majority_time().unix_time));
   return append_record(record, SpaceClass::kRecovery);
 }
 

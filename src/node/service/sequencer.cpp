@@ -68,7 +68,9 @@ void Sequencer::attach_record(const ControlRecord& record) {
 }
 
 Result<void> Sequencer::reset_time(const TimeResetRecord& record) {
-  RWAL_RETURN_IF_ERROR(clock_.check_agreement(shipper_->get_epoch().get_standby().node));
+  if (const auto uncertainty = clock_.compute_majority_time().uncertainty;
+      uncertainty != TimeUncertainty::kNone)
+    return make_error(ErrorCode::kUnavailable, "{}", clock_.describe_uncertainty(uncertainty));
   RWAL_RETURN_IF_ERROR(append_record(record, SpaceClass::kCheckpoint));
   has_time_reset_ = true;
   return {};
@@ -76,9 +78,16 @@ Result<void> Sequencer::reset_time(const TimeResetRecord& record) {
 
 void Sequencer::seal_batch() {
   if (builder_.empty()) return;
-  const std::string& standby = shipper_->get_epoch().get_standby().node;
-  const Duration unix_time = std::exchange(has_time_reset_, false) ? clock_.get_capped_time(standby)
-                                                                   : clock_.select_batch_time(standby);
+  const auto [unix_time, uncertainty] =
+      std::exchange(has_time_reset_, false) ? clock_.compute_majority_time() : clock_.select_batch_time();
+  if (auto description = uncertain_periods_.handle_batch(uncertainty)) {
+    // Not `attach_record`: a request that seals the batch must not count this record as its own.
+    const RequestRecord record{.change = AdminChange{.epoch = shipper_->get_epoch().epoch,
+                                                     .previous_lsn = log_.get_end().lsn,
+                                                     .description = std::move(*description)}};
+    tail_.apply_record(record, options_.max_generation_count);
+    builder_.add_control_record(record);
+  }
   const Batch batch = builder_.build(log_.get_end(), shipper_->get_epoch().epoch,
                                      log_.get_committed_end().batch_index, unix_time);
   log_.append_batch(batch);

@@ -6,6 +6,7 @@
 #include "node/replication/batch_clock.h"
 #include "node/replication/shipper.h"
 #include "node/service/admission_window.h"
+#include "node/service/uncertain_period_recorder.h"
 
 namespace rwal {
 
@@ -29,7 +30,7 @@ class Sequencer {
   Result<void> append_record(const ControlRecord& record, SpaceClass space_class);
   /// Call after `append_record`. Adds a small record to the same batch, in the space that was checked for it.
   void attach_record(const ControlRecord& record);
-  /// Lets the open batch have a lower time than the last one. Fails if the members' clocks disagree.
+  /// Lets the open batch have a lower time than the last one. Fails without a majority of clocks.
   Result<void> reset_time(const TimeResetRecord& record);
   /// Appends the open batch, if it has an entry, to the log.
   void seal_batch();
@@ -53,6 +54,7 @@ class Sequencer {
   /// Returns true if a consumer that moves from `old_lsn` to `new_lsn` passes some node's oldest segment.
   [[nodiscard]] bool is_segment_passed(Lsn old_lsn, Lsn new_lsn) const;
 
+  [[nodiscard]] const BatchClock& get_clock() const { return clock_; }
   [[nodiscard]] const LogState& get_tail_state() const { return tail_; }
   [[nodiscard]] Lsn get_end_lsn() const { return log_.get_end().lsn + builder_.get_commit_count(); }
   /// Returns the number of control records that this sequencer has appended.
@@ -95,6 +97,7 @@ class Sequencer {
   const std::optional<Shipper>& shipper_;
 
   LogState tail_;
+  UncertainPeriodRecorder uncertain_periods_{now_, clock_, tail_.requests};
   BatchBuilder builder_;
   bool has_time_reset_ = false;  ///< In `builder_`.
   TimePoint arrival_time_;       ///< Of the oldest entry in `builder_`.

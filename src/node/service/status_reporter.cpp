@@ -72,6 +72,8 @@ NodeStatus StatusReporter::create_status() const {
   append_duplicate_problems(options_, peers_, status.problems);
   // The leader reports the differences of its followers.
   if (replica_.find_leader() == nullptr) append_setting_problems(options_, peers_, status.problems);
+  status.time_runs = state.time_runs.runs;
+  status.min_archive_retention = options_.min_archive_retention;
   return status;
 }
 

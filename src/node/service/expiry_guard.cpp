@@ -1,0 +1,25 @@
+#include "node/service/expiry_guard.h"
+
+namespace rwal {
+
+Result<void> check_archive_retention(const LogState& state, const ChainPoint& end, Duration min_retention,
+                                     Duration unix_time) {
+  const BatchIndex first_index = state.archive.extent.expired.get_index() + 1;
+  for (const TimeRun& run : state.time_runs.runs) {
+    if (std::max(run.first_batch_index, first_index) > std::min(run.last_batch_index, end.get_index()))
+      continue;
+    const Duration last_time = run.last_batch_index <= end.get_index()
+                                   ? run.last_unix_time
+                                   : std::max(run.first_unix_time, end.unix_time);
+    if (last_time > unix_time - min_retention) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "expiry through lsn={} includes time={}, but min_archive_retention keeps the history "
+                        "after time={}",
+                        end.position.lsn, format_utc_time(UtcTime(last_time)),
+                        format_utc_time(UtcTime(unix_time - min_retention)));
+    }
+  }
+  return {};
+}
+
+}  // namespace rwal
