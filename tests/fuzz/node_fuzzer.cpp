@@ -64,7 +64,7 @@ void deliver_messages(const std::vector<Message>& messages) {
   World world(/*seed=*/1, /*sink=*/{}, create_pair_scenario());
   prepare_world(world);
   // The checker knows only the commits of its own writers.
-  world.log_checker.accept_lost_commits();
+  world.log_checker.ignore_commits();
   std::deque<NodeHost> hosts;
   for (const auto& [node, rack] : world.scenario.racks) hosts.emplace_back(world, node);
   run_until(world, "progress: the pair does not start", [&] {

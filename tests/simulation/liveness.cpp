@@ -28,7 +28,10 @@ void require_convergence(Cluster& cluster) {
     return std::all_of(cluster.hosts.begin(), cluster.hosts.end(), [&](NodeHost& host) {
       const NodeStatus status = host.get_status();
       return status.is_synchronized && status.commit_lsn == history.get_commit_lsn() &&
-             status.durable_lsn == status.commit_lsn && host.is_log_intact();
+             status.durable_lsn == status.commit_lsn &&
+             status.format_version == std::max(cluster.world.log_checker.get_format_version(),
+                                               cluster.world.scenario.initial_format_version) &&
+             host.is_log_intact();
     });
   });
   for (WriterClient& writer : cluster.writers) writer.set_load_enabled(true);

@@ -28,7 +28,7 @@ void LogChecker::record_submitted_command(const std::string& node, const Storage
   } else if (const auto* save = std::get_if<SaveSnapshot>(&command)) {
     const LogPosition& trimmed = save->snapshot.trimmed;
     commit_batch(node, get_batch(save->snapshot.applied.get_rank()));
-    require(are_commits_lost_ || trimmed.lsn <= trimmed_lsn_,
+    require(are_commits_ignored_ || trimmed.lsn <= trimmed_lsn_,
             "retention: node={} recycles lsn={} above trimmed_lsn={}", node, trimmed.lsn, trimmed_lsn_);
     if (state.submitted->end.batch_index < trimmed.batch_index) {
       state.submitted = &get_batch(trimmed.get_rank());
@@ -71,6 +71,7 @@ void LogChecker::record_sent_message(const std::string& node, const Message& mes
   } else if (const auto* response = std::get_if<Response>(&message)) {
     if (const auto* lsn = std::get_if<Lsn>(&response->body)) commit_lsn(node, *lsn);
     if (const auto* outcome = std::get_if<Outcome>(&response->body)) commit_lsn(node, outcome->lsn);
+    if (std::holds_alternative<FormatUpgraded>(response->body)) commit_format_upgrade(node);
   }
 }
 
@@ -84,7 +85,9 @@ void LogChecker::record_swap(const EpochRecord& previous, const EpochRecord& cur
           "activation: epoch={} is activated at reserved_epoch={} active_epoch={}", active.epoch,
           previous.reserved_epoch, active_epoch_);
   active_epoch_ = active.epoch;
-  commit_batch(active.primary.node, get_batch({active.epoch, active.start_batch_index}));
+  BatchState& start = get_batch({active.epoch, active.start_batch_index});
+  if (are_commits_lost_ && lost_end_ == nullptr) rewind_to_common_prefix(start);
+  commit_batch(active.primary.node, start);
 }
 
 bool LogChecker::agrees_with_committed_log(const LogPosition& end) {
@@ -121,7 +124,7 @@ LogChecker::BatchState& LogChecker::add_batch(BatchState& parent, const Batch& b
 
   state.unix_time = Duration(batch.get_header().unix_time_ns);
   state.commit_batch_index = batch.get_header().commit_batch_index;
-  if (!are_commits_lost_) state.commits = list_commit_keys(batch);
+  if (!are_commits_ignored_) state.commits = list_commit_keys(batch);
   for (Entries entries = batch.get_entries(); !entries.empty();) {
     const Entry entry = consume_entry(entries);
     if (entry.is_control_record()) state.control_records.push_back(decode_control_record(entry).value());
@@ -150,8 +153,16 @@ void LogChecker::commit_lsn(const std::string& node, Lsn lsn) {
   commit_batch(node, *batch);
 }
 
+void LogChecker::commit_format_upgrade(const std::string& node) {
+  for (BatchState* batch = nodes_.at(node).submitted; batch != nullptr; batch = batch->parent) {
+    for (const ControlRecord& record : batch->control_records) {
+      if (std::holds_alternative<FormatVersionRecord>(record)) return commit_batch(node, *batch);
+    }
+  }
+}
+
 void LogChecker::commit_batch(std::string_view node, BatchState& batch) {
-  if (are_commits_lost_) return;
+  if (are_commits_ignored_ || (lost_end_ != nullptr && is_prefix(batch, *lost_end_))) return;
   std::vector<const BatchState*> new_batches;
   const BatchState* ancestor = &batch;
   for (; ancestor->end.batch_index.value >= committed_.size(); ancestor = ancestor->parent) {
@@ -169,13 +180,26 @@ void LogChecker::commit_batch(std::string_view node, BatchState& batch) {
   for (const BatchState* new_batch : new_batches) {
     check_two_racks(node, *new_batch);
     committed_.push_back(new_batch);
-    for (const CommitKey key : new_batch->commits) history_.record_commit(key);
     for (const ControlRecord& record : new_batch->control_records) apply_control_record(record);
+    if (lost_end_ != nullptr) continue;
+    for (const CommitKey key : new_batch->commits) history_.record_commit(key);
     TimeChecker::BatchTime time{.last_lsn = new_batch->end.lsn,
                                 .unix_time = new_batch->unix_time,
                                 .commit_batch_index = new_batch->commit_batch_index};
     for (const ControlRecord& record : new_batch->control_records) time.apply_record(record);
     if (commit_observer_) commit_observer_(time);
+  }
+}
+
+void LogChecker::rewind_to_common_prefix(BatchState& batch) {
+  lost_end_ = &get_batch(committed_.back()->end.get_rank());
+  while (!is_prefix(*committed_.back(), batch)) committed_.pop_back();
+  // `discarded_ranges_` stays: a spare and the archive still have the replaced trims and expiries.
+  consumers_.clear();
+  archived_lsn_ = trimmed_lsn_ = {};
+  is_archive_overridden_ = false;
+  for (const BatchState* kept_batch : committed_) {
+    for (const ControlRecord& record : kept_batch->control_records) apply_control_record(record);
   }
 }
 
@@ -196,7 +220,7 @@ void LogChecker::apply_control_record(const ControlRecord& record) {
   } else if (const auto* removal = std::get_if<ConsumerRemovalRecord>(&record)) {
     consumers_.erase(removal->consumer);
   } else if (const auto* assignment = std::get_if<ConsumerOwnerRecord>(&record)) {
-    changes_.record_committed_change(assignment->owner.certificate_name);
+    if (lost_end_ == nullptr) changes_.record_committed_change(assignment->owner.certificate_name);
   } else if (const auto* archive = std::get_if<ArchiveRecord>(&record)) {
     archived_lsn_ = archive->end.lsn;
   } else if (const auto* rewind = std::get_if<ArchiveRewindRecord>(&record)) {
@@ -211,6 +235,8 @@ void LogChecker::apply_control_record(const ControlRecord& record) {
     is_archive_overridden_ = change->is_enabled;
   } else if (const auto* trim = std::get_if<TrimRecord>(&record)) {
     apply_trim(trim->end.lsn);
+  } else if (const auto* upgrade = std::get_if<FormatVersionRecord>(&record)) {
+    format_version_ = upgrade->format_version;
   }
   if (!has_archive_) check_consumers_have_passed(trimmed_lsn_);
 }
@@ -242,6 +268,15 @@ BatchIndex LogChecker::get_highest_trim_index() const {
     }
   }
   return index;
+}
+
+std::vector<LogPosition> LogChecker::list_recycled_batches() const {
+  std::vector<LogPosition> ends;
+  for (const BatchState* batch : committed_) {
+    if (!batch->commits.empty() && batch->end.lsn <= trimmed_lsn_ && !is_discarded(batch->end.lsn))
+      ends.push_back(batch->end);
+  }
+  return ends;
 }
 
 bool LogChecker::is_discarded(Lsn lsn) const {

@@ -36,12 +36,18 @@ class LogChecker {
   void allow_stops() { are_stops_allowed_ = true; }
   /// Returns true if the log that ends at `end` is a prefix or an extension of the committed log.
   bool agrees_with_committed_log(const LogPosition& end);
-  /// Ends the checks of the committed log, after a fault that the members cannot detect.
+  /// Lets one activation replace committed batches, after a fault that the members cannot detect. The checks
+  /// of this class continue on the new branch. `HistoryChecker` and the observer do not receive its commits.
   void accept_lost_commits() { are_commits_lost_ = true; }
+  /// Ends the checks of the committed log, for a fuzzer whose commits have no `CommitKey`.
+  void ignore_commits() { are_commits_ignored_ = true; }
   /// Returns true if `lsn` was trimmed before it was recorded as archived.
   [[nodiscard]] bool is_discarded(Lsn lsn) const;
   /// Also counts the records that are not committed.
   [[nodiscard]] BatchIndex get_highest_trim_index() const;
+  /// Returns the end of each trimmed batch with commits that the archive must hold.
+  [[nodiscard]] std::vector<LogPosition> list_recycled_batches() const;
+  [[nodiscard]] uint32_t get_format_version() const { return format_version_; }
   [[nodiscard]] ChangeChecker& get_changes() { return changes_; }
   [[nodiscard]] LogPosition get_submitted_end(const std::string& node) const {
     return nodes_.at(node).submitted->end;
@@ -77,7 +83,9 @@ class LogChecker {
   BatchState& add_batch(BatchState& parent, const Batch& batch);
   void check_role(const std::string& node, const Message& message);
   void commit_lsn(const std::string& node, Lsn lsn);
+  void commit_format_upgrade(const std::string& node);
   void commit_batch(std::string_view node, BatchState& batch);
+  void rewind_to_common_prefix(BatchState& batch);
   void check_two_racks(std::string_view node, const BatchState& batch) const;
   void apply_control_record(const ControlRecord& record);
   void apply_trim(Lsn lsn);
@@ -93,11 +101,14 @@ class LogChecker {
   Epoch reserved_epoch_;
   Epoch active_epoch_;
   std::map<std::string, Lsn> consumers_;
+  uint32_t format_version_ = kMinFormatVersion;
   Lsn archived_lsn_;
   bool is_archive_overridden_ = false;
   Lsn trimmed_lsn_;
   std::map<Lsn, Lsn> discarded_ranges_;  ///< The first lsn of each range, by its last lsn.
   bool are_commits_lost_ = false;
+  BatchState* lost_end_ = nullptr;  ///< The last committed batch of the replaced branch.
+  bool are_commits_ignored_ = false;
   bool are_stops_allowed_ = false;
 };
 

@@ -31,6 +31,18 @@ void OperatorClient::assign_unique_owner() {
                });
 }
 
+void OperatorClient::upgrade_format() {
+  send_request(UpgradeFormat{}, [&world = get_world()](const Result<ResponseBody>& response) {
+    if (!response) return;
+    const auto& upgrade = std::get<FormatUpgraded>(*response);
+    const uint32_t committed_version = world.log_checker.get_format_version();
+    require(upgrade.version == kMaxFormatVersion && committed_version == kMaxFormatVersion,
+            "format: an upgrade reports version={} at committed format_version={}", upgrade.version,
+            committed_version);
+    if (upgrade.previous_version < upgrade.version) world.count_event("format.upgraded");
+  });
+}
+
 Duration OperatorClient::run_step() {
   World& world = get_world();
   const Lsn observed_lsn = world.history.get_observed_lsn();
@@ -39,6 +51,7 @@ Duration OperatorClient::run_step() {
     world.history.record_commit_lsn(observed_lsn, std::get<Lsn>(*response));
     world.count_event("read.commit_lsn");
   });
+  if (world.random.draw_bool(0.03)) upgrade_format();
   while (world.random.draw_bool(0.5)) assign_unique_owner();
   return world.random.draw_duration(20ms, 300ms);
 }

@@ -4,7 +4,7 @@
 
 namespace rwal::simulation {
 
-/// Queries the commit lsn and requests switchovers and archive overrides.
+/// Queries the commit lsn and requests switchovers, archive overrides and the format upgrade.
 class OperatorClient final : public ClientProcess {
  public:
   explicit OperatorClient(World& world) : ClientProcess(world, "operator") {}
@@ -17,6 +17,7 @@ class OperatorClient final : public ClientProcess {
   Duration run_step() override;
   /// Assigns a consumer, which may not exist, to an owner that no other request names.
   void assign_unique_owner();
+  void upgrade_format();
 
   uint64_t assignment_count_ = 0;
 };

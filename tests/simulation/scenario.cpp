@@ -36,6 +36,7 @@ Scenario draw_scenario(Random& random) {
   scenario.writer_count = random.draw_integer(1, 4);
   scenario.max_record_bytes = random.draw_magnitude(256, 8000);
   scenario.max_burst_interval = scenario.writer_count * random.draw_duration(40ms, 400ms);
+  if (random.draw_bool(0.4)) scenario.initial_format_version = kMinFormatVersion;
   return scenario;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "format/format_version.h"
 #include "node/log/node_options.h"
 #include "simulation/context.h"
 
@@ -13,6 +14,7 @@ struct Scenario {
   NodeOptions node_options;                  ///< Without the fields that differ between nodes.
   std::map<std::string, std::string> racks;  ///< By node.
   uint64_t segment_bytes = 0;
+  uint32_t initial_format_version = kMaxFormatVersion;
   bool has_archive = false;
   std::string node_without_archive;  ///< Lacks `archive_url`, unless it is empty.
 

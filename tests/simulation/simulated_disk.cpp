@@ -54,9 +54,21 @@ bool SimulatedDisk::is_extra_segment(const std::string& name) const {
          world_.scenario.node_options.log_budget / world_.scenario.segment_bytes;
 }
 
-bool SimulatedDisk::has_extra_segment() {
-  return std::ranges::any_of(list_files("segment-"),
-                             [&](const std::string& name) { return is_extra_segment(name); });
+void SimulatedDisk::check_budget(const std::string& node, bool is_reserve_exhausted) {
+  const bool has_extra_segment = std::ranges::any_of(
+      list_files("segment-"), [&](const std::string& name) { return is_extra_segment(name); });
+  was_reserve_exhausted_ = is_reserve_exhausted || (was_reserve_exhausted_ && has_extra_segment);
+  // The figures are those of docs/operations.md and docs/reference.md, and independent of the node's code.
+  // The documented 20 MiB would exceed a simulated budget. They stand for the reserve in whole segments.
+  const uint64_t log_budget = world_.scenario.node_options.log_budget;
+  const uint64_t segment_bytes = world_.scenario.segment_bytes;
+  const uint64_t reserve_bytes = std::max(log_budget, 4 * kMiB) * 5 / 128;
+  uint64_t max_bytes = log_budget * 105 / 100;
+  if (has_extra_segment && was_reserve_exhausted_)
+    max_bytes += std::min(20 * kMiB, (reserve_bytes + segment_bytes - 1) / segment_bytes * segment_bytes);
+  const uint64_t total_bytes = files_.get_total_bytes();
+  require(total_bytes <= max_bytes, "budget: node={} uses total_bytes={}, expected at most {}", node,
+          total_bytes, max_bytes);
 }
 
 void SimulatedDisk::delete_file(const std::string& name) {
@@ -67,6 +79,7 @@ void SimulatedDisk::delete_file(const std::string& name) {
 }
 
 void SimulatedDisk::replace_files(const MemoryFileSystem::Image& image) {
+  was_reserve_exhausted_ = true;  // `check_budget` has accepted the extra segments of `image`.
   files_.restore_image(image);
   condition_ = Condition::kDamaged;
 }

@@ -46,10 +46,8 @@ class SimulatedDisk {
   void clear_damage() { condition_ = Condition::kRestored; }
   /// Until the store has replaced a deleted file, it may flush to it through its open descriptor.
   bool has_deleted_file();
-  /// Returns true if a segment beyond the budget exists.
-  bool has_extra_segment();
-  void record_exhausted_reserve() { was_reserve_exhausted_ = true; }
-  [[nodiscard]] bool was_reserve_exhausted() const { return was_reserve_exhausted_; }
+  /// Requires the documented disk usage. Only an exhausted reserve may add segments beyond the budget.
+  void check_budget(const std::string& node, bool is_reserve_exhausted);
 
  private:
   enum class Condition : uint8_t { kNeverDamaged, kDamaged, kRestored };
@@ -68,7 +66,7 @@ class SimulatedDisk {
   TimePoint stall_end_;
   TimePoint slowdown_end_;
   Condition condition_ = Condition::kNeverDamaged;
-  bool was_reserve_exhausted_ = false;
+  bool was_reserve_exhausted_ = false;  ///< Since the files were last within the budget.
 };
 
 }  // namespace rwal::simulation

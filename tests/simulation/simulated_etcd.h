@@ -18,8 +18,8 @@ class SimulatedEtcd {
     EpochRecord record;
   };
 
-  SimulatedEtcd(Context& context, Duration latency, LogId log_id)
-      : context_(context), latency_(latency), record_{.log_id = log_id} {}
+  SimulatedEtcd(Context& context, Duration latency, EpochRecord record)
+      : context_(context), latency_(latency), record_(std::move(record)) {}
 
   /// Reads the record, after `swap` if there is one. `callback` runs as an event of `process`.
   void submit_request(Process& process, std::optional<Swap> swap, ReplyCallback callback);

@@ -10,6 +10,7 @@
 #include "simulation/faults.h"
 #include "simulation/history_trial.h"
 #include "simulation/liveness.h"
+#include "simulation/recycled_history.h"
 #include "simulation/stop_trial.h"
 
 namespace rwal::simulation {
@@ -30,6 +31,7 @@ void run_phases(World& world) {
   injector.heal();
   require_progress(cluster);
   require_convergence(cluster);
+  check_recycled_history(cluster);
   if (world.random.draw_bool(0.1)) {
     run_stop_trial(cluster, list_stop_trials()[world.random.draw_index(list_stop_trials().size())]);
   } else if (world.random.draw_bool(0.2)) {
@@ -90,6 +92,7 @@ std::vector<std::string> list_missing_events(const Counters& counters) {
                                  "fault.late_swap",
                                  "fault.torn_write",
                                  "fault.unanswered_swap",
+                                 "format.upgraded",
                                  "read.commit_lsn",
                                  "read.from_time",
                                  "read.trimmed",

@@ -20,6 +20,7 @@ void StorageDriver::start_node() {
   const StorageState state = store_->get_state();
   world.trace("{} recovered epoch={} batch_index={}", node_, state.durable_end.epoch,
               state.durable_end.batch_index);
+  disk_.check_budget(node_, /*is_reserve_exhausted=*/state.extra_free_bytes > 0);
   world.log_checker.record_recovery(node_, state.durable_end, !disk_.is_damaged());
   if (store_->get_tail_damage()) world.count_event("store.tail_damage");
   owner_.node.start(world.get_time(), state, store_->get_tail_damage());
@@ -138,16 +139,6 @@ void StorageDriver::schedule_maintenance(std::function<Result<bool>()> run_step)
     if (!owner_.process.is_running()) return;
     const Result<bool> has_prewritten = run_step();
     if (!has_prewritten) return fail_process(has_prewritten.error());
-    const uint64_t total_bytes = disk_.get_files().get_total_bytes();
-    const Scenario& scenario = owner_.world.scenario;
-    if (store_->get_state().extra_free_bytes > 0) disk_.record_exhausted_reserve();
-    // An exhausted reserve is provided beyond the budget, in whole segments.
-    const uint64_t extra_bytes =
-        disk_.was_reserve_exhausted() && disk_.has_extra_segment()
-            ? derive_space_reserve(scenario.node_options.log_budget).get_bytes() + scenario.segment_bytes
-            : 0;
-    require(total_bytes <= scenario.node_options.log_budget * 105 / 100 + extra_bytes,
-            "budget: node={} uses total_bytes={}", node_, total_bytes);
     report_state(0);
     owner_.process.post_event(
         [this, has_prewritten] { owner_.node.handle_maintenance_result(*has_prewritten); });
@@ -156,7 +147,7 @@ void StorageDriver::schedule_maintenance(std::function<Result<bool>()> run_step)
 
 void StorageDriver::report_state(uint64_t command_count, Duration flush_duration) {
   StorageState state = store_->get_state();
-  if (state.extra_free_bytes > 0) disk_.record_exhausted_reserve();
+  disk_.check_budget(node_, /*is_reserve_exhausted=*/state.extra_free_bytes > 0);
   require(disk_.was_ever_damaged() || !(state.damaged_range || store_->get_tail_damage()),
           "storage: node={} reports damage on an intact disk", node_);
   owner_.world.log_checker.record_durable_end(node_, state.durable_end);

@@ -27,7 +27,10 @@ struct World : Context {
 
   const Scenario scenario;
   SimulatedNetwork network{*this, scenario.network_latency};
-  SimulatedEtcd etcd{*this, scenario.etcd_latency, scenario.node_options.log_id};
+  SimulatedEtcd etcd{
+      *this,
+      scenario.etcd_latency,
+      {.log_id = scenario.node_options.log_id, .initial_format_version = scenario.initial_format_version}};
   SimulatedObjectStore object_store{*this};
   bool was_archive_overridden = false;
   bool were_objects_deleted = false;

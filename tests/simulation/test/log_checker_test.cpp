@@ -68,6 +68,22 @@ TEST_F(LogCheckerTest, RejectsActivationThatLosesCommittedBatch) {
   EXPECT_THAT([&] { activate_epoch(next_epoch_start_, Epoch{2}); }, violates_check("one_history"));
 }
 
+TEST_F(LogCheckerTest, ChecksTheNewBranchAfterAcceptingLostCommits) {
+  flush_batch({"n1", "n2"}, second_);
+  serve_batch(second_);
+  checker_.accept_lost_commits();
+  for (const char* node : {"n1", "n2"}) checker_.record_recovery(node, first_.get_end(), false);
+  flush_batch({"n1", "n2"}, next_epoch_start_);
+  activate_epoch(next_epoch_start_, Epoch{2});
+  const Batch checkpoint = make_batch(next_epoch_start_.get_end(), 2, CheckpointRecord{"backup", Lsn{5}});
+  const Batch trim = make_batch(checkpoint.get_end(), 2, TrimRecord{{.lsn = Lsn{5}}});
+  const Batch early_trim = make_batch(trim.get_end(), 2, TrimRecord{{.lsn = Lsn{6}}});
+  for (const Batch& batch : {checkpoint, trim, early_trim}) flush_batch({"n1", "n2"}, batch);
+  serve_batch(trim);
+  EXPECT_TRUE(checker_.is_discarded(Lsn{5}));
+  EXPECT_THAT([&] { serve_batch(early_trim); }, violates_check("retention"));
+}
+
 TEST_F(LogCheckerTest, RejectsCommitBeforeActivation) {
   flush_batch({"n1", "n2"}, next_epoch_start_);
   EXPECT_THAT([&] { serve_batch(next_epoch_start_); }, violates_check("one_primary"));
