@@ -1,0 +1,53 @@
+"""Upgrades from a build of the previous release, under the load of that release's clients.
+
+RWAL_PREVIOUS_BUILD_DIRECTORY names its build directory, which must be directly inside its source tree.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import rolling_upgrade
+from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS
+from engine_instances import Instance, check_wallet
+
+PREVIOUS_BUILD_DIRECTORY = os.environ.get("RWAL_PREVIOUS_BUILD_DIRECTORY")
+
+
+@pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
+def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, file_url):
+    build_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
+    old_executable, new_executable = build_directory / "bin/rwal", BUILD_DIRECTORY / "bin/rwal"
+    old_release, new_release = (old_executable, 2), (new_executable, 3)
+    deployment.executable = old_executable
+    deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
+    bench = rolling_upgrade.start_bench(deployment)
+    wallet = Instance(deployment, build_directory / "bin/rwal-wallet", "a.payouts", "--database=a.db",
+                      "--rate=500", "--duration=1h", "--timeout=60s")
+    python_load = deployment.start_process(
+        "env", f"PYTHONPATH={build_directory.parent}/bindings/python",
+        f"RWAL_LIBRARY={build_directory}/bindings/c/librwal.so", sys.executable, "-B",
+        Path(__file__).with_name("python_load.py"), deployment.config_path,
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    rolling_upgrade.upgrade_and_roll_back(deployment, old_release, new_release)
+    token = deployment.run_command("archive", "digest").strip()
+    deployment.run_executable("verify", file_url, f"--digest={token}")
+    rolling_upgrade.install_on_all_nodes(deployment, new_release, format_version=2)
+    rolling_upgrade.raise_format_version(deployment, new_release)
+
+    wallet.wait_for_results()
+    report = wallet.stop_load()
+    assert report["confirmed_count"] == report["offered_count"]
+    output = python_load.communicate(timeout=TIMEOUT_SECONDS)[0]
+    assert python_load.returncode == 0 and int(output) > 0
+    print(f"confirmed: bench={rolling_upgrade.stop_bench(bench)} wallet={report['confirmed_count']} "
+          f"python={int(output)}")
+    commits = deployment.run_command("read", "--from=1", "--timeout=60s")
+    assert commits.count("\n") == deployment.get_status()["commit_lsn"]
+    check_wallet(deployment, "a.db")
+    deployment.run_program(new_executable, "verify", file_url, f"--digest={token}")
+    rolling_upgrade.assert_release_is_excluded(deployment, old_release)
