@@ -1,4 +1,4 @@
-"""Opens what release 0.1 wrote. fixtures/create_release_fixture.py describes the data."""
+"""Opens what releases 0.1 and 0.2 wrote. fixtures/create_release_fixture.py describes the data."""
 
 import json
 import shutil
@@ -8,30 +8,53 @@ from pathlib import Path
 
 import pytest
 
-from deployment import ETCD_PORT_OFFSET, NODES
+from deployment import ETCD_PORT_OFFSET, NODES, parse_json_lines
+from engine_instances import check_wallet, start_wallet
 from etcd_control import RECORD_KEY, delete_record, run_etcdctl
 from node_faults import restart_all_nodes, wipe_disk
 from release_data import append_until_recycled, query_log_state, read_commit_digests
 
-FIXTURE_PATH = Path(__file__).with_name("fixtures") / "release-0.1.tar.zst"
+FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
+with_each_release = pytest.mark.parametrize("release", ["0.1", "0.2"])
+with_release_0_1 = pytest.mark.parametrize("release", ["0.1"])
+with_release_0_2 = pytest.mark.parametrize("release", ["0.2"])
 
 
 @pytest.fixture
-def expected(deployment):
-    """Unpacks the fixture, starts etcd with its record, and returns the answers that release 0.1 gave."""
+def expected(deployment, release):
+    """Unpacks the fixture, starts etcd with its record, and returns the answers that `release` gave."""
     etcd_port = deployment.base_port + ETCD_PORT_OFFSET
     etcd_url = f"http://127.0.0.1:{etcd_port}"
     deployment.start_process(
         "etcd", f"--listen-client-urls={etcd_url}", f"--advertise-client-urls={etcd_url}",
         f"--listen-peer-urls=http://127.0.0.1:{etcd_port + 1}", stderr=subprocess.DEVNULL)
-    subprocess.check_call(["tar", "--extract", f"--file={FIXTURE_PATH}"], cwd=deployment.directory)
+    subprocess.check_call(["tar", "--extract", f"--file={FIXTURE_DIRECTORY}/release-{release}.tar.zst"],
+                          cwd=deployment.directory)
     run_etcdctl(deployment, "put", RECORD_KEY, (deployment.directory / "etcd-record.json").read_text())
     deployment.config_path.write_text("\n".join([
         'log_budget = "256MiB"', "allow_insecure_network = true", f'etcd.endpoints = ["{etcd_url}"]',
         f'archive_url = "file://{deployment.directory}/archive"',
         *(f'nodes.{node} = {{ rack = "{node}", address = "127.0.0.1:{deployment.base_port + 2 * index}" }}'
           for index, node in enumerate(NODES))]))
-    return json.loads((deployment.directory / "expected.json").read_text())
+    # The fixture of 0.1 has no expiry and no token.
+    return {"start_lsn": 1, "commits": {}} | json.loads((deployment.directory / "expected.json").read_text())
+
+
+def get_last_lsn(expected):
+    return expected["start_lsn"] + len(expected["digests"]) - 1
+
+
+def assert_tokens_prove_their_commits(deployment, expected):
+    url = f"file://{deployment.directory}/archive"
+    deployment.run_executable("verify", url)
+    for commit in expected["commits"].values():
+        lsn, digest_option = commit["lsn"], f"--digest={commit['token']}"
+        if commit["records"] in (["expired"], ["shared"]):
+            continue  # These tokens precede the expiry, and cover a commit that it deleted.
+        deployment.run_executable("verify", url, digest_option)
+        result = deployment.run_executable("read", f"--archive={url}", digest_option, "--show-time",
+                                           f"--from={lsn}", f"--to={lsn}")
+        assert {**json.loads(result.stdout), "token": commit["token"]} == commit
 
 
 def assert_log_content(deployment, expected):
@@ -41,11 +64,11 @@ def assert_log_content(deployment, expected):
     assert state == expected["state"]
     writers = json.loads(deployment.run_command("writer", "list", "--json", "--timeout=60s"))
     assert [writer["writer"] for writer in writers] == expected["writers"]
-    digests = expected["digests"]
-    assert read_commit_digests(deployment) == digests
+    digests, last_lsn, branch = expected["digests"], get_last_lsn(expected), f"--log-id={state['log_id']}"
+    assert read_commit_digests(deployment, branch, first_lsn=expected["start_lsn"]) == digests
     for node in NODES:
-        options = f"--node={node}", f"--to={len(digests)}"
-        assert read_commit_digests(deployment, *options, first_lsn=len(digests) - 9) == digests[-10:]
+        options = f"--node={node}", f"--to={last_lsn}", branch
+        assert read_commit_digests(deployment, *options, first_lsn=last_lsn - 9) == digests[-10:]
 
 
 def assert_intact_directories(deployment, format_version):
@@ -55,6 +78,7 @@ def assert_intact_directories(deployment, format_version):
         deployment.run_executable("verify", directory)
 
 
+@with_release_0_1
 def test_status_advises_no_override_while_the_live_log_is_archived_again(deployment, expected):
     def is_archived(status):
         kinds = [problem["kind"] for problem in status["problems"]]
@@ -66,24 +90,26 @@ def test_status_advises_no_override_while_the_live_log_is_archived_again(deploym
     deployment.wait_for_status(is_archived)
 
 
-def test_reads_writes_and_recycles_a_log_of_release_0_1(deployment, expected):
-    assert expected["first_lsn"] > 1, "the first commits must exist only in the archive"
+@with_each_release
+def test_reads_writes_and_recycles_a_log_of_an_earlier_release(deployment, release, expected):
+    assert expected["first_lsn"] > expected["start_lsn"], "the first commits must exist only in the archive"
     assert [kind for kind, _ in expected["state"]["outcomes"]] == ["confirmed", "refused"] * 2
-    assert_intact_directories(deployment, format_version=1)
+    assert_intact_directories(deployment, format_version=1 if release == "0.1" else 2)
     for node in NODES:
         deployment.start_node(node)
     assert_log_content(deployment, expected)
     assert deployment.run_command("upgrade", "--timeout=60s") == "raised format_version from 2 to 3\n"
 
-    expected["digests"] += append_until_recycled(deployment, len(expected["digests"]))
+    expected["digests"] += append_until_recycled(deployment, get_last_lsn(expected))
     restart_all_nodes(deployment)
     assert_log_content(deployment, expected)
     for node in NODES:
         deployment.kill_node(node)
     assert_intact_directories(deployment, format_version=2)
-    deployment.run_executable("verify", f"file://{deployment.directory}/archive")
+    assert_tokens_prove_their_commits(deployment, expected)
 
 
+@with_each_release
 def test_crashes_during_the_first_start_lose_nothing(deployment, expected):
     """Format1UpgradeTest fails each write of one directory in turn. This also covers etcd and the archive."""
     for exponent in range(14):
@@ -95,22 +121,49 @@ def test_crashes_during_the_first_start_lose_nothing(deployment, expected):
     for node in NODES:
         deployment.start_node(node)
     spare = deployment.wait_until_synchronized()["spare"]
-    # The new primary receives the state and the batches of format 1 over the network.
+    # The new primary receives the state and the old batches over the network.
     with wipe_disk(deployment, spare):
         pass
     deployment.wait_until_synchronized()
     deployment.run_command("switchover", f"--to={spare}", "--timeout=60s")
     assert_log_content(deployment, expected)
-    deployment.run_executable("verify", f"file://{deployment.directory}/archive")
+    assert_tokens_prove_their_commits(deployment, expected)
 
 
+@with_release_0_1
 def test_unused_configured_addresses_do_not_show_that_a_log_of_release_0_1_is_stopped(deployment, expected):
     for command in ("recover",), ("restore", "--set=log_name=drill", "--set=nodes.n1.data_directory=drill"):
         output = deployment.run_command(*command, "--node=n1", expected_status=1)
         assert "address is not recorded" in output and "--assume-stopped" in output
 
 
-def test_restores_from_an_archive_of_release_0_1(deployment, expected):
+@with_release_0_2
+def test_wallet_and_time_search_continue_on_a_log_of_release_0_2(deployment, expected):
+    for node in NODES:
+        deployment.start_node(node)
+    deployment.wait_until_synchronized()
+    commits = expected["commits"]
+    assert commits["reset"]["time"] < commits["ahead"]["time"]
+    assert "wrong time server" in deployment.run_command("history", "--timeout=60s")
+    for record in "shared", "restored", "ahead", "reset":
+        output = deployment.run_command("read", f"--from-time={commits[record]['time']}", "--timeout=60s",
+                                        f"--to={commits['reset']['lsn']}")
+        assert [record] in [commit["records"] for commit in parse_json_lines(output)]
+
+    for name in "ab":
+        check_wallet(deployment, f"{name}.db")
+        instance = start_wallet(deployment, f"new-{name}", database=f"{name}.db")
+        instance.wait_for_results()
+        assert instance.stop_load()["refused_count"] == 0
+        check_wallet(deployment, f"{name}.db")
+        deployment.run_command("upgrade", "--timeout=60s")
+    # A consumer of 0.2 that its instance no longer advances would hold the log forever.
+    lsns = [entry["lsn"] for entry in deployment.get_status()["consumers"] if "wallet" in entry["consumer"]]
+    assert len(lsns) == 2 and min(lsns) > get_last_lsn(expected)
+
+
+@with_each_release
+def test_restores_from_an_archive_of_an_earlier_release(deployment, expected):
     for node in NODES:
         shutil.rmtree(deployment.get_data_directory(node))
     delete_record(deployment)
@@ -120,5 +173,6 @@ def test_restores_from_an_archive_of_release_0_1(deployment, expected):
     deployment.wait_until_synchronized()
     status = deployment.get_status()
     assert status["commit_lsn"] >= expected["first_lsn"]
-    assert read_commit_digests(deployment) == expected["digests"][:status["commit_lsn"]]
+    digests = read_commit_digests(deployment, f"--log-id={status['log_id']}", first_lsn=expected["start_lsn"])
+    assert digests == expected["digests"][:status["commit_lsn"] + 1 - expected["start_lsn"]]
     assert "early" in [consumer["consumer"] for consumer in status["consumers"]]
