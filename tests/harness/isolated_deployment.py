@@ -179,12 +179,15 @@ class IsolatedDeployment(Deployment):
     def _issue_certificates(self) -> None:
         self.run_executable("certs", "init", "--directory=cluster/certs")
         for name in *self._etcd_members, "client":
-            self._issue_certificate(name, "--role=etcd")
+            self._issue_certificate(name, "--role=etcd", *self._list_host_options(name))
         self.issue_log_certificates()
 
     def _issue_certificate(self, name: str, *options: str) -> None:
         self.run_executable("certs", "issue", f"--directory={self.config_path.with_name('certs')}", *options,
-                            f"--name={name}", f"--host={ADDRESSES.get(name, ADDRESSES['client'])}")
+                            f"--name={name}")
+
+    def _list_host_options(self, name: str) -> list[str]:
+        return [f"--host={ADDRESSES[name]}"]
 
     def issue_log_certificates(self) -> None:
         for name, role in {"admin": "admin", **dict.fromkeys(self.nodes, "node")}.items():

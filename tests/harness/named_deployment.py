@@ -52,5 +52,5 @@ class NamedDeployment(IsolatedDeployment):
         path.write_text(json.dumps({"addresses": addresses, "delays": self._lookup_delays}))
         return path.replace(path.with_suffix(".json"))
 
-    def _issue_certificate(self, name: str, *options: str) -> None:
-        super()._issue_certificate(name, *options, f"--host={HOST_NAMES.get(name, HOST_NAMES['client'])}")
+    def _list_host_options(self, name: str) -> list[str]:
+        return [*super()._list_host_options(name), f"--host={HOST_NAMES[name]}"]

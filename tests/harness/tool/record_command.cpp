@@ -87,7 +87,8 @@ class RecordCommand : public Command {
       log_readers.emplace_back(std::bind_front(&RecordedReaders::run_tail_reader, &readers), client, node);
     std::vector<std::jthread> resolvers;
     while (resolvers.size() < kResolverCount)
-      resolvers.emplace_back(std::bind_front(&RecordedWriters::run_resolver, &writers), read_client);
+      resolvers.emplace_back(std::bind_front(&RecordedWriters::run_resolver, &writers),
+                             resolvers.size() % 2 == 0 ? heavy_client : read_client);
     std::vector<std::jthread> threads;
     threads.emplace_back(std::bind_front(&RecordedWriters::run_anonymous_writers, &writers),
                          std::move(anonymous_writers));
