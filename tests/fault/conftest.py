@@ -3,6 +3,7 @@ from contextlib import contextmanager
 import pytest
 
 from deployment import TIMEOUT_SECONDS
+from disk_usage import observe_disk_usage
 from node_faults import REFERENCE_PROFILE
 from recorder import Recorder
 
@@ -20,8 +21,9 @@ def run_checked_load(deployment):
         recorder = Recorder(deployment, f"--rate={rate}", f"--burst-rate={2 * rate}",
                             f"--burst-writers={burst_writer_count}")
         deployment.wait_for_commits(200)
-        yield
-        deployment.wait_until_synchronized()
+        with observe_disk_usage(deployment):
+            yield
+            deployment.wait_until_synchronized()
         deployment.wait_for_commits(200)
         recorder.stop_recording(TIMEOUT_SECONDS)
         has_archive = any("archive_url" in option for option in cluster_options)

@@ -97,6 +97,7 @@ void lose_live_objects(Target target) {
 void override_archive(Target target) {
   if (target.world.were_objects_deleted) return;
   target.world.was_archive_overridden = true;
+  if (target.world.random.draw_bool(0.5)) target.world.object_store.set_slowdown(3s);
   target.world.object_store.set_outage(4 * target.duration);
   target.cluster.operator_client.override_archive_for(target.world.random.draw_duration(500ms, 4s));
 }

@@ -38,11 +38,15 @@ class SimulatedObjectStore final : public MemoryObjectStore {
 
   /// During an outage a call can take long enough for a trim to overtake it.
   Duration draw_latency() {
-    return context_.random.draw_duration(1ms, context_.get_time() < outage_end_ ? 2000ms : 50ms);
+    return context_.random.draw_duration(
+        1ms, context_.get_time() < std::max(outage_end_, slowdown_end_) ? 2000ms : 50ms);
   }
 
   /// A zero `duration` ends the outage.
   void set_outage(Duration duration) { outage_end_ = context_.get_time() + duration; }
+
+  /// Calls are as slow as in an outage, but succeed.
+  void set_slowdown(Duration duration) { slowdown_end_ = context_.get_time() + duration; }
 
   /// Flips one bit of the next new data object.
   void damage_next_object() { damages_next_object_ = true; }
@@ -55,6 +59,7 @@ class SimulatedObjectStore final : public MemoryObjectStore {
 
   Context& context_;
   TimePoint outage_end_;
+  TimePoint slowdown_end_;
   bool damages_next_object_ = false;
   std::set<std::string> damaged_keys_;
 };

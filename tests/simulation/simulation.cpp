@@ -34,7 +34,7 @@ void run_phases(World& world) {
   check_recycled_history(cluster);
   if (world.random.draw_bool(0.1)) {
     run_stop_trial(cluster, list_stop_trials()[world.random.draw_index(list_stop_trials().size())]);
-  } else if (world.random.draw_bool(0.2)) {
+  } else if (world.random.draw_bool(0.4)) {
     const HistoryTrial& trial = list_history_trials()[world.random.draw_index(list_history_trials().size())];
     world.trace("starting {}", trial.event_name);
     if (trial.run(cluster)) world.count_event(trial.event_name);
