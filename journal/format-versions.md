@@ -52,3 +52,12 @@ with zstd. Each later release should add its own with `tests/cluster/fixtures/cr
 
 With the new record written before `rwal upgrade`, the test fails at the rollback, as it must.
 The first run of the rolling upgrade test found that every switchover hung, after an unrelated change of the failover policy.
+
+## The format of a new log
+
+| Option | Verdict |
+|---|---|
+| The first primary of an empty log writes the newest format | It would end the rollback of an empty log of 0.2. |
+| `rwal init` stores `initial_format_version` in etcd, and the first batch sets it | Chosen. The record of an earlier release lacks the field. A connected node of 0.2 lowers the version. |
+
+`rwal recover` and `rwal restore` keep the version of the history that they keep, so neither ends a rollback.

@@ -1,0 +1,25 @@
+# The three open seeds of 0.2, and the weakened checks
+
+Each seed failed with `trimmed` for a read by time. All three were replayed on 539d3a0, and the node's answer was right.
+
+| Seed | Cause | Evidence |
+|---|---|---|
+| 7423662 | The log checker stopped at `accept_lost_commits`, and missed the trim through lsn 120. | Passes on 539d3a0 with today's log checker |
+| 9100505 | The same, through lsn 40 | Passes on 539d3a0 with today's log checker |
+| 7442714 | A time reset follows lsn 38, and the requested time is that of lsn 39, which an override discarded. The check looked only for an increase of the time. | The checker's own times and discarded ranges |
+
+The log checker now rewinds to the common prefix and continues on the new branch, so it checks more than before.
+The check of the third seed is replaced together with the rule of the time search.
+
+## Checks that were weaker than in 0.1
+
+| Check | Now |
+|---|---|
+| Budget in the simulator | After every storage operation, from the documented figures. The allowance ends with the last extra segment. |
+| Budget on real files | Each checked load samples the directories against `log_budget` plus 5% plus 20 MiB. |
+| Commits after a trial has lost commits | Decoded. Only the fuzzer omits that. |
+| Resolvers | Half of them share the loaded client. |
+| Node and admin certificates of the harness | No host name |
+| `FixedSeedsPass` | The two rarest events went from 1 to 5 and 7 in 600 seeds. The test may still continue to 3,000. |
+| Python readers in checked loads | Not restored |
+| A `kill` that does not wait for the exit | Not restored |
