@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace rwal::simulation {
+namespace {
+
+void update_consumers(const ControlRecord& record, std::map<std::string, Lsn>& consumers) {
+  if (const auto* checkpoint = std::get_if<CheckpointRecord>(&record)) {
+    consumers[checkpoint->consumer] = checkpoint->lsn;
+  } else if (const auto* removal = std::get_if<ConsumerRemovalRecord>(&record)) {
+    consumers.erase(removal->consumer);
+  }
+}
+
+}  // namespace
 
 LogChecker::LogChecker(const std::map<std::string, std::string>& racks, bool has_archive,
                        HistoryChecker& history)
@@ -215,11 +226,8 @@ void LogChecker::check_two_racks(std::string_view node, const BatchState& batch)
 }
 
 void LogChecker::apply_control_record(const ControlRecord& record) {
-  if (const auto* checkpoint = std::get_if<CheckpointRecord>(&record)) {
-    consumers_[checkpoint->consumer] = checkpoint->lsn;
-  } else if (const auto* removal = std::get_if<ConsumerRemovalRecord>(&record)) {
-    consumers_.erase(removal->consumer);
-  } else if (const auto* assignment = std::get_if<ConsumerOwnerRecord>(&record)) {
+  update_consumers(record, consumers_);
+  if (const auto* assignment = std::get_if<ConsumerOwnerRecord>(&record)) {
     if (lost_end_ == nullptr) changes_.record_committed_change(assignment->owner.certificate_name);
   } else if (const auto* archive = std::get_if<ArchiveRecord>(&record)) {
     archived_lsn_ = archive->end.lsn;
@@ -277,6 +285,15 @@ std::vector<LogPosition> LogChecker::list_recycled_batches() const {
       ends.push_back(batch->end);
   }
   return ends;
+}
+
+std::map<std::string, Lsn> LogChecker::replay_consumers(BatchIndex index) const {
+  std::map<std::string, Lsn> consumers;
+  for (const BatchState* batch : committed_) {
+    if (batch->end.batch_index > index) break;
+    for (const ControlRecord& record : batch->control_records) update_consumers(record, consumers);
+  }
+  return consumers;
 }
 
 bool LogChecker::is_discarded(Lsn lsn) const {

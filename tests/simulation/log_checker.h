@@ -47,6 +47,8 @@ class LogChecker {
   [[nodiscard]] BatchIndex get_highest_trim_index() const;
   /// Returns the end of each trimmed batch with commits that the archive must hold.
   [[nodiscard]] std::vector<LogPosition> list_recycled_batches() const;
+  /// Returns the consumers after the committed batch with `index`.
+  [[nodiscard]] std::map<std::string, Lsn> replay_consumers(BatchIndex index) const;
   [[nodiscard]] uint32_t get_format_version() const { return format_version_; }
   [[nodiscard]] ChangeChecker& get_changes() { return changes_; }
   [[nodiscard]] LogPosition get_submitted_end(const std::string& node) const {
