@@ -28,3 +28,34 @@ passes these seeds. Any change to the code or the simulator changes the seed num
 
 With bugs 3 and 8, these seeds end in a node's own stop rule before a commit is lost. The simulator fails any seed in which a
 node stops while the design's assumptions hold.
+
+## The repetition for release 0.3
+
+The simulator had been reworked since. Each bug ran from seed 1 until the first failure, for at most 1,000 seeds, which
+the unmodified code passes. Bugs 10 to 17 are new. The last column is the run after the changes below.
+
+| # | Bug | Check | First failing seed | After the change |
+|---|---|---|---|---|
+| 1 | Confirm without the standby | `two_copies` | 1 | |
+| 2 | Confirm before activation | `one_primary` | 1 | |
+| 3 | A restarted node is continuous | `stop_rule` | 1 | |
+| 4 | The fence is not reloaded | `fence` | 295 | |
+| 5 | Activate without comparing | `activation` | None | 26 |
+| 6 | Confirm without the local flush | `two_copies` | 1 | |
+| 7 | Activate before synchronizing | `two_copies` | 1 | |
+| 8 | Rank logs by length only | `stop_rule` | 88 | |
+| 9 | Acknowledge before the flush | `two_copies` | 1 | |
+| 10 | `upload_object` stores no index entry | `progress` | 26 | |
+| 11 | `upload_archive_range` stores no snapshot | `restore` | None | 28 |
+| 12 | `read_batch_checksums` accepts a damaged chunk | `recycled` | 26 | |
+| 13 | `delete_expired_objects` deletes one more object | `recycled` | 62 | |
+| 14 | `Retention::check_expiry` ignores consumers | `retention` | 42 | |
+| 15 | `Retention::is_released` recycles before archiving | `retention` | 22 | |
+| 16 | `Retention::is_released` recycles before a check of the store | `recycled` | 48 | |
+| 17 | `create_first_header` records no gap | `gap` | None | 88 |
+
+- The check `recycled`, which reads every trimmed commit from the archive, was added before the first run.
+- **Bug 5** needs a reservation that has not fenced the candidate. The fault `abandoned_reservation` now makes one.
+- **Bug 11** escaped because no seed restored from the archive. A first check compared only the consumers, and also
+  missed it. The check now requires the first epoch too.
+- **Bug 17** escaped a first check of the last object's header. The check now reads every header.

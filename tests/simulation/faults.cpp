@@ -140,6 +140,8 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"fault.empty_disk", [](Target target) { replace_disk(target, &SimulatedDisk::erase_files); }, true},
 
     {"fault.etcd_outage", block_etcd},
+    {"fault.abandoned_reservation",
+     [](Target target) { target.world.etcd.reserve_epoch(target.host.get_index()); }},
     {"fault.archive_outage",
      [](Target target) { target.world.object_store.set_outage(4 * target.duration); }},
     {"fault.archive_override", override_archive},

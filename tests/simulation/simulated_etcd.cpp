@@ -42,6 +42,12 @@ void SimulatedEtcd::overwrite_record(EpochRecord record) {
   if (context_.trace_sink) context_.trace("etcd stores revision={} {}", revision_, describe(record_));
 }
 
+void SimulatedEtcd::reserve_epoch(size_t host_index) {
+  Swap swap{revision_, record_};
+  swap.record.reserved_epoch = record_.reserved_epoch + 1;
+  std::ignore = apply_request(host_index, swap);
+}
+
 void SimulatedEtcd::block_host(size_t host_index, Duration duration) {
   blocked_until_[host_index] = context_.get_time() + duration;
 }

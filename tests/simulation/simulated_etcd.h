@@ -28,6 +28,8 @@ class SimulatedEtcd {
 
   /// Replaces the record as an operator could.
   void overwrite_record(EpochRecord record);
+  /// Acts as a candidate that crashes before it has fenced any node.
+  void reserve_epoch(size_t host_index);
   /// Requests fail with kNotFound until `overwrite_record`.
   void delete_record() { is_deleted_ = true; }
   /// Swaps fail with kNoSpace, as when etcd exceeds its quota.
