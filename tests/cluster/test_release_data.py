@@ -149,7 +149,7 @@ def test_wallet_and_time_search_continue_on_a_log_of_release_0_2(deployment, exp
     commits = expected["commits"]
     assert commits["reset"]["time"] < commits["ahead"]["time"]
     assert "wrong time server" in deployment.run_command("history", "--timeout=60s")
-    for record in "shared", "restored", "reset":
+    for record in "shared", "restored", "ahead", "reset":
         output = deployment.run_command("read", f"--from-time={commits[record]['time']}", "--timeout=60s",
                                         f"--to={commits['reset']['lsn']}")
         assert [record] in [commit["records"] for commit in parse_json_lines(output)]
@@ -161,9 +161,9 @@ def test_wallet_and_time_search_continue_on_a_log_of_release_0_2(deployment, exp
         assert instance.stop_load()["refused_count"] == 0
         check_wallet(deployment, f"{name}.db")
         deployment.run_command("upgrade", "--timeout=60s")
-    # A consumer of 0.2 that its instance no longer advances would hold the log forever.
-    lsns = [entry["lsn"] for entry in deployment.get_status()["consumers"] if "wallet" in entry["consumer"]]
-    assert len(lsns) == 2 and min(lsns) > get_last_lsn(expected)
+    # A database at another path is a new instance, which must not move the consumers of 0.2.
+    consumers = {entry["consumer"]: entry["lsn"] for entry in deployment.get_status()["consumers"]}
+    assert expected["state"]["consumers"].items() < consumers.items()
 
 
 @with_each_release
