@@ -21,7 +21,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.cpp)
 list(REMOVE_ITEM sources ${original_files})
 foreach(source ${sources})
   file(STRINGS ${source} matches LIMIT_COUNT 1 REGEX
-       "ControlRecord|(append|apply|attach|control)_record\\(|encode_tagged|TaggedEncoder|kMaxFormatVersion")
+       "ControlRecord|(append|apply|attach|control)_record\\(|find_last_record|encode_tagged|TaggedEncoder|kMaxFormatVersion")
   if(matches)
     target_sources(rwal-next PRIVATE ${source})
   endif()
