@@ -30,10 +30,24 @@ EtcdSession EtcdSession::clone() const {
   return session;
 }
 
+EtcdSession EtcdSession::clone_for_member(const std::string& endpoint) const {
+  EtcdConfig config = config_;
+  config.endpoints = {endpoint};
+  EtcdSession session(config, /*inspects_certificates=*/true);
+  session.token_ = token_;
+  return session;
+}
+
 Result<std::string> EtcdSession::post_request(std::string_view path, const std::string& body,
                                               Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
-  Result<std::string> response = transport_.post_request(path, body, timeout, {get_token()});
+  // A simple token holds a Raft index, and etcd waits until it has applied that index. After a restore it may
+  // never do so. Without the token, the request is denied at once.
+  std::string token = get_token();
+  if (token == std::exchange(unanswered_token_, {})) token.clear();
+  Result<std::string> response = transport_.post_request(path, body, timeout, {token});
+  if (!response && Clock::now() >= deadline) unanswered_token_ = token;
+  if (response && token.empty()) set_token({});  // Authentication is disabled.
   if (!is_denied(response) || config_.user.empty()) return response;
   RWAL_ASSIGN_OR_RETURN(const std::string password, read_password(config_.password_file));
   if (password == denial_.password && Clock::now() < denial_.retry_time) return make_error(denial_.error);

@@ -10,13 +10,21 @@ namespace rwal {
 /// authentication can be enabled or disabled, and the password changed, while it is in use. Not thread-safe.
 class EtcdSession {
  public:
-  explicit EtcdSession(const EtcdConfig& config) : config_(config), transport_(config) {}
+  explicit EtcdSession(const EtcdConfig& config, bool inspects_certificates = false)
+      : config_(config), transport_(config, inspects_certificates) {}
 
   /// Returns a session for another thread. Both use one token, so requests of either keep it valid.
   [[nodiscard]] EtcdSession clone() const;
+  /// Like `clone`, but the session uses only `endpoint`, and inspects its certificates.
+  [[nodiscard]] EtcdSession clone_for_member(const std::string& endpoint) const;
 
   /// See `EtcdTransport::post_request`.
   Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout);
+
+  [[nodiscard]] const EtcdConfig& get_config() const { return config_; }
+  [[nodiscard]] std::optional<int64_t> get_certificate_expiry_time() const {
+    return transport_.get_certificate_expiry_time();
+  }
 
  private:
   struct SharedToken {
@@ -39,6 +47,7 @@ class EtcdSession {
   EtcdTransport transport_;
   std::shared_ptr<SharedToken> token_ = std::make_shared<SharedToken>();
   Denial denial_;
+  std::string unanswered_token_;  ///< That of the last request, if it timed out.
 };
 
 }  // namespace rwal

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "metadata/base64.h"
-#include "metadata/etcd_session.h"
+#include "metadata/etcd_member_monitor.h"
 #include "metadata/record_codec.h"
 
 namespace rwal {
@@ -68,6 +68,8 @@ Result<EtcdStore> EtcdStore::open(const ClusterConfig& config) {
 }
 
 EtcdStore EtcdStore::open_log(const std::string& log_name) const { return {log_name, session_->clone()}; }
+
+EtcdMemberMonitor EtcdStore::create_member_monitor() const { return {*session_, key_}; }
 
 EtcdStore::EtcdStore(const std::string& log_name, EtcdSession session)
     : key_(std::string(kKeyPrefix) + log_name), session_(std::make_unique<EtcdSession>(std::move(session))) {}

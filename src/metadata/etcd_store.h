@@ -8,6 +8,7 @@
 
 namespace rwal {
 
+class EtcdMemberMonitor;
 class EtcdSession;
 
 /// By log_name.
@@ -32,6 +33,7 @@ class EtcdStore {
   /// Returns a store for `log_name` in the same etcd. It has its own connections, so another thread may use
   /// it.
   [[nodiscard]] EtcdStore open_log(const std::string& log_name) const;
+  [[nodiscard]] EtcdMemberMonitor create_member_monitor() const;
 
   EtcdStore(EtcdStore&&) noexcept;
   EtcdStore& operator=(EtcdStore&&) noexcept;

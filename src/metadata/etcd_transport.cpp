@@ -17,6 +17,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr size_t kMaxResponseBytes = kMiB;
+constexpr long kInspectionIntervalSeconds = 30;
 
 /// The result of the most recently completed attempt at one endpoint.
 struct EndpointState {
@@ -88,6 +89,28 @@ class Attempt {
     curl_slist_free_all(addresses_);
   }
 
+  void enable_certificate_inspection() {
+    curl_easy_setopt(handle_, CURLOPT_CERTINFO, 1L);
+    curl_easy_setopt(handle_, CURLOPT_SSL_SESSIONID_CACHE, 0L);  // A resumed session presents no certificate.
+    curl_easy_setopt(handle_, CURLOPT_MAXLIFETIME_CONN, kInspectionIntervalSeconds);
+  }
+
+  /// Returns nothing unless this attempt has inspected a handshake.
+  [[nodiscard]] std::optional<int64_t> find_certificate_expiry_time() const {
+    constexpr std::string_view kPrefix = "Expire date:";
+    curl_certinfo* chain = nullptr;
+    curl_easy_getinfo(handle_, CURLINFO_CERTINFO, &chain);
+    std::optional<int64_t> expiry_time;
+    for (int index = 0; index < chain->num_of_certs; ++index) {
+      for (const curl_slist* field = chain->certinfo[index]; field != nullptr; field = field->next) {
+        if (!std::string_view(field->data).starts_with(kPrefix)) continue;
+        expiry_time = std::min<int64_t>(expiry_time.value_or(INT64_MAX),
+                                        curl_getdate(field->data + kPrefix.size(), nullptr));
+      }
+    }
+    return expiry_time;
+  }
+
   [[nodiscard]] CURL* get_handle() const { return handle_; }
   [[nodiscard]] size_t get_endpoint_index() const { return endpoint_index_; }
   [[nodiscard]] const std::string& get_response() const { return response_; }
@@ -134,7 +157,8 @@ Error describe_failure(const EtcdConfig& config, const std::vector<EndpointState
 
 }  // namespace
 
-EtcdTransport::EtcdTransport(EtcdConfig config) : config_(std::move(config)) {
+EtcdTransport::EtcdTransport(EtcdConfig config, bool inspects_certificates)
+    : config_(std::move(config)), inspects_certificates_(inspects_certificates) {
   static const CURLcode kInitializationResult = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_handle_.reset(curl_multi_init(), curl_multi_cleanup);
   RWAL_ASSERT(kInitializationResult == CURLE_OK && multi_handle_ != nullptr, "libcurl initialization failed");
@@ -162,6 +186,7 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
     if (now >= next_attempt_time) {
       attempts.emplace_back(multi_handle, config_, files.get(), next_endpoint_index++ % states.size(), path,
                             body, options.token);
+      if (inspects_certificates_) attempts.back().enable_certificate_inspection();
       // The interval grows, so that a slow etcd receives few duplicates.
       next_attempt_time = now + std::max<Duration>(options.min_attempt_interval, (now - start_time) / 4);
     }
@@ -175,12 +200,14 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
       const auto attempt = std::ranges::find(attempts, message->easy_handle, &Attempt::get_handle);
       EndpointState& state = states[attempt->get_endpoint_index()];
       state = attempt->classify_completion(message->data.result);
-      if (state.error.empty()) {
+      if (const auto expiry_time = attempt->find_certificate_expiry_time())
+        certificate_expiry_time_ = expiry_time;
+      if (state.error.empty() || state.code != ErrorCode::kUnavailable) {
+        // A rejection also shows a running member, where the authentication that follows should start.
         preferred_endpoint_index_ = attempt->get_endpoint_index();
-        return attempt->get_response();
-      }
-      if (state.code != ErrorCode::kUnavailable)
+        if (state.error.empty()) return attempt->get_response();
         return make_error(state.code, "etcd rejected the request: {}", state.error);
+      }
       attempts.erase(attempt);
       const bool have_all_failed = std::ranges::all_of(states, &EndpointState::has_failed);
       if (have_all_failed && attempts.empty()) return make_error(describe_failure(config_, states));

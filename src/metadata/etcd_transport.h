@@ -17,7 +17,8 @@ struct EtcdRequestOptions {
 /// Sends hedged HTTP requests to the JSON gateway of an etcd cluster. Not thread-safe.
 class EtcdTransport {
  public:
-  explicit EtcdTransport(EtcdConfig config);
+  /// With `inspects_certificates` it reconnects periodically, and so notices a renewed certificate.
+  explicit EtcdTransport(EtcdConfig config, bool inspects_certificates = false);
 
   /// Returns the body of the first successful response. Starts at the endpoint that answered last. Without a
   /// response it periodically repeats the request at the next endpoint and keeps earlier attempts open, so
@@ -25,9 +26,15 @@ class EtcdTransport {
   /// Fails at once with kPermissionDenied or kNoSpace if etcd rejects the request for that reason.
   Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout,
                                    const EtcdRequestOptions& options = {});
+  /// With `inspects_certificates`: the Unix time at which the chain of the last handshake expires.
+  [[nodiscard]] std::optional<int64_t> get_certificate_expiry_time() const {
+    return certificate_expiry_time_;
+  }
 
  private:
   EtcdConfig config_;
+  bool inspects_certificates_;
+  std::optional<int64_t> certificate_expiry_time_;
   std::shared_ptr<CertificateStore> certificates_;  ///< The first request with TLS opens it.
   std::shared_ptr<void> multi_handle_;              ///< The CURLM, which owns the idle connections.
   size_t preferred_endpoint_index_ = 0;

@@ -1,5 +1,7 @@
 #include "server/certificate_monitor.h"
 
+#include <span>
+
 namespace rwal {
 namespace {
 
@@ -19,6 +21,16 @@ void report_expiry(const std::string& name, int64_t expiry_time, CertificateStat
 }
 
 }  // namespace
+
+void report_etcd_member_expiry(const std::map<std::string, int64_t>& expiry_times, CertificateState& state) {
+  const size_t first_index = state.problems.size();
+  for (const auto& [endpoint, expiry_time] : expiry_times)
+    report_expiry("etcd member " + endpoint, expiry_time, state);
+  for (Problem& problem : std::span(state.problems).subspan(first_index)) {
+    problem.action = "renew the files of that member's --cert-file and --peer-cert-file";
+    problem.prevents_failover = false;  // The other members may be a majority.
+  }
+}
 
 Result<CertificateMonitor> CertificateMonitor::open(const ClusterConfig& config, const NodeConfig& node) {
   CertificateMonitor monitor;

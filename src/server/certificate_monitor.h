@@ -35,4 +35,7 @@ class CertificateMonitor {
   std::map<std::string, std::string> logged_errors_;  ///< By subject.
 };
 
+/// Adds the certificates of etcd's members to `state`. `expiry_times` has their Unix times by endpoint.
+void report_etcd_member_expiry(const std::map<std::string, int64_t>& expiry_times, CertificateState& state);
+
 }  // namespace rwal

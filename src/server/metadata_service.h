@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
+
 #include "archive/format/supersession_mark.h"
+#include "metadata/etcd_member_monitor.h"
 #include "metadata/etcd_store.h"
 #include "platform/worker_pool.h"
 #include "server/node_driver.h"
@@ -28,6 +31,12 @@ class MetadataService final : public MetadataPort {
   }
 
   void check_record(bool probes_write) override {
+    if (!is_member_check_running_.exchange(true)) {
+      member_thread_.submit_task([this] {
+        members_.check_next_member(kEtcdTimeout);
+        is_member_check_running_ = false;
+      });
+    }
     check_thread_.submit_task([=, this] {
       const auto reply = probes_write ? check_etcd_.probe_write() : check_etcd_.read_record();
       driver_.post_event([reply](Node& node) { node.handle_record_check_result(reply); });
@@ -41,6 +50,8 @@ class MetadataService final : public MetadataPort {
     });
   }
 
+  [[nodiscard]] const EtcdMemberMonitor& get_member_monitor() const { return members_; }
+
  private:
   void deliver_reply(uint64_t request_id, const Result<MetadataReply>& reply) {
     driver_.post_event([=](Node& node) { node.handle_metadata_result(request_id, reply); });
@@ -48,11 +59,14 @@ class MetadataService final : public MetadataPort {
 
   EtcdStore etcd_;
   EtcdStore check_etcd_;
+  EtcdMemberMonitor members_ = etcd_.create_member_monitor();
+  std::atomic<bool> is_member_check_running_ = false;
   ObjectStore* archive_;
   LogId log_id_;
   NodeDriver& driver_;
   WorkerPool thread_{"rwal-metadata"};
   WorkerPool check_thread_{"rwal-etcd-check"};
+  WorkerPool member_thread_{"rwal-etcd-probe"};
   WorkerPool mark_thread_{"rwal-mark-check"};
 };
 

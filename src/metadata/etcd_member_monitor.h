@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/etcd_session.h"
+
+namespace rwal {
+
+/// Sends a request to each etcd member in turn, also to those that no other request reaches. That replaces a
+/// token that a restarted member has lost before a failover needs it, and shows each member's certificate.
+class EtcdMemberMonitor {
+ public:
+  /// Shares the token of `session`, which must be allowed to read `key`.
+  EtcdMemberMonitor(const EtcdSession& session, const std::string& key);
+
+  /// Blocks for at most `timeout`. Only one thread may call it.
+  void check_next_member(Duration timeout);
+  /// By endpoint: the Unix time at which the last certificate chain that it presented expires. Thread-safe.
+  [[nodiscard]] std::map<std::string, int64_t> get_expiry_times() const;
+
+ private:
+  std::string request_;
+  std::vector<EtcdSession> sessions_;
+  size_t check_count_ = 0;
+  mutable std::mutex mutex_;
+  std::map<std::string, int64_t> expiry_times_;
+};
+
+}  // namespace rwal
