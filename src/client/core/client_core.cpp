@@ -6,7 +6,7 @@ ClientCore::ClientCore(const ClientCoreOptions& options, Network& network, TimeP
     : network_(network),
       hello_(options.hello),
       branch_(options.branch),
-      now_(now),
+      scheduler_(now),
       coalescer_(options.coalescer),
       random_(options.random_seed),
       watcher_(*this, options.servers, {.log_id = branch_->get_log_id(), .log_name = options.log_name},
@@ -23,18 +23,8 @@ void ClientCore::handle_disconnect(ConnectionId connection, const Error& cause) 
 }
 
 void ClientCore::finish_events() {
-  coalescer_.dispatch_if_due(now_);
-  for (ClientTask* task : std::exchange(deferred_tasks_, {})) task->schedule_advance();
-  while (!timers_.empty() && timers_.begin()->first <= now_) {
-    ClientTask& task = *timers_.extract(timers_.begin()).mapped();
-    task.timer_.reset();
-    task.schedule_advance();
-  }
-  while (!scheduled_tasks_.empty()) {
-    ClientTask& task = *scheduled_tasks_.front();
-    scheduled_tasks_.pop_front();
-    advance_task(task);
-  }
+  coalescer_.dispatch_if_due(scheduler_.get_time());
+  scheduler_.advance_tasks();
 }
 
 void ClientCore::schedule_disconnected_sessions() {
@@ -44,19 +34,28 @@ void ClientCore::schedule_disconnected_sessions() {
 }
 
 TimePoint ClientCore::get_next_deadline() const {
-  if (!scheduled_tasks_.empty()) return now_;
-  return std::min(coalescer_.get_deadline(now_), timers_.empty() ? kNoDeadline : timers_.begin()->first);
+  return std::min(coalescer_.get_deadline(scheduler_.get_time()), scheduler_.get_next_deadline());
 }
 
-void ClientCore::advance_task(ClientTask& task) {
-  task.is_scheduled_ = false;
-  const TimePoint deadline = task.advance();
-  // A timer only moves to an earlier time, so a busy task rarely touches `timers_`.
-  if (deadline < (task.timer_ ? (*task.timer_)->first : kNoDeadline)) {
-    if (task.timer_) timers_.erase(*task.timer_);
-    task.timer_ = timers_.emplace(deadline, &task);
-  }
-  if (task.observer_) task.observer_();
+ConnectionId ClientCore::open_connection(Session& session, const std::string& address,
+                                         ConnectionPurpose purpose) {
+  const ConnectionId connection = network_.connect(address);
+  sessions_by_connection_.emplace(connection, &session);
+  ClientHello hello = hello_;
+  hello.log_name = watcher_.get_topology().log_name;
+  hello.log_id = watcher_.get_topology().log_id;
+  hello.purpose = purpose;
+  network_.send(connection, hello);
+  return connection;
+}
+
+void ClientCore::close_connection(ConnectionId connection) {
+  network_.close(connection);
+  sessions_by_connection_.erase(connection);
+}
+
+void ClientCore::report_connection_failure(const NodeAddress& peer) {
+  if (peer == reachable_primary_) watcher_.suspect_node(peer);
 }
 
 void ClientCore::handle_topology_change() {

@@ -7,6 +7,7 @@
 #include "client/core/branch_tracker.h"
 #include "client/core/coalescer.h"
 #include "client/core/session.h"
+#include "client/core/task_scheduler.h"
 #include "client/core/topology_watcher.h"
 
 namespace rwal {
@@ -30,7 +31,7 @@ class ClientCore {
   ClientCore(const ClientCoreOptions& options, Network& network, TimePoint now);
 
   /// `now` never decreases.
-  void begin_events(TimePoint now) { now_ = now; }
+  void begin_events(TimePoint now) { scheduler_.set_time(now); }
   void handle_message(ConnectionId connection, Message message);
   void handle_disconnect(ConnectionId connection,
                          const Error& cause = {ErrorCode::kUnavailable, "connection closed"});
@@ -40,31 +41,35 @@ class ClientCore {
   void schedule_disconnected_sessions();
 
   /// Advances `task` in the next group of events, whenever that runs.
-  void schedule_next_group(ClientTask& task) { deferred_tasks_.push_back(&task); }
+  void schedule_next_group(ClientTask& task) { scheduler_.defer_task(task); }
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] TopologyWatcher& get_watcher() { return watcher_; }
   [[nodiscard]] BranchTracker& get_branch() { return *branch_; }
   [[nodiscard]] Coalescer& get_coalescer() { return coalescer_; }
   uint64_t generate_random() { return random_(); }
 
- private:
-  friend class ClientTask;
-  friend class Session;
+  [[nodiscard]] TaskScheduler& get_scheduler() { return scheduler_; }
+  [[nodiscard]] Network& get_network() { return network_; }
+  /// Advances `session` after each change of the topology, until the result is passed to `remove_session`.
+  Session::Registration add_session(Session& session) { return sessions_.insert(sessions_.end(), &session); }
+  void remove_session(Session::Registration registration) { sessions_.erase(registration); }
+  /// Sends the `ClientHello`, and routes the events of the connection to `session`.
+  ConnectionId open_connection(Session& session, const std::string& address, ConnectionPurpose purpose);
+  void close_connection(ConnectionId connection);
+  /// Makes the watcher check `peer` if it is the primary.
+  void report_connection_failure(const NodeAddress& peer);
 
-  void advance_task(ClientTask& task);
+ private:
   void handle_topology_change();
 
   Network& network_;
   ClientHello hello_;
   std::shared_ptr<BranchTracker> branch_;
-  TimePoint now_;
+  TaskScheduler scheduler_;
   Coalescer coalescer_;
   std::mt19937_64 random_;
   std::list<Session*> sessions_;
   std::unordered_map<ConnectionId, Session*> sessions_by_connection_;
-  std::deque<ClientTask*> scheduled_tasks_;
-  std::vector<ClientTask*> deferred_tasks_;
-  ClientTask::Timers timers_;
   std::optional<NodeAddress> reachable_primary_;
   TopologyWatcher watcher_;
 };

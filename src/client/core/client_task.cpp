@@ -4,18 +4,16 @@
 
 namespace rwal {
 
-ClientTask::~ClientTask() {
-  std::erase(core_.deferred_tasks_, this);
-  if (timer_) core_.timers_.erase(*timer_);
-  if (is_scheduled_) std::erase(core_.scheduled_tasks_, this);
+ClientTask::ClientTask(ClientCore& core) : core_(core), scheduler_(core.get_scheduler()) {
+  schedule_advance();
 }
 
-void ClientTask::schedule_advance() {
-  if (!std::exchange(is_scheduled_, true)) core_.scheduled_tasks_.push_back(this);
-}
+ClientTask::~ClientTask() { scheduler_.remove_task(*this); }
+
+void ClientTask::schedule_advance() { scheduler_.schedule_task(*this); }
 
 BranchTracker& ClientTask::get_branch() const { return core_.get_branch(); }
 
-TimePoint ClientTask::get_time() const { return core_.now_; }
+TimePoint ClientTask::get_time() const { return scheduler_.get_time(); }
 
 }  // namespace rwal

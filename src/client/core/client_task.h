@@ -10,6 +10,7 @@ namespace rwal {
 
 class BranchTracker;
 class ClientCore;
+class TaskScheduler;
 
 inline constexpr TimePoint kNoDeadline = TimePoint::max();
 
@@ -17,7 +18,7 @@ inline constexpr TimePoint kNoDeadline = TimePoint::max();
 /// `finish_events`. It must be destroyed before the core, and not from a callback.
 class ClientTask {
  public:
-  explicit ClientTask(ClientCore& core) : core_(core) { schedule_advance(); }
+  explicit ClientTask(ClientCore& core);
   ClientTask(const ClientTask&) = delete;
   ClientTask& operator=(const ClientTask&) = delete;
   virtual ~ClientTask();
@@ -37,9 +38,10 @@ class ClientTask {
   ClientCore& core_;
 
  private:
-  friend class ClientCore;
+  friend class TaskScheduler;
   using Timers = std::multimap<TimePoint, ClientTask*>;
 
+  TaskScheduler& scheduler_;
   std::function<void()> observer_;
   std::optional<Timers::iterator> timer_;
   bool is_scheduled_ = false;

@@ -19,15 +19,15 @@ bool is_permanent_error(const Error& error) {
 Session::Session(ClientCore& core, RetryPolicy policy)
     : ClientTask(core),
       policy_(policy),
-      registration_(core.sessions_.insert(core.sessions_.end(), this)),
+      network_(core.get_network()),
+      registration_(core.add_session(*this)),
       receive_timeout_(policy.receive_timeout) {
   schedule_advance();
 }
 
 Session::~Session() {
   disconnect();
-
-  core_.sessions_.erase(registration_);
+  core_.remove_session(registration_);
 }
 
 const TopologyWatcher& Session::get_watcher() const { return core_.get_watcher(); }
@@ -35,14 +35,7 @@ const TopologyWatcher& Session::get_watcher() const { return core_.get_watcher()
 void Session::connect(NodeAddress peer) {
   disconnect();
   peer_ = std::move(peer);
-  connection_ = core_.network_.connect(peer_.address);
-  core_.sessions_by_connection_.emplace(connection_, this);
-  const Topology& topology = get_watcher().get_topology();
-  ClientHello hello = core_.hello_;
-  hello.log_name = topology.log_name;
-  hello.log_id = topology.log_id;
-  hello.purpose = policy_.purpose;
-  send(hello);
+  connection_ = core_.open_connection(*this, peer_.address, policy_.purpose);
 }
 
 bool Session::connect_to_primary() {
@@ -54,23 +47,20 @@ bool Session::connect_to_primary() {
 }
 
 void Session::send(const Message& message) {
-  if (is_connected()) core_.network_.send(connection_, message);
+  if (is_connected()) network_.send(connection_, message);
 }
 
-bool Session::has_output_space() const {
-  return is_connected() && core_.network_.has_output_space(connection_);
-}
+bool Session::has_output_space() const { return is_connected() && network_.has_output_space(connection_); }
 
 void Session::disconnect() {
   if (!is_connected()) return;
-  core_.network_.close(connection_);
-  core_.sessions_by_connection_.erase(std::exchange(connection_, 0));
+  core_.close_connection(std::exchange(connection_, 0));
   receive_deadline_ = kNoDeadline;
 }
 
 void Session::fail_connection(const Error& cause) {
   disconnect();
-  if (peer_ == core_.reachable_primary_) core_.get_watcher().suspect_node(peer_);
+  core_.report_connection_failure(peer_);
   // The first retry has no backoff. Jitter spreads the later ones of many sessions.
   delay_retry(backoff_ - Duration(core_.generate_random() % (backoff_.count() / 2 + 1)));
   backoff_ = std::clamp(2 * backoff_, kMinBackoff, policy_.max_backoff);
@@ -89,7 +79,7 @@ void Session::fail_if_primary_changed() {
 
 void Session::fail_on_receive_timeout() {
   if (get_time() < receive_deadline_) return;
-  if (const Duration idle_time = core_.network_.get_idle_time(connection_); idle_time < receive_timeout_) {
+  if (const Duration idle_time = get_idle_time(); idle_time < receive_timeout_) {
     receive_deadline_ = get_time() + receive_timeout_ - idle_time;
     return;
   }

@@ -28,6 +28,8 @@ struct RetryPolicy {
 /// topology.
 class Session : public ClientTask {
  public:
+  using Registration = std::list<Session*>::iterator;
+
   Session(ClientCore& core, RetryPolicy policy);
   ~Session() override;
 
@@ -46,6 +48,8 @@ class Session : public ClientTask {
   bool connect_to_primary();
   void send(const Message& message);
   [[nodiscard]] bool has_output_space() const;
+  /// See `Network::get_idle_time`.
+  [[nodiscard]] Duration get_idle_time() const { return network_.get_idle_time(connection_); }
   void disconnect();
   /// Disconnects, starts a backoff and calls `handle_connection_failure`.
   void fail_connection(const Error& cause);
@@ -72,8 +76,8 @@ class Session : public ClientTask {
   void receive_message(Message& message);
 
   RetryPolicy policy_;
-
-  std::list<Session*>::iterator registration_;
+  Network& network_;
+  Registration registration_;
 
   ConnectionId connection_ = 0;
   NodeAddress peer_;
