@@ -43,3 +43,14 @@ A backup from between a reservation and its activation has the right `reserved_e
 
 Seven trials run after convergence, in about 18% of seeds. With seven rules disabled in one build, the trials failed for the copied member,
 the full etcd, the replaced tail, the stopped pair and both supersession marks, and one seed crashed the simulator.
+
+## Tokens after a restore or a restart
+
+etcd's simple token contains a Raft index, and a member waits until it has applied that index. A restore restarts the index, so requests
+with the old token timed out instead of being denied, and 0.2 never authenticated again. The request after a timeout now has no token. etcd
+denies it at once, which starts the usual authentication.
+
+A restarted member loses the tokens from before its last snapshot. Nodes used one member, and noticed the loss only when that one failed. Each node now
+sends one serializable read per second to the members in turn. A denial renews the token, which all running members then know. These
+connections last 30 s, and their handshakes supply the members' certificates. Renewing the token on a timer was rejected: each password
+check costs etcd about 100 ms of CPU. The first version of the test passed on 0.2, because a member without a snapshot replays its authentications.

@@ -3,7 +3,8 @@
 import signal
 
 from deployment import NODES, has_problem
-from etcd_control import delete_record, get_revision, read_record, run_etcdctl, write_record
+from etcd_control import (delete_record, enable_authentication, get_revision, read_record, run_etcdctl,
+                          write_record)
 
 
 def wait_for_problem(deployment, cause, remedy):
@@ -45,10 +46,7 @@ def test_authentication_can_be_enabled_and_its_password_corrected_without_a_rest
     password_path = deployment.directory / "password"
     password_path.write_text("mistyped\n")
     deployment.start_cluster("--tls", "--set=etcd.user=rwal", f"--set=etcd.password_file={password_path}")
-    for command in ("user add root:unused", "user add rwal:secret", "role add rwal",
-                    "role grant-permission rwal --prefix readwrite /rwal/logs/", "user grant-role rwal rwal",
-                    "auth enable"):
-        run_etcdctl(deployment, *command.split())
+    enable_authentication(deployment)
     wait_for_problem(deployment, "invalid user ID or password", "etcd.password_file")
     deployment.append_records(["before"])
     password_path.write_bytes("\ufeffsecret\r\n".encode())

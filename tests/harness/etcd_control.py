@@ -18,6 +18,14 @@ def run_etcdctl(deployment: Deployment, *arguments: str, check: bool = True) -> 
     return deployment.run_program("etcdctl", *options, *arguments, expected_status=expected_status).stdout
 
 
+def enable_authentication(deployment: Deployment) -> None:
+    """The user is `rwal`, and its password `secret`."""
+    for command in ("user add root:unused", "user add rwal:secret", "role add rwal",
+                    "role grant-permission rwal --prefix readwrite /rwal/logs/", "user grant-role rwal rwal",
+                    "auth enable"):
+        run_etcdctl(deployment, *command.split())
+
+
 def read_record(deployment: Deployment) -> JsonObject:
     record: JsonObject = json.loads(run_etcdctl(deployment, "get", "--print-value-only", RECORD_KEY))
     return record

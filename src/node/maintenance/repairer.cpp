@@ -37,6 +37,7 @@ void Repairer::handle_batches(std::vector<Batch> batches) {
   }
   repair_->supplied_end = batches.back().get_end();
   repair_->fetch_deadline.reset();
+  repair_->archive_read.reset();
   is_writing_ = true;
   storage_.repair_range(repair_->range, std::move(batches));
 }
@@ -82,7 +83,7 @@ void Repairer::fetch_batches() {
   repair_->fetch_deadline = now_ + 8 * options_.failure_timeout;
   if (const size_t source = source_index_ % (connections.size() + 1); source < connections.size()) {
     network_.send(connections[source], FetchBatches{index});
-  } else {
+  } else if (!repair_->archive_read) {
     repair_->archive_read =
         loader_.read_archive({index, kTransferBytes}, log_.get_state().get_archive_view());
     if (!repair_->archive_read) handle_batches({});

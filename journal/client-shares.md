@@ -1,0 +1,44 @@
+# Shares per client
+
+## Problem
+
+Release 0.2 shared the primary per writer, so a client gained capacity by opening writers.
+
+| Case | 0.2 |
+|---|---|
+| One client opens 40,000 writers | 11 epoch changes in 25 s, each for a slow disk |
+| One client leaks 16,384 idle writers, and an engine opens 64 | 97% of the engine's commits are refused |
+| 8,000 writers offer 60 MB/s to disks of 30 MB/s, and another client needs 0.3 MB/s | 98% of its commits are refused |
+
+The first row had two causes. Each refused writer repeated its open every 10 ms, which saturated the primary's loop. That loop also timed
+the flushes, so its own delay counted as the disk's.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is a client? | Certificate name, host, process id and a random token. Clients of 0.2 send no token. | The `Client` object: a process could create many |
+| The limit of writers | At the limit, the largest client loses an idle writer | A fixed quota, which breaks a lone client that worked on 0.2 |
+| Which writer is idle? | The clock algorithm, with the sequence number as its reference bit | An LRU list, which each run of commits would update |
+| The notice of an eviction | `CommitsRefused` for the generation, which 0.2 understands | `WriterEnded`: a client could take it for the answer to an open in transit |
+| Output of the intake | Start-time fair queueing among clients, then among writers | |
+| Space of the intake | When it is full, drop the longest queues of the largest client | Static parts, which thousands of idle clients would shrink to a few KiB |
+| Overdue commits | An index by refusal time | The scan of 0.2, which visited every queued run each 2 ms |
+| Refused opens | Exponential backoff with jitter, up to 100 us for each writer of the connection, or 250 ms | A fixed maximum: at 250 ms, 23,000 writers still send 92,000 opens/s |
+| Flush latency | Measured on the flush thread | |
+| Backoff of replacements for a disk | Each node derives it from heartbeats | The backoff of link trials: a failed trial would delay the replacement of a bad disk by minutes |
+
+Commits that do not wait still bypass the intake, and the commit path has no new work. The rejected options were not built.
+
+## Results
+
+One run each of `benchmarks/run CASE --duration=10 --set=log_budget=512MiB`, on 8 cores that were also compiling. The changes were measured only together.
+
+| Case | Refused commits of the engine | Its p99 | Epoch changes | Commits/s of the other client |
+|---|---|---|---|---|
+| `excess-writers` | 0 | 8.9 ms | 0 | 15,200 |
+| `leaked-writers` | 0 | 6.7 ms | 0 | Under 1 |
+| `heavy-client` | 0 | 199 ms | 0 | 35,700 |
+
+The light client's p50 beside the heavy one is 112 ms, well above the admission window's target of 20 ms. The cause has not been measured.
+Readers share their count per client, but their bandwidth per reader.
