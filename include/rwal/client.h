@@ -124,6 +124,8 @@ struct ReaderOptions {
   std::optional<UtcTime> from_time = std::nullopt;
   /// The search for `from_time` omits the runs of times that end before this lsn. See docs/time.md.
   Lsn min_run_lsn{};
+  /// The last lsn to return. After it the reader behaves as at the tail, and nodes send it no later batch.
+  std::optional<Lsn> to_lsn = std::nullopt;
 };
 
 struct Commit {
@@ -156,6 +158,10 @@ class Reader {
   /// Returns `from_lsn`, or the lsn that `from_time` selects: the one after the log's end if no commit is
   /// that late yet. Fails like `read_commits`, and with kInvalidArgument if the reader has neither option.
   Result<Lsn> get_start_lsn(Timeout timeout = kDefaultTimeout);
+
+  /// Returns true while commits are arriving. On a slow link that can take longer than the timeout of
+  /// `read_commits`, and the next call continues the same transfer.
+  [[nodiscard]] bool is_receiving() const;
 
  private:
   std::shared_ptr<Impl> impl_;

@@ -26,6 +26,8 @@ struct ClientHello {
   uint64_t client_index = 0;  ///< Distinguishes the clients of one process.
   bool is_operator = false;   ///< See `ClientOptions::is_operator`.
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
+  /// Random. Distinguishes containers that have one address and one `process_id`. Zero from release 0.2.
+  uint64_t process_token = 0;
 };
 
 /// Asks for a `Topology` now and whenever it changes.
@@ -155,6 +157,7 @@ struct Subscribe {
   LogId position_log_id;      ///< The branch of the commit before `from_lsn`, or zero.
   std::optional<Duration> from_unix_time;  ///< Replaces `from_lsn`.
   Lsn min_run_lsn;  ///< The search for `from_unix_time` omits the runs of times that end before this lsn.
+  std::optional<Lsn> to_lsn;  ///< The node sends no batch after the one that holds it.
 };
 
 /// Precedes the batches of a subscription. A node that lags may also send batches before `from_unix_time`.

@@ -64,7 +64,7 @@ RWAL_DEFINE_FIELDS(CommitsRefused, (1, generation), (2, first_sequence), (3, rea
 RWAL_DEFINE_FIELDS(WriterEnded, (1, reason), (2, open_token));
 RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_closed));
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
-                   (5, from_unix_time), (10, min_run_lsn));
+                   (5, from_unix_time), (10, min_run_lsn), (11, to_lsn));
 RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn));
 RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout));
 RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time));
@@ -103,7 +103,7 @@ RWAL_DEFINE_FIELDS(WriterName, (1, name), (2, writer_id));
 RWAL_DEFINE_FIELDS(FormatUpgraded, (1, previous_version), (2, version), (3, outdated_nodes));
 RWAL_DEFINE_FIELDS(StartSwitchover, (1, node));
 RWAL_DEFINE_FIELDS(ClientHello, (1, log_name), (2, log_id), (0, sender), (3, process_id), (4, client_index),
-                   (5, is_operator), (6, purpose));
+                   (5, is_operator), (6, purpose), (7, process_token));
 
 RWAL_DEFINE_TYPES(RequestBody, (1, GetStatus), (2, GetHistory), (3, InjectFault), (4, GetCommitLsn),
                   (5, ListConsumers), (6, ResolveCommit), (7, AdvanceCheckpoint), (8, StartSwitchover),

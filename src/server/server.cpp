@@ -268,6 +268,7 @@ class Server final : private NodeObserver {
     certificate_thread_.submit_task([this, &certificates] {
       is_reload_queued_ = false;
       CertificateState state = certificates.reload_files(logger_);
+      report_etcd_member_expiry(metadata_.get_member_monitor().get_expiry_times(), state);
       driver_.post_event([state](Node& node) { node.handle_certificate_state(state); });
     });
   }

@@ -85,6 +85,7 @@ class ReadCommand : public Command {
     if (std::max(first_lsn, Lsn{1}) > last_lsn) return {};
     ReaderOptions options{.node = node_, .log_id = range_.log_id};
     if (first_lsn != Lsn{}) options = {first_lsn, node_, primary.log_id};
+    options.to_lsn = last_lsn;
     RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
     CommitPrinter printer(range_, last_lsn);
     while (!printer.is_finished()) RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, last_lsn));
@@ -94,6 +95,7 @@ class ReadCommand : public Command {
   Result<void> read_consecutive_commits(Client& client, const ReadEnd& end) const {
     ReaderOptions options{.node = node_, .log_id = range_.log_id, .from_time = range_.from_time};
     if (range_.from_lsn) options.from_lsn = Lsn{*range_.from_lsn};
+    options.to_lsn = end.lsn;
     RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
     // This also checks the branch of a start that is beyond the end.
     if (!is_following_ && (range_.from_lsn || range_.from_time)) {
@@ -144,7 +146,8 @@ class ReadCommand : public Command {
     return highest_lsn;
   }
 
-  Result<Lsn> find_start_lsn(Client& client, const ReaderOptions& options) const {
+  Result<Lsn> find_start_lsn(Client& client, ReaderOptions options) const {
+    options.to_lsn = Lsn{};
     RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
     return reader.get_start_lsn(connection_.get_timeout());
   }
@@ -169,6 +172,7 @@ class ReadCommand : public Command {
 
   Result<void> print_next_commits(Reader& reader, CommitPrinter& printer, Lsn last_lsn) const {
     const auto commits = reader.read_commits(connection_.get_timeout());
+    if (!commits && commits.error().code == ErrorCode::kUnavailable && reader.is_receiving()) return {};
     if (!commits && is_following_ &&
         (commits.error().code == ErrorCode::kUnavailable || commits.error().code == ErrorCode::kOverloaded)) {
       fmt::print(stderr, "rwal: retrying: {}\n", commits.error().message);

@@ -8,6 +8,8 @@ constexpr RetryPolicy kReaderPolicy{.max_backoff = std::chrono::milliseconds(100
                                     .purpose = ConnectionPurpose::kReads};
 /// A reader avoids a node for this long after it has left it, which prevents flapping.
 constexpr Duration kFailurePenalty = std::chrono::seconds(5);
+/// Above the resolution of `Network::get_idle_time`.
+constexpr Duration kMinTransferDuration = std::chrono::milliseconds(20);
 constexpr int64_t kMinGrantBytes = ReaderSession::kCreditBytes / 8;
 
 }  // namespace
@@ -16,6 +18,7 @@ ReaderSession::ReaderSession(ClientCore& core, const ReaderOptions& options)
     : Session(core, kReaderPolicy),
       required_node_(options.node),
       min_run_lsn_(std::max(options.min_run_lsn, Lsn{1})),
+      to_lsn_(options.to_lsn),
       next_lsn_(options.from_lsn.value_or(Lsn{})),
       position_log_id_(get_branch().select_log_id(options.log_id, options.from_lsn.value_or(Lsn{1}) - 1)) {
   if (options.from_time) from_unix_time_ = options.from_time->time_since_epoch();
@@ -36,7 +39,17 @@ Error ReaderSession::get_unavailable_error() const {
   return error;
 }
 
+bool ReaderSession::is_receiving_message() const {
+  if (!message_time_ || get_time() - *message_time_ < kMinTransferDuration) return false;
+  const Duration idle_time = get_idle_time();
+  const Duration transfer_duration = get_time() - *message_time_ - idle_time;
+  // The timeout grows with the work that a new connection would repeat.
+  return transfer_duration >= kMinTransferDuration &&
+         idle_time < kReaderPolicy.receive_timeout + transfer_duration;
+}
+
 void ReaderSession::handle_message(Message& message) {
+  message_time_ = get_time();
   if (auto* batches = std::get_if<ReadBatches>(&message)) {
     handle_batches(*batches);
   } else if (const auto* started = std::get_if<SubscriptionStarted>(&message)) {
@@ -61,6 +74,8 @@ void ReaderSession::handle_connection_failure(const Error& cause) {
 
 TimePoint ReaderSession::advance() {
   if (error_) return kNoDeadline;
+  // A transfer that fills the link also delays the topology's probes, so the node may appear to have failed.
+  if (is_receiving_message()) return get_time() + kReadKeepaliveInterval;
   fail_on_receive_timeout();
   if (!is_in_backoff()) subscribe_to_best_node();
   const int64_t grant_bytes = static_cast<int64_t>(kCreditBytes - buffered_bytes_) - credit_bytes_;
@@ -81,6 +96,7 @@ void ReaderSession::handle_batches(ReadBatches& message) {
   for (Batch& batch : message.batches) {
     const BatchHeader header = batch.get_header();
     if (next_lsn_ == Lsn{}) next_lsn_ = header.first_lsn;
+    if (to_lsn_ && next_lsn_ > *to_lsn_) break;  // Nodes of release 0.2 ignore `to_lsn`.
     const Lsn end_lsn = header.first_lsn + header.commit_count;
     // Only the first batch can start before `next_lsn_`, because all nodes have the same batches.
     if (header.first_lsn > next_lsn_ ||
@@ -99,7 +115,9 @@ void ReaderSession::handle_batches(ReadBatches& message) {
     batches_.push_back(std::move(batch));
     reset_backoff();
   }
-  is_at_tail_ = message.is_synchronized && message.commit_lsn < std::max(next_lsn_, Lsn{1});
+  const Lsn awaited_lsn = std::max(next_lsn_, Lsn{1});
+  is_at_tail_ =
+      (message.is_synchronized && message.commit_lsn < awaited_lsn) || (to_lsn_ && *to_lsn_ < awaited_lsn);
 }
 
 ReaderSession::NodeRank ReaderSession::get_rank(const Topology& report) const {
@@ -125,10 +143,11 @@ void ReaderSession::subscribe_to_best_node() {
 
   if (is_connected()) failure_times_[get_peer().node] = get_time();
   is_at_tail_ = false;
+  message_time_.reset();
   connect({best->second->node, best->first});
   const uint64_t credit_bytes = kCreditBytes - std::min(buffered_bytes_, kCreditBytes);
   send(Subscribe{get_watcher().get_topology().log_id, from_unix_time_ ? Lsn{} : next_lsn_, credit_bytes,
-                 position_log_id_, from_unix_time_, min_run_lsn_});
+                 position_log_id_, from_unix_time_, min_run_lsn_, to_lsn_});
   credit_bytes_ = static_cast<int64_t>(credit_bytes);
 }
 

@@ -25,6 +25,8 @@ class ReaderSession final : public Session {
   [[nodiscard]] bool is_at_tail() const { return is_at_tail_; }
   /// Returns nothing until a node has accepted the reader, and lsn 0 if it starts at the first retained lsn.
   [[nodiscard]] std::optional<Lsn> get_start_lsn() const { return start_lsn_; }
+  /// Returns true if a part of a message has arrived, and its transfer has not timed out.
+  [[nodiscard]] bool is_receiving_message() const;
   /// Explains why the reader has no batches although it is not at the tail.
   [[nodiscard]] Error get_unavailable_error() const;
 
@@ -43,6 +45,7 @@ class ReaderSession final : public Session {
 
   std::string required_node_;
   Lsn min_run_lsn_;
+  std::optional<Lsn> to_lsn_;
   Lsn next_lsn_;           ///< Zero until the first batch if the reader starts at the first retained lsn.
   LogId position_log_id_;  ///< The branch of the commit before `next_lsn_`, or zero.
   std::optional<Duration> from_unix_time_;  ///< Until the first batch that is late enough.
@@ -51,6 +54,7 @@ class ReaderSession final : public Session {
   std::vector<Batch> batches_;
   uint64_t buffered_bytes_ = 0;
   int64_t credit_bytes_ = 0;  ///< Granted on this connection and not used. A node may overdraw it.
+  std::optional<TimePoint> message_time_;  ///< Of the last message on this connection.
   bool has_received_batch_ = false;
   bool is_at_tail_ = false;
   std::optional<Error> error_;

@@ -30,9 +30,11 @@ Result<void> Client::Impl::connect(const ClientOptions& options, Timeout timeout
   RWAL_ASSIGN_OR_RETURN(const LogId default_log_id, select_default_log_id(options.log_id));
   branch_ = std::make_shared<BranchTracker>(default_log_id);
   static std::atomic<uint64_t> client_count = 0;
+  static const uint64_t kProcessToken = std::random_device()();
   const ClientHello hello{.process_id = static_cast<uint64_t>(getpid()),
                           .client_index = client_count++,
-                          .is_operator = options.is_operator};
+                          .is_operator = options.is_operator,
+                          .process_token = kProcessToken};
   while (threads_.size() < options.thread_count) {
     RWAL_ASSIGN_OR_RETURN(auto thread, ClientThread::start(options, hello, branch_));
     RWAL_RETURN_IF_ERROR(wait_for_topology(*threads_.emplace_back(std::move(thread)), deadline));

@@ -13,6 +13,7 @@ class Reader::Impl {
       : client_(std::move(client)),
         thread_(client_->select_thread()),
         from_lsn_(options.from_lsn.value_or(Lsn{})),
+        to_lsn_(options.to_lsn.value_or(Lsn{UINT64_MAX})),
         position_{options.from_lsn.value_or(Lsn{1}) - 1, options.log_id} {
     thread_.run_task([&](ClientCore& core) {
       session_ = std::make_unique<ReaderSession>(core, options);
@@ -51,8 +52,11 @@ class Reader::Impl {
       RWAL_ASSIGN_OR_RETURN(batches_, wait_for_batches(make_deadline(timeout)));
     }
     is_decoding_ = true;
-    const std::span<const Commit> commits = decoder_.decode_batches(batches_, from_lsn_);
+    std::span<const Commit> commits = decoder_.decode_batches(batches_, from_lsn_);
     is_decoding_ = false;
+    if (!commits.empty() && commits.front().lsn > to_lsn_)
+      return make_error(ErrorCode::kTrimmed, "lsn={} is trimmed: first_lsn={}", to_lsn_, commits.front().lsn);
+    while (!commits.empty() && commits.back().lsn > to_lsn_) commits = commits.first(commits.size() - 1);
     if (!commits.empty()) client_->get_branch().record_range(commits.front().lsn, commits.back().lsn);
     return commits;
   }
@@ -68,6 +72,16 @@ class Reader::Impl {
     if (published_) RWAL_RETURN_IF_ERROR(*published_);
     lock.unlock();
     return make_error(get_unavailable_error());
+  }
+
+  bool is_receiving() {
+    if (!client_->check_process()) return false;
+    bool is_receiving_message = false;
+    thread_.run_task([&](ClientCore&) {
+      is_receiving_message = session_->is_receiving_message() || session_->has_result();
+    });
+    const std::scoped_lock lock(mutex_);
+    return is_receiving_message || published_.has_value();
   }
 
  private:
@@ -122,6 +136,7 @@ class Reader::Impl {
 
   // Used only by the application.
   Lsn from_lsn_;
+  Lsn to_lsn_;
   BranchTracker::Position position_;  ///< Of the commit before `from_lsn_`.
   bool is_position_unchecked_ = false;
   std::vector<Batch> batches_;
@@ -149,6 +164,8 @@ Reader::Reader(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 Reader::Reader(Reader&&) noexcept = default;
 Reader& Reader::operator=(Reader&&) noexcept = default;
 Reader::~Reader() = default;
+
+bool Reader::is_receiving() const { return impl_->is_receiving(); }
 
 Result<Lsn> Reader::get_start_lsn(Timeout timeout) {
   return impl_->report_result(impl_->get_start_lsn(timeout));

@@ -41,6 +41,7 @@ Result<void> ReaderService::handle_subscribe(ConnectionId connection, const Subs
     return make_error(ErrorCode::kTrimmed, "lsn={} is trimmed: first_lsn={}", from_lsn, first_lsn);
   }
   Subscription subscription{{}, connection, BatchCursor(log_, loader_, from_lsn), subscribe.credit_bytes};
+  if (subscribe.to_lsn) subscription.to_lsn = *subscribe.to_lsn;
   if (subscribe.from_unix_time) {
     RWAL_ASSIGN_OR_RETURN(const TimeRun run,
                           state.time_runs.select_run(*subscribe.from_unix_time, subscribe.min_run_lsn));
@@ -155,11 +156,16 @@ Result<uint64_t> ReaderService::serve_subscription(Subscription& subscription, b
   std::vector<Batch> batches;
   if (subscription.search) {
     wait_for_batches(subscription);
-  } else if (subscription.sent_bytes < subscription.credit_bytes) {
+  } else if (subscription.sent_bytes < subscription.credit_bytes &&
+             subscription.sent_lsn < subscription.to_lsn) {
     RWAL_ASSIGN_OR_RETURN(batches, take_batches(subscription));
     if (batches.empty()) {
       wait_for_batches(subscription);
     } else {
+      subscription.sent_lsn = batches.back().get_end().lsn;
+      // One batch always remains: it shows a reader without `from_lsn` where the log starts.
+      while (batches.size() > 1 && batches.back().get_header().first_lsn > subscription.to_lsn)
+        batches.pop_back();
       mark_ready(subscription);
     }
   }

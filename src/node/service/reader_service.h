@@ -54,6 +54,8 @@ class ReaderService {
     std::optional<TimeSearch> search;  ///< Replaces `cursor` when it ends.
     BatchLoader::PendingRead awaited_read;
     bool is_replaying = false;  ///< From a read of the store or the archive until the tail.
+    Lsn to_lsn{UINT64_MAX};
+    Lsn sent_lsn;  ///< Of the last commit that `cursor` has returned.
   };
   using Queue = boost::intrusive::list<Subscription, boost::intrusive::constant_time_size<false>>;
 

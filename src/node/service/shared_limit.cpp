@@ -5,7 +5,7 @@ namespace rwal {
 std::vector<std::string> get_process_path(const ClientHello& client) {
   const std::string& address = client.sender.address;
   return {client.sender.get_certificate_name(), address.substr(0, address.rfind(':')),
-          std::to_string(client.process_id)};
+          fmt::format("{}/{}", client.process_id, client.process_token)};
 }
 
 std::string describe_process(const ClientHello& client) {

@@ -1,0 +1,59 @@
+# Timeouts and retries
+
+A cluster must carry its load again after a disturbance, on the same resources. Each timeout and retry was checked, by reading the code, against three rules:
+
+1. The timeout of a transfer measures the absence of progress, and a retry keeps finished work. Commit timeouts and the handover deadline stay absolute.
+2. Retries back off with jitter, and an attempt that is progressing is not replaced.
+3. A diagnosis measures the part that it blames, and a change of role backs off if it did not help.
+
+*Periodic* means one small request at a time from one node or command, at a rate that a failure does not raise. T is `failure_timeout`.
+TLS handshakes, reconnections between nodes, S3 requests, uploads and the engine host have their own entries.
+
+## Node
+
+| Timeout or retry | Value | Finding |
+|---|---|---|
+| Silence of a peer | T | Detects a failure. Heartbeats do not share a connection with the stream. |
+| Pending flush | T | Had no backoff. Fixed: four times longer after each replacement that did not help. |
+| Slow disk | 1 s | Included the loop's delay, and had no backoff. [Both fixed](client-shares.md). |
+| Slow link | Trials after 20, 100, 500 and 2,500 s | Conforms |
+| No standby acknowledges | 4 T | Restarts with each commit. **No backoff**; it applies only while nothing is confirmed. |
+| Handover | 5 s | Absolute by design |
+| Step of an epoch change | 2 T to 32 T | Restarts on progress; attempts back off with jitter |
+| Replication stream | 2 T to 32 T | Restarts with each flush of the follower, which keeps its batches |
+| Failed read for a follower, reseed | T | Periodic |
+| Repair from a peer | 8 T | A late reply is still accepted |
+| Repair from the archive | 8 T | Replaced a running read, so a slow archive never repaired. Fixed. |
+| Commit in the intake | The commit's timeout | Absolute by design |
+| Full file system | 500 ms | Periodic |
+| etcd request | 3 s | Hedged at growing intervals; earlier attempts stay open |
+| etcd request after a timeout | | Reused the token that had caused it. Fixed. |
+| Denied authentication | 3 s | Periodic |
+| Check of the record, of a member, of the archive's mark | 1 s to 10 s | Periodic |
+| etcd at the start of a node | 50 ms | Periodic |
+| Metrics connection | 5 s | Absolute; a scrape is small, and the next one is independent |
+
+## Client
+
+| Timeout or retry | Value | Finding |
+|---|---|---|
+| Commit, request | The caller's timeout | Absolute by design |
+| Reconnection | Exponential, with jitter | Conforms |
+| Receive timeout of writers, requests and the topology | 1 s to 4 s | Counted whole messages. Fixed: any received byte restarts it. **Sent bytes do not**, so a commit that takes over 4 s to send cannot succeed. |
+| Receive timeout of a reader | 300 ms to 1.2 s | A message of 512 KiB takes 420 ms at 10 Mbit/s. Fixed: any byte restarts it, and it grows with the time spent on the message. |
+| Change of a reader's node | On a topology change | Discarded a partial message. Fixed. |
+| Refused open of a writer | 10 ms | Had no backoff. Fixed. |
+| Open after commits were refused as `overloaded` | At once | Fixed: the rate of each connection is bounded. |
+| First open of an anonymous writer at the limit | The caller's timeout | Fixed: it returns at the first refusal. |
+
+## Commands
+
+| Timeout or retry | Value | Finding |
+|---|---|---|
+| `read` | `--timeout` | Expired during a message. Fixed: it continues while bytes arrive, and requests only its range. |
+| Administrative commands | `--timeout` | Absolute, as requests are |
+| `append` without a connection | 1 s | Periodic |
+| `archive expire` polls | 100 ms | Periodic |
+| Probe of a node in `recover` and `restore` | 2 s | No transfer |
+| Status in `bench` | 1 s | No transfer |
+| Start of `dev` | 120 s | Local |
