@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/moving_average.h"
 #include "platform/thread.h"
 
 namespace rwal {
@@ -15,7 +16,7 @@ constexpr uint64_t kWakeupKey = 0;
 
 /// A sample counts for at most twice the mean, so that one preemption has little effect.
 void update_mean(Duration& mean, Duration sample) {
-  mean += (std::min<Duration>(sample, 2 * mean + std::chrono::microseconds(1)) - mean) / 16;
+  update_moving_average(mean, std::min<Duration>(sample, 2 * mean + std::chrono::microseconds(1)), 1.0 / 16);
 }
 
 /// Takes the `result` of a system call that creates a descriptor.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/moving_average.h"
 #include "base/types.h"
 
 namespace rwal {
@@ -16,7 +17,7 @@ class PollPolicy {
   /// Reports work that began at `start_time` and ends now.
   void record_work(TimePoint start_time) {
     const Duration idle_time = std::min(start_time - work_end_time_, 4 * max_duration_);
-    mean_idle_time_ += (idle_time - mean_idle_time_) / 8;
+    update_moving_average(mean_idle_time_, idle_time, 1.0 / 8);
     work_end_time_ = TimePoint::clock::now();
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/moving_average.h"
 #include "net/due_event.h"
 
 namespace rwal {
@@ -19,7 +20,7 @@ class FlushPredictor {
     pending_count_ -= command_count;
     has_append_ &= pending_count_ > 0;
     start_time_ = end_time;
-    duration_ += (duration - duration_) / (duration < duration_ ? 2 : 32);
+    update_moving_average(duration_, duration, 1.0 / (duration < duration_ ? 2 : 32));
   }
 
   /// No commit waits for a probe, so that is no event.

@@ -1,5 +1,7 @@
 #include "client/core/coalescer.h"
 
+#include "base/moving_average.h"
+
 namespace rwal {
 namespace {
 
@@ -29,7 +31,7 @@ void Coalescer::record_confirmation(Duration latency, uint32_t connections_per_t
   const Duration interval = latency *
                             std::clamp(connections_per_thread, kMinConnectionCount, kMaxConnectionCount) /
                             kFramesPerLatency;
-  interval_ += (std::min(interval, options_.max_interval) - interval_) / 16;
+  update_moving_average(interval_, std::min(interval, options_.max_interval), 1.0 / 16);
 }
 
 void Coalescer::dispatch_if_due(TimePoint now) {

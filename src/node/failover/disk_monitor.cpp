@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/moving_average.h"
+
 namespace rwal {
 namespace {
 
@@ -26,7 +28,7 @@ void DiskMonitor::record_completions(uint64_t command_count) {
 void DiskMonitor::record_flush_duration(Duration duration) {
   const Duration sample = std::min(duration, kMaxLatencySample);
   const double weight = -std::expm1(-to_seconds(now_ - completion_time_) / to_seconds(kAveragingTime));
-  flush_latency_ += std::chrono::duration_cast<Duration>((sample - flush_latency_) * weight);
+  update_moving_average(flush_latency_, sample, weight);
 }
 
 void DiskMonitor::probe_if_idle() {
