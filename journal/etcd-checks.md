@@ -54,3 +54,6 @@ A restarted member loses the tokens from before its last snapshot. Nodes used on
 sends one serializable read per second to the members in turn. A denial renews the token, which all running members then know. These
 connections last 30 s, and their handshakes supply the members' certificates. Renewing the token on a timer was rejected: each password
 check costs etcd about 100 ms of CPU. The first version of the test passed on 0.2, because a member without a snapshot replays its authentications.
+
+In one run of `benchmarks/run etcd-restore etcd-restarts`, a failover completed 3.25 s after the restored etcd started. After the restarts, the gap was
+281 ms with authentication and 280 ms without.

@@ -57,3 +57,5 @@ TLS handshakes, reconnections between nodes, S3 requests, uploads and the engine
 | Probe of a node in `recover` and `restore` | 2 s | No transfer |
 | Status in `bench` | 1 s | No transfer |
 | Start of `dev` | 120 s | Local |
+
+In one run of `benchmarks/run slow-read`, the records used 86% of a link of 10 Mbit/s and 91% of one of 1 Mbit/s. The traffic was 1.1 times their size.

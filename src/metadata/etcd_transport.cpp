@@ -89,7 +89,8 @@ class Attempt {
     curl_slist_free_all(addresses_);
   }
 
-  void enable_certificate_inspection() {
+  void set_certificate_inspection(bool is_enabled) {
+    if (!is_enabled) return;
     curl_easy_setopt(handle_, CURLOPT_CERTINFO, 1L);
     curl_easy_setopt(handle_, CURLOPT_SSL_SESSIONID_CACHE, 0L);  // A resumed session presents no certificate.
     curl_easy_setopt(handle_, CURLOPT_MAXLIFETIME_CONN, kInspectionIntervalSeconds);
@@ -113,7 +114,11 @@ class Attempt {
 
   [[nodiscard]] CURL* get_handle() const { return handle_; }
   [[nodiscard]] size_t get_endpoint_index() const { return endpoint_index_; }
-  [[nodiscard]] const std::string& get_response() const { return response_; }
+  /// `state` is a success or a rejection.
+  [[nodiscard]] Result<std::string> create_result(const EndpointState& state) const {
+    if (state.error.empty()) return response_;
+    return make_error(state.code, "etcd rejected the request: {}", state.error);
+  }
 
   /// Returns a state without an error if the request that completed with `code` succeeded.
   [[nodiscard]] EndpointState classify_completion(CURLcode code) const {
@@ -186,7 +191,7 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
     if (now >= next_attempt_time) {
       attempts.emplace_back(multi_handle, config_, files.get(), next_endpoint_index++ % states.size(), path,
                             body, options.token);
-      if (inspects_certificates_) attempts.back().enable_certificate_inspection();
+      attempts.back().set_certificate_inspection(inspects_certificates_);
       // The interval grows, so that a slow etcd receives few duplicates.
       next_attempt_time = now + std::max<Duration>(options.min_attempt_interval, (now - start_time) / 4);
     }
@@ -205,8 +210,7 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
       if (state.error.empty() || state.code != ErrorCode::kUnavailable) {
         // A rejection also shows a running member, where the authentication that follows should start.
         preferred_endpoint_index_ = attempt->get_endpoint_index();
-        if (state.error.empty()) return attempt->get_response();
-        return make_error(state.code, "etcd rejected the request: {}", state.error);
+        return attempt->create_result(state);
       }
       attempts.erase(attempt);
       const bool have_all_failed = std::ranges::all_of(states, &EndpointState::has_failed);
