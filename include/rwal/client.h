@@ -227,6 +227,9 @@ class Client {
  private:
   friend class AdminClient;
   friend class LeasedWriter;
+  Result<Writer> open_writer_with_prefix(const WriterOptions& options,
+                                         const std::optional<std::string>& commit_prefix, Timeout timeout);
+
   std::shared_ptr<Impl> impl_;
 };
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "format/archive_records.h"
+#include "format/engine_records.h"
 #include "format/epoch_record.h"
 #include "format/format_version.h"
 #include "format/request_record.h"
@@ -110,7 +111,7 @@ using ControlRecord =
                  ConsumerRemovalRecord, TrimRecord, ArchiveRecord, ArchiveOverrideRecord, NodeRecord,
                  TimeResetRecord, RelatedBranch, RequestRecord, NodePurgeRecord, ConsumerOwnerRecord,
                  WriterRemovalRecord, SwitchoverRecord, ArchiveRewindRecord, LegacyDigestRecord,
-                 ArchiveExpiryRecord, FormatVersionRecord>;
+                 ArchiveExpiryRecord, FormatVersionRecord, EnginePrefixRecord, EngineConsumerRecord>;
 
 struct EpochHistoryEntry {
   Epoch epoch;

@@ -15,7 +15,8 @@ concept OneOf = (std::same_as<Type, Candidates> || ...);
 template <typename Type>
 AccessRole get_required_role(const Type& /*message*/) {
   if (OneOf<Type, ClientHello, UnknownType, WatchTopology, Subscribe, GrantReadCredit, GetStatus, GetHistory,
-            GetCommitLsn, CheckPosition, ListConsumers, GetAdminHistory, ListClients, ListWriters>) {
+            GetCommitLsn, CheckPosition, ListConsumers, GetAdminHistory, ListClients, ListWriters,
+            GetEngineInfo>) {
     return AccessRole::kRead;
   }
   if (OneOf<Type, OpenWriter, SubmitCommits, LeaseRequest, ReleaseWriter, ResolveCommit, AdvanceCheckpoint>) {

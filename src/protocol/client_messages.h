@@ -9,6 +9,7 @@
 #include "format/batch.h"
 #include "format/commit.h"
 #include "protocol/identity.h"
+#include "protocol/lease_messages.h"
 #include "protocol/node_status.h"
 #include "rwal/outcome.h"
 
@@ -66,6 +67,7 @@ struct OpenWriter {
   uint64_t open_token = 0;
   /// If set, a first open is refused unless this `writer_id` holds `name` and its lease has ended.
   std::optional<uint64_t> expected_holder;
+  std::optional<std::string> commit_prefix;  ///< Of an engine. The log records it as a `PrefixPeriod`.
 };
 
 /// Consecutive sequences of a generation that have consecutive lsns.
@@ -240,6 +242,9 @@ struct AdvanceCheckpoint {
   std::string writer_name;  ///< If not empty, `writer_id` must hold this name.
   uint64_t writer_id = 0;
   LogId position_log_id;  ///< The branch of the checkpoint's lsn, or zero.
+  /// If not empty, this engine must own the consumer or adopts it, and a lower lsn leaves the consumer in
+  /// place.
+  std::string engine;
 };
 
 struct CheckpointAdvanced {
@@ -263,11 +268,12 @@ struct FormatUpgraded {
 };
 
 /// A control record as a request appends that record.
-using RequestBody = std::variant<GetStatus, GetHistory, InjectFault, GetCommitLsn, ListConsumers,
-                                 ResolveCommit, AdvanceCheckpoint, StartSwitchover, ConsumerRemovalRecord,
-                                 ArchiveOverrideRecord, NodeRecord, ArchiveExpiryRecord, UnknownType,
-                                 CheckPosition, TimeResetRecord, GetAdminHistory, ListClients, ListWriters,
-                                 ConsumerOwnerRecord, WriterRemovalRecord, NodePurgeRecord, UpgradeFormat>;
+using RequestBody =
+    std::variant<GetStatus, GetHistory, InjectFault, GetCommitLsn, ListConsumers, ResolveCommit,
+                 AdvanceCheckpoint, StartSwitchover, ConsumerRemovalRecord, ArchiveOverrideRecord, NodeRecord,
+                 ArchiveExpiryRecord, UnknownType, CheckPosition, TimeResetRecord, GetAdminHistory,
+                 ListClients, ListWriters, ConsumerOwnerRecord, WriterRemovalRecord, NodePurgeRecord,
+                 UpgradeFormat, GetEngineInfo>;
 
 /// Returns true if `body` may be executed any number of times. Any other request is applied at most once.
 bool is_query(const RequestBody& body);
@@ -275,7 +281,7 @@ bool is_query(const RequestBody& body);
 using ResponseBody =
     std::variant<std::monostate, Error, NodeStatus, std::vector<EpochHistoryEntry>, Lsn,
                  std::vector<Consumer>, Outcome, CheckpointAdvanced, NodeAddress, AdminHistory,
-                 std::vector<ClientStatus>, std::vector<WriterName>, FormatUpgraded>;
+                 std::vector<ClientStatus>, std::vector<WriterName>, FormatUpgraded, EngineInfo>;
 
 std::string encode_response_body(const ResponseBody& body);
 Result<ResponseBody> decode_response_body(std::string bytes);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/error.h"
+#include "format/engine_records.h"
 
 // The lease of a writer name. Each client of a lease has its own connection to the primary, so that a
 // renewal never waits behind commits. Closing the holder's connection ends the lease.
@@ -18,6 +20,9 @@ struct LeaseRequest {
   std::string name;
   uint64_t writer_id = 0;  ///< Of the holder that renews. Zero from a client that only watches.
   Duration lease_timeout{};
+  /// The last lsn that the client has applied. For a watcher below another watcher's position, the lease ends
+  /// one `lease_timeout` later.
+  std::optional<Lsn> position;
 };
 
 /// Also sent to each watching client when the holder's connection closes.
@@ -28,6 +33,19 @@ struct LeaseState {
 
 struct LeaseRefused {
   Error reason;  ///< kWriterFenced is sent only after the record that took the name is committed.
+};
+
+/// A request for the primary. Returns `EngineInfo`.
+struct GetEngineInfo {
+  std::string engine;
+};
+
+/// What the log records about one engine.
+struct EngineInfo {
+  Lsn commit_lsn;                     ///< Every later period starts above it.
+  std::vector<PrefixPeriod> periods;  ///< In log order. Of several with one `first_lsn`, the last applies.
+  std::vector<Consumer> consumers;    ///< Those that the engine owns.
+  bool has_engine_records = false;    ///< False below kEngineFormatVersion.
 };
 
 }  // namespace rwal

@@ -57,7 +57,7 @@ RWAL_DEFINE_FIELDS(Topology, (1, log_id), (2, node), (3, role), (4, is_synchroni
                    (10, log_name), (11, stopped_log_id), (12, is_unforked), (13, min_result_index),
                    (14, lagging_consumers));
 RWAL_DEFINE_FIELDS(OpenWriter, (1, log_id), (2, writer_id), (3, previous_generation), (4, name),
-                   (5, open_token), (10, expected_holder));
+                   (5, open_token), (10, expected_holder), (11, commit_prefix));
 RWAL_DEFINE_FIELDS(WriterOpened, (1, writer_id), (2, generation), (3, end_lsn), (4, previous),
                    (5, window_bytes), (6, open_token), (7, max_commit_bytes));
 RWAL_DEFINE_FIELDS(CommitsRefused, (1, generation), (2, first_sequence), (3, reason));
@@ -66,9 +66,11 @@ RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_close
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
                    (5, from_unix_time), (10, min_run_lsn), (11, to_lsn));
 RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn));
-RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout));
+RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout), (5, position));
 RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time));
 RWAL_DEFINE_FIELDS(LeaseRefused, (1, reason));
+RWAL_DEFINE_FIELDS(GetEngineInfo, (1, engine));
+RWAL_DEFINE_FIELDS(EngineInfo, (1, commit_lsn), (2, periods), (3, consumers), (4, has_engine_records));
 RWAL_DEFINE_FIELDS(GrantReadCredit, (1, credit_bytes));
 RWAL_DEFINE_FIELDS(SubscriptionEnded, (1, reason));
 RWAL_DEFINE_FIELDS(Request, (1, request_id), (2, log_id), (3, body), (4, token), (5, min_result_index),
@@ -92,8 +94,8 @@ RWAL_DEFINE_FIELDS(InjectFault, (1, flush_delay), (2, bandwidth), (3, stall), (4
                    (5, loses_power));
 RWAL_DEFINE_FIELDS(CheckPosition, (1, lsn), (2, position_log_id));
 RWAL_DEFINE_FIELDS(ResolveCommit, (1, commit_id), (2, position_log_id));
-RWAL_DEFINE_FIELDS(AdvanceCheckpoint, (1, checkpoint), (2, writer_name), (3, writer_id),
-                   (4, position_log_id));
+RWAL_DEFINE_FIELDS(AdvanceCheckpoint, (1, checkpoint), (2, writer_name), (3, writer_id), (4, position_log_id),
+                   (5, engine));
 RWAL_DEFINE_FIELDS(AdminHistory, (1, expired_change_count), (2, changes));
 RWAL_DEFINE_FIELDS(Identity, (1, log_name), (2, role), (3, name), (4, serial_number), (5, expiry_time));
 RWAL_DEFINE_FIELDS(ClientStatus, (1, address), (2, identity), (3, process_id), (4, client_index),
@@ -110,11 +112,13 @@ RWAL_DEFINE_TYPES(RequestBody, (1, GetStatus), (2, GetHistory), (3, InjectFault)
                   (9, ConsumerRemovalRecord), (10, ArchiveOverrideRecord), (11, NodeRecord),
                   (14, GetAdminHistory), (15, ListClients), (16, ListWriters), (17, ConsumerOwnerRecord),
                   (18, WriterRemovalRecord), (19, NodePurgeRecord), (20, ArchiveExpiryRecord),
-                  (1000, UnknownType), (12, CheckPosition), (13, TimeResetRecord), (21, UpgradeFormat));
+                  (1000, UnknownType), (12, CheckPosition), (13, TimeResetRecord), (21, UpgradeFormat),
+                  (40, GetEngineInfo));
 RWAL_DEFINE_TYPES(ResponseBody, (1, std::monostate), (2, Error), (3, NodeStatus),
                   (4, std::vector<EpochHistoryEntry>), (5, Lsn), (6, std::vector<Consumer>), (7, Outcome),
                   (8, CheckpointAdvanced), (9, NodeAddress), (10, AdminHistory),
-                  (11, std::vector<ClientStatus>), (12, std::vector<WriterName>), (13, FormatUpgraded));
+                  (11, std::vector<ClientStatus>), (12, std::vector<WriterName>), (13, FormatUpgraded),
+                  (40, EngineInfo));
 RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topology), (4, OpenWriter),
                   (5, WriterOpened), (6, SubmitCommits), (7, CommitsConfirmed), (8, CommitsRefused),
                   (9, WriterEnded), (10, ReleaseWriter), (11, Subscribe), (12, GrantReadCredit),

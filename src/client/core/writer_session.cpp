@@ -180,7 +180,8 @@ void WriterSession::send_open() {
                            .previous_generation = are_all_outcomes_known() ? 0 : queue_.get_generation(),
                            .name = name_,
                            .open_token = open_token_,
-                           .expected_holder = expected_holder_});
+                           .expected_holder = expected_holder_,
+                           .commit_prefix = commit_prefix_});
   state_ = State::kOpening;
   open_time_ = get_time();
   open_submission_index_ = queue_.get_next_submission_index();

@@ -22,6 +22,8 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
 
   /// See `WriterOptions::expected_holder`. Call it before the first `open`.
   void set_expected_holder(std::optional<uint64_t> writer_id) { expected_holder_ = writer_id; }
+  /// See `OpenWriter::commit_prefix`. Call it before the first `open`.
+  void set_commit_prefix(std::optional<std::string> prefix) { commit_prefix_ = std::move(prefix); }
   /// Starts a new generation and reports the end of the log. Implements `Writer::reset` as well.
   void open(TimePoint deadline, OpenCallback callback);
   /// Takes the commits. It is the only part of the session that other threads may use.
@@ -76,6 +78,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   Duration progress_timeout_;
   uint64_t open_token_;
   std::optional<uint64_t> expected_holder_;
+  std::optional<std::string> commit_prefix_;
   SubmissionBuffer buffer_;
   std::vector<PendingCommit> dispatched_commits_;
   uint64_t released_bytes_ = 0;

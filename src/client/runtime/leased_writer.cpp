@@ -42,7 +42,7 @@ class LeasedWriter::Impl {
                         options_.name);
     }
     options_.expected_holder = is_forced ? std::nullopt : std::exchange(observed_holder_, std::nullopt);
-    Result<Writer> writer = Client(client_).open_writer(options_, timeout);
+    Result<Writer> writer = Client(client_).open_writer_with_prefix(options_, commit_prefix_, timeout);
     if (!writer) {
       thread_.run_task([this](ClientCore&) { session_->clear_expired_holder(); });
       return make_error(writer.error());
@@ -71,6 +71,13 @@ class LeasedWriter::Impl {
     is_renewal_automatic_.store(is_enabled, std::memory_order_relaxed);
   }
 
+  void set_commit_prefix(std::string commit_prefix) { commit_prefix_ = std::move(commit_prefix); }
+  void set_position(Lsn lsn) { session_->set_position(lsn); }
+
+  void release_lease() {
+    if (client_->check_process()) thread_.post_task([this](ClientCore&) { session_->release_lease(); });
+  }
+
  private:
   /// Runs on the network thread.
   void publish_state() {
@@ -85,7 +92,7 @@ class LeasedWriter::Impl {
 
   std::shared_ptr<Client::Impl> client_;
   ClientThread& thread_;
-  std::unique_ptr<LeaseSession> session_;  ///< Used only on the network thread.
+  std::unique_ptr<LeaseSession> session_;  ///< Used only on the network thread, except for `set_position`.
   std::atomic<bool> is_renewal_requested_ = false;
   std::atomic<bool> is_renewal_automatic_ = false;
   std::atomic<bool> has_error_ = false;
@@ -97,6 +104,7 @@ class LeasedWriter::Impl {
 
   // Used only by the application.
   WriterOptions options_;
+  std::optional<std::string> commit_prefix_;
   std::optional<uint64_t> observed_holder_;
   std::optional<Writer> writer_;
 };
@@ -127,6 +135,14 @@ Result<void> LeasedWriter::take_over(Timeout timeout) {
 Result<void> LeasedWriter::force_takeover(Timeout timeout) {
   return impl_->open_writer(/*is_forced=*/true, timeout);
 }
+
+void LeasedWriter::set_commit_prefix(std::string commit_prefix) {
+  impl_->set_commit_prefix(std::move(commit_prefix));
+}
+
+void LeasedWriter::set_position(Lsn lsn) { impl_->set_position(lsn); }
+
+void LeasedWriter::release_lease() { impl_->release_lease(); }
 
 Writer& LeasedWriter::get_writer() { return impl_->get_writer(); }
 

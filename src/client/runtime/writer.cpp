@@ -8,12 +8,14 @@ namespace rwal {
 /// Passes commits from application threads to a `WriterSession` on a network thread.
 class Writer::Impl {
  public:
-  Impl(std::shared_ptr<Client::Impl> client, WriterOptions options)
+  Impl(std::shared_ptr<Client::Impl> client, WriterOptions options,
+       const std::optional<std::string>& commit_prefix)
       : client_(std::move(client)), thread_(client_->select_thread()), options_(std::move(options)) {
-    thread_.run_task([this](ClientCore& core) {
+    thread_.run_task([&](ClientCore& core) {
       session_ = std::make_unique<WriterSession>(core, thread_.select_channel(), client_->get_budget(),
                                                  options_.name, options_.progress_timeout);
       session_->set_expected_holder(options_.expected_holder);
+      session_->set_commit_prefix(commit_prefix);
       session_->set_observer([this] { handle_progress(); });
     });
   }
@@ -87,10 +89,16 @@ class Writer::Impl {
 };
 
 Result<Writer> Client::open_writer(const WriterOptions& options, Timeout timeout) {
+  return open_writer_with_prefix(options, std::nullopt, timeout);
+}
+
+Result<Writer> Client::open_writer_with_prefix(const WriterOptions& options,
+                                               const std::optional<std::string>& commit_prefix,
+                                               Timeout timeout) {
   if (!options.name.empty()) RWAL_RETURN_IF_ERROR(validate_name_size("writer", options.name));
   const TimePoint deadline = make_deadline(timeout);
   RWAL_RETURN_IF_ERROR(impl_->check_reader_positions(deadline));
-  auto writer = make_shared_impl<Writer::Impl>(impl_, options);
+  auto writer = make_shared_impl<Writer::Impl>(impl_, options, commit_prefix);
   if (const auto opened = writer->open(deadline - TimePoint::clock::now());
       !opened && (!options.name.empty() || is_permanent_error(opened.error()))) {
     return make_error(opened.error());

@@ -48,6 +48,7 @@ void LogState::apply_record(const ControlRecord& record, uint64_t max_generation
                  [&](const ConsumerRemovalRecord& removal) {
                    consumers.erase(removal.consumer);
                    consumer_owners.erase(removal.consumer);
+                   engines.engines_by_consumer.erase(removal.consumer);
                  },
                  [](const TimeResetRecord&) {},
                  [&](const RelatedBranch& branch) { lineage.branches.push_back(branch); },
@@ -55,7 +56,14 @@ void LogState::apply_record(const ControlRecord& record, uint64_t max_generation
                    consumer_owners[assignment.consumer] = assignment.owner;
                    if (assignment.owner == ConsumerOwner{}) consumer_owners.erase(assignment.consumer);
                  },
-                 [&](const WriterRemovalRecord& removal) { writers.remove_name(removal.name); },
+                 [&](const WriterRemovalRecord& removal) {
+                   writers.remove_name(removal.name);
+                   engines.periods.erase(removal.name);
+                 },
+                 [&](const EnginePrefixRecord& takeover) { engines.apply_prefix(takeover); },
+                 [&](const EngineConsumerRecord& adoption) {
+                   engines.engines_by_consumer[adoption.consumer] = adoption.engine;
+                 },
                  [&](const NodePurgeRecord& purge) { nodes.erase(purge.node); },
                  [&](const RequestRecord& request) { requests.apply_record(request, unix_time); },
                  [](const SwitchoverRecord&) {},

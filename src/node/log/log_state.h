@@ -7,6 +7,7 @@
 
 #include "format/storage_messages.h"
 #include "node/log/archive_state.h"
+#include "node/log/engine_table.h"
 #include "node/log/lineage.h"
 #include "node/log/request_table.h"
 #include "node/log/time_runs.h"
@@ -31,6 +32,7 @@ struct LogState {
   RequestTable requests;
   ArchiveState archive;
   uint32_t format_version = kMinFormatVersion;  ///< Nodes write nothing that needs a later one.
+  EngineTable engines;
 
   /// `batch` must be the successor of `end`.
   void apply_batch(const Batch& batch, uint64_t max_generation_count);

@@ -17,9 +17,10 @@ RWAL_DEFINE_FIELDS(RequestTable, (1, expired_result_count), (2, results), (3, ex
                    (4, changes));
 RWAL_DEFINE_FIELDS(ArchiveState, (1, points), (2, extent), (3, rewind_count), (4, last_change_index),
                    (5, expiry_index));
+RWAL_DEFINE_FIELDS(EngineTable, (1, periods), (2, engines_by_consumer));
 RWAL_DEFINE_FIELDS(LogState, (1, end), (2, trimmed), (3, archived), (4, is_archive_overridden), (5, history),
                    (6, consumers), (7, nodes), (8, writers), (9, lineage), (10, time_runs),
-                   (11, consumer_owners), (12, requests), (13, archive), (14, format_version));
+                   (11, consumer_owners), (12, requests), (13, archive), (14, format_version), (40, engines));
 
 // Format 1.
 RWAL_DEFINE_LAYOUT(Generation, writer_id, last_sequence, last_use, is_closed, runs);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "node/log/names.h"
+#include "node/service/engine_registry.h"
 #include "node/service/expiry_guard.h"
 #include "node/service/format_upgrade.h"
 
@@ -44,6 +45,10 @@ Result<ResponseBody> RequestService::execute_request(const RequestBody& body, co
                         [&](const AdvanceCheckpoint& request) { return advance_checkpoint(request, sender); },
                         [&](const ConsumerOwnerRecord& record) { return ownership_.assign_owner(record); },
                         [&](const ListWriters&) { return list_writers(); },
+                        [&](const GetEngineInfo& request) -> Result<ResponseBody> {
+                          return create_engine_info(sequencer_.get_tail_state(), request.engine,
+                                                    sequencer_.get_end_lsn());
+                        },
                         [&](const WriterRemovalRecord& record) { return remove_writer(record); },
                         [&](const NodePurgeRecord& record) { return purge_node(record); },
                         [&](const ConsumerRemovalRecord& record) { return remove_consumer(record); },
@@ -113,6 +118,7 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
     RWAL_RETURN_IF_ERROR(tail.writers.check_name_holder(request.writer_name, request.writer_id));
   }
   RWAL_RETURN_IF_ERROR(tail.lineage.check_position(options_.log_id, request.position_log_id, lsn));
+  RWAL_ASSIGN_OR_RETURN(const auto adoption, plan_consumer_adoption(tail, request));
   RWAL_RETURN_IF_ERROR(ownership_.authorize_checkpoint(request, sender));
   if (const Lsn commit_lsn = log_.get_committed_end().lsn; lsn > commit_lsn) {
     return make_error(ErrorCode::kInvalidArgument, "checkpoint lsn={} is above commit_lsn={}", lsn,
@@ -121,7 +127,7 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
   const auto consumer = tail.consumers.find(name);
   const bool is_new = consumer == tail.consumers.end();
   const Lsn old_lsn = is_new ? Lsn{} : consumer->second;
-  if (lsn < old_lsn) {
+  if (lsn < old_lsn && request.engine.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "checkpoint lsn={} is below lsn={} of consumer={}", lsn,
                       old_lsn, name);
   }
@@ -133,6 +139,9 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
     RWAL_RETURN_IF_ERROR(
         append_record(request.checkpoint, is_release ? SpaceClass::kRelease : SpaceClass::kCheckpoint));
     ownership_.record_owner(request, sender);
+    if (adoption) sequencer_.attach_record(*adoption);
+  } else if (adoption) {
+    RWAL_RETURN_IF_ERROR(append_record(*adoption, SpaceClass::kRecovery));
   }
   return CheckpointAdvanced{previous_released_lsn, get_released_lsn()};
 }

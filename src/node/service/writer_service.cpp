@@ -1,6 +1,7 @@
 #include "node/service/writer_service.h"
 
 #include "node/log/names.h"
+#include "node/service/engine_registry.h"
 
 namespace rwal {
 namespace {
@@ -234,7 +235,11 @@ Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& ope
       previous != nullptr && previous->writer_id == record.writer_id) {
     record.previous_generation = open.previous_generation;
   }
+  if (open.commit_prefix && !open.commit_prefix->empty())
+    RWAL_RETURN_IF_ERROR(validate_name_size("commit_prefix", *open.commit_prefix));
   RWAL_RETURN_IF_ERROR(sequencer_.append_record(record, get_space_class(open)));
+  if (const auto period = plan_prefix_period(sequencer_.get_tail_state(), open, sequencer_.get_end_lsn() + 1))
+    sequencer_.attach_record(*period);
   return record;
 }
 

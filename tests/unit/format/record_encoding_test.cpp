@@ -41,6 +41,8 @@ TEST(RecordEncodingTest, KeepsTheEncodingOfFormatVersion2) {
                   "0a0708011201611802120f0803100418052201622a0163320164");
   expect_encoding(12, NodePurgeRecord{"a"}, "0a0161");
   expect_encoding(13, ConsumerOwnerRecord{"a", {"b", "c"}}, "0a016112060a0162120163");
+  expect_encoding(40, EnginePrefixRecord{"a", {Lsn{1}, ""}}, "0a0161120408011200");
+  expect_encoding(41, EngineConsumerRecord{"a", "b"}, "0a0161120162");
   expect_encoding(14, WriterRemovalRecord{"a"}, "0a0161");
   expect_encoding(15, SwitchoverRecord{"a"}, "0a0161");
   expect_encoding(16, ArchiveRewindRecord{BatchIndex{1}}, "0801");

@@ -120,6 +120,9 @@ LogState create_largest_state(uint64_t generation_count) {
     state.apply_record(CheckpointRecord{name}, generation_count);
     state.apply_record(NodeRecord{name, name}, generation_count);
     state.apply_record(ConsumerOwnerRecord{name, {name, name}}, generation_count);
+    state.apply_record(EngineConsumerRecord{name, name}, generation_count);
+    for (int index = 0; index < 3 && !name.empty(); ++index)
+      state.apply_record(EnginePrefixRecord{name, {Lsn{UINT64_MAX}, name}}, generation_count);
     const AdminChange change{.certificate_name = std::string(64, 'x'),
                              .address = std::string(47, 'x'),
                              .description = std::string(3 * kMaxNameBytes + 64, 'x')};

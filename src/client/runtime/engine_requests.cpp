@@ -1,0 +1,37 @@
+#include "client/runtime/engine_requests.h"
+
+#include <algorithm>
+
+#include "base/names.h"
+#include "client/runtime/admin_client.h"
+
+namespace rwal {
+
+Result<EngineInfo> get_engine_info(Client& client, const std::string& engine, Timeout timeout) {
+  Result<ResponseBody> response = AdminClient(client).call_primary(GetEngineInfo{engine}, timeout);
+  if (!response && response.error().code == ErrorCode::kUnsupportedVersion) {
+    RWAL_ASSIGN_OR_RETURN(const Lsn commit_lsn, client.get_commit_lsn(timeout));
+    return EngineInfo{commit_lsn};
+  }
+  RWAL_RETURN_IF_ERROR(response);
+  if (auto* info = std::get_if<EngineInfo>(&*response)) return std::move(*info);
+  return make_error(ErrorCode::kProtocolViolation, "GetEngineInfo was answered with response_type={}",
+                    response->index());
+}
+
+Result<void> advance_engine_consumer(Client& client, const std::string& engine, const std::string& consumer,
+                                     Lsn lsn, LogId log_id, Timeout timeout) {
+  RWAL_RETURN_IF_ERROR(validate_name_size("consumer", consumer));
+  const auto response = AdminClient(client).call_primary(
+      AdvanceCheckpoint{.checkpoint = {consumer, lsn}, .position_log_id = log_id, .engine = engine}, timeout);
+  if (response) return {};
+  // Release 0.2 refuses an lsn below the consumer's position.
+  if (response.error().code == ErrorCode::kInvalidArgument) {
+    RWAL_ASSIGN_OR_RETURN(const auto consumers, client.list_consumers(timeout));
+    const auto existing = std::ranges::find(consumers, consumer, &Consumer::name);
+    if (existing != consumers.end() && existing->lsn >= lsn) return {};
+  }
+  return make_error(response.error());
+}
+
+}  // namespace rwal

@@ -1,0 +1,41 @@
+#include "node/service/engine_registry.h"
+
+#include "base/names.h"
+
+namespace rwal {
+
+EngineInfo create_engine_info(const LogState& state, const std::string& engine, Lsn commit_lsn) {
+  EngineInfo info{.commit_lsn = commit_lsn,
+                  .has_engine_records = state.format_version >= kEngineFormatVersion};
+  if (const auto periods = state.engines.periods.find(engine); periods != state.engines.periods.end())
+    info.periods = periods->second;
+  for (const auto& [consumer, owner] : state.engines.engines_by_consumer) {
+    if (owner == engine) info.consumers.push_back({consumer, state.consumers.at(consumer)});
+  }
+  return info;
+}
+
+std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const OpenWriter& open,
+                                                     Lsn first_lsn) {
+  if (open.name.empty() || tail.format_version < kEngineFormatVersion) return std::nullopt;
+  const auto periods = tail.engines.periods.find(open.name);
+  const std::optional<std::string> last_prefix =
+      periods == tail.engines.periods.end() ? std::nullopt : periods->second.back().commit_prefix;
+  if (open.commit_prefix == last_prefix) return std::nullopt;
+  return EnginePrefixRecord{open.name, {first_lsn, open.commit_prefix}};
+}
+
+Result<std::optional<EngineConsumerRecord>> plan_consumer_adoption(const LogState& tail,
+                                                                   const AdvanceCheckpoint& request) {
+  if (request.engine.empty() || tail.format_version < kEngineFormatVersion) return std::nullopt;
+  RWAL_RETURN_IF_ERROR(validate_name("engine", request.engine));
+  const std::string& consumer = request.checkpoint.consumer;
+  const auto owner = tail.engines.engines_by_consumer.find(consumer);
+  if (owner == tail.engines.engines_by_consumer.end()) return EngineConsumerRecord{request.engine, consumer};
+  if (owner->second == request.engine) return std::nullopt;
+  return make_error(ErrorCode::kPermissionDenied,
+                    "consumer={:?} belongs to engine={:?}; give this instance of engine={:?} another name",
+                    consumer, owner->second, request.engine);
+}
+
+}  // namespace rwal

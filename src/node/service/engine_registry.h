@@ -1,0 +1,20 @@
+#pragma once
+
+#include "node/log/log_state.h"
+
+// Decides which engine records the primary appends. `tail` includes the uncommitted records.
+
+namespace rwal {
+
+EngineInfo create_engine_info(const LogState& state, const std::string& engine, Lsn commit_lsn);
+
+/// Returns the record that starts a period at `first_lsn`, unless the last period describes `open`.
+std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const OpenWriter& open,
+                                                     Lsn first_lsn);
+
+/// Returns the record that gives the consumer to the engine of `request`, if one is due. Fails with
+/// kPermissionDenied if another engine owns the consumer.
+Result<std::optional<EngineConsumerRecord>> plan_consumer_adoption(const LogState& tail,
+                                                                   const AdvanceCheckpoint& request);
+
+}  // namespace rwal

@@ -1,0 +1,78 @@
+#include "node/service/engine_registry.h"
+
+#include <gmock/gmock.h>
+
+#include "support/error_code.h"
+
+namespace rwal {
+namespace {
+
+class EngineRegistryTest : public testing::Test {
+ protected:
+  void apply_record(const ControlRecord& record) { state_.apply_record(record, /*max_generation_count=*/8); }
+
+  void open_writer(uint64_t first_lsn, const std::optional<std::string>& commit_prefix) {
+    const OpenWriter open{.name = "wallet", .commit_prefix = commit_prefix};
+    if (const auto record = plan_prefix_period(state_, open, Lsn{first_lsn})) apply_record(*record);
+  }
+
+  Result<void> advance_consumer(const std::string& engine, const std::string& consumer) {
+    const AdvanceCheckpoint request{.checkpoint = {consumer}, .engine = engine};
+    RWAL_ASSIGN_OR_RETURN(const auto adoption, plan_consumer_adoption(state_, request));
+    apply_record(request.checkpoint);
+    if (adoption) apply_record(*adoption);
+    return {};
+  }
+
+  [[nodiscard]] EngineInfo read_info_from_snapshot() const {
+    return create_engine_info(decode_log_state(create_snapshot(state_).state).value(), "wallet", Lsn{});
+  }
+
+  LogState state_{.format_version = kEngineFormatVersion};
+};
+
+TEST_F(EngineRegistryTest, StartsPeriodOnlyWhenPrefixChanges) {
+  open_writer(1, std::nullopt);
+  open_writer(2, "wallet/1");
+  open_writer(3, "wallet/1");
+  open_writer(4, std::nullopt);
+  open_writer(5, "");
+  EXPECT_EQ(read_info_from_snapshot().periods,
+            (std::vector<PrefixPeriod>{{Lsn{2}, "wallet/1"}, {Lsn{4}, std::nullopt}, {Lsn{5}, ""}}));
+  apply_record(WriterRemovalRecord{"wallet"});
+  EXPECT_TRUE(read_info_from_snapshot().periods.empty());
+}
+
+TEST_F(EngineRegistryTest, MergesOldestPeriodsToCommonPrefixAtLimit) {
+  for (uint64_t lsn = 1; lsn <= EngineTable::kMaxExtraPeriodCount + 3; ++lsn)
+    open_writer(lsn, fmt::format("wallet/{}", lsn));
+  const std::vector<PrefixPeriod> periods = read_info_from_snapshot().periods;
+  ASSERT_EQ(periods.size(), EngineTable::kMaxExtraPeriodCount + 2);
+  EXPECT_EQ(periods[0], (PrefixPeriod{Lsn{1}, "wallet/"}));
+  EXPECT_EQ(periods[1], (PrefixPeriod{Lsn{3}, "wallet/3"}));
+}
+
+TEST_F(EngineRegistryTest, ConsumerBelongsToOneEngineUntilItIsRemoved) {
+  ASSERT_TRUE(advance_consumer("", "wallet-export"));
+  ASSERT_TRUE(advance_consumer("", "wallet-eu-1"));
+  ASSERT_TRUE(advance_consumer("wallet", "wallet-eu-1"));
+  EXPECT_EQ(get_error_code(advance_consumer("wallet-eu", "wallet-eu-1")), ErrorCode::kPermissionDenied);
+  EXPECT_THAT(read_info_from_snapshot().consumers,
+              testing::ElementsAre(testing::Field(&Consumer::name, "wallet-eu-1")));
+  apply_record(ConsumerRemovalRecord{"wallet-eu-1"});
+  EXPECT_TRUE(advance_consumer("wallet-eu", "wallet-eu-1"));
+  EXPECT_TRUE(read_info_from_snapshot().consumers.empty());
+}
+
+TEST_F(EngineRegistryTest, WritesNoRecordInFormat2) {
+  state_.format_version = 2;
+  open_writer(1, "wallet/1");
+  EXPECT_TRUE(advance_consumer("wallet", "wallet-a"));
+  const EngineInfo info = read_info_from_snapshot();
+  EXPECT_FALSE(info.has_engine_records);
+  EXPECT_TRUE(info.periods.empty());
+  EXPECT_TRUE(info.consumers.empty());
+}
+
+}  // namespace
+}  // namespace rwal
