@@ -11,8 +11,7 @@ inline constexpr Timeout kDefaultLeaseTimeout = std::chrono::milliseconds(350);
 /// destroys this object, loses its connection, or does not renew for its `lease_timeout`. That timeout
 /// restarts after each failover of the log. `EngineHost` uses this class, so most engines do not need it.
 ///
-/// Not thread-safe, except for `get_writer`, `set_position`, `renew_lease`, `set_automatic_renewal` and
-/// `release_lease`.
+/// Not thread-safe, except for `get_writer`, `renew_lease` and `set_automatic_renewal`.
 class LeasedWriter {
  public:
   class Impl;
@@ -28,9 +27,6 @@ class LeasedWriter {
 
   /// Makes a later takeover record `commit_prefix`, of at most 256 bytes, in a log of format 3.
   void set_commit_prefix(std::string commit_prefix);
-  /// Reports the last lsn that this instance has applied. While another waiting instance reports a higher
-  /// one, a lease ends one `lease_timeout` later for this instance.
-  void set_position(Lsn lsn);
 
   /// Returns true as soon as the holder's lease has ended, or false after `timeout`. A name that nobody
   /// renews, or holds, has a lease for one `lease_timeout` from when it is first watched.
@@ -51,9 +47,6 @@ class LeasedWriter {
   Result<void> renew_lease();
   /// While `is_enabled`, the lease needs no `renew_lease`. Enable it around a call that may wait for the log.
   void set_automatic_renewal(bool is_enabled);
-  /// Ends the lease without waiting for commits. `renew_lease` and `wait_for_lease_end` then fail with
-  /// kClosed.
-  void release_lease();
 
  private:
   std::shared_ptr<Impl> impl_;

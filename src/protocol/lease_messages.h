@@ -20,9 +20,6 @@ struct LeaseRequest {
   std::string name;
   uint64_t writer_id = 0;  ///< Of the holder that renews. Zero from a client that only watches.
   Duration lease_timeout{};
-  /// The last lsn that the client has applied. For a watcher below another watcher's position, the lease ends
-  /// one `lease_timeout` later.
-  std::optional<Lsn> position;
 };
 
 /// Also sent to each watching client when the holder's connection closes.

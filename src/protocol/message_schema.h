@@ -66,7 +66,7 @@ RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_close
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
                    (5, from_unix_time), (10, min_run_lsn), (11, to_lsn));
 RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn));
-RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout), (5, position));
+RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout));
 RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time));
 RWAL_DEFINE_FIELDS(LeaseRefused, (1, reason));
 RWAL_DEFINE_FIELDS(GetEngineInfo, (1, engine));

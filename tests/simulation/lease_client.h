@@ -32,12 +32,6 @@ class LeaseClient final : public ClientProcess {
 
   /// A stalled instance keeps its connections, but neither renews nor takes over.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
-  void set_position(Lsn lsn) { lease_->set_position(lsn); }
-  /// Releases the lease and stalls.
-  void release_lease() {
-    is_stalled_ = true;
-    post_event([this] { lease_->release_lease(); });
-  }
   [[nodiscard]] bool is_active() const { return is_active_ && is_running(); }
 
  private:

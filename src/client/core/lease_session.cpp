@@ -29,13 +29,6 @@ void LeaseSession::clear_expired_holder() {
   schedule_advance();
 }
 
-void LeaseSession::release_lease() {
-  if (!error_)
-    error_ = format_error(ErrorCode::kClosed, "the lease of writer={} was released", request_.name);
-  disconnect();
-  clear_expired_holder();
-}
-
 void LeaseSession::handle_message(Message& message) {
   if (const auto* refused = std::get_if<LeaseRefused>(&message)) return fail_connection(refused->reason);
   const auto* state = std::get_if<LeaseState>(&message);
@@ -71,8 +64,6 @@ TimePoint LeaseSession::advance() {
   }
   if (is_request_due_ && connect_to_primary()) {
     request_.log_id = get_watcher().get_topology().log_id;
-    if (const Lsn position = position_.load(std::memory_order_relaxed); position != kNoPosition)
-      request_.position = position;
     send(request_);
     is_request_due_ = false;
     is_reply_pending_ = true;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "client/core/client_core.h"
 
 namespace rwal {
@@ -18,10 +16,6 @@ class LeaseSession final : public Session {
   void start_renewal(uint64_t writer_id, LivenessCheck is_alive);
   /// Resets `get_expired_holder` until the primary reports the end of a lease again.
   void clear_expired_holder();
-  /// Ends the lease now, and the session with kClosed.
-  void release_lease();
-  /// Sets `LeaseRequest::position` of the following requests. Any thread may call it at any time.
-  void set_position(Lsn lsn) { position_.store(lsn, std::memory_order_relaxed); }
 
   /// Returns the holder, possibly zero, whose lease has ended according to the primary's last report.
   [[nodiscard]] std::optional<uint64_t> get_expired_holder() const { return expired_holder_; }
@@ -33,10 +27,7 @@ class LeaseSession final : public Session {
   void handle_connection_failure(const Error& cause) override;
   TimePoint advance() override;
 
-  static constexpr Lsn kNoPosition{UINT64_MAX};
-
   LeaseRequest request_;
-  std::atomic<Lsn> position_ = kNoPosition;
   LivenessCheck is_alive_;  ///< Empty while watching.
   TimePoint next_request_time_;
   bool was_alive_ = true;

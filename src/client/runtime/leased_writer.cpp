@@ -72,11 +72,6 @@ class LeasedWriter::Impl {
   }
 
   void set_commit_prefix(std::string commit_prefix) { commit_prefix_ = std::move(commit_prefix); }
-  void set_position(Lsn lsn) { session_->set_position(lsn); }
-
-  void release_lease() {
-    if (client_->check_process()) thread_.post_task([this](ClientCore&) { session_->release_lease(); });
-  }
 
  private:
   /// Runs on the network thread.
@@ -92,7 +87,7 @@ class LeasedWriter::Impl {
 
   std::shared_ptr<Client::Impl> client_;
   ClientThread& thread_;
-  std::unique_ptr<LeaseSession> session_;  ///< Used only on the network thread, except for `set_position`.
+  std::unique_ptr<LeaseSession> session_;  ///< Used only on the network thread.
   std::atomic<bool> is_renewal_requested_ = false;
   std::atomic<bool> is_renewal_automatic_ = false;
   std::atomic<bool> has_error_ = false;
@@ -139,10 +134,6 @@ Result<void> LeasedWriter::force_takeover(Timeout timeout) {
 void LeasedWriter::set_commit_prefix(std::string commit_prefix) {
   impl_->set_commit_prefix(std::move(commit_prefix));
 }
-
-void LeasedWriter::set_position(Lsn lsn) { impl_->set_position(lsn); }
-
-void LeasedWriter::release_lease() { impl_->release_lease(); }
 
 Writer& LeasedWriter::get_writer() { return impl_->get_writer(); }
 

@@ -1,7 +1,5 @@
 #include "node/service/lease_service.h"
 
-#include <algorithm>
-
 #include "node/log/names.h"
 
 namespace rwal {
@@ -27,7 +25,7 @@ Result<void> LeaseService::handle_request(ConnectionId connection, const LeaseRe
                       "the connection of writer={} sent a request for writer={}", entry->first, request.name);
   }
   Lease& lease = entry->second;
-  lease.connections[connection] = {request.writer_id == 0 ? request.position : std::nullopt, now_};
+  lease.connections.insert(connection);
 
   if (request.writer_id != 0) {
     const auto holds_name =
@@ -42,7 +40,7 @@ Result<void> LeaseService::handle_request(ConnectionId connection, const LeaseRe
     }
     lease = {timeout, now_, request.writer_id, connection, false, std::move(lease.connections)};
   }
-  send_state(connection, entry);
+  network_.send(connection, update_lease(entry));
   return {};
 }
 
@@ -56,10 +54,8 @@ void LeaseService::handle_disconnect(ConnectionId connection) {
     leases_.erase(entry);
   } else if (connection == lease.holder_connection) {
     lease.is_released = true;
-    lease.renewal_time = now_;
-    // `update_lease` may move `connections`, so it must not do that during the loop.
-    update_lease(entry);
-    for (const auto& [watcher, report] : lease.connections) send_state(watcher, entry);
+    const Message state = update_lease(entry);
+    for (const ConnectionId watcher : lease.connections) network_.send(watcher, state);
   }
 }
 
@@ -73,7 +69,7 @@ Result<void> LeaseService::check_takeover(const OpenWriter& open) {
                       holder.writer_id, *open.expected_holder);
   }
   const auto entry = leases_.find(open.name);
-  if (entry != leases_.end() && update_lease(entry) <= now_) return {};
+  if (entry != leases_.end() && update_lease(entry).remaining_time == Duration{}) return {};
   return make_error(ErrorCode::kWriterFenced, "the lease of holder={:016x} has not ended", holder.writer_id);
 }
 
@@ -84,7 +80,7 @@ void LeaseService::update_restart_time() {
   if (has_missed_tick || is_new_epoch) restart_time_ = now_;
 }
 
-TimePoint LeaseService::update_lease(Leases::iterator entry) {
+LeaseState LeaseService::update_lease(Leases::iterator entry) {
   update_restart_time();
   auto& [name, lease] = *entry;
   const uint64_t holder_id = get_holder(sequencer_.get_tail_state(), name).writer_id;
@@ -92,19 +88,10 @@ TimePoint LeaseService::update_lease(Leases::iterator entry) {
   if (holder_id != lease.holder_id || holder_id != get_holder(log_.get_state(), name).writer_id) {
     lease = {lease.timeout, now_, holder_id, 0, false, std::move(lease.connections)};
   }
-  if (!lease.is_released) return std::max(restart_time_, lease.renewal_time) + lease.timeout;
-  return std::max(lease.renewal_time, restart_time_ + std::min(lease.timeout, 2 * options_.failure_timeout));
-}
-
-void LeaseService::send_state(ConnectionId connection, Leases::iterator entry) {
-  TimePoint end_time = update_lease(entry);
-  const Lease& lease = entry->second;
-  const std::optional<Lsn> position = lease.connections.at(connection).position;
-  const auto is_ahead = [&](const auto& other) {
-    return other.second.position > position && now_ - other.second.time < lease.timeout;
-  };
-  if (position && std::ranges::any_of(lease.connections, is_ahead)) end_time += lease.timeout;
-  network_.send(connection, LeaseState{lease.holder_id, std::max(end_time - now_, Duration{})});
+  const TimePoint end_time = lease.is_released
+                                 ? restart_time_ + std::min(lease.timeout, 2 * options_.failure_timeout)
+                                 : std::max(restart_time_, lease.renewal_time) + lease.timeout;
+  return {holder_id, std::max(end_time - now_, Duration{})};
 }
 
 }  // namespace rwal

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "node/service/sequencer.h"
 
@@ -24,27 +25,20 @@ class LeaseService {
   Result<void> check_takeover(const OpenWriter& open);
 
  private:
-  /// The last request of a connection.
-  struct Report {
-    std::optional<Lsn> position;  ///< Absent for a holder.
-    TimePoint time;
-  };
-
   /// Exists while a connection renews or watches it.
   struct Lease {
-    Duration timeout{};      ///< The holder's, or the first client's until the holder renews.
-    TimePoint renewal_time;  ///< Or the time of the release.
+    Duration timeout{};  ///< The holder's, or the first client's until the holder renews.
+    TimePoint renewal_time;
     uint64_t holder_id = 0;
     ConnectionId holder_connection = 0;
     bool is_released = false;  ///< `holder_connection` has closed.
-    std::map<ConnectionId, Report> connections;
+    std::set<ConnectionId> connections;
   };
   using Leases = std::map<std::string, Lease>;
 
   void update_restart_time();
-  /// Updates the lease to the name's current holder, and returns the time at which it ends.
-  TimePoint update_lease(Leases::iterator entry);
-  void send_state(ConnectionId connection, Leases::iterator entry);
+  /// Updates the lease to the name's current holder, and returns its state.
+  LeaseState update_lease(Leases::iterator entry);
 
   const NodeOptions& options_;
   const TimePoint& now_;

@@ -44,40 +44,11 @@ class TakeoverTest : public testing::TestWithParam<uint64_t> {
     return checker_.get_takeover_time() - start_time;
   }
 
-  /// Reports different positions for the two followers. Returns the current one, and then the lagging one.
-  std::pair<LeaseClient*, LeaseClient*> set_follower_positions() {
-    std::vector<LeaseClient*> followers;
-    for (LeaseClient& instance : instances_) {
-      if (!instance.is_active()) followers.push_back(&instance);
-    }
-    followers.at(0)->set_position(Lsn{1});
-    followers.at(1)->set_position(Lsn{2});
-    world_.scheduler.run_for(kLeaseTimeout);
-    return {followers[1], followers[0]};
-  }
-
   World world_{GetParam(), {}};
   std::optional<Cluster> cluster_;
   TakeoverChecker checker_;
   std::deque<LeaseClient> instances_;
 };
-
-TEST_P(TakeoverTest, MostCurrentFollowerTakesReleasedLeaseAtOnce) {
-  const auto [current, lagging] = set_follower_positions();
-  get_holder().release_lease();
-  EXPECT_LT(measure_takeover(), kMaxTakeoverDuration);
-  EXPECT_TRUE(current->is_active());
-}
-
-TEST_P(TakeoverTest, LaggingFollowerTakesOverWhenCurrentOneIsStalled) {
-  const auto [current, lagging] = set_follower_positions();
-  current->set_stalled(true);
-  get_holder().terminate();
-  const Duration gap = measure_takeover();
-  EXPECT_GT(gap, kLeaseTimeout);
-  EXPECT_LT(gap, kLeaseTimeout + kMaxTakeoverDuration);
-  EXPECT_TRUE(lagging->is_active());
-}
 
 TEST_P(TakeoverTest, ReplacesStalledHolderAtTimeoutAndKilledHolderAtOnce) {
   LeaseClient& stalled = get_holder();
