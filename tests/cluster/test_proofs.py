@@ -167,3 +167,24 @@ def test_each_alteration_gives_the_original_answer_or_a_failure(deployment, file
         if changes_history:
             assert not any(answers[:3]), f"seed={seed}"
             deployment.run_executable("verify", file_url)
+
+
+def test_expiry_does_not_trust_the_time_in_a_link(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
+    for record in ("payout 4420", "deposit"):
+        append_and_archive(deployment, record)
+    paths = forgery.list_data_objects(deployment.directory / "archive")
+
+    def backdate_point(point):
+        return forgery.encode_message(forgery.parse_message(point) | {3: [1]})
+
+    def backdate_links(value):
+        header = forgery.parse_message(value)
+        links = [forgery.encode_message(link | {2: [backdate_point(link[2][0])]})
+                 for link in map(forgery.parse_message, header[4])]
+        return forgery.encode_message(header | {2: [backdate_point(header[2][0])], 4: links})
+
+    forgery.edit_envelope(paths[-1], backdate_links)
+    assert "corruption" in deployment.run_command("archive", "expire", "--before-time=2001-01-01T00:00:00Z",
+                                                  expected_status=1)
+    assert all(path.exists() for path in paths)

@@ -42,6 +42,7 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
     const LogPosition& end = plan.end.position;
     if (end.lsn == Lsn{})
       return (is_dry_run_ ? "no history would expire" : "no history has expired") + plan.holder;
+    RWAL_RETURN_IF_ERROR(verify_end(status, reader, plan.end));
     if (is_dry_run_) {
       RWAL_ASSIGN_OR_RETURN(const uint64_t object_count,
                             count_expired_objects(reader.get_store(), status.log_id, end));
@@ -111,6 +112,22 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
                                 locked->lock_description);
     }
     return plan;
+  }
+
+  /// `end` comes from a link in a header, and the primary compares its time with `min_archive_retention`.
+  static Result<void> verify_end(const NodeStatus& status, ArchiveReader& reader, const ChainPoint& end) {
+    const Result<ArchiveView> view = reader.get_view_at(end.get_index());
+    // An expiry is also the way to accept a reported loss.
+    const auto is_loss = [](const Problem& problem) {
+      return problem.kind == "archive_loss" || problem.kind == "history_copying";
+    };
+    if (is_damage(view) && std::ranges::any_of(status.problems, is_loss)) return {};
+    RWAL_RETURN_IF_ERROR(view);
+    if (view->head == end) return {};
+    return make_error(
+        ErrorCode::kCorruption,
+        "an archive object links to lsn={} time={}, which differs from batch_index={}; run `rwal verify`",
+        end.position.lsn, format_utc_time(UtcTime(end.unix_time)), end.get_index());
   }
 
   /// The archive must hold the expiry record and a later snapshot before anything is deleted.
