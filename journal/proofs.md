@@ -47,8 +47,21 @@ so it is reported as `not checked` if another token of the same log covers the e
 
 ## Restore
 
-A restore must not read the whole history. With a token it proves only its end: the digest that the new log inherits, and that
-`--to-time` selects the same commit. An earlier commit that was altered then fails the new log's first verification.
+The first design proved only the end of a restore. The new log then inherited unproved facts, and its own tokens covered them:
+a snapshot's consumers and runs of times, and an expiry that only a header stated.
+
+| Option | Cost | Decision |
+|---|---|---|
+| Replay all proved batches | The retained history | Chosen. It works with tokens of 0.2. A restore without a token stays as fast. |
+| Commit the digest of each snapshot | From that snapshot to the token | Not built. It needs a new field, and would also cover a history with an expiry or a gap. |
+
+The property test over two branches found two more faults. `scripts/verify-archive` compared an ancestor's links after the
+fork with the batches of the new log, and so rejected an intact store. A restore also inherited unexamined fields of the extent.
+
+## End of an expiry
+
+`rwal archive expire` took the end and its time from a link. A lowered time there expired recent commits, with a token of the
+live log as evidence. The command now compares that point with its batch, unless status reports a loss and the batch is unreadable.
 
 ## Fields that were examined
 
@@ -69,10 +82,10 @@ A restore must not read the whole history. With a token it proves only its end: 
 | Index key | Added or removed | Another head | The scan must reach the token. |
 | Marker | Parent, inherited view, source | Other objects are read | The token |
 | Fork mark, supersession mark | Any | Another branch is selected | The token. The printed `log_id` is the token's. |
-| Snapshot | State | A restore gets other consumers or metadata | None. No proof uses a snapshot. |
+| Snapshot | State | A restore gets other consumers or metadata | New: a replay of the batches |
 
 ## Limits
 
 - No token proves that the time was not reset after it. A read fails if the store states such a run, but a forger can remove it.
 - Without a table, only the last time of expired history is known, and a gap may have any times.
-- A read without a token, and a restore's snapshot, still trust the store.
+- A command without a token trusts the store. After an expiry or a gap, a restore trusts a snapshot, and says so.

@@ -22,6 +22,15 @@ void replay_batch(const Batch& batch, LogState& state) {
 
 }  // namespace
 
+void prepare_restored_state(const ArchiveView& view, LogState& state) {
+  state.archived = state.trimmed = state.end;
+  state.archive = {};
+  if (view.head.get_index() > view.extent.legacy_end.batch_index) state.archive = {{view.head}, view.extent};
+  state.is_archive_overridden = false;
+  state.nodes.clear();
+  state.writers = {.next_generation = state.writers.next_generation};
+}
+
 Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchIndex> last_index) {
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view,
                         last_index ? reader.get_view_at(*last_index) : reader.get_view());
@@ -36,12 +45,7 @@ Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchI
       view.head.get_index()));
   if (state.history.empty())
     return make_error(ErrorCode::kNotFound, "the archive holds no batch of this log");
-  state.archived = state.trimmed = state.end;
-  state.archive = {};
-  if (view.head.get_index() > view.extent.legacy_end.batch_index) state.archive = {{view.head}, view.extent};
-  state.is_archive_overridden = false;
-  state.nodes.clear();
-  state.writers = {.next_generation = state.writers.next_generation};
+  prepare_restored_state(view, state);
   return state;
 }
 

@@ -5,6 +5,9 @@
 
 namespace rwal {
 
+/// Makes `view` the whole history of `state`, and removes its writers and node records.
+void prepare_restored_state(const ArchiveView& view, LogState& state);
+
 /// Returns the state of a log that ends with archived batch `last_index`, or with the archive, and has no
 /// live batches, no writers and no node records. Starts from the last snapshot, so it reads only the end of
 /// the history. Fails with kNotFound if the archive holds no batch.

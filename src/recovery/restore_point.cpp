@@ -1,5 +1,7 @@
 #include "recovery/restore_point.h"
 
+#include "archive/audit/header_checker.h"
+#include "archive/audit/token_matcher.h"
 #include "archive/format/archive_lineage.h"
 #include "archive/format/archive_marker.h"
 #include "format/commit.h"
@@ -79,6 +81,25 @@ Result<void> add_archived_branches(ArchiveReader& reader, RestorePoint& point) {
   return {};
 }
 
+/// `end` and `next_batch` are the audited end of the point's whole batches, and their successor.
+Result<void> check_point_end(const RestorePoint& point, const ChainPoint& end,
+                             const std::optional<Batch>& next_batch) {
+  const auto [head, extent] = point.state.get_archive_view();
+  const Lsn last_lsn = point.get_last_lsn();
+  const bool is_legacy = end.get_index() <= extent.legacy_end.batch_index;
+  const bool has_equal_end = end.position != LogPosition{} && point.state.end == end.position &&
+                             head.position == end.position && (is_legacy || head.unix_time == end.unix_time);
+  const bool has_equal_partial_batch =
+      !point.partial_batch || (next_batch && next_batch->is_successor_of(end.position) &&
+                               end.position.lsn < last_lsn && last_lsn < next_batch->get_end().lsn &&
+                               cut_batch(*next_batch, end.position, last_lsn).get_bytes().view() ==
+                                   point.partial_batch->get_bytes().view());
+  if (has_equal_end && has_equal_partial_batch) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "the archive's snapshot or headers contradict its batches at batch_index={} lsn={}",
+                    point.state.end.batch_index, last_lsn);
+}
+
 }  // namespace
 
 Result<SharedLsns> load_shared_lsns(ObjectStore& store, LogId log_id, Lsn last_lsn) {
@@ -103,6 +124,39 @@ Result<RestorePoint> load_restore_point(ArchiveReader& reader, const RestoreTarg
                                                         : load_point_at_lsn(reader, view.head, lsn));
   RWAL_RETURN_IF_ERROR(add_archived_branches(reader, point));
   return point;
+}
+
+Result<bool> replay_restore_point(ArchiveReader& reader, AuditOptions options, RestorePoint& point) {
+  const BatchIndex last_index = point.state.end.batch_index;
+  LogState state;
+  std::optional<ChainPoint> end;
+  std::optional<Batch> next_batch;
+  options.handle_batch = [&](const Batch& batch) {
+    if (batch.get_index() == BatchIndex{1}) state = {};
+    if (batch.get_index() <= last_index && batch.is_successor_of(state.end))
+      state.apply_batch(batch, /*max_generation_count=*/1);
+    if (batch.get_index() == last_index) end = get_end_point(batch);
+    if (batch.get_index() == last_index + 1) next_batch = batch;
+  };
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView audited_view,
+                        reader.get_view_at(std::max(select_last_token(options.tokens).batch_index,
+                                                    point.partial_batch ? last_index + 1 : last_index)));
+  ArchiveReader audit_reader = reader;
+  audit_reader.set_view(audited_view);
+  RWAL_ASSIGN_OR_RETURN(const AuditReport report, audit_archive(audit_reader, options));
+  RWAL_RETURN_IF_ERROR(check_point_end(point, end.value_or(report.expired), next_batch));
+  ArchiveView view = point.state.get_archive_view();
+  // The new log records the expiry that it inherits, and its own tokens then cover that record.
+  view.extent.expired = report.expired;
+  // The audit does not examine the other fields of a gap or a legacy history that is absent.
+  if (view.extent.gap_end.lsn == Lsn{}) view.extent.gap_end = {};
+  if (view.extent.legacy_end.batch_index == BatchIndex{}) view.extent = {report.expired, view.extent.gap_end};
+  RWAL_RETURN_IF_ERROR(check_gap_end(view, report));
+  const bool is_replayed = state.end == point.state.end;
+  if (is_replayed) point.state = std::move(state);
+  prepare_restored_state(view, point.state);
+  RWAL_RETURN_IF_ERROR(add_archived_branches(reader, point));
+  return is_replayed;
 }
 
 }  // namespace rwal

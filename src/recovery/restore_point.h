@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/read/archive_reader.h"
+#include "archive/audit/archive_audit.h"
 #include "node/log/log_state.h"
 #include "rwal/utc_time.h"
 
@@ -31,5 +31,10 @@ Result<SharedLsns> load_shared_lsns(ObjectStore& store, LogId log_id, Lsn last_l
 /// Reads only from the last snapshot before `target` on. Fails with kNotFound if `target` is outside the
 /// archived history, and with kTrimmed if it has expired or is in a gap.
 Result<RestorePoint> load_restore_point(ArchiveReader& reader, const RestoreTarget& target);
+
+/// Audits the retained history through `point` and `options.tokens`, and rebuilds the state from those
+/// batches, because no token covers a snapshot. Returns false if an expiry or a gap precedes `point`, which
+/// then keeps the state of its snapshot. Fails like `audit_archive`.
+Result<bool> replay_restore_point(ArchiveReader& reader, AuditOptions options, RestorePoint& point);
 
 }  // namespace rwal

@@ -72,7 +72,12 @@ def test_documented_commands(deployment, file_url):
         return subprocess.check_output(["bash", "-euo", "pipefail", "-c", script], cwd=deployment.directory,
                                        env=os.environ | variables, text=True, timeout=TIMEOUT_SECONDS)
 
+    early_token = deployment.run_command("archive", "digest")
     append_and_archive(deployment, "deposit")
+    assert deployment.run_executable("verify", file_url, f"--digest={early_token}").stdout == (
+        "matches the token through lsn=2\nintact: lsn=1 to lsn=3\n")
+    assert subprocess.check_output([AUDITOR_SCRIPT, deployment.directory / "archive", early_token]) == (
+        b"lsn=1 to lsn=2 matches the token\n")
     run_next_block()
     assert [commit["records"] for commit in parse_json_lines(run_next_block())] == [["payout 4420"]]
     assert run_next_block() == "matches the token through lsn=3\nintact: lsn=1 to lsn=3\n"

@@ -52,11 +52,14 @@ def assert_tokens_prove_their_commits(deployment, expected):
     url = f"file://{deployment.directory}/archive"
     deployment.run_executable("verify", url)
     for commit in expected["commits"].values():
-        lsn, digest_option = commit["lsn"], f"--digest={commit['token']}"
+        lsn, digest_options = commit["lsn"], [f"--digest={commit['token']}"]
         if commit["records"] in (["expired"], ["shared"]):
-            continue  # These tokens precede the expiry, and cover a commit that it deleted.
-        deployment.run_executable("verify", url, digest_option)
-        result = deployment.run_executable("read", f"--archive={url}", digest_option, "--show-time",
+            # These tokens precede the expiry, so they need one that covers it.
+            digest_options.append(f"--digest={expected['commits']['restored']['token']}")
+        deployment.run_executable("verify", url, *digest_options)
+        if lsn < expected["start_lsn"]:
+            continue
+        result = deployment.run_executable("read", f"--archive={url}", *digest_options, "--show-time",
                                            f"--from={lsn}", f"--to={lsn}")
         assert {**json.loads(result.stdout), "token": commit["token"]} == commit
 
@@ -167,11 +170,18 @@ def test_wallet_and_time_search_continue_on_a_log_of_release_0_2(deployment, exp
 
 
 @with_each_release
-def test_restores_from_an_archive_of_an_earlier_release(deployment, expected):
+@pytest.mark.parametrize("has_token", [False, True])
+def test_restores_from_an_archive_of_an_earlier_release(deployment, release, expected, has_token):
+    options = [f"--assume-stopped={node}" for node in NODES]
+    if has_token:
+        archive_option = f"--archive=file://{deployment.directory}/archive"
+        options += ["--digest", deployment.run_executable("archive", "digest", archive_option).stdout]
     for node in NODES:
         shutil.rmtree(deployment.get_data_directory(node))
     delete_record(deployment)
-    deployment.run_command("restore", "--node=n1", *(f"--assume-stopped={node}" for node in NODES))
+    output = deployment.run_command("restore", "--node=n1", *options)
+    # Only the fixture of 0.2 has an expiry.
+    assert ("not covered by the token" in output) == (has_token and release == "0.2")
     for node in NODES:
         deployment.start_node(node)
     deployment.wait_until_synchronized()

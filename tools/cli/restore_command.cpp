@@ -1,6 +1,7 @@
 #include "cli/archive_selection.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "cli/progress_bar.h"
 #include "recovery/operations/log_restore.h"
 
 namespace rwal {
@@ -67,10 +68,25 @@ class RestoreCommand : public Command {
     return {};
   }
 
+  Result<void> prove_state(ArchiveReader& reader, RestorePoint& point) const {
+    if (first_lsn_.value_or(0) <= 1) {
+      ProgressBar bar;
+      AuditOptions options{.report_progress = std::bind_front(&ProgressBar::update_progress, &bar)};
+      RWAL_ASSIGN_OR_RETURN(options.tokens, digest_.parse_tokens());
+      RWAL_ASSIGN_OR_RETURN(const bool is_replayed, replay_restore_point(reader, options, point));
+      if (is_replayed) return {};
+    } else if (const Lsn lsn = point.state.archive.extent.expired.position.lsn; lsn != Lsn{}) {
+      fmt::print("not covered by the token: the expiry through lsn={}\n", lsn);
+    }
+    return write_output(
+        "not covered by the token: consumers and other metadata, which come from a snapshot\n");
+  }
+
   Result<RestorePoint> load_point(ArchiveReader& reader) const {
     if (is_dry_run_ || first_lsn_) RWAL_RETURN_IF_ERROR(verify_history(reader));
     RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_restore_point(reader, request_.target));
     RWAL_RETURN_IF_ERROR(digest_.prove_restore_point(reader, request_.target, point));
+    if (digest_.is_given()) RWAL_RETURN_IF_ERROR(prove_state(reader, point));
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
     const Lsn end_lsn = view.head.position.lsn;
     fmt::print("the history of log_id={:016x} ends at lsn={}; later commits are not in the archive\n",

@@ -10,17 +10,6 @@
 namespace rwal {
 namespace {
 
-/// A restored log serves no history before the end of the last gap by default.
-Result<void> check_gap_end(const ArchiveView& view, const AuditReport& report) {
-  const LogPosition& end = view.extent.gap_end;
-  if (end.lsn <= view.extent.expired.position.lsn || end.batch_index >= view.head.get_index() ||
-      std::ranges::count(report.gaps, end.lsn, &LsnRange::last) != 0) {
-    return {};
-  }
-  return make_error(ErrorCode::kCorruption,
-                    "the archive states a gap through lsn={}, which its batches do not have", end.lsn);
-}
-
 /// Assumes that the history through `view.extent.expired` has expired. The report is complete only if its
 /// `expired` confirms that.
 Result<AuditReport> audit_view(ArchiveReader& reader, const ArchiveView& view, const AuditOptions& options) {
@@ -38,6 +27,7 @@ Result<AuditReport> audit_view(ArchiveReader& reader, const ArchiveView& view, c
     for (const HashedBatch& hashed : chunk) {
       RWAL_RETURN_IF_ERROR(matcher.add_batch(hashed));
       expiry.add_batch(hashed.batch);
+      if (options.handle_batch) options.handle_batch(hashed.batch);
     }
     RWAL_RETURN_IF_ERROR(headers.add_chunk(object, chunk));
     conflicts.add_verified_chunk(object, chunk);
@@ -61,6 +51,16 @@ Result<AuditReport> audit_view(ArchiveReader& reader, const ArchiveView& view, c
 }
 
 }  // namespace
+
+Result<void> check_gap_end(const ArchiveView& view, const AuditReport& report) {
+  const LogPosition& end = view.extent.gap_end;
+  if (end.lsn <= view.extent.expired.position.lsn || end.batch_index >= view.head.get_index() ||
+      std::ranges::count(report.gaps, end.lsn, &LsnRange::last) != 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "the archive states a gap through lsn={}, which its batches do not have", end.lsn);
+}
 
 Result<AuditReport> audit_archive(ArchiveReader& reader, const AuditOptions& options) {
   RWAL_ASSIGN_OR_RETURN(const ArchiveView stated_view, reader.get_view());
