@@ -23,6 +23,7 @@ class Engine {
   virtual Result<Position> load_checkpoint() = 0;
 
   /// Applies the commit at `position`. Called in lsn order, once for each commit, by one thread at a time.
+  /// A call that fails must leave no change that `save_checkpoint` can store, because a save may be running.
   virtual Result<void> apply_commit(const Position& position, std::span<const Record> records) = 0;
 
   /// Makes a state at or after `position` durable, atomically with that state's own position. The log then
@@ -44,8 +45,8 @@ struct EngineOptions {
   std::string name;
   /// Identifies this instance's durable state, also across restarts. Its consumer is `<name>-<instance>`.
   std::string instance;
-  /// The first record of each of the engine's commits starts with it, and the host skips all other commits.
-  /// If it is empty, the engine receives every commit of the log, those of other writers too.
+  /// Every instance applies each commit whose first record starts with it, whoever wrote that commit. An
+  /// instance whose prefix would skip a commit of the active instance ends with kInvalidArgument.
   std::string commit_prefix{};
   /// Of each commit and request.
   Timeout timeout = kDefaultTimeout;
@@ -53,10 +54,10 @@ struct EngineOptions {
   Timeout lease_timeout = kDefaultLeaseTimeout;
   /// The host also saves a checkpoint whenever the log requests one.
   Timeout checkpoint_interval = std::chrono::seconds(2);
-  /// Removes another consumer named `<name>-...` that has not advanced for this long while the log requests a
-  /// checkpoint. That prevents `log_full` after an instance is lost, but can leave one checkpoint as the only
-  /// copy of the state, so it is off by default. Set it if the log has no archive and checkpoints are backed
-  /// up (journal/wallet-checkpoints.md). With TLS it needs an `admin` certificate.
+  /// Removes the consumer of another instance of this engine that has not advanced for this long while the
+  /// log requests a checkpoint. That prevents `log_full` after an instance is lost, but can leave one
+  /// checkpoint as the only copy of the state, so it is off by default. Set it if the log has no archive and
+  /// checkpoints are backed up (journal/wallet-checkpoints.md). With TLS it needs an `admin` certificate.
   std::optional<Timeout> eviction_timeout{};
   /// Receives each failure that the host retries in the background, and each eviction. Runs on a thread of
   /// the host. By default the message goes to standard error.
@@ -70,8 +71,8 @@ using CommitCallback = std::function<void(const Result<Lsn>&)>;
 /// Runs one instance of an engine on the log: recovery, following, takeover, fencing, the reset after a
 /// failed commit, and checkpoints. At most one instance of a name is active, that is, able to commit.
 ///
-/// `commit_records`, `request_checkpoint` and `get_position` are thread-safe. One thread at a time, the
-/// engine's loop, calls the other methods.
+/// `is_active`, `commit_records`, `request_checkpoint` and `get_position` are thread-safe. One thread at a
+/// time, the engine's loop, calls the other methods.
 class EngineHost {
  public:
   class Impl;
@@ -85,6 +86,7 @@ class EngineHost {
   /// outlive the host.
   /// Errors:
   ///   kLogMismatch  The checkpoint holds commits that this log lacks, for example after a restore.
+  ///   kPermissionDenied  The consumer belongs to another engine.
   ///   kTrimmed      The log no longer has the next commit. Start from a copy of another instance's
   ///   checkpoint.
   static Result<EngineHost> start(const Client& client, Engine& engine, const EngineOptions& options);
@@ -96,6 +98,11 @@ class EngineHost {
   /// call can be repeated.
   Result<void> take_over();
 
+  /// Returns true once this instance has applied every commit of its predecessors, until the host ends. A
+  /// thread must see it true before it reads the state that a commit depends on. A commit call on an instance
+  /// that has never been active ends the host with kInvalidArgument.
+  [[nodiscard]] bool is_active() const;
+
   /// The loop of an active instance calls this at least every `lease_timeout / 4`. It renews the lease. After
   /// a commit has failed, it also resets the writer and makes the engine's state equal to the log's. It waits
   /// up to `timeout` for such work; with no work and no timeout it makes no system call.
@@ -106,13 +113,14 @@ class EngineHost {
   /// `apply_commit` and returns their lsn. An error means that they are not in the log.
   ///
   /// If the log does not answer a sent commit, the call waits beyond the timeout until it does, so the locks
-  /// that the caller holds cover the commit. It fails with kOutcomeUnknown only if the host ends first, or if
-  /// the log has forgotten the outcome; in that case the state has the commit exactly if the log has it.
+  /// that the caller holds cover the commit. It fails with kOutcomeUnknown only if the host ends first, which
+  /// it does after ten timeouts, or if the log has forgotten the outcome; in that case the state has the
+  /// commit exactly if the log has it.
   Result<Lsn> commit_records(std::span<const Record> records);
 
   /// For a `PipelinedEngine`, which has already made the change. Copies `records`, and calls `callback` once,
   /// within the timeout. Confirmations arrive in submission order, and end at the first commit that fails.
-  /// A `callback` that captures at most two pointers needs no allocation.
+  /// After commits of other writers, the callback also waits until the host has read those.
   void submit_commit(std::span<const Record> records, CommitCallback callback);
 
   /// Starts a checkpoint without waiting for it.

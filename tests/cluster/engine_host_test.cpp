@@ -274,7 +274,7 @@ TEST_F(EngineHostTest, RefusesCallsThatWouldMakeInstancesDiverge) {
   DiscardingEngine pipelined_engine;
   EngineHost follower = start_host(pipelined_engine, "b");
   EXPECT_EQ(get_error_code(commit_value(follower, "pipelined")), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(get_error_code(submit_value(follower, "not active").get()), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_error_code(submit_value(follower, "not active").get()), ErrorCode::kInvalidArgument);
   EXPECT_THAT(read_logged_values(), ElementsAre());
 }
 

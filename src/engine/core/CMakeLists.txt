@@ -1,0 +1,1 @@
+rwal_add_library(engine_core PUBLIC rwal_protocol)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+
+#include "protocol/lease_messages.h"
+
+namespace rwal {
+
+/// The one rule that selects an engine's commits: their first record starts with its `commit_prefix`. Any
+/// other commit is skipped, but only once the log has shown that it is not a commit of another instance.
+class CommitSelector {
+ public:
+  enum class Selection : uint8_t {
+    kApply,
+    kSkip,
+    kNeedsInfo,  ///< Ask again after `update_info` with a newer `EngineInfo`.
+  };
+
+  explicit CommitSelector(std::string commit_prefix) : commit_prefix_(std::move(commit_prefix)) {}
+
+  /// Thread-safe.
+  [[nodiscard]] bool has_prefix(std::span<const Record> records) const {
+    return !records.empty() && records.front().starts_with(commit_prefix_);
+  }
+  /// Fails with kInvalidArgument if this instance and the one that was active at `lsn` disagree on the
+  /// commit.
+  [[nodiscard]] Result<Selection> select_commit(Lsn lsn, std::span<const Record> records) const;
+  void update_info(const EngineInfo& info);
+  /// Reports that no takeover has happened between the last `update_info` and `lsn`.
+  void extend_through(Lsn lsn) { known_lsn_ = std::max(known_lsn_, lsn); }
+
+ private:
+  const std::string commit_prefix_;
+  Lsn known_lsn_;  ///< `periods_` is complete through this lsn.
+  std::vector<PrefixPeriod> periods_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,197 @@
+#include "engine/core/host_core.h"
+
+namespace rwal {
+namespace {
+
+/// While the log is full or unavailable, a step is repeated at most this often.
+constexpr Duration kStepRetryInterval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+bool is_transient_error(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded ||
+         error.code == ErrorCode::kLogFull || error.code == ErrorCode::kOutcomeUnknown;
+}
+
+HostCore::Step HostCore::start_step(TimePoint now, bool may_call_engine) {
+  const Step step = find_step(now, may_call_engine);
+  if (step == Step::kNone) return step;
+  may_call_engine_ = may_call_engine;
+  needs_discard_ &= step != Step::kDiscard;
+  is_takeover_requested_ &= step != Step::kForceTakeover;
+  is_lease_check_due_ = step == Step::kRead || (is_lease_check_due_ && step == Step::kFetchInfo);
+  return step_ = step;
+}
+
+HostCore::Step HostCore::find_step(TimePoint now, bool may_call_engine) const {
+  if (step_ != Step::kNone) return Step::kNone;
+  if (can_deliver(applied_lsn_)) return Step::kDeliver;
+  // Commits of other writers precede the next confirmed one.
+  if (!deliveries_.empty()) return Step::kRead;
+  if (is_ended() || has_commits()) return Step::kNone;
+  if (needs_discard_ && may_call_engine) return Step::kDiscard;
+  if (phase_ == Phase::kFollowing && is_takeover_requested_ && may_call_engine) return Step::kForceTakeover;
+  if (now < retry_time_ && (phase_ != Phase::kCatchingUp || has_read_failed_)) return Step::kNone;
+  if (is_open() ? log_end_lsn_ <= applied_lsn_ : !may_call_engine) return Step::kNone;
+  if (phase_ == Phase::kDraining) return Step::kResetWriter;
+  if (needs_info_) return Step::kFetchInfo;
+  return phase_ == Phase::kFollowing ? find_follower_step() : Step::kRead;
+}
+
+HostCore::Step HostCore::find_follower_step() const {
+  // A follower competes for the name only once it has the whole log, so the most current one wins.
+  if (applied_lsn_ < target_lsn_) return Step::kRead;
+  if (!is_following_enabled_) return Step::kNone;
+  if (has_lease_ended_) return Step::kTakeOver;
+  return is_lease_check_due_ ? Step::kWatchLease : Step::kRead;
+}
+
+void HostCore::finish_step(const Result<void>& result, TimePoint now) {
+  const Step step = std::exchange(step_, Step::kNone);
+  if (step == Step::kRead || step == Step::kFetchInfo)
+    has_read_failed_ = !result && phase_ == Phase::kCatchingUp;
+  if (!result) {
+    retry_time_ = now + kStepRetryInterval;
+    if (!is_transient_error(result.error())) {
+      end_host(result.error());
+    } else if (now >= resolution_deadline_) {
+      end_host(format_error(ErrorCode::kUnavailable,
+                            "a commit has had no outcome for {} times timeout={}s: {}",
+                            kResolutionTimeoutCount, to_seconds(options_.timeout), result.error().message));
+    } else if (!deliveries_.empty()) {
+      abandon_confirmed_commits(result.error());
+      if (!options_.is_pipelined)
+        resolution_deadline_ =
+            std::min(resolution_deadline_, now + kResolutionTimeoutCount * options_.timeout);
+    }
+  }
+  if (is_ended()) end_host(reason_);
+  if (phase_ != Phase::kCatchingUp || needs_info_ || applied_lsn_ < target_lsn_) return;
+  phase_ = Phase::kOpen;
+  ++open_count_;
+  abandonment_.reset();
+  resolution_deadline_ = TimePoint::max();
+}
+
+void HostCore::handle_info(const Result<EngineInfo>& info, TimePoint now) {
+  if (!info) return finish_step(make_error(info.error()), now);
+  selector_.update_info(*info);
+  needs_info_ = false;
+  if (std::exchange(needs_target_, false) && phase_ == Phase::kFollowing) target_lsn_ = info->commit_lsn;
+  finish_step({}, now);
+}
+
+void HostCore::handle_lease_state(const Result<bool>& has_ended, TimePoint now) {
+  if (!has_ended) return finish_step(make_error(has_ended.error()), now);
+  needs_info_ = needs_target_ = has_lease_ended_ = *has_ended;
+  finish_step({}, now);
+}
+
+void HostCore::handle_writer_opened(const Result<Lsn>& end_lsn, TimePoint now) {
+  has_lease_ended_ = false;
+  if (step_ == Step::kTakeOver && !end_lsn && end_lsn.error().code == ErrorCode::kWriterFenced)
+    return finish_step({}, now);
+  if (!end_lsn) return finish_step(make_error(end_lsn.error()), now);
+  retry_time_ = step_ == Step::kResetWriter && is_transient_error(reason_) ? now + kStepRetryInterval : now;
+  if (!is_ended()) phase_ = Phase::kCatchingUp;
+  target_lsn_ = *end_lsn;
+  needs_info_ = true;
+  finish_step({}, now);
+}
+
+std::optional<Lsn> HostCore::get_read_end() const {
+  if (phase_ == Phase::kFollowing || phase_ == Phase::kCatchingUp)
+    return applied_lsn_ < target_lsn_ ? std::optional(target_lsn_) : std::nullopt;
+  // Without commits in flight at its start, the read cannot reach a commit of this instance.
+  return deliveries_.empty() ? log_end_lsn_ : *deliveries_.front().result - 1;
+}
+
+std::optional<bool> HostCore::select_commit(Lsn lsn, std::span<const Record> records) {
+  using enum CommitSelector::Selection;
+  const auto selection = selector_.select_commit(lsn, records);
+  if (!selection) end_host(selection.error());
+  needs_info_ = selection == kNeedsInfo;
+  if (is_ended() || needs_info_) return std::nullopt;
+  const bool may_have_later_changes = options_.is_pipelined && (has_commits() || !may_call_engine_);
+  if (selection == kSkip || !may_have_later_changes) return selection == kApply;
+  abandon_confirmed_commits(format_error(ErrorCode::kPredecessorFailed,
+                                         "another writer has committed lsn={} for this engine", lsn));
+  return std::nullopt;
+}
+
+void HostCore::take_deliveries(std::vector<Delivery>& deliveries) {
+  for (Lsn lsn = applied_lsn_; can_deliver(lsn); deliveries_.pop_front())
+    lsn = deliveries.emplace_back(std::move(deliveries_.front())).result.value_or(lsn);
+}
+
+Result<void> HostCore::admit_commit(std::span<const Record> records) {
+  if (open_count_ == 0) {
+    end_host(
+        {ErrorCode::kInvalidArgument,
+         "a commit was made on an instance that has not been active; check is_active() before reading the "
+         "state that a commit depends on"});
+  }
+  if (!is_ended() && !selector_.has_prefix(records)) {
+    const std::string message = fmt::format(
+        "the commit has no first record that starts with commit_prefix={:?}", options_.commit_prefix);
+    if (options_.is_pipelined) close_admission({ErrorCode::kPredecessorFailed, message});
+    return make_error({ErrorCode::kInvalidArgument, message});
+  }
+  if (!is_open()) {
+    needs_discard_ = options_.is_pipelined;
+    return make_error(reason_);
+  }
+  ++submitted_count_;
+  return {};
+}
+
+void HostCore::handle_outcome(void* ticket, const Outcome& outcome, TimePoint now) {
+  --submitted_count_;
+  const auto& [code, message] = outcome.reason;
+  if (outcome.kind == OutcomeKind::kRefused) {
+    const bool concerns_one_commit = code == ErrorCode::kTooLarge || code == ErrorCode::kInvalidArgument;
+    close_admission({concerns_one_commit ? ErrorCode::kPredecessorFailed : code, message});
+    return deliveries_.push_back({ticket, make_error(outcome.reason)});
+  }
+  if (!outcome.is_confirmed()) {
+    abandonment_ = {ErrorCode::kOutcomeUnknown, message};
+    close_admission({ErrorCode::kUnavailable, message});
+    if (!options_.is_pipelined)
+      resolution_deadline_ = std::min(resolution_deadline_, now + kResolutionTimeoutCount * options_.timeout);
+  }
+  if (abandonment_) return deliveries_.push_back({ticket, make_error(*abandonment_)});
+  selector_.extend_through(outcome.lsn);
+  deliveries_.push_back({ticket, outcome.lsn});
+  if (is_ended()) end_host(reason_);
+}
+
+void HostCore::end_host(const Error& reason) {
+  if (!is_ended()) reason_ = reason;
+  phase_ = Phase::kEnded;
+  if (step_ == Step::kNone && !deliveries_.empty() && !can_deliver(applied_lsn_))
+    abandon_confirmed_commits(reason_);
+}
+
+bool HostCore::can_deliver(Lsn applied_lsn) const {
+  return !deliveries_.empty() && deliveries_.front().result.value_or(applied_lsn + 1) == applied_lsn + 1;
+}
+
+void HostCore::close_admission(const Error& reason) {
+  needs_discard_ = options_.is_pipelined;
+  // kPredecessorFailed would hide the cause.
+  if (is_ended() || (!is_open() && reason.code == ErrorCode::kPredecessorFailed)) return;
+  reason_ = reason;
+  if (is_open()) phase_ = Phase::kDraining;
+}
+
+void HostCore::abandon_confirmed_commits(const Error& cause) {
+  abandonment_ =
+      format_error(ErrorCode::kOutcomeUnknown, "the commit could not be applied in log order: {}: {}",
+                   get_error_name(cause.code), cause.message);
+  close_admission(cause);
+  for (Delivery& delivery : deliveries_) {
+    if (delivery.result) delivery.result = make_error(*abandonment_);
+  }
+}
+
+}  // namespace rwal

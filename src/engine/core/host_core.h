@@ -1,0 +1,138 @@
+#pragma once
+
+#include <deque>
+
+#include "engine/core/commit_selector.h"
+#include "rwal/outcome.h"
+
+namespace rwal {
+
+/// Returns true for an error of the client that a later attempt may not have.
+bool is_transient_error(const Error& error);
+
+/// Decides which commits one instance of an engine applies, in which order, and when it may commit. It has no
+/// I/O, clock or threads. Its owner executes one `Step` at a time, and reports the result.
+class HostCore {
+ public:
+  /// An instance ends if the log leaves the outcome of a waiting call open for this many timeouts.
+  static constexpr int kResolutionTimeoutCount = 10;
+
+  struct Options {
+    std::string commit_prefix;
+    bool is_pipelined = false;
+    Duration timeout{};
+  };
+
+  enum class Step : uint8_t {
+    kNone,
+    kFetchInfo,  ///< Ends with `handle_info`.
+    /// Passes the commits after `get_applied_lsn` and through `get_read_end` to `select_commit`. Ends with
+    /// `finish_step`.
+    kRead,
+    kDeliver,     ///< Applies or reports the results of `take_deliveries`. Ends with `finish_step`.
+    kDiscard,     ///< Calls `discard_unconfirmed`. Ends with `finish_step`.
+    kWatchLease,  ///< Ends with `handle_lease_state`.
+    kTakeOver,    ///< Ends with `handle_writer_opened`.
+    kForceTakeover,
+    kResetWriter,
+  };
+
+  /// The result of one of this instance's commits. `ticket` is the owner's.
+  struct Delivery {
+    void* ticket;
+    Result<Lsn> result;
+  };
+
+  HostCore(Options options, Lsn applied_lsn)
+      : options_(std::move(options)), selector_(options_.commit_prefix), applied_lsn_(applied_lsn) {}
+
+  /// Starts the next step, unless one is running. Without `may_call_engine` the step changes no engine state.
+  Step start_step(TimePoint now, bool may_call_engine);
+  [[nodiscard]] Step find_step(TimePoint now, bool may_call_engine) const;
+  void finish_step(const Result<void>& result, TimePoint now);
+  void handle_info(const Result<EngineInfo>& info, TimePoint now);
+  void handle_lease_state(const Result<bool>& has_ended, TimePoint now);
+  void handle_writer_opened(const Result<Lsn>& end_lsn, TimePoint now);
+
+  /// Returns the last lsn of the read, or nothing if it takes only the commits that have arrived.
+  [[nodiscard]] std::optional<Lsn> get_read_end() const;
+  /// Returns whether to apply the commit, or nothing if the read ends before it. `advance_to` follows.
+  std::optional<bool> select_commit(Lsn lsn, std::span<const Record> records);
+  /// Appends the next results in order. `advance_to` follows for the last confirmed one that was applied.
+  void take_deliveries(std::vector<Delivery>& deliveries);
+  void advance_to(Lsn lsn) { applied_lsn_ = lsn; }
+
+  /// After a success the owner submits the commit, and later calls `handle_outcome`.
+  Result<void> admit_commit(std::span<const Record> records);
+  void handle_outcome(void* ticket, const Outcome& outcome, TimePoint now);
+  /// Reports an end of the log. An active instance without commits of its own learns of others only so.
+  void observe_log_end(Lsn commit_lsn) { log_end_lsn_ = std::max(log_end_lsn_, commit_lsn); }
+  /// Until this call a follower stops at the end that the log had at its start.
+  void start_following() { is_following_enabled_ = true; }
+  void request_takeover() { is_takeover_requested_ = true; }
+  /// Permanent. Confirmed commits are still delivered, as far as that needs no read.
+  void end_host(const Error& reason);
+
+  [[nodiscard]] Lsn get_applied_lsn() const { return applied_lsn_; }
+  /// Counts how often the state has reached the writer's end of the log, after a takeover or a reset.
+  [[nodiscard]] uint64_t get_open_count() const { return open_count_; }
+  [[nodiscard]] bool is_open() const { return phase_ == Phase::kOpen; }
+  [[nodiscard]] bool is_ended() const { return phase_ == Phase::kEnded; }
+  [[nodiscard]] bool is_active() const { return open_count_ > 0 && !is_ended(); }
+  [[nodiscard]] bool has_step() const { return step_ != Step::kNone; }
+  [[nodiscard]] bool is_idle() const { return !has_commits() && !has_step(); }
+  /// Returns false if the instance holds the name, but another one should have it.
+  [[nodiscard]] bool needs_lease() const { return is_ended() ? !is_idle() : !has_read_failed_; }
+  /// Returns the ticket of the oldest result that is not delivered, or null.
+  [[nodiscard]] void* get_next_ticket() const {
+    return deliveries_.empty() ? nullptr : deliveries_.front().ticket;
+  }
+  /// Returns why commits are refused.
+  [[nodiscard]] const Error& get_reason() const { return reason_; }
+
+ private:
+  enum class Phase : uint8_t {
+    kFollowing,
+    kCatchingUp,  ///< Holds the name, and applies the log through `target_lsn_`.
+    kOpen,
+    kDraining,  ///< A commit has failed. The writer is reset once all results are delivered.
+    kEnded,
+  };
+
+  [[nodiscard]] Step find_follower_step() const;
+  [[nodiscard]] bool has_commits() const { return submitted_count_ > 0 || !deliveries_.empty(); }
+  [[nodiscard]] bool can_deliver(Lsn applied_lsn) const;
+  void close_admission(const Error& reason);
+  /// Reports the confirmed commits that are not delivered as unknown. A replay applies them.
+  void abandon_confirmed_commits(const Error& cause);
+
+  const Options options_;
+  CommitSelector selector_;
+  Phase phase_ = Phase::kFollowing;
+  Error reason_{ErrorCode::kUnavailable, "the instance has not taken over"};
+  uint64_t open_count_ = 0;
+  Lsn applied_lsn_;
+  Lsn target_lsn_;
+  Lsn log_end_lsn_;
+
+  Step step_ = Step::kNone;
+  bool may_call_engine_ = false;  ///< Of `step_`.
+  TimePoint retry_time_;
+  bool needs_info_ = true;
+  bool needs_discard_ = false;
+  bool has_read_failed_ = false;
+
+  // Of a follower.
+  bool is_following_enabled_ = false;
+  bool needs_target_ = true;  ///< The next info sets `target_lsn_`.
+  bool has_lease_ended_ = false;
+  bool is_lease_check_due_ = false;
+  bool is_takeover_requested_ = false;
+
+  uint64_t submitted_count_ = 0;  ///< Commits without an outcome.
+  std::deque<Delivery> deliveries_;
+  std::optional<Error> abandonment_;  ///< The result of each further confirmed commit, until the reset.
+  TimePoint resolution_deadline_ = TimePoint::max();
+};
+
+}  // namespace rwal

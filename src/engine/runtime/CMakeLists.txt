@@ -1,0 +1,1 @@
+rwal_add_library(engine PUBLIC rwal_client rwal_engine_core)

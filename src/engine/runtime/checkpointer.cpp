@@ -1,0 +1,100 @@
+#include "engine/runtime/checkpointer.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+#include "client/runtime/engine_requests.h"
+#include "engine/runtime/engine_call.h"
+
+namespace rwal {
+namespace {
+
+/// How often the thread checks for a checkpoint request of the log, and an idle instance for the log's end.
+constexpr Timeout kRequestCheckInterval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+Checkpointer::Checkpointer(Client client, Engine& engine, const EngineOptions& options, HostDriver& driver,
+                           const Position& position, Lsn consumer_lsn)
+    : client_(std::move(client)),
+      engine_(engine),
+      options_(options),
+      driver_(driver),
+      consumer_(get_consumer_name(options)),
+      policy_(consumer_, options.checkpoint_interval, TimePoint::clock::now()),
+      saved_position_(position),
+      consumer_lsn_(consumer_lsn),
+      thread_([this](const std::stop_token& stop_token) { run_checkpoints(stop_token); }) {}
+
+void Checkpointer::request_checkpoint() {
+  const std::scoped_lock lock(mutex_);
+  is_requested_ = true;
+  requested_.notify_one();
+}
+
+Result<void> Checkpointer::stop() {
+  thread_ = {};
+  save_checkpoint();
+  return status_;
+}
+
+void Checkpointer::run_checkpoints(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "rwal-checkpoint");
+  for (Position position;;) {
+    std::unique_lock lock(mutex_);
+    requested_.wait_for(lock, stop_token, kRequestCheckInterval, [this] { return is_requested_; });
+    if (stop_token.stop_requested()) return;
+    const bool is_requested = std::exchange(is_requested_, false);
+    lock.unlock();
+
+    const bool is_lagging = client_.is_checkpoint_requested() &&
+                            std::ranges::count(client_.list_lagging_consumers(), consumer_) != 0;
+    if (policy_.should_save(TimePoint::clock::now(), is_requested || is_lagging)) save_checkpoint();
+    if (options_.eviction_timeout && client_.is_checkpoint_requested() && status_ &&
+        !driver_.has_apply_failed())
+      evict_stalled_consumers(*options_.eviction_timeout);
+    const Position previous_position = std::exchange(position, driver_.get_position());
+    if (position == previous_position && driver_.is_active())
+      driver_.observe_log_end(client_.get_commit_lsn(options_.timeout).value_or(Lsn{}));
+  }
+}
+
+void Checkpointer::save_checkpoint() {
+  if (driver_.has_apply_failed() || !status_) return;
+  const Position position = driver_.get_position();
+  if (position != saved_position_) {
+    driver_.set_saving(true);
+    status_ = call_engine("save_checkpoint", [&] { return engine_.save_checkpoint(position); });
+    driver_.set_saving(false);
+    if (!status_) return driver_.end_host(status_.error());
+    saved_position_ = position;
+  }
+  if (position.lsn <= consumer_lsn_ || driver_.has_apply_failed()) return;
+  // If this call fails, the next checkpoint repeats it.
+  const auto advanced = advance_engine_consumer(client_, options_.name, consumer_, position.lsn,
+                                                position.log_id, options_.timeout);
+  if (advanced) {
+    consumer_lsn_ = position.lsn;
+    reported_failure_.reset();
+  } else if (std::exchange(reported_failure_, advanced.error().code) != advanced.error().code) {
+    report_warning(fmt::format("cannot advance consumer={}: {}", consumer_, advanced.error().message));
+  }
+}
+
+void Checkpointer::evict_stalled_consumers(Timeout eviction_timeout) {
+  const EngineInfo info = get_engine_info(client_, options_.name, options_.timeout).value_or(EngineInfo{});
+  for (const auto& [name, lsn] :
+       policy_.select_evictions(TimePoint::clock::now(), info, saved_position_.lsn, eviction_timeout)) {
+    const auto removed = client_.remove_consumer(name, options_.timeout);
+    report_warning(removed ? fmt::format("removed consumer={}, which stalled at lsn={}", name, lsn)
+                           : fmt::format("cannot remove consumer={}: {}", name, removed.error().message));
+  }
+}
+
+void Checkpointer::report_warning(const std::string& message) const {
+  if (options_.on_warning) return options_.on_warning(message);
+  std::ignore = std::fputs((message + "\n").c_str(), stderr);
+}
+
+}  // namespace rwal
