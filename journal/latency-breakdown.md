@@ -36,3 +36,20 @@ At 40,000/s the primary's loop still ran for 52-59%, two thirds of it in the ker
 
 In profiles, the first touch of bytes that another core wrote is expensive. The same cipher took 4% of a core where its input was in the
 cache (the primary), and 11% where it was not (the client's network thread).
+
+## With libssl, before any change of the commit path
+
+Three quiet alternating series on 8 cores; p99 in ms. `minimal` had 1.52-1.59.
+
+| Commit | Series 1 | Series 2 | Series 3 |
+|---|---|---|---|
+| 539d3a0 | 2.38 | 2.08 | 1.91 |
+| PostgreSQL beside it | 3.42 | 3.55 | 3.22 |
+| 9ca8960 | 4.06 | 2.49 | 2.21 |
+| PostgreSQL beside it | 3.21 | 3.24 | 3.38 |
+
+OpenSSL 3.0 encrypts 3.2 GB/s here. On four machines the primary's loop was 80-88% busy, against 68-72% in 0.2. In the slowest 1%, the largest
+stage on three of them was `primary_to_standby` (0.8-1.3 ms), and `flush_to_ack` grew from 33-73 to 310-660 µs: the standby's loop runs late.
+
+From reading the code: a snapshot splits a group of appends into two flushes, so a commit can wait for four. Each scrub cycle opens the identity
+file, which is a sync. Both fit the `flush_wait` of 1-2 ms in the slowest 0.1% at 40,000/s, but neither was isolated.
