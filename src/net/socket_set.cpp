@@ -101,9 +101,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready) 
       schedule_write(*socket);
     }
     if (!is_readable) continue;
-    if (const Connection& connection = socket->connection;
-        options_.certificates && connection.get_kind() == ConnectionKind::kUnidentified &&
-        (!connection.has_started_tls() || !connection.has_finished_handshake())) {
+    if (options_.certificates && needs_server_handshake(socket->connection)) {
       queue_handshake_step(*socket);
       continue;
     }

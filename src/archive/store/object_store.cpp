@@ -127,20 +127,20 @@ Result<void> ObjectStore::stream_object(const std::string& key, const ByteSink& 
 
 Result<void> ObjectStore::compare_existing_object(const std::string& key, ObjectParts parts,
                                                   const ProgressHandler& report_progress) {
-  const auto mismatch =
-      make_error(ErrorCode::kAlreadyExists, "archive object key={} exists with different bytes", key);
+  const Error mismatch =
+      format_error(ErrorCode::kAlreadyExists, "archive object key={} exists with different bytes", key);
   const uint64_t size = count_bytes(parts);
   PartReader expected(parts);
   RWAL_RETURN_IF_ERROR(stream_object(key, [&](std::string_view stored) -> Result<void> {
     while (!stored.empty()) {
       const std::string_view bytes = expected.read_bytes(stored.size());
-      if (bytes.empty() || !stored.starts_with(bytes)) return mismatch;
+      if (bytes.empty() || !stored.starts_with(bytes)) return make_error(mismatch);
       stored.remove_prefix(bytes.size());
     }
     report_progress(size + expected.get_offset());
     return {};
   }));
-  if (expected.get_offset() != size) return mismatch;
+  if (expected.get_offset() != size) return make_error(mismatch);
   return {};
 }
 

@@ -118,7 +118,7 @@ Result<ArchiveRecord> verify_archive_range(ObjectStore& store, LogId log_id, con
                                            bool uses_threads) {
   RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
   RangeVerifier verifier(store, log_id, job, uses_threads ? std::launch::async : std::launch::deferred);
-  RWAL_ASSIGN_OR_RETURN(const ArchiveRecord record, verifier.verify_chain());
+  RWAL_ASSIGN_OR_RETURN(ArchiveRecord record, verifier.verify_chain());
   RWAL_RETURN_IF_ERROR(verifier.mark_other_branch());
   return record;
 }

@@ -37,8 +37,9 @@ TEST(S3CredentialsTest, AcceptsTheSyntaxOfTheAwsCliAndSdks) {
            "[log.archive]\naws_access_key_id = old\n[other]\nregion = a\nregion = b\n[log.archive]\n" + keys,
            "[LOG.ARCHIVE]\naws_access_key_id = other\n[log.archive]\n" + keys, "[Log.Archive]\n" + keys,
            "[log.archive]\n" + keys + "s3 =\n  aws_access_key_id = nested\nnote = first\n  second line\n",
-           "[log.archive]\n  aws_access_key_id: id ; comment\n  aws_secret_access_key:#a;b#c:d\t# comment\n"
-           "  aws_security_token : t="}) {
+           std::string("[log.archive]\n  aws_access_key_id: id ; comment\n  "
+                       "aws_secret_access_key:#a;b#c:d\t# comment\n"
+                       "  aws_security_token : t=")}) {
     EXPECT_EQ(read_credentials_text(text).value_or(S3Credentials{}), (S3Credentials{"id", "#a;b#c:d", "t="}))
         << text;
   }
