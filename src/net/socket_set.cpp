@@ -22,6 +22,11 @@ bool is_abandoned(const Socket& socket) {
   return !socket.connection.has_started_tls() && poll(&request, 1, 0) > 0;
 }
 
+bool needs_server_handshake(const Connection& connection) {
+  return connection.get_kind() == ConnectionKind::kUnidentified &&
+         (!connection.has_started_tls() || !connection.has_finished_handshake());
+}
+
 }  // namespace
 
 void SocketSet::add_socket(const std::shared_ptr<Socket>& socket) {
