@@ -95,8 +95,8 @@ void ReaderSession::handle_started(const SubscriptionStarted& started) {
 void ReaderSession::handle_batches(ReadBatches& message) {
   for (Batch& batch : message.batches) {
     const BatchHeader header = batch.get_header();
-    if (next_lsn_ == Lsn{}) next_lsn_ = header.first_lsn;
     if (to_lsn_ && next_lsn_ > *to_lsn_) break;  // Nodes of release 0.2 ignore `to_lsn`.
+    if (next_lsn_ == Lsn{}) next_lsn_ = header.first_lsn;
     const Lsn end_lsn = header.first_lsn + header.commit_count;
     // Only the first batch can start before `next_lsn_`, because all nodes have the same batches.
     if (header.first_lsn > next_lsn_ ||
