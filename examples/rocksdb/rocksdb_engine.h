@@ -5,7 +5,8 @@
 
 #include <array>
 
-/// A RocksDB database with one column family, whose write-ahead log is rwal. Read from the database directly.
+/// A RocksDB database with one column family and the default comparator, whose write-ahead log is rwal.
+/// Read from the database directly.
 class RocksDbEngine : public rwal::Engine {
  public:
   static constexpr const char* kCommitPrefix = "rocksdb/1";
@@ -13,8 +14,10 @@ class RocksDbEngine : public rwal::Engine {
 
   explicit RocksDbEngine(rocksdb::DB& database) : database_(database) { write_options_.disableWAL = true; }
 
-  /// Replaces `DB::Write`. Returns once `batch` is durable in the log and visible in the database.
+  /// Replaces `DB::Write`. Returns once `batch` is durable in the log and visible in the database. A thread
+  /// must see `host.is_active()` before it reads the values on which `batch` depends.
   static rwal::Result<rwal::Lsn> write_batch(rwal::EngineHost& host, const rocksdb::WriteBatch& batch) {
+    RWAL_RETURN_IF_ERROR(validate_batch(batch));
     return host.commit_records(std::array<rwal::Record, 2>{kCommitPrefix, batch.Data()});
   }
 
@@ -31,6 +34,7 @@ class RocksDbEngine : public rwal::Engine {
   rwal::Result<void> apply_commit(const rwal::Position& position,
                                   std::span<const rwal::Record> records) override {
     rocksdb::WriteBatch batch(std::string(records.back()));
+    RWAL_RETURN_IF_ERROR(validate_batch(batch));
     batch.Put(kPositionKey, rocksdb::Slice(reinterpret_cast<const char*>(&position), sizeof(position)));
     return convert_status(database_.Write(write_options_, &batch));
   }
@@ -45,6 +49,24 @@ class RocksDbEngine : public rwal::Engine {
   }
 
  private:
+  /// The base class accepts the other operations of the default column family.
+  struct BatchValidator : rocksdb::WriteBatch::Handler {
+    rocksdb::Status DeleteRangeCF(uint32_t column_family_id, const rocksdb::Slice& begin_key,
+                                  const rocksdb::Slice& end_key) override {
+      if (begin_key.compare(end_key) > 0)
+        return rocksdb::Status::InvalidArgument("begin_key is above end_key");
+      return DeleteCF(column_family_id, begin_key);
+    }
+  };
+
+  /// `DB::Write` leaves the operations before an invalid one in the memtable, where a flush can store them.
+  static rwal::Result<void> validate_batch(const rocksdb::WriteBatch& batch) {
+    BatchValidator validator;
+    const rocksdb::Status status = batch.Iterate(&validator);
+    if (status.ok()) return {};
+    return rwal::make_error({rwal::ErrorCode::kInvalidArgument, "invalid WriteBatch: " + status.ToString()});
+  }
+
   rocksdb::DB& database_;
   rocksdb::WriteOptions write_options_;
 };

@@ -3,11 +3,12 @@
 import json
 import re
 import shutil
+import signal
 import subprocess
 
 import pytest
 
-from deployment import BUILD_DIRECTORY, SOURCE_DIRECTORY
+from deployment import BUILD_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, format_commit_line
 
 
 @pytest.fixture
@@ -39,7 +40,28 @@ def split_session(block):
     return "".join(re.findall(r"^\$ (.*\n)", block, re.M)), re.sub(r"^\$ .*\n", "", block, flags=re.M)
 
 
-def test_tutorial_prints_what_it_shows(tmp_path, run_script):
+def check_counter_with_other_writer(deployment, tmp_path, run_script, initial_total):
+    def append_amount(amount):
+        deployment.run_command("append", "--timeout=60s", input_text=format_commit_line("counter/1", amount))
+
+    counter = deployment.start_process("env", f"--chdir={tmp_path}", "build/counter", "a", "200",
+                                       stdout=subprocess.PIPE, text=True)
+    assert any(line.startswith("active") for line in counter.stdout)
+    counter.send_signal(signal.SIGSTOP)
+    append_amount("5000")
+    counter.send_signal(signal.SIGCONT)
+    expected_line = f"finished at total={initial_total + 5200}\n"
+    assert counter.communicate(timeout=TIMEOUT_SECONDS)[0] == expected_line
+    assert run_script("build/counter b 0").endswith(expected_line)
+
+    # A commit for which apply_commit throws leaves no trace in the checkpoint.
+    expected_checkpoint = (tmp_path / "a.checkpoint").read_text()
+    append_amount("invalid")
+    assert "apply_commit" in run_script("! build/counter a 0 2>&1")
+    assert (tmp_path / "a.checkpoint").read_text() == expected_checkpoint
+
+
+def test_tutorial_prints_what_it_shows(deployment, tmp_path, run_script):
     (tmp_path / "counter.cpp").write_text("".join(read_tutorial_blocks("cpp")))
     (tmp_path / "CMakeLists.txt").write_text("".join(read_tutorial_blocks("cmake")))
     restart, failover = map(split_session, read_tutorial_blocks("console"))
@@ -49,6 +71,7 @@ def test_tutorial_prints_what_it_shows(tmp_path, run_script):
     recovered_total, takeover_total, final_total = map(int, re.findall(r"\d+", output))
     assert 15 <= recovered_total <= takeover_total == final_total - 10
     assert run_script("build/counter a 0").endswith(f"total={final_total}\n")
+    check_counter_with_other_writer(deployment, tmp_path, run_script, final_total)
 
 
 @pytest.mark.parametrize("example, options", [("wallet", "--database=a.db --rate=1000"),

@@ -9,5 +9,8 @@ target_link_libraries(rwal_promises_cli PRIVATE rwal_promises)
 add_executable(rwal-native-client tool/native_client.cpp)
 target_link_libraries(rwal-native-client PRIVATE rwal::rwal)
 
+add_executable(rwal-balance-engine tool/balance_engine.cpp)
+target_link_libraries(rwal-balance-engine PRIVATE rwal::rwal)
+
 add_subdirectory(s3_server)
 add_subdirectory(support)

@@ -1,0 +1,117 @@
+// Instances at one position have the same state, or have ended with an error.
+
+#include "cluster/engine_host_fixture.h"
+
+namespace rwal {
+namespace {
+
+TEST_F(EngineHostTest, CommitOnFollowerEndsItsHost) {
+  BlockingEngine active_engine;
+  BlockingEngine follower_engine;
+  EngineHost active = start_active_host(active_engine);
+  EngineHost follower = start_host(follower_engine, "b");
+  ASSERT_TRUE(commit_value(active, "payout"));
+  const Result<Lsn> lsn = commit_value(follower, "stale");
+  ASSERT_EQ(get_error_code(lsn), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(lsn.error().message, testing::HasSubstr("is_active"));
+  ASSERT_TRUE(active.stop());
+  EXPECT_EQ(get_error_code(follower.follow_log(kTimeout)), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(read_logged_values(), ElementsAre("payout"));
+}
+
+TEST_F(EngineHostTest, IsActiveOnlyAfterAllEarlierCommitsAreApplied) {
+  BlockingEngine first_engine;
+  BlockingEngine second_engine;
+  EngineHost first = start_active_host(first_engine);
+  EngineHost second = start_host(second_engine, "b");
+  second_engine.on_apply = [&](Record) { EXPECT_FALSE(second.is_active()); };
+  ASSERT_TRUE(commit_value(first, "payout"));
+  EXPECT_TRUE(first.is_active());
+  ASSERT_TRUE(second.take_over());
+  EXPECT_TRUE(second.is_active());
+  EXPECT_THAT(second_engine.get_values(), ElementsAre("payout"));
+  EXPECT_EQ(get_error_code(first.keep_active(kTimeout)), ErrorCode::kWriterFenced);
+  EXPECT_FALSE(first.is_active());
+  ASSERT_TRUE(second.stop());
+  EXPECT_FALSE(second.is_active());
+}
+
+TEST_F(EngineHostTest, AllInstancesApplyPrefixedCommitsOfOtherWriters) {
+  BlockingEngine active_engine;
+  BlockingEngine follower_engine;
+  EngineHost active = start_active_host(active_engine);
+  EngineHost follower = start_host(follower_engine, "b");
+  const Values expected{name_ + "/before", "own", name_ + "/idle"};
+  ASSERT_TRUE(commit_with_other_writer(expected[0]).is_confirmed());
+  ASSERT_TRUE(commit_value(active, expected[1]));
+  ASSERT_THAT(active_engine.get_values(), ElementsAre(expected[0], expected[1]));
+  const Lsn end_lsn = commit_with_other_writer(expected[2]).lsn;
+  ASSERT_TRUE(wait_until([&] { return active.keep_active() && active.get_position().lsn >= end_lsn; }));
+  ASSERT_TRUE(follower.take_over());
+  EXPECT_EQ(active_engine.get_values(), expected);
+  EXPECT_EQ(follower_engine.get_values(), expected);
+  EXPECT_EQ(read_logged_values(), expected);
+}
+
+TEST_F(EngineHostTest, InstanceWhosePrefixSkipsCommitsOfActiveInstanceEnds) {
+  BlockingEngine active_engine;
+  BlockingEngine follower_engine;
+  EngineHost active = start_active_host(active_engine);
+  options_.commit_prefix += "/2";
+  EngineHost follower = start_host(follower_engine, "b");
+  const Lsn payout_lsn = commit_value(active, "payout").value();
+  ASSERT_TRUE(active.stop());
+  EXPECT_EQ(get_error_code(follower.follow_log(kTimeout)), ErrorCode::kInvalidArgument);
+  std::ignore = follower.stop();
+  EXPECT_LT(follower_engine.checkpoint.lsn, payout_lsn);
+  EXPECT_EQ(get_error_code(EngineHost::start(client_, follower_engine, options_)),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code(replay_log(client_, start_, options_,
+                                      std::bind_front(&BlockingEngine::apply_commit, &follower_engine))),
+            ErrorCode::kInvalidArgument);
+}
+
+TEST_F(EngineHostTest, EngineWithoutPrefixAppliesConcurrentCommitsOfOtherWriterInLogOrder) {
+  options_.commit_prefix.clear();
+  BlockingEngine engine;
+  EngineHost host = start_active_host(engine);
+  Writer writer = client_.open_writer({}, kTimeout).value();
+  for (int index = 0; index < 200; ++index) {
+    writer.submit_commit(std::array<Record, 1>{"other"}, kTimeout, [](const Outcome&) {});
+    ASSERT_TRUE(commit_value(host, std::to_string(index)));
+  }
+  ASSERT_TRUE(writer.commit_records(std::array<Record, 1>{"other"}, kTimeout).is_confirmed());
+  ASSERT_TRUE(commit_value(host, "last"));
+  EXPECT_EQ(engine.get_values().size(), 402);
+  EXPECT_EQ(engine.get_values(), read_logged_values());
+}
+
+TEST_F(EngineHostTest, ExceptionFromApplyDuringSaveStartsNoFurtherSave) {
+  BlockingEngine engine;
+  EngineHost host = start_active_host(engine);
+  const Lsn saved_lsn = commit_value(host, "saved").value();
+  std::atomic<int> save_count = 0;
+  std::latch resumed(1);
+  engine.on_save = [&] {
+    ++save_count;
+    resumed.wait();
+  };
+  host.request_checkpoint();
+  EXPECT_TRUE(wait_until([&] { return save_count == 1; }));
+  host.request_checkpoint();
+  engine.on_apply = [](Record) { throw std::runtime_error("injected"); };
+  EXPECT_EQ(get_error_code(commit_value(host, "failed")), ErrorCode::kOutcomeUnknown);
+  resumed.count_down();
+  EXPECT_EQ(get_error_code(host.keep_active()), ErrorCode::kIoError);
+  std::ignore = host.stop();
+  EXPECT_EQ(save_count, 1);
+  EXPECT_LE(get_consumer_lsn(), saved_lsn);
+
+  BlockingEngine restarted_engine;
+  restarted_engine.checkpoint = engine.checkpoint;
+  const EngineHost restarted = start_host(restarted_engine);
+  EXPECT_THAT(restarted_engine.get_values(), ElementsAre("failed"));
+}
+
+}  // namespace
+}  // namespace rwal
