@@ -1,6 +1,6 @@
 # Checks of the engine host on a running cluster
 
-The simulator runs the host's state machine, but not its threads. These checks use only the public API. They first ran
+These checks use only the public API. They first ran
 against the host of 0.2, with an `is_active` that always returns true, since programs for 0.2 make no such check.
 
 | Check | Host of 0.2 |

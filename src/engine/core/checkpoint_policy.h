@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -22,6 +23,9 @@ class CheckpointPolicy {
   /// Returns the other consumers of `info` that have stayed below `saved_lsn` for `eviction_timeout`.
   std::vector<Consumer> select_evictions(TimePoint now, const EngineInfo& info, Lsn saved_lsn,
                                          Duration eviction_timeout) {
+    // An instance that was evicted itself must not remove the engine's last consumer.
+    const auto own = std::ranges::find(info.consumers, consumer_, &Consumer::name);
+    saved_lsn = own == info.consumers.end() ? Lsn{} : std::min(saved_lsn, own->lsn);
     std::vector<Consumer> evicted;
     for (const Consumer& consumer : info.consumers) {
       auto& [lsn, advance_time] = advances_.try_emplace(consumer.name, consumer.lsn, now).first->second;

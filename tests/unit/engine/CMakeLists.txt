@@ -1,0 +1,1 @@
+rwal_add_test(engine rwal_engine_core)
