@@ -67,6 +67,15 @@ def payout(deployment, file_url, history):
     return history
 
 
+@pytest.mark.parametrize("field_index", [1, 2])
+def test_token_with_a_raised_position_is_refused(deployment, file_url, payout, field_index):
+    fields = payout.tokens[0].split("-")
+    fields[field_index] = str(int(fields[field_index]) + 1000)
+    tokens = ["-".join(fields)]
+    assert run_with_tokens(deployment, tokens, "verify", file_url).returncode == 1
+    assert run_auditor_script(deployment, tokens).returncode == 1
+
+
 def test_expiry_record_after_the_token_is_a_loss(deployment, file_url, payout):
     token = payout.tokens[0]
     directory = deployment.directory / "archive"
