@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cxxabi.h>
+
 #include "base/error.h"
 
 namespace rwal {
@@ -11,6 +13,10 @@ auto call_engine(std::string_view method, const Function& function) -> decltype(
     return function();
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::kIoError, "{} threw an exception: {}", method, exception.what());
+  } catch (const abi::__forced_unwind&) {
+    throw;  // `pthread_cancel`.
+  } catch (...) {
+    return make_error(ErrorCode::kIoError, "{} threw an exception that is no std::exception", method);
   }
 }
 

@@ -237,12 +237,14 @@ std::optional<Result<void>> HostDriver::run_step(Lock& lock, bool may_call_engin
       deliver_results(lock);
       break;
     case Step::kDiscard:
+      ++engine_call_count_;
       execute_request(&HostCore::finish_step, [this] {
         return call_engine("discard_unconfirmed", [this] {
           pipelined_engine_->discard_unconfirmed();
           return Result<void>();
         });
       });
+      ++engine_call_count_;
       break;
     case Step::kWatchLease:
       execute_request(&HostCore::handle_lease_state,
@@ -283,7 +285,9 @@ void HostDriver::deliver_results(Lock& lock) {
   for (auto& [ticket, result] : deliveries_) {
     if (pipelined_engine_ != nullptr) {
       const std::unique_ptr<CommitCallback> callback(static_cast<CommitCallback*>(ticket));
+      ++engine_call_count_;
       if (*callback) (*callback)(result);
+      ++engine_call_count_;
       if (result) applied_lsn_.store(*result, std::memory_order_release);
     } else if (result) {
       if (const auto applied = apply_commit(*result, static_cast<Waiter*>(ticket)->records); !applied)
