@@ -10,7 +10,8 @@ from archive_stores import start_s3_store
 from deployment import NODES, Deployment
 from measurements import (REPORT_TIMEOUT_SECONDS, TOURNAMENT_SECONDS, Case, MeasurementOptions, Metrics,
                           run_program, start_reference_cluster, summarize_load)
-from s3_store import TRANSIENT_FAULTS, create_fault_rule
+from s3_proxy import TRANSIENT_FAULTS
+from s3_store import create_fault_rule
 from scenario_run import BYTES_PER_COMMIT, SAMPLE_INTERVAL_SECONDS
 
 

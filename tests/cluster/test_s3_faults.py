@@ -1,12 +1,22 @@
-"""The archive on an S3 store that injects faults."""
+"""The archive on SeaweedFS, behind a proxy that injects faults, and on the test store."""
 
+import os
+import random
 import shutil
 
 import pytest
 
 from deployment import NODES, wait_until
-from s3_store import TRANSIENT_FAULTS, S3Store, create_fault_rule
+from s3_proxy import TRANSIENT_FAULTS, create_random_selector, run_proxy
+from s3_store import S3Store, create_fault_rule
 from seaweedfs import ARCHIVE_URL, CLIENT_ENVIRONMENT, CREDENTIALS, ROTATED_CREDENTIALS
+
+
+@pytest.fixture
+def proxy(s3_url, monkeypatch):
+    with run_proxy(os.environ["AWS_ENDPOINT_URL"]) as running_proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", running_proxy.endpoint)
+        yield running_proxy
 
 
 @pytest.fixture
@@ -22,68 +32,80 @@ def append_and_archive(deployment, records):
     deployment.wait_for_status(lambda status: status["archived_lsn"] == status["commit_lsn"] > 0)
 
 
-def inject_faults(store, method, *faults):
-    store.update_settings(fault_rules=[create_fault_rule(faults, f"{method} /")])
+def inject_faults(proxy, method, *faults):
+    remaining_faults = iter(faults)
+    proxy.fault_counts.clear()
+    proxy.select_fault = lambda request: next(remaining_faults, None) if request.command == method else None
 
 
-def test_transient_faults_are_retried_in_upload_verify_and_restore(deployment, store):
-    inject_faults(store, "PUT", "corrupt_request", "ConditionalRequestConflict", "drop_response")
-    deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}")
-    assert store.get_fault_counts()["drop_response"] == 1
+def test_transient_faults_are_retried_in_upload_verify_and_restore(deployment, s3_url, proxy):
+    inject_faults(proxy, "PUT", "corrupt_request", "ConditionalRequestConflict", "drop_response")
+    deployment.start_cluster(f"--set=archive_url={s3_url}")
+    assert proxy.fault_counts["drop_response"] == 1
 
-    inject_faults(store, "GET", "InternalError", "SlowDown", "RequestTimeout", "disconnect",
+    inject_faults(proxy, "GET", "InternalError", "SlowDown", "RequestTimeout", "disconnect",
                   "truncate_response", "drop_request")
     assert deployment.get_status()["log_id"] in deployment.run_executable(
-        "inspect", ARCHIVE_URL, "--allow-insecure-network").stdout
-    assert store.get_fault_counts()["drop_request"] == 1
+        "inspect", s3_url, "--allow-insecure-network").stdout
+    assert proxy.fault_counts["drop_request"] == 1
 
-    store.update_settings(fault_rules=[create_fault_rule(TRANSIENT_FAULTS, probability=0.2)])
+    proxy.select_fault = create_random_selector(0.2)
     records = [f"{lsn:010}" * 10_000 for lsn in range(1, 31)]
     for index in range(0, len(records), 10):
         append_and_archive(deployment, records[index:index + 10])
     for node in NODES:
         deployment.kill_node(node)
         shutil.rmtree(deployment.get_data_directory(node))
-    assert "lsn=1 to lsn=30" in deployment.run_executable(
-        "verify", ARCHIVE_URL, "--allow-insecure-network").stdout
+    assert "lsn=1 to lsn=30" in deployment.run_executable("verify", s3_url, "--allow-insecure-network").stdout
     deployment.run_command("restore", "--node=n1", "--set=log_name=restored")
     deployment.config_path.write_text('log_name = "restored"\n' + deployment.config_path.read_text())
     for node in NODES:
         deployment.start_node(node)
     assert deployment.read_records("--from=1") == records
-    assert store.get_fault_counts().keys() >= set(TRANSIENT_FAULTS)
+    assert proxy.fault_counts.keys() >= set(TRANSIENT_FAULTS)
 
 
-def test_upload_succeeds_if_all_responses_are_lost(deployment, store):
-    inject_faults(store, "PUT", "truncate_response", *["disconnect"] * 9)
-    deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}")
-    assert store.get_fault_counts()["disconnect"] == 9
+def test_data_object_that_is_corrupted_in_transit_is_sent_again(deployment, s3_url, proxy):
+    deployment.start_cluster(f"--set=archive_url={s3_url}")
+    entropy_bytes = 50_000  # Compression cannot make the object smaller.
+    record = random.Random(1).randbytes(entropy_bytes).hex()
+    faults = iter(["corrupt_request"])
+    proxy.select_fault = lambda request: (
+        next(faults, None) if int(request.headers.get("Content-Length", 0)) > entropy_bytes else None)
+    append_and_archive(deployment, [record])
+    assert proxy.fault_counts["corrupt_request"] == 1
+    assert "lsn=1 to lsn=1" in deployment.run_executable("verify", s3_url, "--allow-insecure-network").stdout
+
+
+def test_upload_succeeds_if_all_responses_are_lost(deployment, s3_url, proxy):
+    inject_faults(proxy, "PUT", "truncate_response", *["disconnect"] * 9)
+    deployment.start_cluster(f"--set=archive_url={s3_url}")
+    assert proxy.fault_counts["disconnect"] == 9
     append_and_archive(deployment, ["archived"])
 
 
-def test_retries_are_bounded_and_permanent_errors_have_none(deployment, store):
+def test_retries_are_bounded_and_permanent_errors_have_none(deployment, s3_url, proxy):
     for error_code, expected_count in ("AccessDenied", 1), ("SlowDown", 10):
-        inject_faults(store, "GET", *[error_code] * 100)
-        result = deployment.run_executable(
-            "inspect", ARCHIVE_URL, "--allow-insecure-network", expected_status=1)
+        inject_faults(proxy, "GET", *[error_code] * 100)
+        result = deployment.run_executable("inspect", s3_url, "--allow-insecure-network", expected_status=1)
         assert error_code in result.stderr
-        assert store.get_fault_counts() == {error_code: expected_count}
+        assert proxy.fault_counts == {error_code: expected_count}
 
 
-def test_rotated_credentials_are_used_without_restart(deployment, store):
+def test_rotated_credentials_are_used_without_restart(deployment, s3_url, proxy):
     def write_credentials(credentials):
         path.write_text("[archive]\naws_access_key_id = {accessKey}\naws_secret_access_key = {secretKey}\n"
                         .format(**credentials))
 
     path = deployment.directory / "credentials"
     write_credentials(CREDENTIALS)
-    deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}?credentials_file={path}&profile=archive")
+    deployment.start_cluster(f"--set=archive_url={s3_url}?credentials_file={path}&profile=archive")
     append_and_archive(deployment, ["before the rotation"])
     path.unlink()
     append_and_archive(deployment, ["while the file is missing"])
 
-    store.update_settings(
-        fault_rules=[create_fault_rule(["ExpiredToken"], f"Credential={CREDENTIALS['accessKey']}/", 1)])
+    proxy.select_fault = lambda request: (
+        "ExpiredToken" if f"Credential={CREDENTIALS['accessKey']}/" in str(request.headers) else None)
     deployment.append_records(["after the expiry"])
     wait_until(lambda: "cannot use credentials_file" in str(deployment.get_status()["problems"]))
     write_credentials(ROTATED_CREDENTIALS)
@@ -93,7 +115,7 @@ def test_rotated_credentials_are_used_without_restart(deployment, store):
 
 def test_error_has_the_message_of_the_server_without_the_session_token(deployment, store, monkeypatch):
     monkeypatch.setenv("AWS_SESSION_TOKEN", "hunter2")
-    inject_faults(store, "GET", "AccessDenied")
+    store.update_settings(fault_rules=[create_fault_rule(["AccessDenied"], "GET /")])
     result = deployment.run_executable("inspect", ARCHIVE_URL, "--allow-insecure-network", expected_status=1)
     assert "The test store rejects the request with token [REDACTED]." in result.stderr
 

@@ -4,7 +4,6 @@ latency_seconds       The delay between a request's last byte and the response.
 connection_bandwidth  Bytes per second of each connection; 0 is unlimited.
 total_bandwidth       Bytes per second of all connections and both directions together; 0 is unlimited.
 checksum_headers      A PUT needs one of them, as with Object Lock. An empty list requires none.
-required_path         Each request fails while this path does not exist.
 fault_rules           Results of `create_fault_rule`. The first one that selects a fault applies.
 """
 
@@ -21,9 +20,6 @@ from seaweedfs import ARCHIVE_URL
 # The build directory of an earlier release lacks the program.
 EXECUTABLE = max(BUILD_DIRECTORY / "bin/rwal-s3-store", SOURCE_DIRECTORY / "build/bin/rwal-s3-store",
                  key=Path.exists)
-# With "drop_response" and "truncate_response", the server has executed the request.
-TRANSIENT_FAULTS = ("InternalError", "SlowDown", "disconnect", "truncate_response", "drop_request",
-                    "drop_response")
 # The upper end of the latency, and about the bandwidth, that Amazon documents for S3.
 AMAZON_PROFILE = {"latency_seconds": 0.2, "connection_bandwidth": 80e6}
 
@@ -31,7 +27,7 @@ AMAZON_PROFILE = {"latency_seconds": 0.2, "connection_bandwidth": 80e6}
 def create_fault_rule(faults: Sequence[str], header_text: str = "", probability: float = 0) -> JsonObject:
     """Applies to requests whose first line or headers contain `header_text`.
 
-    A fault is an S3 error code, one of TRANSIENT_FAULTS, or "corrupt_request". Without `probability`, each of
+    A fault is an S3 error code or one of `s3_proxy.TRANSIENT_FAULTS`. Without `probability`, each of
     `faults` occurs once, in order.
     """
     return {"header_text": header_text, "faults": faults, "probability": probability}

@@ -116,7 +116,6 @@ class Session {
     uint32_t checksum = 0;
     for (uint64_t offset = 0; !parser_.is_done();) {
       const std::string_view bytes = read_body_part();
-      if (fault_ == "corrupt_request") scratch_[0] ^= 1;
       checksum = compute_crc32c(bytes, checksum);
       const ssize_t size = pwrite(objects_.get_descriptor(), bytes.data(), bytes.size(),
                                   static_cast<off_t>(extent.offset + offset));
@@ -130,8 +129,6 @@ class Session {
   [[nodiscard]] std::string find_error_code(uint32_t checksum) const {
     const auto& request = parser_.get();
     if (get_error_status(fault_) != 0) return fault_;
-    if (!settings_.required_path.empty() && !std::filesystem::exists(settings_.required_path))
-      return "AccessDenied";
     if (request.method() != http::verb::put) return {};
     const std::vector<std::string>& names = settings_.checksum_headers;
     if (!names.empty() &&

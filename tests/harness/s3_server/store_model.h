@@ -22,11 +22,10 @@ struct Settings {
   double connection_bandwidth = 0;
   double total_bandwidth = 0;
   std::vector<std::string> checksum_headers{"content-md5", "x-amz-checksum-crc32c"};
-  std::string required_path;
   std::vector<FaultRule> fault_rules;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, latency_seconds, connection_bandwidth,
-                                                total_bandwidth, checksum_headers, required_path, fault_rules)
+                                                total_bandwidth, checksum_headers, fault_rules)
 
 inline Duration to_duration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
