@@ -44,6 +44,7 @@ class HistoryActions(OperatorActions):
                                    ("python", "asyncio", "c", "engine", "command", "reference"))
         self.other_clients = ClientGroup(other_log, other_history, ("c", "reference"))
         self.expired_lsn = 0
+        self.has_failed_expiry = False  # Since `token` was taken.
         self.token = ""
 
     def stop_recording(self) -> None:
@@ -231,9 +232,11 @@ class HistoryActions(OperatorActions):
         def audit_archive() -> None:
             url, log_id = self.deployment.archive_url, self.status["log_id"]
             self.deployment.restart_until(is_writable)
-            # The new token covers any expiry since the old one.
             old_token, self.token = self.token, self.run_command("archive digest").stdout.strip()
-            if options := [f"--digest={token}" for token in (old_token, self.token) if token]:
+            # A failed expiry command may have taken effect, and only the new token covers that expiry.
+            tokens = [old_token, self.token] if self.has_failed_expiry else [old_token or self.token]
+            self.has_failed_expiry = False
+            if options := [f"--digest={token}" for token in tokens if token]:
                 result = self.deployment.run_executable("verify", url, *options,
                                                         "--allow-insecure-network", expected_status=None)
                 self.history.add_command("verify", result, must_succeed=True)
@@ -259,6 +262,7 @@ class HistoryActions(OperatorActions):
                 self.history.add_event("expiry", lsn=lsn, start=start, before_time_ns=before_time * 10**9,
                                        consumer_lsns=consumer_lsns)
                 self.expired_lsn, self.token = max(lsn, self.expired_lsn), ""
+            self.has_failed_expiry |= result.returncode != 0
             return result.returncode == 0
 
         self.repeat_step(try_expiry)

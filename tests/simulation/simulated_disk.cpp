@@ -78,9 +78,9 @@ void SimulatedDisk::delete_file(const std::string& name) {
   condition_ = Condition::kDamaged;
 }
 
-void SimulatedDisk::replace_files(const MemoryFileSystem::Image& image) {
-  was_reserve_exhausted_ = true;  // `check_budget` has accepted the extra segments of `image`.
-  files_.restore_image(image);
+void SimulatedDisk::replace_files(const Image& image) {
+  was_reserve_exhausted_ = image.was_reserve_exhausted;
+  files_.restore_image(image.files);
   condition_ = Condition::kDamaged;
 }
 

@@ -36,7 +36,7 @@ class SimulatedDisk {
   void flip_bit();
   void delete_segment();
   void delete_all_segments();
-  void save_image() { image_ = files_.save_image(); }
+  void save_image() { image_ = {files_.save_image(), was_reserve_exhausted_}; }
   void restore_image() { replace_files(image_); }
   void erase_files() { replace_files({}); }
 
@@ -52,15 +52,20 @@ class SimulatedDisk {
  private:
   enum class Condition : uint8_t { kNeverDamaged, kDamaged, kRestored };
 
+  struct Image {
+    MemoryFileSystem::Image files;
+    bool was_reserve_exhausted = false;
+  };
+
   [[nodiscard]] bool is_extra_segment(const std::string& name) const;
   void delete_file(const std::string& name);
-  void replace_files(const MemoryFileSystem::Image& image);
+  void replace_files(const Image& image);
   std::vector<std::string> list_files(std::string_view prefix);
   std::optional<std::string> draw_file_name(std::string_view prefix);
 
   World& world_;
   MemoryFileSystem files_;
-  MemoryFileSystem::Image image_;
+  Image image_;
   std::set<std::string> deleted_names_;
   uint64_t bandwidth_ = UINT64_MAX;
   TimePoint stall_end_;

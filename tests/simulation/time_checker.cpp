@@ -41,16 +41,26 @@ void TimeChecker::check_accuracy(const BatchTime& batch, Duration true_time) con
           batch.last_lsn, to_seconds(batch.unix_time), to_seconds(min_true_time), to_seconds(true_time));
 }
 
-std::pair<Lsn, Lsn> TimeChecker::find_search_bounds(Duration unix_time) const {
-  const auto is_late = [&](Duration time) { return time >= unix_time; };
-  const auto batch = std::ranges::find_if(batches_, is_late, &BatchTime::unix_time);
-  const auto commit = std::ranges::find_if(commit_times_, is_late);
-  return {batch == batches_.begin() ? Lsn{} : std::prev(batch)->last_lsn,
-          Lsn{static_cast<uint64_t>(commit - commit_times_.begin()) + 1}};
+Lsn TimeChecker::find_first_lsn(Duration unix_time) const {
+  const auto commit = std::ranges::find_if(commit_times_, [&](Duration time) { return time >= unix_time; });
+  return Lsn{static_cast<uint64_t>(commit - commit_times_.begin()) + 1};
+}
+
+std::vector<Lsn> TimeChecker::find_boundaries(Duration unix_time) const {
+  const Lsn first_lsn = find_first_lsn(unix_time);
+  std::vector<Lsn> boundaries{Lsn{first_lsn.value - 1}};
+  BatchTime previous;
+  for (const BatchTime& batch : batches_) {
+    if (batch.last_lsn >= first_lsn) break;
+    if (batch.unix_time >= unix_time && (previous.unix_time < unix_time || batch.has_reset))
+      boundaries.push_back(previous.last_lsn);
+    previous = batch;
+  }
+  return boundaries;
 }
 
 void TimeChecker::check_reader_start(Duration from_unix_time, Lsn lsn) const {
-  const Lsn expected_lsn = find_search_bounds(from_unix_time).second;
+  const Lsn expected_lsn = find_first_lsn(from_unix_time);
   require(lsn == expected_lsn, "time: a reader from unix_time={}s started at lsn={}, expected lsn={}",
           to_seconds(from_unix_time), lsn, expected_lsn);
 }

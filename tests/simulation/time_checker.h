@@ -28,9 +28,9 @@ class TimeChecker {
 
   /// Call for each batch, from batch 1 on, at the time of its commit.
   void record_committed_batch(const BatchTime& batch, const Clocks& clocks);
-  /// Returns the commit before the first batch at or after `unix_time`, and the first such commit. A search
-  /// needs no commit outside them.
-  [[nodiscard]] std::pair<Lsn, Lsn> find_search_bounds(Duration unix_time) const;
+  /// Returns each lsn after which a run of times reaches `unix_time`, through the first commit that has
+  /// reached it. A search needs only the commits on both sides of these boundaries.
+  [[nodiscard]] std::vector<Lsn> find_boundaries(Duration unix_time) const;
   /// `lsn` is the first one that a reader with `from_unix_time` has received.
   void check_reader_start(Duration from_unix_time, Lsn lsn) const;
 
@@ -38,6 +38,7 @@ class TimeChecker {
   [[nodiscard]] const std::vector<Duration>& get_commit_times() const { return commit_times_; }
 
  private:
+  [[nodiscard]] Lsn find_first_lsn(Duration unix_time) const;
   void check_accuracy(const BatchTime& batch, Duration true_time) const;
 
   std::vector<Duration> commit_times_;

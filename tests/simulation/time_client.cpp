@@ -26,10 +26,9 @@ void TimeClient::check_first_result() {
     world.time_checker.check_reader_start(from_unix_time_, batches->front().get_header().first_lsn);
     return world.count_event("read.from_time");
   }
-  const auto [first_lsn, last_lsn] = world.time_checker.find_search_bounds(from_unix_time_);
   bool is_boundary_discarded = false;
-  for (Lsn lsn = first_lsn; lsn <= last_lsn; lsn = lsn + 1)
-    is_boundary_discarded |= world.log_checker.is_discarded(lsn);
+  for (const Lsn lsn : world.time_checker.find_boundaries(from_unix_time_))
+    is_boundary_discarded |= world.log_checker.is_discarded(lsn) || world.log_checker.is_discarded(lsn + 1);
   require(batches.error().code == ErrorCode::kTrimmed && is_boundary_discarded,
           "time: reading from unix_time={}s failed: {}", to_seconds(from_unix_time_),
           batches.error().message);
