@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -33,6 +34,12 @@ class SharedBytes {
   std::shared_ptr<const void> owner_;
   std::string_view view_;
 };
+
+inline uint64_t get_total_size(std::span<const std::string_view> parts) {
+  uint64_t size = 0;
+  for (const std::string_view part : parts) size += part.size();
+  return size;
+}
 
 /// Returns the CRC32C of `bytes`. Passing the checksum of a prefix as `prefix_checksum` continues it.
 uint32_t compute_crc32c(std::string_view bytes, uint32_t prefix_checksum = 0);

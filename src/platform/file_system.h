@@ -22,12 +22,6 @@ inline std::shared_ptr<char> allocate_blocks(size_t size) {
   return {static_cast<char*>(std::aligned_alloc(kBlockBytes, size)), &std::free};
 }
 
-inline uint64_t get_total_size(std::span<const std::string_view> parts) {
-  uint64_t size = 0;
-  for (const std::string_view part : parts) size += part.size();
-  return size;
-}
-
 /// The total size of `parts` is a multiple of kBlockBytes.
 inline SharedBytes concatenate_into_blocks(std::span<const std::string_view> parts) {
   const uint64_t size = get_total_size(parts);

@@ -18,8 +18,7 @@ class ListConsumersCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(Client client, connect_operator_client(connection_));
     const Duration timeout = connection_.get_timeout();
     RWAL_ASSIGN_OR_RETURN(auto consumers, client.list_consumers(timeout));
-    RWAL_ASSIGN_OR_RETURN(
-        auto status, extract_response<NodeStatus>(AdminClient(client).call_primary(GetStatus{}, timeout)));
+    RWAL_ASSIGN_OR_RETURN(auto status, AdminClient(client).get_primary_status(timeout));
     // Unlike those of a status, these positions are linearizable.
     status.consumers = std::move(consumers);
     fmt::print("{}", prints_json_ ? format_consumers_json(status)

@@ -42,7 +42,7 @@ class LiveArchiveCommand : public Command {
   }
 
   [[nodiscard]] Result<NodeStatus> query_status(AdminClient& client) const {
-    return extract_response<NodeStatus>(client.call_primary(GetStatus{}, get_timeout()));
+    return client.get_primary_status(get_timeout());
   }
   [[nodiscard]] Duration get_timeout() const { return connection_.get_timeout(); }
   [[nodiscard]] bool is_offline() const { return !url_.empty(); }

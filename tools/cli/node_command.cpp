@@ -74,8 +74,7 @@ class AddNodeCommand : public Command {
   [[nodiscard]] Result<NodeStatus> append_node_record() const {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
     RWAL_RETURN_IF_ERROR(check_address_unused(admin.get_topology().nodes));
-    RWAL_ASSIGN_OR_RETURN(NodeStatus status, extract_response<NodeStatus>(
-                                                 admin.call_primary(GetStatus{}, connection_.get_timeout())));
+    RWAL_ASSIGN_OR_RETURN(NodeStatus status, admin.get_primary_status(connection_.get_timeout()));
     RWAL_RETURN_IF_ERROR(admin.call_primary(record_, connection_.get_timeout()));
     return status;
   }
@@ -128,8 +127,7 @@ class RemoveNodeCommand : public Command {
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
     RWAL_ASSIGN_OR_RETURN(record_.address, find_node_address(admin, record_.node));
-    RWAL_ASSIGN_OR_RETURN(const auto status, extract_response<NodeStatus>(
-                                                 admin.call_primary(GetStatus{}, connection_.get_timeout())));
+    RWAL_ASSIGN_OR_RETURN(const auto status, admin.get_primary_status(connection_.get_timeout()));
     // etcd comes first: a later change would fail the compare-and-swap of the epoch change that replaces a
     // member.
     std::vector<std::string> removed_nodes = status.removed_nodes;

@@ -43,8 +43,7 @@ class ReadCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const ReadEnd end, find_end(client));
     if ((range_.from_time || range_.to_time) && end.certainty) {
       AdminClient admin(client);
-      const auto status =
-          extract_response<NodeStatus>(admin.call_primary(GetStatus{}, connection_.get_timeout()));
+      const auto status = admin.get_primary_status(connection_.get_timeout());
       if (status && status->time_runs.size() > 1) return read_time_runs(client, *status, end.lsn);
       // Without --to-time, one reader passes through all later runs.
       if (range_.to_time) RWAL_RETURN_IF_ERROR(status);

@@ -15,8 +15,7 @@ class ListNodesCommand : public Command {
 
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
-    RWAL_ASSIGN_OR_RETURN(const auto status, extract_response<NodeStatus>(
-                                                 admin.call_primary(GetStatus{}, connection_.get_timeout())));
+    RWAL_ASSIGN_OR_RETURN(const auto status, admin.get_primary_status(connection_.get_timeout()));
     auto rows = nlohmann::ordered_json::array();
     for (const NodeAddress& node : status.nodes) {
       if (std::ranges::count(status.removed_nodes, node.node) == 0)

@@ -8,6 +8,7 @@
 #include "archive/store/file_object_store.h"
 #include "archive/store/part_reader.h"
 #include "archive/store/s3_object_store.h"
+#include "base/bytes.h"
 #include "base/names.h"
 
 namespace rwal {
@@ -99,12 +100,6 @@ Result<std::unique_ptr<ObjectStore>> create_store(const std::string& url, bool a
 
 }  // namespace
 
-uint64_t count_bytes(ObjectParts parts) {
-  uint64_t byte_count = 0;
-  for (const std::string_view part : parts) byte_count += part.size();
-  return byte_count;
-}
-
 tl::unexpected<Error> make_cold_storage_error(const std::string& key) {
   return make_error(ErrorCode::kUnavailable, "{}: restore key={}", kColdStorageMessage, key);
 }
@@ -129,7 +124,7 @@ Result<void> ObjectStore::compare_existing_object(const std::string& key, Object
                                                   const ProgressHandler& report_progress) {
   const Error mismatch =
       format_error(ErrorCode::kAlreadyExists, "archive object key={} exists with different bytes", key);
-  const uint64_t size = count_bytes(parts);
+  const uint64_t size = get_total_size(parts);
   PartReader expected(parts);
   RWAL_RETURN_IF_ERROR(stream_object(key, [&](std::string_view stored) -> Result<void> {
     while (!stored.empty()) {

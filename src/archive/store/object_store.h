@@ -73,8 +73,6 @@ class ObjectStore {
   bool allows_insecure_network_ = false;
 };
 
-uint64_t count_bytes(ObjectParts parts);
-
 /// The object exists, but cannot be read until an operator restores it.
 tl::unexpected<Error> make_cold_storage_error(const std::string& key);
 bool is_in_cold_storage(const Error& error);

@@ -6,6 +6,7 @@
 
 #include "archive/store/s3_checksums.h"
 #include "archive/store/s3_transport.h"
+#include "base/bytes.h"
 #include "rwal/utc_time.h"
 
 // libcurl 7.88 signs the path and the query exactly as given, so this file sorts and percent-encodes query
@@ -80,12 +81,9 @@ class S3ObjectStore : public ObjectStore {
                              continuation, std::min(max_count - keys.size(), kMaxKeysPerListing),
                              escape_query_value(key_prefix_ + prefix),
                              escape_query_value(key_prefix_ + std::max(prefix, start_after)))};
-      RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
       pugi::xml_document document;
-      const bool is_parsed = document.load_string(response.body.c_str());
-      const pugi::xml_node listing = document.child("ListBucketResult");
-      if (response.status != kOk || !is_parsed || listing.empty())
-        return make_response_error(request, response);
+      RWAL_ASSIGN_OR_RETURN(const pugi::xml_node listing,
+                            load_listing(request, "ListBucketResult", document));
       for (const pugi::xml_node& object : listing.children("Contents")) {
         const std::string_view key = object.child_value("Key");
         // Some servers and consoles list directories as keys.
@@ -169,18 +167,26 @@ class S3ObjectStore : public ObjectStore {
         BucketProtection{.has_versions = true, .has_object_lock = !object_lock.empty()});
   }
 
+  /// Parses the response to `request` into `document`, and returns its element `root_name`.
+  Result<pugi::xml_node> load_listing(const S3Request& request, const char* root_name,
+                                      pugi::xml_document& document) {
+    RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
+    const bool is_parsed = document.load_string(response.body.c_str());
+    const pugi::xml_node listing = document.child(root_name);
+    if (response.status != kOk || !is_parsed || listing.empty())
+      return make_response_error(request, response);
+    return listing;
+  }
+
   /// Returns the newest version first.
   Result<std::vector<ObjectVersion>> list_versions(const std::string& key) {
     const std::string full_key = key_prefix_ + key;
     const S3Request request{
         .kind = S3Request::Kind::kList,
         .url = fmt::format("{}?prefix={}&versions=", bucket_url_, escape_query_value(full_key))};
-    RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
     pugi::xml_document document;
-    const bool is_parsed = document.load_string(response.body.c_str());
-    const pugi::xml_node listing = document.child("ListVersionsResult");
-    if (response.status != kOk || !is_parsed || listing.empty())
-      return make_response_error(request, response);
+    RWAL_ASSIGN_OR_RETURN(const pugi::xml_node listing,
+                          load_listing(request, "ListVersionsResult", document));
     if (listing.child("IsTruncated").text().as_bool() && listing.child_value("NextKeyMarker") == full_key)
       return make_request_error(ErrorCode::kIoError, request, "the versions of the key exceed one listing");
     std::vector<ObjectVersion> versions;
@@ -195,7 +201,7 @@ class S3ObjectStore : public ObjectStore {
   Result<void> upload_object(const std::string& key, S3Request request) {
     request.kind = S3Request::Kind::kPut;
     request.url = get_object_url(key);
-    request.transfer_bytes = count_bytes(request.body);
+    request.transfer_bytes = get_total_size(request.body);
     Result<S3Response> response = send_put_request(request);
     if (response && is_md5_required(*response)) {
       requires_md5_ = true;

@@ -1,5 +1,6 @@
 #include "client/core/session.h"
 
+#include "base/jitter.h"
 #include "client/core/client_core.h"
 
 namespace rwal {
@@ -62,7 +63,7 @@ void Session::fail_connection(const Error& cause) {
   disconnect();
   core_.report_connection_failure(peer_);
   // The first retry has no backoff. Jitter spreads the later ones of many sessions.
-  delay_retry(backoff_ - Duration(core_.generate_random() % (backoff_.count() / 2 + 1)));
+  delay_retry(apply_jitter(backoff_, core_.generate_random()));
   backoff_ = std::clamp(2 * backoff_, kMinBackoff, policy_.max_backoff);
   last_failure_ = cause;
   schedule_advance();

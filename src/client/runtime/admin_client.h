@@ -14,6 +14,7 @@ class AdminClient {
 
   /// Finds the primary, and repeats `request` across failovers until `timeout`.
   Result<ResponseBody> call_primary(const RequestBody& request, Timeout timeout);
+  Result<NodeStatus> get_primary_status(Timeout timeout);
   /// Makes one attempt. Fails at once if `address` refuses the connection.
   Result<ResponseBody> call_node(const std::string& address, const RequestBody& request, Timeout timeout);
   /// Returns the received topology with the highest epoch.

@@ -120,6 +120,10 @@ Result<ResponseBody> AdminClient::call_primary(const RequestBody& request, Timeo
   return client_.impl_->send_request({}, request, timeout);
 }
 
+Result<NodeStatus> AdminClient::get_primary_status(Timeout timeout) {
+  return extract_response<NodeStatus>(call_primary(GetStatus{}, timeout));
+}
+
 Result<ResponseBody> AdminClient::call_node(const std::string& address, const RequestBody& request,
                                             Timeout timeout) {
   return client_.impl_->send_request(address, request, timeout);

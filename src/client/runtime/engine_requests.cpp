@@ -13,10 +13,7 @@ Result<EngineInfo> get_engine_info(Client& client, const std::string& engine, Ti
     RWAL_ASSIGN_OR_RETURN(const Lsn commit_lsn, client.get_commit_lsn(timeout));
     return EngineInfo{commit_lsn};
   }
-  RWAL_RETURN_IF_ERROR(response);
-  if (auto* info = std::get_if<EngineInfo>(&*response)) return std::move(*info);
-  return make_error(ErrorCode::kProtocolViolation, "GetEngineInfo was answered with response_type={}",
-                    response->index());
+  return extract_response<EngineInfo>(std::move(response));
 }
 
 Result<void> advance_engine_consumer(Client& client, const std::string& engine, const std::string& consumer,

@@ -60,9 +60,7 @@ void HostCore::finish_step(const Result<void>& result, TimePoint now) {
                             kResolutionTimeoutCount, to_seconds(options_.timeout), result.error().message));
     } else if (!deliveries_.empty()) {
       abandon_confirmed_commits(result.error());
-      if (!options_.is_pipelined)
-        resolution_deadline_ =
-            std::min(resolution_deadline_, now + kResolutionTimeoutCount * options_.timeout);
+      start_resolution_timeout(now);
     }
   }
   if (is_ended()) end_host(reason_);
@@ -156,8 +154,7 @@ void HostCore::handle_outcome(void* ticket, const Outcome& outcome, TimePoint no
   if (!outcome.is_confirmed()) {
     abandonment_ = {ErrorCode::kOutcomeUnknown, message};
     close_admission({ErrorCode::kUnavailable, message});
-    if (!options_.is_pipelined)
-      resolution_deadline_ = std::min(resolution_deadline_, now + kResolutionTimeoutCount * options_.timeout);
+    start_resolution_timeout(now);
   }
   if (abandonment_) return deliveries_.push_back({ticket, make_error(*abandonment_)});
   selector_.extend_through(outcome.lsn);
@@ -182,6 +179,11 @@ void HostCore::close_admission(const Error& reason) {
   if (is_ended() || (!is_open() && reason.code == ErrorCode::kPredecessorFailed)) return;
   reason_ = reason;
   if (is_open()) phase_ = Phase::kDraining;
+}
+
+void HostCore::start_resolution_timeout(TimePoint now) {
+  if (options_.is_pipelined) return;
+  resolution_deadline_ = std::min(resolution_deadline_, now + kResolutionTimeoutCount * options_.timeout);
 }
 
 void HostCore::abandon_confirmed_commits(const Error& cause) {

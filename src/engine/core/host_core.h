@@ -103,6 +103,7 @@ class HostCore {
   [[nodiscard]] bool has_commits() const { return submitted_count_ > 0 || !deliveries_.empty(); }
   [[nodiscard]] bool can_deliver(Lsn applied_lsn) const;
   void close_admission(const Error& reason);
+  void start_resolution_timeout(TimePoint now);
   /// Reports the confirmed commits that are not delivered as unknown. A replay applies them.
   void abandon_confirmed_commits(const Error& cause);
 
