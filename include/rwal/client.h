@@ -20,7 +20,7 @@ inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(3);
 
 // The tag changes with the layout of this header's structs. A program that was compiled with other layouts
 // then fails to link or to load.
-struct [[gnu::abi_tag("v2")]] ClientOptions {
+struct [[gnu::abi_tag("v3")]] ClientOptions {
   /// HOST:PORT of one or more nodes. The client learns the other nodes from them.
   std::vector<std::string> servers;
   /// Without it the client uses plain TCP, which only nodes with `allow_insecure_network` accept.
