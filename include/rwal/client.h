@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "rwal/active_instance.h"
 #include "rwal/outcome.h"
 #include "rwal/result.h"
 #include "rwal/types.h"
@@ -218,6 +219,22 @@ class Client {
                                            Timeout timeout = kDefaultTimeout);
   Result<void> remove_consumer(const std::string& consumer, Timeout timeout = kDefaultTimeout);
   Result<std::vector<Consumer>> list_consumers(Timeout timeout = kDefaultTimeout);
+
+  /// Returns the active instance of `engine`, or nothing if it has none. The result is a hint: a paused
+  /// instance is returned until its lease ends. After the first call the primary pushes each change, so later
+  /// calls send no request. A client can watch 128 engines. Errors:
+  ///   kUnavailable         No primary answered within `timeout`.
+  ///   kUnsupportedVersion  The primary runs release 0.2.
+  Result<std::optional<ActiveInstance>> get_active_instance(const std::string& engine,
+                                                            Timeout timeout = kDefaultTimeout);
+  /// Returns the result of `get_active_instance` as soon as it differs from `previous`, or `previous` after
+  /// `timeout`. Continues through failovers and outages of the log.
+  Result<std::optional<ActiveInstance>> wait_for_instance_change(
+      const std::string& engine, const std::optional<ActiveInstance>& previous,
+      Timeout timeout = kDefaultTimeout);
+  /// Returns the last active instance that a primary has reported, also during an outage of the log. Does not
+  /// block, so the first call for `engine` only starts the watch.
+  [[nodiscard]] std::optional<ActiveInstance> find_active_instance(const std::string& engine) const;
 
   /// Returns true while consumers hold more than half of `log_budget`. Does not block.
   [[nodiscard]] bool is_checkpoint_requested() const;

@@ -62,6 +62,9 @@ struct EngineOptions {
   /// Receives each failure that the host retries in the background, and each eviction. Runs on a thread of
   /// the host. By default the message goes to standard error.
   std::function<void(std::string_view message)> on_warning{};
+  /// Where applications reach this instance, such as HOST:PORT. `Client::get_active_instance` returns it
+  /// while the instance is active. Printable text of at most 256 bytes, which rwal does not interpret.
+  std::string address{};
 };
 
 /// Receives the lsn of a confirmed commit. With kOutcomeUnknown the commit may be in the log; with any other
@@ -102,6 +105,11 @@ class EngineHost {
   /// thread must see it true before it reads the state that a commit depends on. A commit call on an instance
   /// that has never been active ends the host with kInvalidArgument.
   [[nodiscard]] bool is_active() const;
+  /// Like `is_active`, for a server that refuses a request: fails with kUnavailable, and a message that names
+  /// the active instance and its address. Thread-safe, and does not block.
+  [[nodiscard]] Result<void> check_active() const;
+  /// Returns the last known active instance of this engine, if there is one. Thread-safe, and does not block.
+  [[nodiscard]] std::optional<ActiveInstance> find_active_instance() const;
 
   /// The loop of an active instance calls this at least every `lease_timeout / 4`. It renews the lease. After
   /// a commit has failed, it also resets the writer and makes the engine's state equal to the log's. It waits

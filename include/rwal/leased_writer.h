@@ -11,7 +11,7 @@ inline constexpr Timeout kDefaultLeaseTimeout = std::chrono::milliseconds(350);
 /// destroys this object, loses its connection, or does not renew for its `lease_timeout`. That timeout
 /// restarts after each failover of the log. `EngineHost` uses this class, so most engines do not need it.
 ///
-/// Not thread-safe, except for `get_writer`, `renew_lease` and `set_automatic_renewal`.
+/// Not thread-safe, except for `get_writer`, `report_state`, `renew_lease` and `set_automatic_renewal`.
 class LeasedWriter {
  public:
   class Impl;
@@ -27,6 +27,14 @@ class LeasedWriter {
 
   /// Makes a later takeover record `commit_prefix`, of at most 256 bytes, in a log of format 3.
   void set_commit_prefix(std::string commit_prefix);
+
+  /// Makes this process an instance of the engine `options.name`, which `rwal engine list` shows. Each text
+  /// is printable and has at most 256 bytes. `address` may be empty. A follower, too, then calls
+  /// `renew_lease`.
+  Result<void> publish_instance(const std::string& instance, const std::string& address);
+  /// Sets what the instance reports. `Client::get_active_instance` returns it while `is_active` is true and
+  /// its lease is valid. Does not block.
+  void report_state(Lsn applied_lsn, bool is_active);
 
   /// Returns true as soon as the holder's lease has ended, or false after `timeout`. A name that nobody
   /// renews, or holds, has a lease for one `lease_timeout` from when it is first watched.

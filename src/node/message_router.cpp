@@ -80,8 +80,9 @@ Result<void> MessageRouter::route_client_message(ConnectionId connection, Client
       network_.send(connection, WriterEnded{result.error(), open->open_token});
   } else if (const auto* release = std::get_if<ReleaseWriter>(&message)) {
     if (services != nullptr) services->writers.handle_release(connection, *release);
-  } else if (const auto* lease = std::get_if<LeaseRequest>(&message)) {
-    route_lease_request(connection, *lease);
+  } else if (holds_any_of<LeaseRequest, WatchEngine>(message)) {
+    if (const auto result = route_engine_message(connection, client.hello, message); !result)
+      network_.send(connection, LeaseRefused{result.error()});
   } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
     if (const auto result = open_subscription(connection, *subscribe); !result) {
       network_.send(connection, SubscriptionEnded{result.error()});
@@ -145,17 +146,22 @@ Result<void> MessageRouter::open_writer(ConnectionId connection, const OpenWrite
   PrimaryServices* services = primary_.find_services();
   if (services == nullptr) return make_error(replica_.create_not_primary_error());
   RWAL_RETURN_IF_ERROR(check_log_id(open.log_id));
-  RWAL_RETURN_IF_ERROR(services->leases.check_takeover(open));
+  RWAL_RETURN_IF_ERROR(services->engines.leases.check_takeover(open));
   services->writers.handle_open(connection, clients_.find_connection(connection)->hello, open);
   return {};
 }
 
-void MessageRouter::route_lease_request(ConnectionId connection, const LeaseRequest& request) {
+Result<void> MessageRouter::route_engine_message(ConnectionId connection, const ClientHello& client,
+                                                 const Message& message) {
   PrimaryServices* services = primary_.find_services();
-  Result<void> result =
-      services != nullptr ? check_log_id(request.log_id) : make_error(replica_.create_not_primary_error());
-  if (result) result = services->leases.handle_request(connection, request);
-  if (!result) network_.send(connection, LeaseRefused{result.error()});
+  if (services == nullptr) return make_error(replica_.create_not_primary_error());
+  if (const auto* request = std::get_if<LeaseRequest>(&message)) {
+    RWAL_RETURN_IF_ERROR(check_log_id(request->log_id));
+    return services->engines.handle_lease_request(connection, client, *request);
+  }
+  const auto& watch = std::get<WatchEngine>(message);
+  RWAL_RETURN_IF_ERROR(check_log_id(watch.log_id));
+  return services->engines.discovery.handle_watch(connection, watch);
 }
 
 Result<void> MessageRouter::open_subscription(ConnectionId connection, const Subscribe& subscribe) {
@@ -189,6 +195,13 @@ Result<void> MessageRouter::execute_request(ConnectionId connection, const Reque
     RequestExecutor execute;
     if (const auto* switchover = std::get_if<StartSwitchover>(&request.body))
       execute = [=, this] { return start_switchover(switchover->node, services->sequencer); };
+    if (const auto* retirement = std::get_if<RetireEngine>(&request.body)) {
+      execute = [=]() -> Result<ResponseBody> {
+        RWAL_RETURN_IF_ERROR(
+            services->engines.monitor.retire_engine(retirement->engine, services->sequencer));
+        return ResponseBody{};
+      };
+    }
     services->requests.handle_request(connection, request, client, std::move(execute));
     return {};
   }

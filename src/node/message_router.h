@@ -43,7 +43,8 @@ class MessageRouter {
   Result<void> route_peer_message(ConnectionId connection, const PeerHello& sender, Message message);
   void route_reply(ConnectionId connection, Message message);
   Result<void> open_writer(ConnectionId connection, const OpenWriter& open);
-  void route_lease_request(ConnectionId connection, const LeaseRequest& request);
+  Result<void> route_engine_message(ConnectionId connection, const ClientHello& client,
+                                    const Message& message);
   Result<void> open_subscription(ConnectionId connection, const Subscribe& subscribe);
   Result<void> execute_request(ConnectionId connection, const Request& request);
   Result<ResponseBody> start_switchover(const std::string& node, Sequencer& sequencer);

@@ -75,7 +75,7 @@ void Node::handle_tick() {
   node.links.handle_tick(node.log.get_committed_end());
   node.disk.probe_if_idle();
   node.publisher.handle_tick();
-  if (PrimaryServices* services = node.primary.find_services()) services->leases.handle_tick();
+  if (PrimaryServices* services = node.primary.find_services()) services->engines.handle_tick();
   node.reporter.handle_tick();
   node.readers.handle_tick();
   node.scheduler.handle_tick(node.log.get_storage());
@@ -84,8 +84,9 @@ void Node::handle_tick() {
 }
 
 void Node::handle_message(ConnectionId connection, Message message) {
-  components_->is_control_path_due |= !holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit,
-                                                    OpenWriter, ReleaseWriter, LeaseRequest>(message);
+  components_->is_control_path_due |=
+      !holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit, OpenWriter, ReleaseWriter,
+                    LeaseRequest, WatchEngine>(message);
   if (const auto result = components_->router.route_message(connection, std::move(message)); !result) {
     components_->router.close_connection({connection, result.error()});
   }

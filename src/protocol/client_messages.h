@@ -273,7 +273,7 @@ using RequestBody =
                  AdvanceCheckpoint, StartSwitchover, ConsumerRemovalRecord, ArchiveOverrideRecord, NodeRecord,
                  ArchiveExpiryRecord, UnknownType, CheckPosition, TimeResetRecord, GetAdminHistory,
                  ListClients, ListWriters, ConsumerOwnerRecord, WriterRemovalRecord, NodePurgeRecord,
-                 UpgradeFormat, GetEngineInfo>;
+                 UpgradeFormat, RetireEngine, GetEngineInfo>;
 
 /// Returns true if `body` may be executed any number of times. Any other request is applied at most once.
 bool is_query(const RequestBody& body);

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "format/engine_records.h"
+#include "rwal/active_instance.h"
 
 // The lease of a writer name. Each client of a lease has its own connection to the primary, so that a
 // renewal never waits behind commits. Closing the holder's connection ends the lease.
@@ -14,12 +15,25 @@ namespace rwal {
 inline constexpr Duration kMinLeaseTimeout = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxLeaseTimeout = std::chrono::hours(24);
 
+/// What an instance of an engine publishes with each `LeaseRequest`.
+struct InstanceReport {
+  std::string instance;
+  std::string address;
+  uint64_t host_token = 0;  ///< Random. Distinguishes two hosts with the same `instance`.
+  Lsn applied_lsn;
+  bool is_active = false;
+  bool is_stalled = false;  ///< The engine's loop has made no progress since the previous report.
+};
+
+Result<void> validate_report(const InstanceReport& report);
+
 /// Renews or watches the lease of `name`. The answer is `LeaseState` or `LeaseRefused`.
 struct LeaseRequest {
   LogId log_id;
   std::string name;
   uint64_t writer_id = 0;  ///< Of the holder that renews. Zero from a client that only watches.
   Duration lease_timeout{};
+  std::optional<InstanceReport> report;  ///< Absent from a host of release 0.2.
 };
 
 /// Also sent to each watching client when the holder's connection closes.
@@ -30,6 +44,31 @@ struct LeaseState {
 
 struct LeaseRefused {
   Error reason;  ///< kWriterFenced is sent only after the record that took the name is committed.
+};
+
+/// Asks the primary for an `EngineState` now and whenever it changes. A refusal is `LeaseRefused`.
+struct WatchEngine {
+  LogId log_id;
+  std::string engine;
+};
+
+/// The limit on the engines that one connection watches.
+inline constexpr size_t kMaxWatchCount = 128;
+
+/// Fails with kTooLarge if `engine` cannot be added to `watch_count` others.
+Result<void> check_watch_limit(size_t watch_count, std::string_view engine);
+
+struct EngineState {
+  std::string engine;
+  bool is_known = false;  ///< False while the active instance may be reconnecting to a new primary.
+  std::optional<ActiveInstance> active;
+
+  friend bool operator==(const EngineState&, const EngineState&) = default;
+};
+
+/// A request for the primary. Removes the consumers of a stopped engine, which ends its monitoring.
+struct RetireEngine {
+  std::string engine;
 };
 
 /// A request for the primary. Returns `EngineInfo`.

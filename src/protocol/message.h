@@ -29,7 +29,8 @@ using Message =
                  CommitsConfirmed, CommitsRefused, WriterEnded, ReleaseWriter, Subscribe, GrantReadCredit,
                  ReadBatches, SubscriptionEnded, Request, Response, PeerHello, Heartbeat, Fence, Fenced,
                  StartStream, StreamStarted, InstallSnapshot, StreamBatches, StreamAck, FetchBatches,
-                 FetchedBatches, ClientHello, LeaseRequest, LeaseState, LeaseRefused, SubscriptionStarted>;
+                 FetchedBatches, ClientHello, LeaseRequest, LeaseState, LeaseRefused, SubscriptionStarted,
+                 WatchEngine, EngineState>;
 
 template <typename... Types, typename Variant>
 bool holds_any_of(const Variant& variant) {

@@ -25,6 +25,12 @@ RWAL_DEFINE_FIELDS(Member, (1, node), (2, incarnation));
 RWAL_DEFINE_FIELDS(ActiveEpoch, (1, epoch), (2, start_batch_index), (3, primary), (4, standbys));
 RWAL_DEFINE_FIELDS(NodeAddress, (1, node), (2, address));
 RWAL_DEFINE_FIELDS(Problem, (1, description), (2, action), (3, kind), (4, prevents_failover));
+RWAL_DEFINE_FIELDS(ActiveInstance, (1, instance), (2, address), (3, takeover_id));
+RWAL_DEFINE_FIELDS(InstanceReport, (1, instance), (2, address), (3, host_token), (4, applied_lsn),
+                   (5, is_active), (6, is_stalled));
+RWAL_DEFINE_FIELDS(InstanceStatus, (1, instance), (2, state), (3, address), (4, lsn), (5, lag_commit_count),
+                   (6, client_address), (7, process_id), (8, is_duplicate));
+RWAL_DEFINE_FIELDS(EngineStatus, (1, engine), (2, instances));
 RWAL_DEFINE_FIELDS(NodeStatus, (1, node), (2, rack), (3, log_id), (4, role), (5, fence_epoch), (6, active),
                    (7, nodes), (8, problems), (9, first_lsn), (10, durable_lsn), (11, commit_lsn),
                    (12, archived_lsn), (120, archive), (13, is_synchronized), (14, is_writable),
@@ -36,7 +42,7 @@ RWAL_DEFINE_FIELDS(NodeStatus, (1, node), (2, rack), (3, log_id), (4, role), (5,
                    (34, repair_count), (35, refusal_counts), (60, last_stored_epoch), (61, consumer_owners),
                    (62, lagging_consumers), (63, removed_nodes), (64, certificate_expiry_times),
                    (70, time_runs), (71, min_archive_retention), (121, is_ready), (122, has_archive),
-                   (123, format_version), (124, max_format_version));
+                   (123, format_version), (124, max_format_version), (150, engines));
 RWAL_DEFINE_FIELDS(ClosedGeneration, (1, last_sequence), (2, runs));
 RWAL_DEFINE_FIELDS(CheckpointAdvanced, (1, previous_released_lsn), (2, released_lsn));
 RWAL_DEFINE_FIELDS(LogReport, (1, end), (2, commit_batch_index), (3, is_tail_damaged));
@@ -66,7 +72,10 @@ RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_close
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
                    (5, from_unix_time), (10, min_run_lsn), (11, to_lsn));
 RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn));
-RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout));
+RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout), (5, report));
+RWAL_DEFINE_FIELDS(WatchEngine, (1, log_id), (2, engine));
+RWAL_DEFINE_FIELDS(EngineState, (1, engine), (2, is_known), (3, active));
+RWAL_DEFINE_FIELDS(RetireEngine, (1, engine));
 RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time));
 RWAL_DEFINE_FIELDS(LeaseRefused, (1, reason));
 RWAL_DEFINE_FIELDS(GetEngineInfo, (1, engine));
@@ -113,7 +122,7 @@ RWAL_DEFINE_TYPES(RequestBody, (1, GetStatus), (2, GetHistory), (3, InjectFault)
                   (14, GetAdminHistory), (15, ListClients), (16, ListWriters), (17, ConsumerOwnerRecord),
                   (18, WriterRemovalRecord), (19, NodePurgeRecord), (20, ArchiveExpiryRecord),
                   (1000, UnknownType), (12, CheckPosition), (13, TimeResetRecord), (21, UpgradeFormat),
-                  (40, GetEngineInfo));
+                  (40, GetEngineInfo), (50, RetireEngine));
 RWAL_DEFINE_TYPES(ResponseBody, (1, std::monostate), (2, Error), (3, NodeStatus),
                   (4, std::vector<EpochHistoryEntry>), (5, Lsn), (6, std::vector<Consumer>), (7, Outcome),
                   (8, CheckpointAdvanced), (9, NodeAddress), (10, AdminHistory),
@@ -126,6 +135,6 @@ RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topo
                   (18, Heartbeat), (19, Fence), (20, Fenced), (21, StartStream), (22, StreamStarted),
                   (23, InstallSnapshot), (24, StreamBatches), (25, StreamAck), (26, FetchBatches),
                   (27, FetchedBatches), (28, ClientHello), (40, LeaseRequest), (41, LeaseState),
-                  (42, LeaseRefused), (29, SubscriptionStarted));
+                  (42, LeaseRefused), (29, SubscriptionStarted), (50, WatchEngine), (51, EngineState));
 
 }  // namespace rwal

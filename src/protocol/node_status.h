@@ -8,6 +8,7 @@
 #include "format/archive_chain.h"
 #include "format/control_record.h"
 #include "format/epoch_record.h"
+#include "protocol/engine_status.h"
 #include "rwal/result.h"
 
 namespace rwal {
@@ -97,6 +98,8 @@ struct NodeStatus {
 
   uint32_t format_version = 0;
   uint32_t max_format_version = 0;  ///< Of this node's release.
+
+  std::vector<EngineStatus> engines;  ///< Only on the primary.
 };
 
 }  // namespace rwal

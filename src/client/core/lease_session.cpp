@@ -24,6 +24,18 @@ void LeaseSession::start_renewal(uint64_t writer_id, LivenessCheck is_alive) {
   clear_expired_holder();
 }
 
+void LeaseSession::publish_instance(InstanceReport report, ReportUpdate update_report) {
+  report.host_token = core_.generate_random();
+  request_.report = std::move(report);
+  update_report_ = std::move(update_report);
+  send_report();
+}
+
+void LeaseSession::send_report() {
+  is_request_due_ = true;
+  schedule_advance();
+}
+
 void LeaseSession::clear_expired_holder() {
   expired_holder_.reset();
   schedule_advance();
@@ -64,6 +76,7 @@ TimePoint LeaseSession::advance() {
   }
   if (is_request_due_ && connect_to_primary()) {
     request_.log_id = get_watcher().get_topology().log_id;
+    if (request_.report) update_report_(*request_.report);
     send(request_);
     is_request_due_ = false;
     is_reply_pending_ = true;

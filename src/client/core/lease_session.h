@@ -9,11 +9,16 @@ class LeaseSession final : public Session {
  public:
   /// Returns true if the application has been alive since the previous call.
   using LivenessCheck = std::function<bool()>;
+  using ReportUpdate = std::function<void(InstanceReport&)>;
 
   LeaseSession(ClientCore& core, std::string name, Duration lease_timeout);
 
   /// Stops watching. Renews the lease of `writer_id` now, and periodically while `is_alive` returns true.
   void start_renewal(uint64_t writer_id, LivenessCheck is_alive);
+  /// Sends `report` with each request. `update_report` sets its fields that change.
+  void publish_instance(InstanceReport report, ReportUpdate update_report);
+  /// Sends the report now, instead of with the next periodic request.
+  void send_report();
   /// Resets `get_expired_holder` until the primary reports the end of a lease again.
   void clear_expired_holder();
 
@@ -29,6 +34,7 @@ class LeaseSession final : public Session {
 
   LeaseRequest request_;
   LivenessCheck is_alive_;  ///< Empty while watching.
+  ReportUpdate update_report_;
   TimePoint next_request_time_;
   bool was_alive_ = true;
   bool is_request_due_ = false;

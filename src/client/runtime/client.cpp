@@ -109,6 +109,23 @@ Result<std::vector<Consumer>> Client::list_consumers(Timeout timeout) {
   return call_primary<std::vector<Consumer>>(*impl_, ListConsumers{}, timeout);
 }
 
+Result<std::optional<ActiveInstance>> Client::get_active_instance(const std::string& engine,
+                                                                  Timeout timeout) {
+  RWAL_RETURN_IF_ERROR(impl_->check_process());
+  return impl_->get_instance_cache().get_active_instance(engine, make_deadline(timeout));
+}
+
+Result<std::optional<ActiveInstance>> Client::wait_for_instance_change(
+    const std::string& engine, const std::optional<ActiveInstance>& previous, Timeout timeout) {
+  RWAL_RETURN_IF_ERROR(impl_->check_process());
+  return impl_->get_instance_cache().wait_for_instance_change(engine, previous, make_deadline(timeout));
+}
+
+std::optional<ActiveInstance> Client::find_active_instance(const std::string& engine) const {
+  if (!impl_->check_process()) return std::nullopt;
+  return impl_->get_instance_cache().find_active_instance(engine);
+}
+
 bool Client::is_checkpoint_requested() const { return impl_->is_checkpoint_requested(); }
 
 std::vector<std::string> Client::list_lagging_consumers() const {

@@ -39,6 +39,7 @@ Result<void> Client::Impl::connect(const ClientOptions& options, Timeout timeout
     RWAL_ASSIGN_OR_RETURN(auto thread, ClientThread::start(options, hello, branch_));
     RWAL_RETURN_IF_ERROR(wait_for_topology(*threads_.emplace_back(std::move(thread)), deadline));
   }
+  instance_cache_.emplace(*threads_.front());
   return {};
 }
 

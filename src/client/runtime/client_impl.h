@@ -3,6 +3,7 @@
 #include "client/core/buffer_budget.h"
 #include "client/core/request_session.h"
 #include "client/runtime/client_thread.h"
+#include "client/runtime/instance_cache.h"
 #include "client/runtime/shared_impl.h"
 
 namespace rwal {
@@ -22,6 +23,7 @@ class Client::Impl {
   /// Returns the threads in rotation.
   ClientThread& select_thread() { return *threads_[next_thread_index_++ % threads_.size()]; }
   BufferBudget& get_budget() { return budget_; }
+  InstanceCache& get_instance_cache() { return *instance_cache_; }
 
   [[nodiscard]] bool is_checkpoint_requested() const { return is_checkpoint_requested_; }
   Topology get_topology();
@@ -56,6 +58,7 @@ class Client::Impl {
   std::atomic<size_t> next_thread_index_ = 0;
   std::map<std::string, RequestSession> request_sessions_;  ///< By address. Used only on the first thread.
   std::vector<std::unique_ptr<ClientThread>> threads_;
+  std::optional<InstanceCache> instance_cache_;  ///< Set by `connect`. Uses the first thread.
 };
 
 }  // namespace rwal

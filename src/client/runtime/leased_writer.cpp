@@ -64,7 +64,28 @@ class LeasedWriter::Impl {
     RWAL_RETURN_IF_ERROR(client_->check_process());
     if (has_error_) return make_error(error_);
     is_renewal_requested_.store(true, std::memory_order_relaxed);
+    has_progress_.store(true, std::memory_order_relaxed);
     return {};
+  }
+
+  Result<void> publish_instance(const std::string& instance, const std::string& address) {
+    RWAL_RETURN_IF_ERROR(client_->check_process());
+    InstanceReport report{instance, address};
+    RWAL_RETURN_IF_ERROR(validate_report(report));
+    thread_.post_task([this, report](ClientCore&) {
+      session_->publish_instance(report, [this](InstanceReport& next) {
+        next.applied_lsn = applied_lsn_;
+        next.is_active = is_active_;
+        next.is_stalled = !has_progress_.exchange(false) && !is_renewal_automatic_;
+      });
+    });
+    return {};
+  }
+
+  void report_state(Lsn applied_lsn, bool is_active) {
+    applied_lsn_.store(applied_lsn, std::memory_order_relaxed);
+    if (is_active_ != is_active && is_active_.exchange(is_active) != is_active)
+      thread_.post_task([this](ClientCore&) { session_->send_report(); });
   }
 
   void set_automatic_renewal(bool is_enabled) {
@@ -90,6 +111,9 @@ class LeasedWriter::Impl {
   std::unique_ptr<LeaseSession> session_;  ///< Used only on the network thread.
   std::atomic<bool> is_renewal_requested_ = false;
   std::atomic<bool> is_renewal_automatic_ = false;
+  std::atomic<bool> has_progress_ = false;
+  std::atomic<bool> is_active_ = false;
+  std::atomic<Lsn> applied_lsn_;
   std::atomic<bool> has_error_ = false;
   Error error_;  ///< Constant once `has_error_` is true.
 
@@ -133,6 +157,14 @@ Result<void> LeasedWriter::force_takeover(Timeout timeout) {
 
 void LeasedWriter::set_commit_prefix(std::string commit_prefix) {
   impl_->set_commit_prefix(std::move(commit_prefix));
+}
+
+Result<void> LeasedWriter::publish_instance(const std::string& instance, const std::string& address) {
+  return impl_->publish_instance(instance, address);
+}
+
+void LeasedWriter::report_state(Lsn applied_lsn, bool is_active) {
+  impl_->report_state(applied_lsn, is_active);
 }
 
 Writer& LeasedWriter::get_writer() { return impl_->get_writer(); }

@@ -83,6 +83,8 @@ Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const
   RWAL_ASSIGN_OR_RETURN(LeasedWriter writer,
                         LeasedWriter::create(client, {.name = options.name}, options.lease_timeout));
   writer.set_commit_prefix(options.commit_prefix);
+  RWAL_RETURN_IF_ERROR(writer.publish_instance(options.instance, options.address));
+  std::ignore = client.find_active_instance(options.name);  // Starts the watch before the first refusal.
   RWAL_ASSIGN_OR_RETURN(const Position checkpoint,
                         call_engine("load_checkpoint", [&] { return engine.load_checkpoint(); }));
   Client handle = client;
@@ -103,6 +105,15 @@ Result<bool> EngineHost::follow_log(Timeout timeout) { return impl_->get_driver(
 Result<void> EngineHost::take_over() { return impl_->get_driver().take_over(); }
 
 bool EngineHost::is_active() const { return impl_->get_driver().is_active(); }
+
+Result<void> EngineHost::check_active() const {
+  if (is_active()) return {};
+  return make_error(ErrorCode::kUnavailable, "{}", impl_->get_driver().describe_refusal());
+}
+
+std::optional<ActiveInstance> EngineHost::find_active_instance() const {
+  return impl_->get_driver().find_active_instance();
+}
 
 Result<void> EngineHost::keep_active(Timeout timeout) { return impl_->get_driver().keep_active(timeout); }
 

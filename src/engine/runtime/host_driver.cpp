@@ -330,7 +330,10 @@ Result<void> HostDriver::apply_commit(Lsn lsn, std::span<const Record> records) 
 }
 
 void HostDriver::publish_state() {
-  if (is_active_ != core_.is_active()) is_active_ = core_.is_active();
+  const bool has_changed = is_active_ != core_.is_active();
+  if (has_changed) is_active_ = core_.is_active();
+  // `stop` destroys `writer_` after the host has ended.
+  if (has_changed || !core_.is_ended()) writer_->report_state(core_.get_applied_lsn(), core_.is_active());
   // During a step, its thread may be ahead of the core.
   if (!core_.has_step()) applied_lsn_.store(core_.get_applied_lsn(), std::memory_order_release);
   const bool is_step_due = core_.find_step(TimePoint::max(), /*may_call_engine=*/true) != Step::kNone;
@@ -341,6 +344,14 @@ void HostDriver::publish_state() {
     changed_.notify_all();
   }
   was_open_ &= core_.is_open();
+}
+
+std::string HostDriver::describe_refusal() const {
+  const std::optional<ActiveInstance> active = find_active_instance();
+  return fmt::format("instance={:?} of engine={:?} is not active; {}", options_.instance, options_.name,
+                     active ? fmt::format("the active one is instance={:?} at address={:?}", active->instance,
+                                          active->address)
+                            : "no active instance is known");
 }
 
 Result<void> HostDriver::check_running() const {

@@ -33,6 +33,11 @@ class HostDriver {
   void set_saving(bool is_saving) { is_saving_ = is_saving; }
   [[nodiscard]] Position get_position() const { return {log_id_, applied_lsn_}; }
   [[nodiscard]] bool is_active() const { return is_active_; }
+  [[nodiscard]] std::optional<ActiveInstance> find_active_instance() const {
+    return client_.find_active_instance(options_.name);
+  }
+  /// Explains that this instance is not active, and names the one that is.
+  [[nodiscard]] std::string describe_refusal() const;
   /// Returns true if the engine's state may have a part of a commit.
   [[nodiscard]] bool has_apply_failed() const { return has_apply_failed_; }
 

@@ -31,6 +31,10 @@ std::string describe_body(const WriterRemovalRecord& record) {
   return fmt::format("writer remove writer={:?}", record.name);
 }
 
+std::string describe_body(const RetireEngine& request) {
+  return fmt::format("engine retire engine={:?}", request.engine);
+}
+
 std::string describe_body(const ArchiveOverrideRecord& record) {
   return fmt::format("archive override enabled={} reason={:?}", record.is_enabled, record.reason);
 }

@@ -73,6 +73,12 @@ Result<void> LeaseService::check_takeover(const OpenWriter& open) {
   return make_error(ErrorCode::kWriterFenced, "the lease of holder={:016x} has not ended", holder.writer_id);
 }
 
+bool LeaseService::is_lease_valid(ConnectionId connection) {
+  const auto entry = leases_by_connection_.find(connection);
+  return entry != leases_by_connection_.end() && update_lease(entry->second).remaining_time > Duration{} &&
+         entry->second->second.holder_connection == connection;
+}
+
 void LeaseService::update_restart_time() {
   const bool has_missed_tick = now_ - std::exchange(update_time_, now_) > 2 * options_.get_tick_interval();
   // The two epochs differ from the start of an epoch change through the first call after its activation.

@@ -23,6 +23,8 @@ class LeaseService {
   /// Fails with kWriterFenced if `open` is a takeover, and its `expected_holder` has lost the name or has a
   /// valid lease.
   Result<void> check_takeover(const OpenWriter& open);
+  /// Returns true if `connection` renews a lease that has not ended.
+  bool is_lease_valid(ConnectionId connection);
 
  private:
   /// Exists while a connection renews or watches it.

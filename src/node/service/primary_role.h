@@ -1,8 +1,8 @@
 #pragma once
 
 #include "node/replication/replica.h"
+#include "node/service/engine_services.h"
 #include "node/service/format_upgrade.h"
-#include "node/service/lease_service.h"
 #include "node/service/request_service.h"
 #include "node/service/writer_service.h"
 
@@ -16,17 +16,17 @@ struct PrimaryServices {
                   const PeerTable& peers, const std::optional<Shipper>& shipper)
       : sequencer(options, now, clock, observer, retention, log, shipper),
         writers(options, now, network, counters, log, sequencer),
-        leases(options, now, network, log, sequencer),
+        engines(options, now, network, log, sequencer),
         requests(options, now, network, retention, log, peers, sequencer) {}
 
   void handle_disconnect(ConnectionId connection) {
     writers.handle_disconnect(connection);
-    leases.handle_disconnect(connection);
+    engines.handle_disconnect(connection);
   }
 
   Sequencer sequencer;
   WriterService writers;
-  LeaseService leases;
+  EngineServices engines;
   RequestService requests;
 };
 
@@ -58,6 +58,7 @@ class PrimaryRole final : public RoleListener {
     if (!services_) return;
     services_->requests.add_problems(problems);
     services_->writers.add_problems(problems);
+    services_->engines.monitor.add_problems(problems);
     const LogState& state = log_.get_state();
     add_format_problems(state.format_version, list_format_support(options_.node, peers_, state), problems);
   }

@@ -103,6 +103,7 @@ void StatusReporter::add_primary_status(NodeStatus& status) const {
   status.is_writable = has_standby && space && !progress_.are_commits_stalled();
   status.intake_bytes = services.writers.get_intake_bytes();
   status.writer_count = services.writers.get_writer_count();
+  status.engines = services.engines.monitor.list_engines();
   if (!has_standby) {
     status.problems.push_back(
         {fmt::format("commits are refused: no standby is reachable outside rack={}", status.rack),
