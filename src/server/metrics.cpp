@@ -99,6 +99,33 @@ MetricFamily collect_consumers(const NodeStatus& status) {
   return family;
 }
 
+Families collect_engines(const NodeStatus& status) {
+  MetricFamily active{"rwal_engine_active", "1 if the engine has an active instance.", MetricType::Gauge};
+  MetricFamily followers{"rwal_engine_current_followers", "Instances that could take over now.",
+                         MetricType::Gauge};
+  MetricFamily duplicates{"rwal_engine_duplicate_instances", "Instance names that several processes use.",
+                          MetricType::Gauge};
+  MetricFamily lags{"rwal_engine_lag_commits", "Commits that an instance has not applied.",
+                    MetricType::Gauge};
+  for (const EngineStatus& engine : status.engines) {
+    const Labels labels{{"engine", engine.engine}};
+    active.metric.push_back(make_sample(engine.count_instances(InstanceState::kActive), labels));
+    followers.metric.push_back(make_sample(engine.count_instances(InstanceState::kFollowing), labels));
+    duplicates.metric.push_back(make_sample(engine.list_duplicate_names().size(), labels));
+    // Two processes with one name must not produce the same series twice.
+    std::map<std::string, uint64_t> max_lags;
+    for (const InstanceStatus& instance : engine.instances) {
+      if (!instance.lsn || !is_printable_utf8(instance.instance)) continue;
+      uint64_t& max_lag = max_lags[instance.instance];
+      max_lag = std::max(max_lag, instance.lag_commit_count);
+    }
+    // Prometheus itself sets the label `instance`.
+    for (const auto& [name, lag] : max_lags)
+      lags.metric.push_back(make_sample(lag, {labels.front(), {"engine_instance", name}}));
+  }
+  return {active, followers, duplicates, lags};
+}
+
 MetricFamily collect_problems(const NodeStatus& status) {
   // A healthy node has a series too, so that a query can tell it from one that is not scraped.
   std::map<std::string, uint64_t> counts{{"cannot_fail_over", 0}};
@@ -164,6 +191,7 @@ std::string NodeMetrics::format_metrics(const NodeStatus& status) const {
   families.insert(families.end(),
                   {collect_node_info(status), collect_consumers(status), collect_problems(status),
                    collect_certificates(status), collect_refusals(status.refusal_counts)});
+  std::ranges::move(collect_engines(status), std::back_inserter(families));
   const auto add_histogram = [&](const char* name, const char* help, const LockFreeHistogram& histogram,
                                  double divisor) {
     families.push_back({name, help, MetricType::Histogram, {histogram.collect_metric(divisor)}});

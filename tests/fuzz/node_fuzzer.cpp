@@ -106,6 +106,9 @@ std::vector<std::string> create_seed_inputs() {
           .writer_id = 1, .previous_generation = 1, .name = "engine", .open_token = 1, .expected_holder = 1},
       ReleaseWriter{.open_token = 1, .generation = 1, .is_closed = true},
       LeaseRequest{.name = "engine", .writer_id = 1, .lease_timeout = kTimeout},
+      LeaseRequest{
+          .name = "engine", .lease_timeout = kTimeout, .report = InstanceReport{"a", "a:1", 1, Lsn{1}}},
+      WatchEngine{.engine = "engine"},
       Subscribe{.from_lsn = Lsn{1}, .credit_bytes = kKiB, .position_log_id = LogId{1}},
       Subscribe{.credit_bytes = kKiB, .from_unix_time = kTimeout},
       Request{.body = ResolveCommit{{1, 1, 1}}, .token = 2},

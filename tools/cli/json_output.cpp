@@ -1,5 +1,6 @@
 #include "cli/json_output.h"
 
+#include "cli/engine_output.h"
 #include "cli/json_line.h"
 #include "cli/text_output.h"
 
@@ -100,6 +101,7 @@ std::string format_status_json(const ClusterStatus& cluster) {
                       {"checkpoint_requested", log.is_checkpoint_requested},
                       {"lagging_consumers", log.lagging_consumers},
                       {"consumers", encode_consumers(log)},
+                      {"engines", encode_engines(log.engines)},
                       {"archived_lsn", log.archived_lsn.value},
                       {"archive_overridden", log.is_archive_overridden}});
 }

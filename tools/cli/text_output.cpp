@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "cli/engine_output.h"
 #include "config/units.h"
 
 namespace rwal {
@@ -82,6 +83,7 @@ std::string format_status_table(const ClusterStatus& cluster) {
   if (!cluster.nodes.empty()) text += format_summary(cluster) + '\n' + format_nodes(cluster.nodes) + '\n';
   if (!cluster.log.consumers.empty())
     text += format_consumers_table(cluster.log.consumers, cluster.log.consumer_owners) + '\n';
+  if (!cluster.log.engines.empty()) text += format_engines_table(cluster.log.engines) + '\n';
   if (cluster.problems.empty()) text += "No problems.\n";
   for (const Problem& problem : cluster.problems) {
     text += fmt::format("Problem: {}\n Action: {}\n", problem.description, problem.action);

@@ -1,0 +1,111 @@
+#include "cli/admin_calls.h"
+#include "cli/command.h"
+#include "cli/engine_output.h"
+
+namespace rwal {
+namespace {
+
+class ListEnginesCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    options.add_example("--config cluster.toml");
+    connection_.declare_options(options);
+    options.add_flag("--json", prints_json_, "Print one JSON array");
+  }
+
+  Result<ExitStatus> run() override {
+    RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
+    RWAL_ASSIGN_OR_RETURN(const NodeStatus status, admin.get_primary_status(connection_.get_timeout()));
+    if (status.max_format_version < kEngineFormatVersion) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "primary={} runs release 0.2, which does not list engines", status.node);
+    }
+    if (status.role != Role::kPrimary) {
+      return make_error(ErrorCode::kUnavailable, "node={} has role={}, expected primary; repeat the command",
+                        status.node, get_role_name(status.role));
+    }
+    fmt::print("{}", prints_json_ ? format_line(encode_engines(status.engines))
+                                  : format_engines_table(status.engines));
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  ConnectionOptions connection_;
+  bool prints_json_ = false;
+};
+
+class ActiveInstanceCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    options.add_example("--config cluster.toml --engine wallet --watch");
+    connection_.declare_options(options);
+    options.add_option("--engine", engine_, "Name of the engine").set_value_name("NAME").set_required();
+    options.add_flag("--watch", is_watching_, "Print another line at each change, until interrupted");
+    options.add_flag("--json", prints_json_, "Print each line as a JSON object");
+  }
+
+  Result<ExitStatus> run() override {
+    // A watch must not occupy the connections that nodes reserve for operators.
+    RWAL_ASSIGN_OR_RETURN(Client client,
+                          is_watching_ ? connect_client(connection_) : connect_operator_client(connection_));
+    RWAL_ASSIGN_OR_RETURN(auto active, client.get_active_instance(engine_, connection_.get_timeout()));
+    while (true) {
+      RWAL_RETURN_IF_ERROR(write_output(format_instance(active)));
+      if (!is_watching_) return active ? ExitStatus::kSuccess : ExitStatus::kFailure;
+      for (const auto previous = active; active == previous;) {
+        RWAL_ASSIGN_OR_RETURN(active,
+                              client.wait_for_instance_change(engine_, previous, std::chrono::hours(1)));
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] std::string format_instance(const std::optional<ActiveInstance>& active) const {
+    const auto [instance, address, takeover_id] = active.value_or(ActiveInstance{});
+    if (!prints_json_)
+      return active ? fmt::format("instance={:?} address={:?}\n", instance, address)
+                    : "No active instance.\n";
+    return format_line(
+        {{"engine", engine_},
+         {"active", active.has_value()},
+         {"instance", encode_optional_text(instance)},
+         {"address", encode_optional_text(address)},
+         {"takeover_id", encode_optional_text(active ? fmt::format("{:016x}", takeover_id) : "")}});
+  }
+
+  ConnectionOptions connection_;
+  std::string engine_;
+  bool is_watching_ = false;
+  bool prints_json_ = false;
+};
+
+class RetireEngineCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    options.add_example("--config cluster.toml --engine old-wallet");
+    connection_.declare_options(options);
+    options.add_option("--engine", request_.engine, "Engine to retire").set_value_name("NAME").set_required();
+  }
+
+  Result<ExitStatus> run() override {
+    return request_change(connection_, request_, fmt::format("retired engine {:?}", request_.engine));
+  }
+
+ private:
+  ConnectionOptions connection_;
+  RetireEngine request_;
+};
+
+const CommandRegistration kEngineCommand("engine", "List, find or retire the engines of the log");
+const CommandRegistration kEngineActiveCommand("engine active",
+                                               "Print the active instance of an engine and its address",
+                                               make_command<ActiveInstanceCommand>);
+const CommandRegistration kEngineListCommand("engine list",
+                                             "List each instance with its state, address, position and lag",
+                                             make_command<ListEnginesCommand>);
+const CommandRegistration kEngineRetireCommand(
+    "engine retire", "Remove the consumers of a stopped engine, and end its monitoring",
+    make_command<RetireEngineCommand>);
+
+}  // namespace
+}  // namespace rwal
