@@ -3,8 +3,12 @@ include(GNUInstallDirs)
 install(TARGETS rwal_cli)
 install(FILES rwal@.service DESTINATION lib/systemd/system)
 install(FILES cluster.toml monitoring/alerts.yml monitoring/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/rwal)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+# The documentation keeps the layout of the source tree, so that its relative links work.
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal ${PROJECT_SOURCE_DIR}/spec TYPE DOC
+        FILES_MATCHING PATTERN *.md PATTERN *.svg PATTERN *.png PATTERN *.pml)
+install(FILES ${PROJECT_SOURCE_DIR}/benchmarks/peers/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/benchmarks/peers)
+install(PROGRAMS ${PROJECT_SOURCE_DIR}/scripts/verify-archive DESTINATION ${CMAKE_INSTALL_DOCDIR}/scripts)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples/rocksdb ${PROJECT_SOURCE_DIR}/examples/wallet
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 
@@ -20,6 +24,8 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, procps")
 # `rwal dev` starts etcd, and the C++ headers include tl::expected.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, libexpected-dev")
+# For scripts/verify-archive.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "python3-zstandard")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 include(CPack)

@@ -2,9 +2,10 @@ import json
 import subprocess
 
 from deployment import BUILD_DIRECTORY
+from markdown_links import find_broken_links
 
 
-def test_main_job_runs_from_the_extracted_package(deployment):
+def test_main_job_runs_from_the_extracted_package(deployment, file_url):
     root = deployment.directory / "root"
     subprocess.check_call(
         ["cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", deployment.directory])
@@ -14,7 +15,7 @@ def test_main_job_runs_from_the_extracted_package(deployment):
     deployment.executable = root / unit.partition("\nExecStart=/")[2].split()[0]
     assert str(BUILD_DIRECTORY) not in subprocess.check_output(["ldd", deployment.executable], text=True)
 
-    deployment.start_cluster("--tls")
+    deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
     output = deployment.run_command("bench", "--rate=5000", "--duration=1s", "--timeout=60s", "--json")
     report = json.loads(output)
     assert report["verified_count"] == report["confirmed_count"] == report["offered_count"] > 0
@@ -23,4 +24,11 @@ def test_main_job_runs_from_the_extracted_package(deployment):
     options = (f"--config={deployment.config_path}", f"--database={root}/wallet.db", "--timeout=60s")
     subprocess.check_call([wallet, "load", *options, "--rate=1000", "--duration=100ms"])
     subprocess.check_call([wallet, "audit", *options])
-    assert (root / "usr/share/doc/rwal/examples/wallet/CMakeLists.txt").exists()
+
+    documentation = root / "usr/share/doc/rwal"
+    assert (documentation / "README.md").exists()
+    assert (documentation / "examples/wallet/CMakeLists.txt").exists()
+    assert list(find_broken_links(documentation)) == []
+    deployment.wait_for_status(lambda status: status["archived_lsn"] > 0)
+    token = deployment.run_command("archive", "digest").strip()
+    deployment.run_program(documentation / "scripts/verify-archive", "archive", token)
