@@ -23,6 +23,7 @@ from measurements import (TOURNAMENT_SECONDS, Case, MeasurementOptions, Metrics,
 from node_faults import pause_process
 from scenario_run import create_archive
 from timeline import get_latency_ms
+from wallet_servers import WalletServer
 
 # Each instance is active for this long before its fault, which covers one checkpoint.
 ACTIVE_SECONDS = 3
@@ -44,13 +45,13 @@ class FilteredDeployment(Deployment):
 
 
 @contextmanager
-def kill_engine(deployment: Deployment, instance: Instance) -> Iterator[None]:
+def kill_engine(deployment: Deployment, instance: Instance | WalletServer) -> Iterator[None]:
     instance.process.kill()
     yield
 
 
 @contextmanager
-def pause_engine(deployment: Deployment, instance: Instance) -> Iterator[None]:
+def pause_engine(deployment: Deployment, instance: Instance | WalletServer) -> Iterator[None]:
     instance.process.send_signal(signal.SIGSTOP)
     yield
     instance.process.send_signal(signal.SIGCONT)
@@ -64,7 +65,7 @@ def block_engine_loop(deployment: Deployment, instance: Instance) -> Iterator[No
 
 
 @contextmanager
-def drop_engine_packets(deployment: Deployment, instance: Instance) -> Iterator[None]:
+def drop_engine_packets(deployment: Deployment, instance: Instance | WalletServer) -> Iterator[None]:
     sockets = run_engine_command(deployment, "ss", "--tcp", "--numeric", "--processes").stdout
     ports = ",".join(re.findall(rf":(\d+) +\S+:\d+ .*pid={instance.process.pid},", sockets))
     run_engine_command(deployment, "nft", f"""table ip engine {{ chain input {{

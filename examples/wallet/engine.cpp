@@ -4,18 +4,18 @@
 
 namespace rwal::wallet {
 
-void WalletEngine::submit_transaction(EngineHost& host, const Request& request,
-                                      std::span<const Record> documents) {
+void WalletEngine::submit_transaction(EngineHost& host, const Transaction& transaction,
+                                      std::span<const Record> documents, ReceiptCallback callback) {
   remove_confirmed_requests();
   EntryRecord record;
-  if (const auto receipt = ledger_.find_receipt(request.transaction.id)) {
+  if (const auto receipt = ledger_.find_receipt(transaction.id)) {
     // The first execution may be unconfirmed. The confirmation of any later commit implies its own.
-    pending_requests_.push_back({request, receipt->balance, /*is_repeated=*/true});
+    pending_requests_.push_back({{transaction, receipt->balance}, std::move(callback), /*is_repeated=*/true});
     records_ = {kEntryTag};
   } else {
-    const auto entry = ledger_.execute_transaction(request.transaction);
-    if (!entry) return handle_receipt_(request, make_error(entry.error()));
-    pending_requests_.push_back({request, entry->balance});
+    const auto entry = ledger_.execute_transaction(transaction);
+    if (!entry) return callback(make_error(entry.error()));
+    pending_requests_.push_back({*entry, std::move(callback)});
     record = encode_entry(*entry);
     records_ = {Record(record.data(), record.size())};
     records_.insert(records_.end(), documents.begin(), documents.end());
@@ -23,6 +23,18 @@ void WalletEngine::submit_transaction(EngineHost& host, const Request& request,
   host.submit_commit(records_, [this, &pending = pending_requests_.back()](const Result<Lsn>& lsn) {
     finish_request(pending, lsn);
   });
+}
+
+void WalletEngine::read_balance(EngineHost& host, uint32_t player, ReceiptCallback callback) {
+  if (const auto valid = validate_player(player); !valid) return callback(make_error(valid.error()));
+  // The balance may include unconfirmed transactions, and another instance may have taken over.
+  remove_confirmed_requests();
+  pending_requests_.push_back({{{.id = ledger_.get_highest_id()}, ledger_.get_balance(player)},
+                               std::move(callback),
+                               /*is_repeated=*/true});
+  host.submit_commit(
+      std::array{Record(kEntryTag)},
+      [this, &pending = pending_requests_.back()](const Result<Lsn>& lsn) { finish_request(pending, lsn); });
 }
 
 Result<void> WalletEngine::apply_commit(const Position& position, std::span<const Record> records) {
@@ -44,14 +56,16 @@ Result<void> WalletEngine::save_checkpoint(const Position& position) {
 void WalletEngine::discard_unconfirmed() {
   remove_confirmed_requests();
   for (; !pending_requests_.empty(); pending_requests_.pop_back()) {
-    if (!pending_requests_.back().is_repeated) ledger_.revert_entry(pending_requests_.back().get_entry());
+    if (!pending_requests_.back().is_repeated) ledger_.revert_entry(pending_requests_.back().entry);
   }
 }
 
-void WalletEngine::finish_request(const PendingRequest& pending, const Result<Lsn>& lsn) {
-  if (!lsn) return handle_receipt_(pending.request, make_error(lsn.error()));
-  if (!pending.is_repeated) add_unsaved_entry(pending.get_entry(), *lsn);
-  handle_receipt_(pending.request, pending.get_entry().get_receipt());
+void WalletEngine::finish_request(PendingRequest& pending, const Result<Lsn>& lsn) {
+  // The callback may own a connection, which must not wait for the removal of `pending`.
+  const ReceiptCallback callback = std::exchange(pending.callback, {});
+  if (!lsn) return callback(make_error(lsn.error()));
+  if (!pending.is_repeated) add_unsaved_entry(pending.entry, *lsn);
+  callback(pending.entry.get_receipt());
   ++confirmed_count_;
 }
 

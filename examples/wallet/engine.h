@@ -10,24 +10,18 @@
 namespace rwal::wallet {
 
 /// The wallet. It executes each transaction in memory at once, so that the next one can depend on it, and
-/// reveals the result only after the log confirms it. One thread calls it and its host.
+/// reveals the result only after the log confirms it. One thread at a time calls it and its host.
 class WalletEngine final : public PipelinedEngine {
  public:
-  struct Request {
-    Transaction transaction;
-    Timeout arrival_time{};  ///< Only passed on to the `ReceiptHandler`.
-  };
-
-  /// Receives the receipt once the transaction is confirmed. After an error, kOutcomeUnknown included, it is
-  /// safe to submit the same id again, to any instance. May run on a network thread, and must not block.
-  using ReceiptHandler = std::function<void(const Request&, const Result<Receipt>&)>;
-
-  WalletEngine(Database database, ReceiptHandler handle_receipt)
-      : database_(std::move(database)), handle_receipt_(std::move(handle_receipt)) {}
+  explicit WalletEngine(Database database) : database_(std::move(database)) {}
 
   /// Commits the transaction's entry together with `documents`, which are opaque records for auditors.
   /// A repeated id changes nothing and gets its first receipt. An id below the window fails with kExpired.
-  void submit_transaction(EngineHost& host, const Request& request, std::span<const Record> documents);
+  /// After any other error, kOutcomeUnknown included, it is safe to submit the id again, to any instance.
+  void submit_transaction(EngineHost& host, const Transaction& transaction, std::span<const Record> documents,
+                          ReceiptCallback callback);
+  /// Linearizable. The receipt has the balance, and the highest id that the wallet has executed.
+  void read_balance(EngineHost& host, uint32_t player, ReceiptCallback callback);
 
   /// Includes transactions that are not confirmed yet.
   [[nodiscard]] const Ledger& get_ledger() const { return ledger_; }
@@ -39,19 +33,16 @@ class WalletEngine final : public PipelinedEngine {
 
  private:
   struct PendingRequest {
-    Request request;
-    int64_t balance = 0;  ///< As in `Receipt`.
+    LedgerEntry entry;
+    ReceiptCallback callback;
     bool is_repeated = false;
-
-    [[nodiscard]] LedgerEntry get_entry() const { return {request.transaction, balance}; }
   };
 
-  void finish_request(const PendingRequest& pending, const Result<Lsn>& lsn);
+  void finish_request(PendingRequest& pending, const Result<Lsn>& lsn);
   void remove_confirmed_requests();
   void add_unsaved_entry(const LedgerEntry& entry, Lsn lsn);
 
   Database database_;
-  ReceiptHandler handle_receipt_;
   Ledger ledger_;
   std::vector<Record> records_;
   std::deque<PendingRequest> pending_requests_;

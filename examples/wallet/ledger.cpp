@@ -12,9 +12,10 @@ constexpr uint64_t kMaxId = std::numeric_limits<int64_t>::max();
 Result<void> validate_transaction(const Transaction& transaction) {
   const auto& [id, player, kind, amount] = transaction;
   if (id > kMaxId) return format_failure(ErrorCode::kInvalidArgument, "id={} exceeds {}", id, kMaxId);
-  if (player >= kPlayerCount) {
-    return format_failure(ErrorCode::kInvalidArgument, "player={} must be below {}", player, kPlayerCount);
-  }
+  RWAL_RETURN_IF_ERROR(validate_player(player));
+  if (kind > TransactionKind::kPayout)
+    return format_failure(ErrorCode::kInvalidArgument, "kind={} must be 0, 1 or 2",
+                          static_cast<uint32_t>(kind));
   if (amount < 1 || amount > kMaxAmount) {
     return format_failure(ErrorCode::kInvalidArgument, "amount={} must be from 1 to {}", amount, kMaxAmount);
   }
@@ -22,6 +23,11 @@ Result<void> validate_transaction(const Transaction& transaction) {
 }
 
 }  // namespace
+
+Result<void> validate_player(uint32_t player) {
+  if (player < kPlayerCount) return {};
+  return format_failure(ErrorCode::kInvalidArgument, "player={} must be below {}", player, kPlayerCount);
+}
 
 int64_t LedgerEntry::get_balance_change() const {
   if (balance == Receipt::kDeclined) return 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -33,6 +34,9 @@ struct Receipt {
   friend bool operator==(const Receipt&, const Receipt&) = default;
 };
 
+/// May run on a network thread, and must not block.
+using ReceiptCallback = std::function<void(const Result<Receipt>&)>;
+
 /// An executed transaction, as the log stores it.
 struct LedgerEntry {
   Transaction transaction;
@@ -41,6 +45,8 @@ struct LedgerEntry {
   [[nodiscard]] Receipt get_receipt() const { return {transaction.id, balance}; }
   [[nodiscard]] int64_t get_balance_change() const;
 };
+
+Result<void> validate_player(uint32_t player);
 
 /// The balances and the recent receipts, in memory. Not thread-safe.
 class Ledger {

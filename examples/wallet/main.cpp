@@ -1,7 +1,10 @@
 #include <CLI/CLI.hpp>
+#include <fstream>
 
 #include "audit.h"
+#include "bench.h"
 #include "load_driver.h"
+#include "server.h"
 
 namespace rwal::wallet {
 namespace {
@@ -13,9 +16,14 @@ struct Arguments {
   std::string config_path;
   std::vector<std::string> servers;
   TlsOptions tls;
+  InstanceOptions instance;
+  WorkloadOptions workload;
   LoadOptions load;
+  BenchOptions bench;
+  NetworkOptions network;
   std::vector<std::string> audited_paths;
   std::string source_path;
+  std::string listen_address;
 };
 
 template <typename Target>
@@ -49,9 +57,79 @@ void add_connection_options(CLI::App& command, Arguments& arguments) {
   add_file_option(command, "--tls-certificate", arguments.tls.certificate_file,
                   "PEM certificate of this client");
   add_file_option(command, "--tls-key", arguments.tls.key_file, "PEM private key of this client");
-  add_duration_option(command, "--timeout", arguments.load.engine.timeout,
+  add_duration_option(command, "--timeout", arguments.instance.engine.timeout,
                       "Timeout of each commit or request")
       ->default_str("3s");
+}
+
+void add_instance_options(CLI::App& command, InstanceOptions& instance) {
+  add_file_option(command, "--database", instance.database_path,
+                  "SQLite file of this instance; created if absent")
+      ->required();
+  add_duration_option(command, "--checkpoint-interval", instance.engine.checkpoint_interval,
+                      "Time between checkpoints")
+      ->default_str("2s");
+  add_duration_option(command, "--lease-timeout", instance.engine.lease_timeout,
+                      "A follower takes over if this instance stops for this long")
+      ->default_str("350ms");
+  add_duration_option(command, "--eviction-timeout", instance.engine.eviction_timeout,
+                      "Remove the consumer of an instance that stalls this long while the log is half full");
+}
+
+void add_workload_options(CLI::App& command, WorkloadOptions& workload) {
+  command.add_option("--rate", workload.run.rate, "Requests per second, with Poisson arrivals")->required();
+  add_duration_option(command, "--duration", workload.run.duration, "Length of the load")->required();
+  command.add_flag("--json", workload.prints_json, "Print one JSON object");
+  add_file_option(command, "--acknowledgments", workload.acknowledgment_path,
+                  "New file for the id and balance of each confirmed payout");
+  command
+      .add_option("--first-id", workload.first_id, "First transaction id; by default the first unused one")
+      ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
+}
+
+template <typename Target>
+void add_count_option(CLI::App& command, const char* name, Target& target, const char* description,
+                      int64_t min_value, int64_t max_value) {
+  command.add_option(name, target, description)
+      ->check(CLI::Range(min_value, max_value).description(""))
+      ->capture_default_str();
+}
+
+CLI::App& add_serve_command(CLI::App& program, Arguments& arguments) {
+  CLI::App& command =
+      *program.add_subcommand("serve", "Run one instance, which follows or serves game servers");
+  command.footer(
+      "Examples:\n  rwal-wallet serve --config cluster.toml --database a.db --listen 10.0.4.5:7500");
+  add_connection_options(command, arguments);
+  add_instance_options(command, arguments.instance);
+  command
+      .add_option("--listen", arguments.listen_address, "Address for game servers; port 0 selects a free one")
+      ->type_name("HOST:PORT")
+      ->required();
+  command
+      .add_option("--advertise", arguments.instance.engine.address,
+                  "Address to publish; by default that of --listen")
+      ->type_name("HOST:PORT");
+  command
+      .add_option("--allow-client", arguments.network.allowed_names,
+                  "Also accept the `read` certificate with this name; repeatable")
+      ->type_name("NAME");
+  add_count_option(command, "--threads", arguments.network.thread_count, "Network threads", 1, 64);
+  return command;
+}
+
+CLI::App& add_bench_command(CLI::App& program, Arguments& arguments) {
+  CLI::App& command = *program.add_subcommand("bench", "Act as game servers, with open-loop load");
+  command.footer("Examples:\n  rwal-wallet bench --config cluster.toml --rate 40000 --duration 10s");
+  add_connection_options(command, arguments);
+  add_workload_options(command, arguments.workload);
+  add_count_option(command, "--connections", arguments.bench.connection_count, "Game servers", 1, 1000);
+  add_count_option(command, "--threads", arguments.network.thread_count, "Network threads", 1, 64);
+  add_count_option(command, "--players", arguments.workload.player_count, "Players in use", 1, kPlayerCount);
+  add_count_option(command, "--read-percent", arguments.bench.read_percent, "Share of balance reads", 0, 100);
+  add_file_option(command, "--history", arguments.workload.history_path,
+                  "New file for each request and its result, for a linearizability checker");
+  return command;
 }
 
 CLI::App& add_load_command(CLI::App& program, Arguments& arguments) {
@@ -59,27 +137,11 @@ CLI::App& add_load_command(CLI::App& program, Arguments& arguments) {
   command.footer(
       "Examples:\n  rwal-wallet load --config cluster.toml --database a.db --rate 40000 --duration 10s");
   add_connection_options(command, arguments);
-  LoadOptions& load = arguments.load;
-  add_file_option(command, "--database", load.database_path,
-                  "SQLite file of this instance; created if absent")
-      ->required();
-  command.add_option("--rate", load.run.rate, "Transactions per second, with Poisson arrivals")->required();
-  add_duration_option(command, "--duration", load.run.duration, "Length of the load")->required();
-  command.add_flag("--json", load.prints_json, "Print one JSON object");
-  command.add_flag("--follow", load.follows, "Follow the active instance, and start the load when it fails");
-  add_file_option(command, "--acknowledgments", load.acknowledgment_path,
-                  "New file for the id and balance of each confirmed payout");
-  command.add_option("--first-id", load.first_id, "First transaction id; by default the first unused one")
-      ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
-  add_duration_option(command, "--checkpoint-interval", load.engine.checkpoint_interval,
-                      "Time between checkpoints")
-      ->default_str("2s");
-  add_duration_option(command, "--lease-timeout", load.engine.lease_timeout,
-                      "A follower takes over if this instance stops for this long")
-      ->default_str("350ms");
-  add_duration_option(command, "--eviction-timeout", load.engine.eviction_timeout,
-                      "Remove the consumer of an instance that stalls this long while the log is half full");
-  command.add_flag("--stall-on-signal", load.stalls_on_signal,
+  add_instance_options(command, arguments.instance);
+  add_workload_options(command, arguments.workload);
+  command.add_flag("--follow", arguments.load.follows,
+                   "Follow the active instance, and start the load when it fails");
+  command.add_flag("--stall-on-signal", arguments.load.stalls_on_signal,
                    "For fault tests: SIGUSR1 blocks or resumes the engine's loop");
   return command;
 }
@@ -89,25 +151,27 @@ CLI::App& add_audit_command(CLI::App& program, Arguments& arguments) {
       *program.add_subcommand("audit", "Recompute every balance from a checkpoint and the log");
   command.footer("Examples:\n  rwal-wallet audit --config cluster.toml --database a.db");
   add_connection_options(command, arguments);
-  add_file_option(command, "--database", arguments.load.database_path,
+  add_file_option(command, "--database", arguments.instance.database_path,
                   "SQLite file of an instance, which may be running")
       ->required();
   add_file_option(command, "--acknowledgments", arguments.audited_paths,
-                  "Also find the payouts that `load` wrote to this file; repeatable");
+                  "Also find the payouts that `load` or `bench` wrote to this file; repeatable");
   return command;
 }
 
-void add_seed_command(CLI::App& program, Arguments& arguments) {
-  CLI::App& command = *program.add_subcommand("seed", "Copy a checkpoint for a new instance");
+CLI::App& add_seed_command(CLI::App& program, Arguments& arguments) {
+  CLI::App& command = *program.add_subcommand("seed", "Copy a checkpoint, for a new instance or as a backup");
   command.footer("Examples:\n  rwal-wallet seed --from a.db --database b.db");
   add_file_option(command, "--from", arguments.source_path,
                   "SQLite file of an instance, which may be running")
       ->required();
-  add_file_option(command, "--database", arguments.load.database_path, "SQLite file to create")->required();
+  add_file_option(command, "--database", arguments.instance.database_path, "SQLite file to create")
+      ->required();
+  return command;
 }
 
-Result<Client> connect_client(const Arguments& arguments) {
-  const Timeout timeout = arguments.load.engine.timeout;
+Result<ClientOptions> build_client_options(const Arguments& arguments) {
+  const Timeout timeout = arguments.instance.engine.timeout;
   if (timeout <= Timeout{} || timeout > std::chrono::hours(24)) {
     return format_failure(ErrorCode::kInvalidArgument, "--timeout {}s must be above 0s and at most 24h",
                           std::chrono::duration<double>(timeout).count());
@@ -130,14 +194,48 @@ Result<Client> connect_client(const Arguments& arguments) {
     return format_failure(ErrorCode::kInvalidArgument,
                           "--tls-ca, --tls-certificate and --tls-key require each other");
   }
-  return Client::connect(options, timeout);
+  return options;
 }
 
-Result<void> run_audit(const Arguments& arguments) {
+Result<Client> connect_client(const Arguments& arguments) {
+  RWAL_ASSIGN_OR_RETURN(const ClientOptions options, build_client_options(arguments));
+  return Client::connect(options, arguments.instance.engine.timeout);
+}
+
+/// The wallet's connections use the same certificates as those to the log.
+Result<NetworkOptions> build_network_options(const Arguments& arguments) {
+  RWAL_ASSIGN_OR_RETURN(const ClientOptions client_options, build_client_options(arguments));
+  if (!client_options.tls && !arguments.network.allowed_names.empty())
+    return format_failure(ErrorCode::kInvalidArgument, "--allow-client requires TLS");
+  NetworkOptions options = arguments.network;
+  options.tls = client_options.tls;
+  return options;
+}
+
+Result<void> run_serve_command(const Arguments& arguments) {
+  RWAL_ASSIGN_OR_RETURN(const NetworkOptions network, build_network_options(arguments));
+  RWAL_ASSIGN_OR_RETURN(const Client client, connect_client(arguments));
+  return run_server(client, arguments.instance, network, arguments.listen_address);
+}
+
+Result<void> run_bench_command(const Arguments& arguments) {
+  RWAL_ASSIGN_OR_RETURN(const auto workload, Workload::create(arguments.workload));
+  RWAL_ASSIGN_OR_RETURN(const NetworkOptions network, build_network_options(arguments));
+  RWAL_ASSIGN_OR_RETURN(const Client client, connect_client(arguments));
+  return run_bench(client, *workload, network, arguments.bench);
+}
+
+Result<void> run_load_command(const Arguments& arguments) {
+  RWAL_ASSIGN_OR_RETURN(const auto workload, Workload::create(arguments.workload));
+  RWAL_ASSIGN_OR_RETURN(const Client client, connect_client(arguments));
+  return run_load(client, arguments.instance, *workload, arguments.load);
+}
+
+Result<void> run_audit_command(const Arguments& arguments) {
   RWAL_ASSIGN_OR_RETURN(const Client client, connect_client(arguments));
   Ledger ledger;
-  RWAL_ASSIGN_OR_RETURN(const Position position, recompute_ledger(client, arguments.load.database_path,
-                                                                  arguments.load.engine.timeout, ledger));
+  RWAL_ASSIGN_OR_RETURN(const Position position, recompute_ledger(client, arguments.instance.database_path,
+                                                                  arguments.instance.engine.timeout, ledger));
   fmt::print("all {} balances are correct through lsn={}\n", kPlayerCount, position.lsn.value);
   for (const std::string& path : arguments.audited_paths) {
     std::ifstream input(path);
@@ -149,9 +247,9 @@ Result<void> run_audit(const Arguments& arguments) {
   return {};
 }
 
-Result<void> run_seed(const Arguments& arguments) {
+Result<void> run_seed_command(const Arguments& arguments) {
   RWAL_ASSIGN_OR_RETURN(Database source, Database::open_for_reading(arguments.source_path));
-  return source.copy_checkpoint(arguments.load.database_path);
+  return source.copy_checkpoint(arguments.instance.database_path);
 }
 
 int report_failure(const Error& error) {
@@ -163,7 +261,7 @@ int run_program(int argument_count, char** argument_values) {
   CLI::App program("rwal-wallet: an example wallet engine on rwal", "rwal-wallet");
   program.set_version_flag("--version", "rwal-wallet " RWAL_VERSION);
   program.footer(
-      "Examples:\n  rwal-wallet load --help\n\nExit status: 0 success, 1 the operation failed, 2 bad usage "
+      "Examples:\n  rwal-wallet serve --help\n\nExit status: 0 success, 1 the operation failed, 2 bad usage "
       "or configuration.");
   program.get_formatter()->column_width(36);
   program.require_subcommand(0, 1);
@@ -171,9 +269,12 @@ int run_program(int argument_count, char** argument_values) {
   // With `envname`, a subcommand that is not selected would overwrite the --config of the selected one.
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
   if (const char* path = std::getenv("RWAL_CONFIG")) arguments.config_path = path;
-  const CLI::App& audit = add_audit_command(program, arguments);
-  const CLI::App& load = add_load_command(program, arguments);
-  add_seed_command(program, arguments);
+  const std::map<const CLI::App*, Result<void> (*)(const Arguments&)> commands = {
+      {&add_audit_command(program, arguments), run_audit_command},
+      {&add_bench_command(program, arguments), run_bench_command},
+      {&add_load_command(program, arguments), run_load_command},
+      {&add_seed_command(program, arguments), run_seed_command},
+      {&add_serve_command(program, arguments), run_serve_command}};
   try {
     program.parse(argument_count, argument_values);
   } catch (const CLI::ParseError& error) {
@@ -184,11 +285,8 @@ int run_program(int argument_count, char** argument_values) {
     return kUsageStatus;
   }
 
-  arguments.load.run.timeout = arguments.load.engine.timeout;
-  const Result<void> status = load.parsed()
-                                  ? run_load([&] { return connect_client(arguments); }, arguments.load)
-                              : audit.parsed() ? run_audit(arguments)
-                                               : run_seed(arguments);
+  arguments.workload.run.timeout = arguments.instance.engine.timeout;
+  const Result<void> status = commands.at(program.get_subcommands().front())(arguments);
   if (std::fflush(stdout) != 0)
     return report_failure({ErrorCode::kIoError, "cannot write to standard output"});
   return status ? 0 : report_failure(status.error());

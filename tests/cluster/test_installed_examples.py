@@ -1,6 +1,7 @@
 """Builds the tutorial and both example engines outside the checkout, against the installed libraries."""
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -23,6 +24,7 @@ def run_script(deployment, tmp_path, monkeypatch):
     monkeypatch.setenv("CMAKE_BUILD_PARALLEL_LEVEL", "3")
     monkeypatch.setenv("CMAKE_CXX_COMPILER_LAUNCHER", "ccache")
     monkeypatch.setenv("CCACHE_BASEDIR", str(tmp_path))
+    monkeypatch.setenv("PATH", str(BUILD_DIRECTORY / "bin"), prepend=os.pathsep)
     monkeypatch.setenv("RWAL_CONFIG", str(deployment.config_path))
     deployment.start_cluster()
     (tmp_path / "cluster").symlink_to(deployment.config_path.parent)
@@ -54,24 +56,31 @@ def check_counter_with_other_writer(deployment, tmp_path, run_script, initial_to
     assert counter.communicate(timeout=TIMEOUT_SECONDS)[0] == expected_line
     assert run_script("build/counter b 0").endswith(expected_line)
 
-    # A commit for which apply_commit throws leaves no trace in the checkpoint.
-    expected_checkpoint = (tmp_path / "a.checkpoint").read_text()
-    append_amount("invalid")
-    assert "apply_commit" in run_script("! build/counter a 0 2>&1")
-    assert (tmp_path / "a.checkpoint").read_text() == expected_checkpoint
-
 
 def test_tutorial_prints_what_it_shows(deployment, tmp_path, run_script):
     (tmp_path / "counter.cpp").write_text("".join(read_tutorial_blocks("cpp")))
     (tmp_path / "CMakeLists.txt").write_text("".join(read_tutorial_blocks("cmake")))
-    restart, failover = map(split_session, read_tutorial_blocks("console"))
+    restart, failover, backup, rejection, repair = map(split_session, read_tutorial_blocks("console"))
+
+    def run_session(commands, expected_output):
+        """Returns the numbers of the output, which may differ from the expected ones."""
+        output = run_script(commands)
+        assert re.sub(r"\d+", "N", output) == re.sub(r"\d+", "N", expected_output)
+        return list(map(int, re.findall(r"\d+", output)))
+
     assert run_script(restart[0]) == restart[1]
-    output = run_script(failover[0])
-    assert re.sub(r"\d+", "N", output) == re.sub(r"\d+", "N", failover[1])
-    recovered_total, takeover_total, final_total = map(int, re.findall(r"\d+", output))
+    recovered_total, takeover_total, final_total = run_session(*failover)
     assert 15 <= recovered_total <= takeover_total == final_total - 10
     assert run_script("build/counter a 0").endswith(f"total={final_total}\n")
     check_counter_with_other_writer(deployment, tmp_path, run_script, final_total)
+    total = final_total + 5200 + 6
+    assert run_session(*backup) == [total, total]
+
+    # A commit for which apply_commit throws leaves no trace in the checkpoint.
+    expected_checkpoint = (tmp_path / "a.checkpoint").read_text()
+    assert run_session(*rejection) == [deployment.get_status()["commit_lsn"]]
+    assert (tmp_path / "a.checkpoint").read_text() == expected_checkpoint
+    assert run_session(*repair) == [total + 1]
 
 
 @pytest.mark.parametrize("example, options", [("wallet", "--database=a.db --rate=1000"),

@@ -12,12 +12,13 @@ ROCKSDB = BUILD_DIRECTORY / "bin/rwal-rocksdb"
 
 
 class Instance:
-    """One `load` process, which appends its results to `acknowledgment_path`."""
+    """One `load` or `bench` process, which appends its results to `acknowledgment_path`."""
 
-    def __init__(self, deployment: Deployment, executable: Path, file_name: str, *options: str) -> None:
+    def __init__(self, deployment: Deployment, executable: Path, file_name: str, *options: str,
+                 command: str = "load") -> None:
         self.acknowledgment_path = deployment.directory / file_name
         self.process = deployment.start_process(
-            executable, "load", f"--config={deployment.config_path}", "--json",
+            executable, command, f"--config={deployment.config_path}", "--json",
             f"--acknowledgments={self.acknowledgment_path}", *options,
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         assert self.process.stderr

@@ -42,6 +42,7 @@ class IsolatedDeployment(Deployment):
     file_system = "tmpfs"
     disk_size_mib: int | None = None
     nodes: Sequence[str] = NODES
+    client_hosts: Sequence[str] = ("client", "engine")
     log_name = "default"
     waits_for_prewriting = True
     allows_recent_expiry = False  # Releases before 0.3 refuse the setting.
@@ -158,7 +159,7 @@ class IsolatedDeployment(Deployment):
 
     def _create_hosts(self) -> None:
         self.run_on_host("router", "echo 1 >/proc/sys/net/ipv4/ip_forward")
-        for host in (*self.nodes, *self._etcd_members, "client", "engine"):
+        for host in (*self.nodes, *self._etcd_members, *self.client_hosts):
             gateway = ADDRESSES[host].removesuffix("5") + "1"
             self._run_ip_commands("router", [f"link add name {host} up type veth peer name eth0 netns {host}",
                                              f"address add {gateway}/24 dev {host}"])

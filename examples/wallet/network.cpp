@@ -1,0 +1,231 @@
+#include "network.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "tls.h"
+
+namespace rwal::wallet {
+namespace {
+
+namespace asio = boost::asio;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using Socket = asio::basic_stream_socket<tcp, asio::io_context::executor_type>;
+
+constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(100);
+constexpr size_t kMinReadBytes = size_t{64} << 10U;
+/// A connection closes if its peer leaves this much unread.
+constexpr size_t kMaxQueuedBytes = size_t{64} << 20U;
+
+class AsioConnection final : public Connection, public std::enable_shared_from_this<AsioConnection> {
+ public:
+  AsioConnection(Socket socket, SSL_CTX* tls_context, const NetworkOptions& options,
+                 ConnectionHandlers handlers)
+      : socket_(std::move(socket)), options_(options), handlers_(std::move(handlers)) {
+    if (tls_context != nullptr) tls_stream_.emplace(socket_, SSL_new(tls_context));
+  }
+
+  /// A client's connection first connects to `address`. For an accepted one, `address` only names the peer.
+  void start(Address address, bool is_client) {
+    asio::co_spawn(socket_.get_executor(), run_connection(shared_from_this(), std::move(address), is_client),
+                   asio::detached);
+  }
+
+  void send_bytes(std::string_view bytes) override {
+    std::unique_lock lock(mutex_);
+    if (queued_bytes_.size() > kMaxQueuedBytes) return close();
+    queued_bytes_ += bytes;
+    if (std::exchange(is_writing_, true)) return;
+    lock.unlock();
+    asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write_queued_bytes(); });
+  }
+
+  void close() override {
+    asio::post(socket_.get_executor(), [self = shared_from_this()] { self->close_socket(); });
+  }
+
+ private:
+  asio::awaitable<void> run_connection(std::shared_ptr<Connection> self, Address address, bool is_client) {
+    Error reason{ErrorCode::kUnavailable, {}};
+    try {
+      if (is_client) co_await connect_socket(address);
+      socket_.set_option(tcp::no_delay(true));
+      socket_.set_option(tcp::socket::keep_alive(true));
+      if (tls_stream_) co_await run_handshake(is_client);
+      const Result<void> authorized =
+          tls_stream_ ? authorize_peer(tls_stream_->native_handle(), options_.allowed_names) : Result<void>();
+      if (authorized) {
+        write_queued_bytes();
+        co_await read_messages(self);
+      } else {
+        reason = authorized.error();
+      }
+    } catch (const boost::system::system_error& error) {
+      reason.message = error.code().message();
+      if (error.code().category() == asio::error::get_ssl_category())
+        reason.code = ErrorCode::kPermissionDenied;
+    } catch (const std::exception& error) {
+      reason.message = error.what();
+    }
+    close_socket();
+    handlers_.on_close(self, {reason.code, fmt::format("connection with {:?}: {}", format_address(address),
+                                                       reason.message)});
+  }
+
+  asio::awaitable<void> connect_socket(const Address& address) {
+    tcp::resolver resolver(socket_.get_executor());
+    const auto endpoints =
+        co_await resolver.async_resolve(address.host, std::to_string(address.port), use_awaitable);
+    if (is_closed_) throw std::runtime_error("closed");
+    co_await asio::async_connect(socket_, endpoints, use_awaitable);
+  }
+
+  asio::awaitable<void> run_handshake(bool is_client) {
+    asio::steady_timer timer(socket_.get_executor(), kHandshakeTimeout);
+    timer.async_wait([self = shared_from_this()](boost::system::error_code error) {
+      if (!error) self->close_socket();
+    });
+    using Side = asio::ssl::stream_base;
+    co_await tls_stream_->async_handshake(is_client ? Side::client : Side::server, use_awaitable);
+  }
+
+  /// Ends only with an exception.
+  asio::awaitable<void> read_messages(const std::shared_ptr<Connection>& self) {
+    std::vector<char> buffer;
+    for (size_t size = 0;;) {
+      buffer.resize(std::max(buffer.size(), size + kMinReadBytes));
+      const asio::mutable_buffer free_space = asio::buffer(buffer) + size;
+      if (tls_stream_) {
+        size += co_await tls_stream_->async_read_some(free_space, use_awaitable);
+      } else {
+        size += co_await socket_.async_read_some(free_space, use_awaitable);
+      }
+      std::string_view bytes(buffer.data(), size);
+      handlers_.on_data(self, bytes);
+      std::memmove(buffer.data(), bytes.data(), bytes.size());
+      size = bytes.size();
+    }
+  }
+
+  void write_queued_bytes() {
+    written_bytes_.clear();
+    std::unique_lock lock(mutex_);
+    written_bytes_.swap(queued_bytes_);
+    is_writing_ = !written_bytes_.empty();
+    lock.unlock();
+    if (written_bytes_.empty()) return;
+    auto on_written = [self = shared_from_this()](boost::system::error_code error, size_t) {
+      error ? self->close_socket() : self->write_queued_bytes();
+    };
+    tls_stream_ ? asio::async_write(*tls_stream_, asio::buffer(written_bytes_), std::move(on_written))
+                : asio::async_write(socket_, asio::buffer(written_bytes_), std::move(on_written));
+  }
+
+  void close_socket() {
+    is_closed_ = true;
+    boost::system::error_code ignored_error;
+    socket_.close(ignored_error);
+  }
+
+  Socket socket_;
+  std::optional<asio::ssl::stream<Socket&>> tls_stream_;
+  const NetworkOptions& options_;
+  const ConnectionHandlers handlers_;
+  std::string written_bytes_;
+  bool is_closed_ = false;
+
+  std::mutex mutex_;  ///< Guards the members below it. Only the network thread uses those above it.
+  std::string queued_bytes_;
+  bool is_writing_ = true;  ///< Also true until the connection is established.
+};
+
+}  // namespace
+
+struct Network::Impl {
+  ~Impl() {
+    for (asio::io_context& context : contexts) context.stop();
+    threads.clear();
+  }
+
+  asio::io_context& select_context() { return contexts[connection_count++ % contexts.size()]; }
+
+  std::shared_ptr<Connection> start_connection(Socket socket, const Address& address, bool is_client,
+                                               const ConnectionHandlers& handlers) {
+    auto connection =
+        std::make_shared<AsioConnection>(std::move(socket), tls_context.get(), options, handlers);
+    connection->start(address, is_client);
+    return connection;
+  }
+
+  asio::awaitable<void> accept_connections(tcp::acceptor acceptor, ConnectionHandlers handlers) {
+    for (asio::steady_timer timer(acceptor.get_executor());;) {
+      boost::system::error_code error;
+      tcp::endpoint peer;
+      tcp::socket accepted(acceptor.get_executor());
+      co_await acceptor.async_accept(accepted, peer, asio::redirect_error(use_awaitable, error));
+      if (error) {
+        // For example, the process has no free file descriptor.
+        timer.expires_after(kAcceptRetryDelay);
+        co_await timer.async_wait(use_awaitable);
+        continue;
+      }
+      start_connection(Socket(select_context(), peer.protocol(), accepted.release()),
+                       {peer.address().to_string(), peer.port()}, /*is_client=*/false, handlers);
+    }
+  }
+
+  NetworkOptions options;
+  std::shared_ptr<SSL_CTX> tls_context;
+  std::atomic<size_t> connection_count = 0;
+  std::deque<asio::io_context> contexts;  ///< One for each thread, so a connection needs no strand.
+  std::vector<std::jthread> threads;
+};
+
+Result<Network> Network::start(const NetworkOptions& options) {
+  if (options.thread_count == 0)
+    return format_failure(ErrorCode::kInvalidArgument, "thread_count=0 must be above 0");
+  Network network;
+  Impl& impl = *(network.impl_ = std::make_shared<Impl>());
+  impl.options = options;
+  if (options.tls) {
+    RWAL_ASSIGN_OR_RETURN(impl.tls_context, create_tls_context(*options.tls));
+  }
+  for (size_t index = 0; index < options.thread_count; ++index) {
+    impl.threads.emplace_back([&context = impl.contexts.emplace_back(1)] {
+      pthread_setname_np(pthread_self(), "wallet-network");
+      const auto work_guard = asio::make_work_guard(context);
+      context.run();
+    });
+  }
+  return network;
+}
+
+Result<uint16_t> Network::listen(const Address& address, const ConnectionHandlers& handlers) try {
+  asio::io_context& context = impl_->contexts.front();
+  tcp::acceptor acceptor(context,
+                         *tcp::resolver(context).resolve(address.host, std::to_string(address.port)).begin());
+  const uint16_t port = acceptor.local_endpoint().port();
+  asio::co_spawn(context, impl_->accept_connections(std::move(acceptor), handlers), asio::detached);
+  return port;
+} catch (const boost::system::system_error& error) {
+  return format_failure(ErrorCode::kIoError, "cannot listen on {:?}: {}", format_address(address),
+                        error.code().message());
+}
+
+std::shared_ptr<Connection> Network::connect(const Address& address, const ConnectionHandlers& handlers) {
+  return impl_->start_connection(Socket(impl_->select_context()), address, /*is_client=*/true, handlers);
+}
+
+}  // namespace rwal::wallet

@@ -1,0 +1,153 @@
+"""`rwal-wallet serve` and its client, on loopback."""
+
+import json
+import signal
+import socket
+from contextlib import contextmanager
+
+from certificates import issue_certificate
+from deployment import TIMEOUT_SECONDS, wait_until
+from engine_instances import WALLET, check_wallet, run_engine_command
+from wallet_protocol import (BET, DEPOSIT, PAYOUT, READ_BALANCE, RESPONSE_HEADER, TRANSACTION,
+                             create_tls_context, encode_request)
+from wallet_servers import WalletServer, start_bench
+
+INVALID_ARGUMENT, UNAVAILABLE, EXPIRED = 1, 5, 9
+
+
+@contextmanager
+def connect_wallet(address, tls_context=None):
+    host, _, port = address.rpartition(":")
+    connection = socket.create_connection((host, int(port)), TIMEOUT_SECONDS)
+    with tls_context.wrap_socket(connection) if tls_context else connection as connection:
+        with connection.makefile("rwb") as stream:
+            yield stream
+
+
+def receive_response(stream):
+    """Returns the request id, and either the balance or the error code and message."""
+    header = stream.read(RESPONSE_HEADER.size)
+    request_id, _, balance, error_code, message_bytes = RESPONSE_HEADER.unpack(header)
+    return request_id, (error_code, stream.read(message_bytes).decode()) if error_code else balance
+
+
+def send_requests(address, *requests):
+    """Each request holds the arguments of `encode_request` after the id. Returns the results in order."""
+    with connect_wallet(address) as stream:
+        stream.write(b"".join(encode_request(index, *request) for index, request in enumerate(requests)))
+        stream.flush()
+        return [result for _, result in sorted(receive_response(stream) for _ in requests)]
+
+
+def run_bench(deployment, *options):
+    return run_engine_command(deployment, WALLET, "bench", "--rate=1000", "--duration=100ms", "--json",
+                              *options)
+
+
+def test_repeated_ids_apply_once_across_takeover_and_restart(deployment):
+    deployment.start_cluster()
+    first = WalletServer(deployment, "a", "--timeout=30s", "--lease-timeout=2s")
+    first_address = first.wait_for_state("active")
+    second = WalletServer(deployment, "b", "--timeout=30s", "--lease-timeout=2s")
+    second_address = second.wait_for_state("following")
+    documents = (b"round 1", b"x" * 65535)
+    requests = [(TRANSACTION, 7, 1, DEPOSIT, 100, documents), (TRANSACTION, 7, 2, BET, 101),
+                (TRANSACTION, 7, 4, BET, 30), (TRANSACTION, 7, 3, PAYOUT, 50), (READ_BALANCE, 7)]
+    expected_results = [100, -1, 70, 120, 120]
+    assert send_requests(first_address, *requests, *requests) == 2 * expected_results
+    assert "round 1" in deployment.run_command("read", "--timeout=60s")
+    wait_until(lambda: first_address in send_requests(second_address, requests[0])[0][1])
+    assert [result[0] for result in send_requests(second_address, *requests)] == [UNAVAILABLE] * len(requests)
+
+    first.process.kill()
+    second.wait_for_state("active")
+    assert send_requests(second_address, *requests) == expected_results
+    second.stop_process()
+    second.start_process()
+    assert send_requests(second.wait_for_state("active"), *requests) == expected_results
+
+
+def test_invalid_requests_get_errors_and_change_nothing(deployment):
+    deployment.start_cluster()
+    address = WalletServer(deployment, "a", "--timeout=30s").wait_for_state("active")
+    errors = {"operation=9": (9, 7), "player=1000000": (READ_BALANCE, 10**6),
+              "kind=3": (TRANSACTION, 7, 1, 3, 5), "amount=-5": (TRANSACTION, 7, 1, BET, -5),
+              f"id={2**63}": (TRANSACTION, 7, 2**63, PAYOUT, 5)}
+    for text, (code, message) in zip(errors, send_requests(address, *errors.values())):
+        assert code == INVALID_ARGUMENT and text in message
+    with connect_wallet(address) as stream:
+        stream.write(encode_request(0, TRANSACTION, 7, 1, PAYOUT, 5, (b"truncated",))[:-1])
+    results = send_requests(address, (TRANSACTION, 7, 2**26, PAYOUT, 1), (TRANSACTION, 7, 1, PAYOUT, 5),
+                            (READ_BALANCE, 7))
+    assert [results[0], results[1][0], results[2]] == [1, EXPIRED, 1]
+
+
+def test_client_follows_takeovers_without_failed_request(deployment):
+    deployment.start_cluster("--tls")
+    servers = [WalletServer(deployment, "a", "--timeout=30s", "--lease-timeout=1s")]
+    servers[0].wait_for_state("active")
+    bench = start_bench(deployment, "bench", "--read-percent=10")
+    for name, signal_number in zip("bcd", (signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM)):
+        servers.append(WalletServer(deployment, name, "--timeout=30s", "--lease-timeout=1s"))
+        servers[-1].wait_for_state("following")
+        bench.wait_for_results()
+        servers[-2].process.send_signal(signal_number)
+        servers[-1].wait_for_state("active")
+        bench.wait_for_results()
+    report = bench.stop_load()
+    assert report["confirmed_count"] == report["offered_count"]
+    assert servers[2].process.wait(TIMEOUT_SECONDS) == 0
+
+    # The ids of a second run follow those of the first, and without an instance its requests time out.
+    bench = start_bench(deployment, "second", "--history=second.history", timeout="3s")
+    bench.wait_for_results()
+    servers[-1].stop_process()
+    wait_until(lambda: "outcome_unknown" in (deployment.directory / "second.history").read_text())
+    assert bench.stop_load()["unknown_count"] > 0
+    payout_ids = [[int(line.split()[0]) for line in (deployment.directory / name).read_text().splitlines()]
+                  for name in ("bench.payouts", "second.payouts")]
+    assert max(payout_ids[0]) < min(payout_ids[1])
+    check_wallet(deployment, "d.db")
+    result = run_bench(deployment, "--timeout=1s")
+    assert result.returncode == 1 and "unavailable" in result.stderr
+
+
+def test_tls_admits_only_writers_and_allowed_names(deployment):
+    deployment.start_cluster("--tls")
+    options = {name: issue_certificate(deployment, role, name)
+               for role, name in (("write", "engine"), ("read", "slots"), ("read", "prometheus"))}
+    issue_certificate(deployment, "admin", "foreign", "--log-name=bonus")
+    server = WalletServer(deployment, "a", "--timeout=30s", "--allow-client=slots", *options["engine"])
+    address = server.wait_for_state("active")
+    report = json.loads(run_bench(deployment, "--timeout=60s", *options["slots"]).stdout)
+    assert report["confirmed_count"] == report["offered_count"] > 0
+
+    def is_served(name):
+        context = name and create_tls_context(deployment.directory / "cluster/certs", name)
+        try:
+            with connect_wallet(address, context) as stream:
+                stream.write(encode_request(0, READ_BALANCE, 7))
+                stream.flush()
+                return len(stream.read(RESPONSE_HEADER.size)) == RESPONSE_HEADER.size
+        except OSError:
+            return False
+
+    names = "prometheus", "foreign", None, "slots", "admin"
+    assert list(filter(is_served, names)) == ["slots", "admin"]
+    assert 'name="prometheus" has role="read"' in server.read_log()
+
+
+def test_serve_rejects_bad_options_before_it_registers_a_consumer(deployment):
+    deployment.start_cluster()
+    for options, expected_status, message in (
+        ("--listen=7500", 2, "not HOST:PORT"),
+        ("--listen=127.0.0.1:65536", 2, "not HOST:PORT"),
+        ("--listen=0.0.0.0:0", 2, "needs --advertise"),
+        ("--listen=127.0.0.1:0 --advertise=wallet", 2, "not HOST:PORT"),
+        ("--listen=127.0.0.1:0 --allow-client=slots", 2, "requires TLS"),
+        (f"--listen=127.0.0.1:{deployment.base_port}", 1, "Address already in use"),
+    ):
+        result = run_engine_command(deployment, WALLET, "serve", "--database=a.db", "--timeout=60s",
+                                    *options.split())
+        assert result.returncode == expected_status and message in result.stderr, result.stderr
+    assert "wallet" not in deployment.run_command("consumer", "list", "--timeout=60s")
