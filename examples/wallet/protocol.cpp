@@ -1,6 +1,5 @@
 #include "protocol.h"
 
-#include <cstring>
 #include <numeric>
 
 namespace rwal::wallet {
@@ -19,7 +18,7 @@ std::string encode_header(const Header& header) {
 template <typename Header>
 std::optional<std::string_view> take_message(std::string_view& bytes, Header& header) {
   if (bytes.size() < sizeof(header)) return std::nullopt;
-  std::memcpy(&header, bytes.data(), sizeof(header));
+  bytes.copy(reinterpret_cast<char*>(&header), sizeof(header));
   const std::string_view body = bytes.substr(sizeof(header), header.get_body_bytes());
   if (body.size() < header.get_body_bytes()) return std::nullopt;
   bytes.remove_prefix(sizeof(header) + body.size());

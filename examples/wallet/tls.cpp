@@ -19,7 +19,7 @@ std::string get_subject_field(const X509* certificate, int field_id) {
 }  // namespace
 
 Result<std::shared_ptr<SSL_CTX>> create_tls_context(const TlsOptions& files) {
-  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* const context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_load_verify_file(context, files.ca_file.c_str()) != 1 ||
