@@ -1,4 +1,4 @@
-foreach(directory log failover replication maintenance service)
+foreach(directory log failover replication maintenance service routing)
   add_subdirectory(${directory})
 endforeach()
-rwal_add_library(node PUBLIC rwal_node_service)
+rwal_add_library(node PUBLIC rwal_node_routing)

@@ -76,7 +76,7 @@ void Node::handle_tick() {
   node.disk.probe_if_idle();
   node.publisher.handle_tick();
   if (PrimaryServices* services = node.primary.find_services()) services->engines.handle_tick();
-  node.reporter.handle_tick();
+  node.commit_reporter.handle_tick();
   node.readers.handle_tick();
   node.scheduler.handle_tick(node.log.get_storage());
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/message_router.h"
+#include "node/routing/message_router.h"
 
 namespace rwal {
 
@@ -41,12 +41,20 @@ struct NodeComponents : NodeEnvironment {
   Repairer repairer{options, now, network, scheduler, observer, log, loader, peers};
   StatePublisher publisher{options, clock,        membership, network, retention, log,   disk,
                            replica, epoch_change, archiver,   policy,  peers,     links, problems};
-  StatusReporter reporter{options, now,     membership, retention,    primary.get_counters(),
-                          log,     disk,    replica,    epoch_change, repairer,
-                          peers,   primary, readers,    access,       publisher,
-                          problems};
-  MessageRouter router{options, now,    network,      observer, log,     peers,   clients,   access,
-                       replica, policy, epoch_change, repairer, primary, readers, publisher, reporter};
+
+  ProgressMonitor progress{options, now, retention, log};
+  ClusterReporter cluster_reporter{options, membership, log, peers, replica, epoch_change, publisher};
+  CommitReporter commit_reporter{options, membership, log, disk, peers, replica, primary, progress};
+  StorageReporter storage_reporter{options, log, retention, disk, repairer, progress};
+  StatusReporter reporter{options, cluster_reporter, commit_reporter, storage_reporter,
+                          primary, readers,          access,          problems};
+
+  QueryService queries{now, log.get_state(), clients, readers, reporter};
+  SwitchoverService switchover{options, peers, policy, publisher};
+  RequestRouter request_router{options, network, access, replica, primary, queries, switchover};
+  ClientRouter client_router{options, now, network, replica, primary, readers, publisher, request_router};
+  PeerRouter peer_router{now, observer, peers, replica, epoch_change, repairer};
+  MessageRouter router{options, network, peers, clients, access, peer_router, client_router};
 };
 
 }  // namespace rwal

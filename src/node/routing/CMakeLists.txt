@@ -1,0 +1,1 @@
+rwal_add_library(node_routing PUBLIC rwal_node_service)

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "node/routing/request_router.h"
+
+namespace rwal {
+
+/// Passes each message of an admitted client to the service that handles it.
+class ClientRouter {
+ public:
+  ClientRouter(const NodeOptions& options, const TimePoint& now, Network& network, const Replica& replica,
+               PrimaryRole& primary, ReaderService& readers, StatePublisher& publisher,
+               RequestRouter& requests)
+      : options_(options),
+        now_(now),
+        network_(network),
+        replica_(replica),
+        primary_(primary),
+        readers_(readers),
+        publisher_(publisher),
+        requests_(requests) {}
+
+  /// After an error, the connection must be closed.
+  Result<void> route_message(ConnectionId connection, ClientConnection& client, Message message);
+  void handle_disconnect(ConnectionId connection);
+
+ private:
+  Result<void> open_writer(ConnectionId connection, const ClientHello& client, const OpenWriter& open);
+  Result<void> route_engine_message(ConnectionId connection, const ClientHello& client,
+                                    const Message& message);
+  Result<void> open_subscription(ConnectionId connection, const Subscribe& subscribe);
+
+  const NodeOptions& options_;
+  const TimePoint& now_;
+  Network& network_;
+  const Replica& replica_;
+  PrimaryRole& primary_;
+  ReaderService& readers_;
+  StatePublisher& publisher_;
+  RequestRouter& requests_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "node/service/primary_role.h"
+#include "node/service/progress_monitor.h"
+
+namespace rwal {
+
+/// Reports whether commits are confirmed, and what delays them.
+class CommitReporter {
+ public:
+  CommitReporter(const NodeOptions& options, const Membership& membership, const LocalLog& log,
+                 const DiskMonitor& disk, const PeerTable& peers, const Replica& replica,
+                 const PrimaryRole& primary, ProgressMonitor& progress)
+      : options_(options),
+        membership_(membership),
+        log_(log),
+        disk_(disk),
+        peers_(peers),
+        replica_(replica),
+        primary_(primary),
+        progress_(progress) {}
+
+  void handle_tick();
+  void add_status(NodeStatus& status) const;
+  /// Requires that the node is the primary.
+  void add_primary_status(NodeStatus& status) const;
+
+ private:
+  /// On the primary. Returns the members whose disk is stalled.
+  [[nodiscard]] std::vector<std::string> list_stalled_members() const;
+  [[nodiscard]] Problem describe_commit_stall() const;
+
+  const NodeOptions& options_;
+  const Membership& membership_;
+  const LocalLog& log_;
+  const DiskMonitor& disk_;
+  const PeerTable& peers_;
+  const Replica& replica_;
+  const PrimaryRole& primary_;
+  ProgressMonitor& progress_;
+};
+
+}  // namespace rwal
