@@ -23,6 +23,8 @@ extern "C" {
 #define RWAL_DEFAULT_TIMEOUT_NS INT64_C(3000000000)
 /// 16 hexadecimal digits and a null character.
 #define RWAL_LOG_ID_SIZE 17
+/// The longest name or address, and a null character.
+#define RWAL_NAME_SIZE 257
 
 /// RWAL_OK, or a value of `rwal::ErrorCode`.
 typedef enum rwal_status {
@@ -111,6 +113,12 @@ typedef struct rwal_released_range {
   uint64_t last_lsn;
 } rwal_released_range;
 
+typedef struct rwal_active_instance {
+  uint64_t takeover_id;  ///< Zero if the engine has no active instance.
+  char instance[RWAL_NAME_SIZE];
+  char address[RWAL_NAME_SIZE];
+} rwal_active_instance;
+
 /// `outcome` and its strings are valid during the call. Must not block.
 typedef void (*rwal_outcome_callback)(void* context, const rwal_outcome* outcome);
 typedef void (*rwal_consumer_callback)(void* context, const char* consumer, uint64_t lsn);
@@ -144,6 +152,14 @@ bool rwal_is_checkpoint_requested(const rwal_client* client);
 /// Calls `callback` for each consumer that causes the checkpoint request, slowest first, before it returns.
 rwal_status rwal_list_lagging_consumers(const rwal_client* client, rwal_name_callback callback,
                                         void* context);
+
+rwal_status rwal_get_active_instance(rwal_client* client, const char* engine, int64_t timeout_ns,
+                                     rwal_active_instance* active);
+/// After `timeout_ns` it succeeds, and `active` equals `previous`. `previous` may be NULL for no instance,
+/// and may point to the same struct as `active`.
+rwal_status rwal_wait_for_instance_change(rwal_client* client, const char* engine,
+                                          const rwal_active_instance* previous, int64_t timeout_ns,
+                                          rwal_active_instance* active);
 
 // A `log_id` names the branch of a position. As an argument it may be NULL, for the client's default.
 

@@ -18,6 +18,23 @@ groups:
           or rwal_log_held_bytes / rwal_log_budget_bytes > 0.6 and rwal_log_until_full_seconds < 60)
         labels: {severity: critical}
         annotations: {summary: A consumer or the archive holds most of log_budget.}
+      - alert: RwalEngineInactive
+        expr: max by (job, engine) (rwal_engine_active) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "The engine {{ $labels.engine }} has no active instance."}
+      - alert: RwalEngineNoFollower
+        expr: >-
+          max by (job, engine) (rwal_engine_current_followers) == 0
+          and max by (job, engine) (rwal_engine_active) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "No current follower could take over the engine {{ $labels.engine }}."}
+      - alert: RwalEngineDuplicateInstance
+        expr: max by (job, engine) (rwal_engine_duplicate_instances) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations: {summary: "Several processes of the engine {{ $labels.engine }} have one instance name."}
       - alert: RwalCommitsRefused
         expr: sum by (job, reason) (rate(rwal_refused_commits_total{reason=~"overloaded|log_full|too_large"}[1m])) > 0
         labels: {severity: warning}
@@ -70,7 +87,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.certificate }} certificate of a node expires within 30 days."}
       - alert: RwalProblemReported
-        expr: rwal_problem > 0
+        expr: rwal_problem{kind!~"engine_.*"} > 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "A node reports {{ $labels.kind }}. `rwal status` gives the remedy."}

@@ -146,3 +146,26 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="RwalCertificateExpiring", certificate="node"}', value: 1}
+  - name: engines, while the primary moves from a to b after a minute
+    interval: 15s
+    input_series:
+      - {series: 'rwal_engine_active{job="rwal", instance="a", engine="dead"}', values: 0+0x3 stale}
+      - {series: 'rwal_engine_active{job="rwal", instance="b", engine="dead"}', values: _x4 0+0x20}
+      - {series: 'rwal_engine_current_followers{job="rwal", instance="b", engine="dead"}', values: _x4 0+0x20}
+      - {series: 'rwal_problem{job="rwal", instance="b", kind="engine_inactive"}', values: _x4 1+0x20}
+      - {series: 'rwal_engine_active{job="rwal", instance="b", engine="single"}', values: _x4 1+0x20}
+      - {series: 'rwal_engine_current_followers{job="rwal", instance="b", engine="single"}', values: _x4 0+0x20}
+      - {series: 'rwal_engine_duplicate_instances{job="rwal", instance="b", engine="copied"}', values: _x4 1+0x20}
+      - {series: 'rwal_engine_active{job="rwal", instance="b", engine="takeover"}', values: _x4 0 1+0x19}
+      - {series: 'rwal_engine_current_followers{job="rwal", instance="b", engine="takeover"}', values: _x4 0+0x2 1+0x17}
+    promql_expr_test:
+      - expr: count by (alertname, engine) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="RwalEngineInactive", engine="dead"}', value: 1}
+      - expr: count by (alertname, engine) (max_over_time(ALERTS{alertstate="firing"}[5m]))
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="RwalEngineInactive", engine="dead"}', value: 1}
+          - {labels: '{alertname="RwalEngineNoFollower", engine="single"}', value: 1}
+          - {labels: '{alertname="RwalEngineDuplicateInstance", engine="copied"}', value: 1}

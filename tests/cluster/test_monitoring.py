@@ -9,6 +9,7 @@ from urllib.parse import urlencode
 
 import pytest
 
+from balance_engine import BalanceInstance
 from deployment import BASE_PORT, NODES, SERVICE_PORT, SOURCE_DIRECTORY, wait_until
 
 MONITORING_DIRECTORY = SOURCE_DIRECTORY / "packaging/monitoring"
@@ -100,6 +101,8 @@ def test_prometheus_has_data_for_each_panel_and_alert(deployment):
     wait_until(lambda: query_values(r'max(rwal_consumer_lsn{consumer="a\"b\\c"})') == ["5"])
     wait_until(lambda: query_values("sum(rwal_batch_commits_sum)") == ["7"])
     assert query_values('sum(rwal_batch_commits_count) - sum(rwal_batch_commits_bucket{le="8"})') == ["0"]
+    BalanceInstance(deployment, 'x"y', thread_count=0)
+    wait_until(lambda: query_values(r'rwal_engine_lag_commits{engine_instance="x\"y"}') == ["0"])
 
     panels = json.loads((MONITORING_DIRECTORY / "dashboard.json").read_text())["panels"]
     expressions = [target["expr"].replace("$job", "rwal").replace("$__rate_interval", "1m")

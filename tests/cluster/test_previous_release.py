@@ -11,7 +11,9 @@ from pathlib import Path
 import pytest
 
 import rolling_upgrade
-from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS
+import rwal
+from balance_engine import BalanceInstance
+from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from engine_instances import Instance, check_wallet
 
 PREVIOUS_BUILD_DIRECTORY = os.environ.get("RWAL_PREVIOUS_BUILD_DIRECTORY")
@@ -51,3 +53,28 @@ def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, f
     check_wallet(deployment, "a.db")
     deployment.run_program(new_executable, "verify", file_url, f"--digest={token}")
     rolling_upgrade.assert_release_is_excluded(deployment, old_release)
+
+
+@pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
+def test_discovery_starts_once_primary_is_upgraded(deployment):
+    build_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
+    deployment.executable = build_directory / "bin/rwal"
+    deployment.start_cluster()
+    deployment.executable = BUILD_DIRECTORY / "bin/rwal"
+    old_wallet = Instance(deployment, build_directory / "bin/rwal-wallet", "a.payouts", "--database=a.db",
+                          "--rate=500", "--duration=1h", "--timeout=60s")
+    instance = BalanceInstance(deployment, "a", thread_count=1)
+    instance.wait_for_events("confirmed", 10)
+    assert "release 0.2" in deployment.run_command("engine", "list", "--timeout=60s", expected_status=1)
+
+    with rwal.Client.connect(rwal.ClientOptions(config_path=deployment.config_path), 60) as client:
+        with pytest.raises(rwal.Error, match="unsupported_version.*primary of release 0.3"):
+            client.wait_for_instance_change("balances", None, TIMEOUT_SECONDS)
+        node = deployment.wait_until_synchronized()["spare"]
+        rolling_upgrade.install_release(deployment, node, (deployment.executable, 3))
+        rolling_upgrade.run_as_primary(deployment, node)
+        assert client.wait_for_instance_change("balances", None, TIMEOUT_SECONDS).address == "a.example:7000"
+        assert client.wait_for_instance_change("wallet", None, TIMEOUT_SECONDS).instance == ""
+    wait_until(lambda: [engine["active_instance"] for engine in deployment.get_status()["engines"]] == ["a"])
+    old_wallet.wait_for_results()
+    old_wallet.stop_load()

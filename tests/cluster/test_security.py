@@ -16,7 +16,8 @@ from deployment import BASE_PORT, NODES, TIMEOUT_SECONDS, wait_until
 ETCD_PORT = BASE_PORT + 40
 # The commands that each role adds to those of the preceding roles.
 COMMANDS_BY_ROLE = {
-    "read": ["status", "read", "history", "consumer list", "writer list", "client list", "node list"],
+    "read": ["status", "read", "history", "consumer list", "writer list", "client list", "node list",
+             "engine list"],
     "write": ["append", "append --writer=engine", "checkpoint --consumer=engine --lsn=1"],
     "admin": ["consumer assign --consumer=engine", "writer remove --writer=engine",
               "consumer remove --consumer=engine", "inject --node=n1 --flush-delay=0s", "switchover",

@@ -3,10 +3,21 @@
 from ._asyncio import AsyncClient, AsyncReader, AsyncWriter
 from ._client import Client
 from ._reader import Reader
-from ._types import ClientOptions, Commit, Confirmed, Error, Outcome, Refused, TlsOptions, Unknown
+from ._types import (
+    ActiveInstance,
+    ClientOptions,
+    Commit,
+    Confirmed,
+    Error,
+    Outcome,
+    Refused,
+    TlsOptions,
+    Unknown,
+)
 from ._writer import Writer
 
 __all__ = [
+    "ActiveInstance",
     "AsyncClient",
     "AsyncReader",
     "AsyncWriter",

@@ -19,7 +19,7 @@ from ._completion_queue import CompletionQueue, pack_commit
 from ._handle import Resource, is_interruption
 from ._library import encode_timeout
 from ._reader import Reader
-from ._types import DEFAULT_TIMEOUT, ClientOptions, Commit, Outcome
+from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, Commit, Outcome
 from ._writer import Writer
 
 BlockingResource = TypeVar("BlockingResource", bound=Resource)
@@ -216,6 +216,18 @@ class AsyncClient(AsyncResource[Client]):
 
     async def list_consumers(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, int]:
         return await _run_request(self._resource.list_consumers, timeout)
+
+    async def get_active_instance(
+        self, engine: str, timeout: float = DEFAULT_TIMEOUT
+    ) -> ActiveInstance | None:
+        return await _run_request(self._resource.get_active_instance, engine, timeout)
+
+    async def wait_for_instance_change(
+        self, engine: str, previous: ActiveInstance | None, timeout: float = DEFAULT_TIMEOUT
+    ) -> ActiveInstance | None:
+        # The call can block for its whole timeout, so it does not count toward _MAX_REQUEST_THREADS.
+        wait_for_change = partial(self._resource.wait_for_instance_change, engine, previous, timeout)
+        return await _run_in_thread(wait_for_change)
 
     def is_checkpoint_requested(self) -> bool:
         return self._resource.is_checkpoint_requested()

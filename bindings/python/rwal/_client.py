@@ -6,17 +6,20 @@ from datetime import datetime
 from functools import partial
 from typing import Self
 
-from ._calls import call_interruptibly
+from ._calls import call_interruptibly, split_timeout
 from ._handle import Handle, Resource
 from ._library import (
+    ActiveInstanceStruct,
     ClientOptionsStruct,
     ConsumerCallback,
     NameCallback,
     OutcomeStruct,
     ReleasedRangeStruct,
     check_status,
+    decode_instance,
     decode_outcome,
     decode_text,
+    encode_instance,
     encode_log_id,
     encode_named_options,
     encode_text,
@@ -25,7 +28,7 @@ from ._library import (
     library,
 )
 from ._reader import Reader
-from ._types import DEFAULT_TIMEOUT, ClientOptions, Outcome
+from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, Outcome
 from ._writer import Writer
 
 _LOG_ID_SIZE = 17
@@ -167,6 +170,28 @@ class Client(Resource):
         callback = ConsumerCallback(lambda _context, name, lsn: consumers.update({decode_text(name): lsn}))
         self._call_function(library.rwal_list_consumers, (), timeout, callback, None)
         return consumers
+
+    def get_active_instance(self, engine: str, timeout: float = DEFAULT_TIMEOUT) -> ActiveInstance | None:
+        """Returns None if `engine` has no active instance. A paused one counts until its lease ends."""
+        active = ActiveInstanceStruct()
+        inputs = (encode_text("engine", engine),)
+        self._call_function(library.rwal_get_active_instance, inputs, timeout, active)
+        return decode_instance(active)
+
+    def wait_for_instance_change(
+        self, engine: str, previous: ActiveInstance | None, timeout: float = DEFAULT_TIMEOUT
+    ) -> ActiveInstance | None:
+        """Returns the active instance as soon as it differs from `previous`, or `previous` after `timeout`.
+
+        Continues through failovers and outages of the log.
+        """
+        inputs = encode_text("engine", engine), encode_instance(previous)
+        active = ActiveInstanceStruct()
+        for slice_ns in split_timeout(timeout):
+            check_status(library.rwal_wait_for_instance_change(self._get_handle(), *inputs, slice_ns, active))
+            if decode_instance(active) != previous:
+                break
+        return decode_instance(active)
 
     def is_checkpoint_requested(self) -> bool:
         """Returns True while consumers hold more than half of `log_budget`. Does not block."""

@@ -7,9 +7,10 @@ from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint64
 from pathlib import Path
 from typing import Any
 
-from ._types import Confirmed, Error, Outcome, Refused, Unknown
+from ._types import ActiveInstance, Confirmed, Error, Outcome, Refused, Unknown
 
 _MAX_TIMEOUT = 1e9
+_NAME_SIZE = 257
 # "overloaded" and "unavailable", with which the timeout of a read expires.
 TIMEOUT_STATUSES = (3, 5)
 
@@ -57,6 +58,14 @@ class ReleasedRangeStruct(ctypes.Structure):
     _fields_ = [("first_lsn", c_uint64), ("last_lsn", c_uint64)]
 
 
+class ActiveInstanceStruct(ctypes.Structure):
+    _fields_ = [
+        ("takeover_id", c_uint64),
+        ("instance", ctypes.c_char * _NAME_SIZE),
+        ("address", ctypes.c_char * _NAME_SIZE),
+    ]
+
+
 ConsumerCallback = ctypes.CFUNCTYPE(None, c_void_p, c_char_p, c_uint64)
 NameCallback = ctypes.CFUNCTYPE(None, c_void_p, c_char_p)
 
@@ -75,6 +84,10 @@ _SIGNATURES: dict[str, list[Any]] = {
     "rwal_list_consumers": [c_int, c_void_p, c_int64, ConsumerCallback, c_void_p],
     "rwal_list_lagging_consumers": [c_int, c_void_p, NameCallback, c_void_p],
     "rwal_is_checkpoint_requested": [c_bool, c_void_p],
+    "rwal_get_active_instance": [c_int, c_void_p, c_char_p, c_int64, POINTER(ActiveInstanceStruct)],
+    "rwal_wait_for_instance_change": [
+        c_int, c_void_p, c_char_p, POINTER(ActiveInstanceStruct), c_int64, POINTER(ActiveInstanceStruct)
+    ],
     "rwal_open_writer_with_options": [c_int, c_void_p, c_void_p, c_size_t, c_int64, c_void_p],
     "rwal_close_writer": [None, c_void_p],
     "rwal_get_start_lsn": [c_uint64, c_void_p],
@@ -163,3 +176,17 @@ def decode_outcome(outcome: OutcomeStruct) -> Outcome:
     if outcome.commit_id is None:
         return Refused(reason, message)
     return Unknown(decode_text(outcome.commit_id), reason, message)
+
+
+def encode_instance(active: ActiveInstance | None) -> ActiveInstanceStruct:
+    if active is None:
+        return ActiveInstanceStruct()
+    return ActiveInstanceStruct(encode_unsigned("takeover_id", active.takeover_id, minimum=1),
+                                encode_text("instance", active.instance),
+                                encode_text("address", active.address))
+
+
+def decode_instance(active: ActiveInstanceStruct) -> ActiveInstance | None:
+    if not active.takeover_id:
+        return None
+    return ActiveInstance(decode_text(active.instance), decode_text(active.address), active.takeover_id)

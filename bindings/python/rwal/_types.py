@@ -92,3 +92,12 @@ class Commit:
         if self.time_ns is None:
             return None
         return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=self.time_ns // 1000)
+
+
+@dataclass(frozen=True)
+class ActiveInstance:
+    """The instance of an engine that can commit. `takeover_id` differs for each takeover."""
+
+    instance: str
+    address: str
+    takeover_id: int

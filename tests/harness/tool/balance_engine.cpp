@@ -115,8 +115,10 @@ Result<void> run_instance(std::span<char*> arguments) {
   RWAL_ASSIGN_OR_RETURN(const auto options, rwal::load_client_options(arguments[1]));
   RWAL_ASSIGN_OR_RETURN(const auto client, rwal::Client::connect(options));
   BalanceEngine engine(instance + ".checkpoint", std::chrono::microseconds(std::stol(arguments[5])));
-  const rwal::EngineOptions engine_options{
-      .name = "balances", .instance = instance, .commit_prefix = arguments[4]};
+  const rwal::EngineOptions engine_options{.name = "balances",
+                                           .instance = instance,
+                                           .commit_prefix = arguments[4],
+                                           .address = instance + ".example:7000"};
   RWAL_ASSIGN_OR_RETURN(auto host, rwal::EngineHost::start(client, engine, engine_options));
   print_line("following", get_monotonic_nanoseconds());
 
