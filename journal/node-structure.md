@@ -19,3 +19,10 @@ Control work (policy, heartbeats, archive, repair) runs only after a group of ev
 commits, batches and acknowledgments.
 
 Measurement later reversed the threading choice: see commit-latency.md.
+
+## Routing and status
+
+`MessageRouter` and `StatusReporter` had grown to 16 references each. Passing them one context object would have shortened the
+constructors and hidden the dependencies. They are instead split by job: routers for connections, peers, clients and requests, and reporters
+for the cluster, commits and storage. None takes more than 8. The parts of the status do not register themselves as problem sources do,
+because the order of problems would then depend on the order of construction.

@@ -68,7 +68,12 @@ TEST_F(EngineDiscoveryTest, RefusalOfFollowerNamesActiveInstance) {
   EXPECT_EQ(second.find_active_instance(), active);
   const Error refusal = second.check_active().error();
   EXPECT_EQ(refusal.code, ErrorCode::kUnavailable);
-  EXPECT_THAT(refusal.message, HasSubstr(R"(instance="a" at address="a.example:7000")"));
+  const auto names_first = HasSubstr(R"(instance="a" at address="a.example:7000")");
+  EXPECT_THAT(refusal.message, names_first);
+  EXPECT_THAT(commit_value(second, "payout").error().message, names_first);
+  DiscardingEngine pipelined_engine;
+  EngineHost third = start_host(pipelined_engine, "c");
+  EXPECT_THAT(submit_value(third, "payout").get().error().message, names_first);
 }
 
 TEST_F(EngineDiscoveryTest, RejectsInvalidTextAndExcessWatches) {

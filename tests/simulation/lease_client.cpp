@@ -1,11 +1,6 @@
 #include "simulation/lease_client.h"
 
 namespace rwal::simulation {
-namespace {
-
-constexpr const char* kWriterName = "leased";
-
-}  // namespace
 
 void TakeoverChecker::record_takeover(uint64_t expected_holder, TimePoint time) {
   require(replaced_holders_.insert(expected_holder).second, "takeover: two writers replaced holder={:016x}",
@@ -19,7 +14,7 @@ Duration LeaseClient::run_step() {
     require(!lease_ || lease_->get_error()->code == ErrorCode::kWriterFenced,
             "takeover: the lease failed: {}", lease_ ? lease_->get_error()->message : "");
     is_active_ = false;
-    lease_.emplace(get_core(), kWriterName, kLeaseTimeout);
+    lease_.emplace(get_core(), kLeasedName, kLeaseTimeout);
   } else if (const auto holder = lease_->get_expired_holder()) {
     take_over(*holder);
   }
@@ -28,7 +23,7 @@ Duration LeaseClient::run_step() {
 
 void LeaseClient::take_over(uint64_t expected_holder) {
   is_opening_ = true;
-  writer_.emplace(get_core(), channel_, budget_, kWriterName);
+  writer_.emplace(get_core(), channel_, budget_, kLeasedName);
   writer_->set_expected_holder(expected_holder);
   writer_->open(get_world().get_time() + 1s, [this, expected_holder](const Result<Lsn>& start_lsn) {
     is_opening_ = false;

@@ -9,6 +9,7 @@
 namespace rwal::simulation {
 
 inline constexpr Duration kLeaseTimeout = 350ms;
+inline constexpr const char* kLeasedName = "leased";
 
 /// Checks that takeovers form one chain of holders.
 class TakeoverChecker {
@@ -33,6 +34,8 @@ class LeaseClient final : public ClientProcess {
   /// A stalled instance keeps its connections, but neither renews nor takes over.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   [[nodiscard]] bool is_active() const { return is_active_ && is_running(); }
+  /// Requires `is_active`.
+  [[nodiscard]] uint64_t get_writer_id() const { return writer_->get_writer_id(); }
 
  private:
   Duration run_step() override;

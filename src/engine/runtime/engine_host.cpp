@@ -118,10 +118,19 @@ std::optional<ActiveInstance> EngineHost::find_active_instance() const {
 Result<void> EngineHost::keep_active(Timeout timeout) { return impl_->get_driver().keep_active(timeout); }
 
 Result<Lsn> EngineHost::commit_records(std::span<const Record> records) {
-  return impl_->get_driver().commit_records(records);
+  Result<Lsn> lsn = impl_->get_driver().commit_records(records);
+  if (!lsn && !is_active()) lsn.error().message += "; " + impl_->get_driver().describe_refusal();
+  return lsn;
 }
 
 void EngineHost::submit_commit(std::span<const Record> records, CommitCallback callback) {
+  if (!is_active() && callback) {
+    callback = [refusal = impl_->get_driver().describe_refusal(),
+                inner = std::move(callback)](Result<Lsn> lsn) {
+      if (!lsn) lsn.error().message += "; " + refusal;
+      inner(lsn);
+    };
+  }
   impl_->get_driver().submit_commit(records, std::move(callback));
 }
 

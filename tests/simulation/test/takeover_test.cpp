@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulation/discovery_client.h"
 #include "simulation/fault_injector.h"
 #include "simulation/lease_client.h"
 #include "simulation/simulation.h"
@@ -119,6 +120,45 @@ TEST_P(TakeoverTest, EachHolderHasOneSuccessorUnderRandomFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TakeoverTest, testing::Range<uint64_t>(1, 9));
+
+class DiscoveryTest : public TakeoverTest {
+ protected:
+  DiscoveryTest() { world_.scheduler.run_for(2s); }
+
+  DiscoveryClient watcher_{world_, kLeasedName};
+};
+
+TEST_P(DiscoveryTest, WatcherKeepsInstanceThroughFailoversAndThenFindsItsSuccessor) {
+  ASSERT_EQ(watcher_.get_takeover_id(), get_holder().get_writer_id());
+  const TimePoint change_time = watcher_.get_change_time();
+  for (int round = 0; round < 4; ++round) {
+    round % 2 == 0 ? get_primary().cut_power(600ms) : get_primary().pause_process(600ms);
+    world_.scheduler.run_for(2s);
+    wait_until_stable();
+  }
+  EXPECT_EQ(watcher_.get_change_time(), change_time);
+
+  const TimePoint kill_time = world_.get_time();
+  get_holder().terminate();
+  world_.scheduler.run_for(1s);
+  EXPECT_EQ(watcher_.get_takeover_id(), get_holder().get_writer_id());
+  EXPECT_LT(watcher_.get_change_time() - kill_time, kMaxTakeoverDuration);
+}
+
+TEST_P(DiscoveryTest, WatcherFindsHolderAfterRandomFaults) {
+  FaultInjector injector(*cluster_);
+  for (int round = 0; round < 10; ++round) {
+    for (LeaseClient& instance : instances_) instance.set_stalled(instance.is_active());
+    world_.scheduler.run_for(world_.random.draw_duration(200ms, 800ms));
+  }
+  injector.heal();
+  for (LeaseClient& instance : instances_) instance.set_stalled(false);
+  world_.scheduler.run_for(2s);
+  wait_until_stable();
+  EXPECT_EQ(watcher_.get_takeover_id(), get_holder().get_writer_id());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DiscoveryTest, testing::Range<uint64_t>(1, 9));
 
 TEST(TakeoverCheckerTest, RejectsSecondSuccessorOfOneHolder) {
   TakeoverChecker checker;
