@@ -28,8 +28,7 @@ class GenerateArchiveCommand : public Command {
       while (job.cached_batches.size() < kBatchesPerObject)
         job.end = job.cached_batches.emplace_back(create_next_batch(job.end)).get_end();
       RWAL_ASSIGN_OR_RETURN(job.previous,
-                            upload_archive_range(*store, kLogId, job, {},
-                                                 {.object_bytes = UINT64_MAX, .max_objects_in_flight = 1}));
+                            upload_archive_range(*store, kLogId, job, {}, {.object_bytes = UINT64_MAX}));
     }
     fmt::print("{}\n", job.end.lsn);
     return ExitStatus::kSuccess;

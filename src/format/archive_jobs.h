@@ -7,8 +7,17 @@
 
 namespace rwal {
 
-/// Copies a nonempty prefix of the committed batches after `start` through `end` to the archive. The result
-/// is the end of that prefix.
+// A node passes these from one job to the next, and does not know their contents.
+struct ObjectHeader;
+struct ObjectContent;
+struct ObjectName;
+
+/// A full object that follows `start` ends with the batch that reaches this log offset.
+inline uint64_t get_object_end_offset(const LogPosition& start, uint64_t object_bytes) {
+  return (start.offset / object_bytes + 1) * object_bytes;
+}
+
+/// Reads and hashes the first object of the committed batches after `start` through `end`.
 struct UploadJob {
   ChainPoint previous;  ///< The end of the chain that the upload continues. Before `start` after a gap.
   LogPosition start;
@@ -18,6 +27,24 @@ struct UploadJob {
   std::optional<Snapshot> snapshot;
   std::vector<TimeRunStart> time_runs;
   uint64_t max_io_bytes = kMinIoBytes;  ///< For reads of the local log.
+  /// Of the object that ends at `previous`. If it is null, the job reads it from the store.
+  std::shared_ptr<const ObjectHeader> previous_header;
+};
+
+struct PreparedObject {
+  ChainPoint end;
+  std::shared_ptr<const ObjectHeader> header;
+  std::shared_ptr<ObjectContent> content;
+};
+
+/// Compresses and stores a prepared object, and the snapshot of its `UploadJob`.
+struct PutJob {
+  std::shared_ptr<ObjectContent> content;
+};
+
+/// Writes the index entry of a stored object.
+struct IndexJob {
+  std::shared_ptr<const ObjectName> name;
 };
 
 /// Downloads the objects after `start` through `end`, and verifies every byte and their chain. Fails with
@@ -79,9 +106,11 @@ struct HistoryCopyProgress {
   std::optional<Error> error;  ///< The cause of that loss, or of the job's early end.
 };
 
-using ArchiveJob = std::variant<UploadJob, VerificationJob, StoreCheckJob, LegacyDigestJob, HistoryCopyJob>;
+using ArchiveJob = std::variant<UploadJob, PutJob, IndexJob, VerificationJob, StoreCheckJob, LegacyDigestJob,
+                                HistoryCopyJob>;
 /// Has the same index as its job.
-using ArchiveJobResult = std::variant<Result<ChainPoint>, Result<ArchiveRecord>, Result<StoreCheck>,
-                                      Result<LegacyDigestRecord>, Result<HistoryCopyProgress>>;
+using ArchiveJobResult =
+    std::variant<Result<PreparedObject>, Result<IndexJob>, Result<void>, Result<ArchiveRecord>,
+                 Result<StoreCheck>, Result<LegacyDigestRecord>, Result<HistoryCopyProgress>>;
 
 }  // namespace rwal

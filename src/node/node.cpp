@@ -140,8 +140,8 @@ void Node::handle_archive_mark_result(const Result<std::optional<Supersession>>&
   components_->is_control_path_due = true;
 }
 
-void Node::handle_archive_result(const ArchiveJobResult& result) {
-  components_->archiver.handle_job_result(result);
+void Node::handle_archive_result(uint64_t job_id, const ArchiveJobResult& result) {
+  components_->archiver.handle_job_result(job_id, result);
   components_->is_control_path_due = true;
 }
 

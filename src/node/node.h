@@ -46,7 +46,7 @@ class Node {
   void handle_metadata_result(uint64_t request_id, const Result<MetadataReply>& reply);
   void handle_record_check_result(const Result<MetadataReply>& reply);
   void handle_archive_mark_result(const Result<std::optional<Supersession>>& mark);
-  void handle_archive_result(const ArchiveJobResult& result);
+  void handle_archive_result(uint64_t job_id, const ArchiveJobResult& result);
   /// Starts to hand this node's role over, with a deadline. The process may exit once `can_exit` is true.
   void handle_shutdown_request();
 

@@ -17,6 +17,8 @@ struct StoreReport {
 struct UploadRun {
   uint64_t id = 0;
   ChainPoint end;
+  std::vector<ChainPoint>
+      earlier_ends;  ///< Of the objects before the last one that the log has not recorded.
 };
 
 struct VerifiedRange {
@@ -37,6 +39,7 @@ struct ArchiveReport {
   std::optional<UploadRun> uploaded;
   std::optional<VerifiedRange> verified;
   uint64_t rejected_run_id = 0;  ///< This run failed its verification, so its uploader starts again.
+  uint64_t progress_count = 0;   ///< Grows while an upload or a verification of the sender advances.
 };
 
 }  // namespace rwal

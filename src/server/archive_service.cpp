@@ -14,12 +14,16 @@ ArchiveService::ArchiveService(std::unique_ptr<ObjectStore> store, const NodeOpt
       driver_(driver),
       reader_(*store_, options.log_id) {}
 
-void ArchiveService::submit_job(ArchiveJob job) {
-  WorkerPool& thread = job_threads_.at(job.index());
-  thread.submit_task([this, job = std::move(job)] {
-    const ArchiveJobResult result = runner_.run_job(job);
-    driver_.post_event([=](Node& node) { node.handle_archive_result(result); });
-  });
+void ArchiveService::submit_job(uint64_t job_id, ArchiveJob job) {
+  job_threads_.submit_task(
+      [this, job_id, job = std::move(job), &transferred_bytes = transferred_bytes_[job_id]] {
+        const ArchiveJobResult result =
+            runner_.run_job(job, [&](uint64_t byte_count) { transferred_bytes = byte_count; });
+        driver_.post_event([=, this](Node& node) {
+          transferred_bytes_.erase(job_id);
+          node.handle_archive_result(job_id, result);
+        });
+      });
 }
 
 void ArchiveService::read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) {

@@ -7,13 +7,16 @@
 
 namespace rwal {
 
-/// Runs each type of archive job, and archive reads, on its own thread.
+/// Runs each archive job on its own thread, and all archive reads on another.
 class ArchiveService final : public ArchivePort {
  public:
   ArchiveService(std::unique_ptr<ObjectStore> store, const NodeOptions& options,
                  BatchSource read_local_batches, NodeDriver& driver);
 
-  void submit_job(ArchiveJob job) override;
+  void submit_job(uint64_t job_id, ArchiveJob job) override;
+  [[nodiscard]] uint64_t get_transferred_bytes(uint64_t job_id) const override {
+    return transferred_bytes_.at(job_id);
+  }
   void read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) override;
   void set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) override;
 
@@ -22,9 +25,10 @@ class ArchiveService final : public ArchivePort {
   const ArchiveJobRunner runner_;
   NodeDriver& driver_;
   ArchiveReader reader_;
-  std::array<WorkerPool, std::variant_size_v<ArchiveJob>> job_threads_{
-      WorkerPool("rwal-upload"), WorkerPool("rwal-verify"), WorkerPool("rwal-check"),
-      WorkerPool("rwal-digest"), WorkerPool("rwal-copy")};
+  /// By job id. Only the node's loop changes the map, and each job's thread updates its value.
+  std::map<uint64_t, std::atomic<uint64_t>> transferred_bytes_;
+  /// The node bounds the number of jobs.
+  WorkerPool job_threads_{"rwal-archive", SIZE_MAX};
   WorkerPool download_thread_{"rwal-download"};
 };
 

@@ -11,26 +11,47 @@ ArchiveDriver::ArchiveDriver(const PortOwner& owner, StorageDriver& storage)
       options_(owner.world.scenario.node_options),
       reader_(store_, options_.log_id, options_.max_cache_bytes) {}
 
-void ArchiveDriver::submit_job(ArchiveJob job) {
-  post_call([this, job = std::move(job)] {
-    const ArchiveJobRunner runner{
-        store_,
-        options_.log_id,
-        [this](const ReadRequest& request) { return storage_.read_store(request); },
-        {.object_bytes = options_.archive_object_bytes, .max_objects_in_flight = 1, .max_object_count = 3}};
-    const ArchiveJobResult result = runner.run_job(job);
-    if (const auto* end = std::get_if<Result<ChainPoint>>(&result)) {
-      if (*end) owner_.world.count_event("archive.upload");
-      if (!*end && end->error().code == ErrorCode::kTrimmed)
-        owner_.world.count_event("archive.upload_trimmed");
-    } else if (const auto* record = std::get_if<Result<ArchiveRecord>>(&result)) {
-      if (is_damage(*record)) owner_.world.count_event("archive.upload_rejected");
-    } else if (const auto* check = std::get_if<Result<StoreCheck>>(&result); check != nullptr && *check) {
-      if ((*check)->missing_live_index) owner_.world.count_event("archive.live_batch_missing");
-      if ((*check)->has_other_branch) owner_.world.count_event("archive.fork_reported");
-    }
-    owner_.node.handle_archive_result(result);
+void ArchiveDriver::submit_job(uint64_t job_id, ArchiveJob job) {
+  transferred_bytes_[job_id] = 0;
+  SimulatedObjectStore& store = owner_.world.object_store;
+  if (store.drops_job(owner_.process.get_host_index(), job)) return;
+  post_call([this, &store, job_id, job = std::move(job)] {
+    const uint64_t initial_bytes = store.get_transferred_bytes();
+    const ArchiveJobResult result = run_job(job);
+    transfer_bytes(job_id, store.get_transferred_bytes() - initial_bytes, [=, this] {
+      transferred_bytes_.erase(job_id);
+      owner_.node.handle_archive_result(job_id, result);
+    });
   });
+}
+
+void ArchiveDriver::transfer_bytes(uint64_t job_id, uint64_t byte_count, const Action& finish) {
+  const uint64_t step_bytes = std::min<uint64_t>(byte_count, 32);
+  const Duration delay = owner_.world.object_store.reserve_link(step_bytes);
+  if (step_bytes == 0 || delay == Duration{}) return finish();
+  owner_.process.post_event_after(delay, [=, this] {
+    transferred_bytes_.at(job_id) += step_bytes;
+    transfer_bytes(job_id, byte_count - step_bytes, finish);
+  });
+}
+
+ArchiveJobResult ArchiveDriver::run_job(const ArchiveJob& job) {
+  const ArchiveJobRunner runner{store_,
+                                options_.log_id,
+                                [this](const ReadRequest& request) { return storage_.read_store(request); },
+                                {.object_bytes = options_.archive_object_bytes, .max_object_count = 3},
+                                /*uses_threads=*/false};
+  const ArchiveJobResult result = runner.run_job(job, ignore_progress);
+  if (const auto* end = std::get_if<Result<PreparedObject>>(&result)) {
+    if (*end) owner_.world.count_event("archive.upload");
+    if (!*end && end->error().code == ErrorCode::kTrimmed) owner_.world.count_event("archive.upload_trimmed");
+  } else if (const auto* record = std::get_if<Result<ArchiveRecord>>(&result)) {
+    if (is_damage(*record)) owner_.world.count_event("archive.upload_rejected");
+  } else if (const auto* check = std::get_if<Result<StoreCheck>>(&result); check != nullptr && *check) {
+    if ((*check)->missing_live_index) owner_.world.count_event("archive.live_batch_missing");
+    if ((*check)->has_other_branch) owner_.world.count_event("archive.fork_reported");
+  }
+  return result;
 }
 
 void ArchiveDriver::read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) {

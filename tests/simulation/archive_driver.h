@@ -10,7 +10,10 @@ class ArchiveDriver final : public ArchivePort {
  public:
   ArchiveDriver(const PortOwner& owner, StorageDriver& storage);
 
-  void submit_job(ArchiveJob job) override;
+  void submit_job(uint64_t job_id, ArchiveJob job) override;
+  [[nodiscard]] uint64_t get_transferred_bytes(uint64_t job_id) const override {
+    return transferred_bytes_.at(job_id);
+  }
   void read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) override;
   void set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) override {
     reader_.set_epoch_history(epochs);
@@ -18,12 +21,16 @@ class ArchiveDriver final : public ArchivePort {
 
  private:
   void post_call(Action call);
+  ArchiveJobResult run_job(const ArchiveJob& job);
+  /// Calls `finish` once the store's link has carried `byte_count` bytes of the job.
+  void transfer_bytes(uint64_t job_id, uint64_t byte_count, const Action& finish);
 
   PortOwner owner_;
   StorageDriver& storage_;
   ObjectStore& store_;
   const NodeOptions& options_;
   ArchiveReader reader_;
+  std::map<uint64_t, uint64_t> transferred_bytes_;  ///< By job id.
 };
 
 }  // namespace rwal::simulation

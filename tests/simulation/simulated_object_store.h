@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "format/archive_jobs.h"
 #include "simulation/context.h"
 #include "unit/archive/memory_object_store.h"
 
@@ -14,6 +15,7 @@ class SimulatedObjectStore final : public MemoryObjectStore {
 
   Result<void> put_object(const std::string& key, std::string_view bytes) override {
     RWAL_RETURN_IF_ERROR(check_availability());
+    transferred_bytes_ += bytes.size();
     const bool is_new = !get_objects().contains(key);
     const Result<void> result = MemoryObjectStore::put_object(key, bytes);
     require(result || damaged_keys_.contains(key), "archive: key={} got different bytes", key);
@@ -27,7 +29,9 @@ class SimulatedObjectStore final : public MemoryObjectStore {
 
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
     RWAL_RETURN_IF_ERROR(check_availability());
-    return MemoryObjectStore::read_object(key, offset, size);
+    RWAL_ASSIGN_OR_RETURN(std::string bytes, MemoryObjectStore::read_object(key, offset, size));
+    transferred_bytes_ += bytes.size();
+    return bytes;
   }
 
   Result<std::vector<std::string>> list_keys(const std::string& prefix, const std::string& start_after,
@@ -42,8 +46,27 @@ class SimulatedObjectStore final : public MemoryObjectStore {
         1ms, context_.get_time() < std::max(outage_end_, slowdown_end_) ? 2000ms : 50ms);
   }
 
+  /// Limits the bytes per second of all nodes and both directions together. 0 is unlimited.
+  void set_bandwidth(uint64_t bandwidth) { bandwidth_ = bandwidth; }
+  [[nodiscard]] uint64_t get_transferred_bytes() const { return transferred_bytes_; }
+  /// Returns the time until the link has carried `byte_count` more bytes.
+  Duration reserve_link(uint64_t byte_count) {
+    if (bandwidth_ == 0) return {};
+    link_idle_time_ =
+        std::max(link_idle_time_, context_.get_time()) + Duration(byte_count * std::nano::den / bandwidth_);
+    return link_idle_time_ - context_.get_time();
+  }
+
+  /// Selects the jobs that never end, as on a mount that hangs.
+  std::function<bool(size_t host_index, const ArchiveJob&)> drops_job = [](size_t, const ArchiveJob&) {
+    return false;
+  };
+
   /// A zero `duration` ends the outage.
-  void set_outage(Duration duration) { outage_end_ = context_.get_time() + duration; }
+  void set_outage(Duration duration, double success_probability = 0.4) {
+    success_probability_ = success_probability;
+    outage_end_ = context_.get_time() + duration;
+  }
 
   /// Calls are as slow as in an outage, but succeed.
   void set_slowdown(Duration duration) { slowdown_end_ = context_.get_time() + duration; }
@@ -53,13 +76,17 @@ class SimulatedObjectStore final : public MemoryObjectStore {
 
  private:
   Result<void> check_availability() {
-    if (context_.get_time() >= outage_end_ || context_.random.draw_bool(0.4)) return {};
+    if (context_.get_time() >= outage_end_ || context_.random.draw_bool(success_probability_)) return {};
     return make_error(ErrorCode::kUnavailable, "the archive has an outage");
   }
 
   Context& context_;
   TimePoint outage_end_;
   TimePoint slowdown_end_;
+  double success_probability_ = 0;  ///< Of a call during the outage.
+  uint64_t bandwidth_ = 0;
+  uint64_t transferred_bytes_ = 0;
+  TimePoint link_idle_time_;
   bool damages_next_object_ = false;
   std::set<std::string> damaged_keys_;
 };

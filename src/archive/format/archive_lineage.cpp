@@ -16,7 +16,10 @@ Result<std::vector<ArchivedLog>> load_lineage(ObjectStore& store, LogId log_id, 
       return make_error(ErrorCode::kCorruption, "the markers name log_id={:016x} as its own ancestor",
                         log.log_id);
     lineage.push_back(log);
-    RWAL_ASSIGN_OR_RETURN(const ArchiveMarker marker, read_archive_marker(*log.store, log.log_id));
+    Result<ArchiveMarker> stored_marker = read_archive_marker(*log.store, log.log_id);
+    lineage.back().has_cold_marker = is_in_cold_storage(stored_marker);
+    if (lineage.back().has_cold_marker && scope == LineageScope::kReadableMarkers) return lineage;
+    RWAL_ASSIGN_OR_RETURN(const ArchiveMarker marker, std::move(stored_marker));
     if (!marker.parent) return lineage;
     const ParentLog& parent = *marker.parent;
     if (!has_all_ancestors && !parent.source_url.empty() && !parent.shares_history) {

@@ -2,16 +2,51 @@
 
 #include <zstd.h>
 
-namespace rwal {
+#include "archive/store/part_reader.h"
+#include "base/bytes.h"
 
-std::string compress_bytes(std::string_view bytes) {
+namespace rwal {
+namespace {
+
+using CompressionContext = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
+
+}  // namespace
+
+std::string compress_bytes(std::string_view bytes) { return compress_parts({&bytes, 1}); }
+
+std::string compress_parts(ObjectParts parts) {
   constexpr int kLevel = 1;
-  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
-  const size_t size = ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), kLevel);
-  RWAL_ASSERT(ZSTD_isError(size) == 0, "compressing {} bytes failed: {}", bytes.size(),
-              ZSTD_getErrorName(size));
-  frame.resize(size);
-  return frame;
+  const uint64_t size = get_total_size(parts);
+  const CompressionContext context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kLevel);
+  ZSTD_CCtx_setPledgedSrcSize(context.get(), size);
+  std::string frame(ZSTD_compressBound(size), '\0');
+  ZSTD_outBuffer output{frame.data(), frame.size()};
+  for (PartReader reader(parts);;) {
+    const std::string_view bytes = reader.read_bytes(kTransferStepBytes);
+    const bool is_last = reader.get_offset() == size;
+    ZSTD_inBuffer input{bytes.data(), bytes.size()};
+    const size_t status =
+        ZSTD_compressStream2(context.get(), &output, &input, is_last ? ZSTD_e_end : ZSTD_e_continue);
+    RWAL_ASSERT(input.pos == input.size && (is_last ? status : ZSTD_isError(status)) == 0,
+                "compressing {} bytes failed: {}", size, ZSTD_getErrorName(status));
+    if (is_last) return frame.substr(0, output.pos);
+  }
+}
+
+bool is_compressible(ObjectParts parts) {
+  constexpr size_t kSliceCount = 4;
+  constexpr size_t kSliceBytes = 8 * kKiB;
+  const uint64_t size = get_total_size(parts);
+  std::string sample(kSliceCount * kSliceBytes, '\0');
+  size_t sample_size = 0;
+  PartReader reader(parts);
+  for (size_t index = 0; index < kSliceCount; ++index) {
+    reader.skip_to(index * size / kSliceCount);
+    sample_size += reader.copy_bytes(std::span(sample).subspan(sample_size, kSliceBytes));
+  }
+  sample.resize(sample_size);
+  return compress_bytes(sample).size() <= sample_size - sample_size / 10;
 }
 
 Result<std::string> decompress_bytes(std::string_view frame, size_t expected_size) {

@@ -82,15 +82,18 @@ bool ObjectName::starts_after(const ReadStart& target) const {
 std::string ObjectName::format_data_key() const { return format_key(*this, last_lsn); }
 
 Result<StoredObject> StoredObject::open(ObjectStore& store, const ObjectName& name) {
-  return read_and_decode(
-      store, name, 0, kMaxHeaderBytes, [&](std::string_view bytes) -> Result<StoredObject> {
-        RWAL_ASSIGN_OR_RETURN(ObjectHeader header, decode_object_header(bytes));
-        const bool is_suffix_valid = header.version == 1 ? name.is_format1() : name.ends_at(header.get_end());
-        if (is_suffix_valid && create_object_name(header, name.suffix) == name)
-          return StoredObject{&store, name, std::move(header)};
-        return make_error(ErrorCode::kCorruption, "header belongs to key={}*",
-                          create_object_name(header, format_digest_part(header.get_end())).format_data_key());
-      });
+  return read_and_decode(store, name, 0, kMaxHeaderBytes,
+                         [&](std::string_view bytes) { return decode(store, name, bytes); });
+}
+
+Result<StoredObject> StoredObject::decode(ObjectStore& store, const ObjectName& name,
+                                          std::string_view bytes) {
+  RWAL_ASSIGN_OR_RETURN(ObjectHeader header, decode_object_header(bytes));
+  const bool is_suffix_valid = header.version == 1 ? name.is_format1() : name.ends_at(header.get_end());
+  if (is_suffix_valid && create_object_name(header, name.suffix) == name)
+    return StoredObject{&store, name, std::move(header)};
+  return make_error(ErrorCode::kCorruption, "header belongs to key={}*",
+                    create_object_name(header, format_digest_part(header.get_end())).format_data_key());
 }
 
 Result<Chunk> StoredObject::read_chunk(size_t chunk_index) const {
@@ -111,20 +114,26 @@ Result<ChainPoint> StoredObject::read_point(BatchIndex index) const {
 }
 
 Result<ObjectName> store_object(ObjectStore& store, const ObjectHeader& header, std::string_view bytes) {
+  return store_object(store, header, {&bytes, 1}, ignore_progress);
+}
+
+Result<ObjectName> store_object(ObjectStore& store, const ObjectHeader& header, ObjectParts parts,
+                                const ProgressHandler& report_progress) {
   constexpr uint32_t kMaxAttemptCount = 16;
-  const uint32_t checksum = compute_crc32c(bytes.substr(0, kMaxHeaderBytes));
+  // The header has the checksum of each chunk.
+  const uint32_t checksum = compute_crc32c(parts.front().substr(0, kMaxHeaderBytes));
   for (uint32_t attempt = 1;; ++attempt) {
     ObjectName name = create_object_name(
         header, fmt::format("{}{:08x}", format_digest_part(header.get_end()), checksum + attempt));
-    const Result<void> result = store.put_object(name.format_data_key(), bytes);
+    const Result<void> result = store.put_object_parts(name.format_data_key(), parts, report_progress);
     if (result) return name;
-    if (result.error().code != ErrorCode::kAlreadyExists || attempt == kMaxAttemptCount)
-      return make_error(result.error());
+    const bool is_key_used = result.error().code == ErrorCode::kAlreadyExists || is_in_cold_storage(result);
+    if (!is_key_used || attempt == kMaxAttemptCount) return make_error(result.error());
   }
 }
 
 Result<void> store_index_entry(ObjectStore& store, const ObjectName& name) {
-  return store.put_object(format_index_key(name), "");
+  return ignore_cold_storage(store.put_object(format_index_key(name), ""));
 }
 
 Result<void> delete_object_and_index_entry(ObjectStore& store, const ObjectName& name) {

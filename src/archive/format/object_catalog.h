@@ -43,6 +43,8 @@ struct StoredObject {
 
   /// Fails with kCorruption if the object is missing, or its header does not match `name`.
   static Result<StoredObject> open(ObjectStore& store, const ObjectName& name);
+  /// Like `open`, for `bytes` that start the object. Its errors lack the key.
+  static Result<StoredObject> decode(ObjectStore& store, const ObjectName& name, std::string_view bytes);
   /// Downloads and verifies one chunk.
   [[nodiscard]] Result<Chunk> read_chunk(size_t chunk_index) const;
   /// Returns the chain after one of the object's batches. Downloads its chunk unless the batch ends it.
@@ -52,7 +54,10 @@ struct StoredObject {
 /// Stores the `bytes` that `encode_object` returned for `header`. A damaged object is never replaced: the new
 /// one gets another name.
 Result<ObjectName> store_object(ObjectStore& store, const ObjectHeader& header, std::string_view bytes);
-/// Must follow the index entry of the preceding object, so that the last entry ends a complete chain.
+Result<ObjectName> store_object(ObjectStore& store, const ObjectHeader& header, ObjectParts parts,
+                                const ProgressHandler& report_progress);
+/// Must follow all earlier objects, so that the last entry ends a complete chain. Before format 3 it must
+/// also follow their index entries.
 Result<void> store_index_entry(ObjectStore& store, const ObjectName& name);
 Result<void> delete_object_and_index_entry(ObjectStore& store, const ObjectName& name);
 

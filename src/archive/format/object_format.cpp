@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/format/compression.h"
+#include "archive/store/object_store.h"
 #include "format/archive_chain_schema.h"
 #include "format/fixed_codec.h"
 #include "format/verified_content.h"
@@ -53,14 +54,19 @@ Result<void> validate_chunk(const LogPosition& start, const ChunkDescriptor& chu
   return {};
 }
 
-std::string encode_chunk(ChunkDescriptor& chunk, std::string bytes) {
-  if (std::string frame = compress_bytes(bytes); frame.size() < bytes.size()) {
-    chunk.compression = Compression::kZstd;
-    bytes = std::move(frame);
+void encode_chunk(ChunkDescriptor& chunk, ChunkParts& parts) {
+  std::vector<std::string_view> views(parts.size());
+  std::ranges::transform(parts, views.begin(), &SharedBytes::view);
+  if (is_compressible(views)) {
+    if (std::string frame = compress_parts(views); frame.size() < get_total_size(views)) {
+      chunk.compression = Compression::kZstd;
+      parts = {SharedBytes(std::move(frame))};
+    }
   }
-  chunk.stored_bytes = bytes.size();
-  chunk.stored_checksum = compute_crc32c(bytes);
-  return bytes;
+  for (const SharedBytes& part : parts) {
+    chunk.stored_bytes += part.size();
+    chunk.stored_checksum = compute_crc32c(part.view(), chunk.stored_checksum);
+  }
 }
 
 }  // namespace
@@ -112,18 +118,27 @@ Result<ObjectHeader> decode_object_header(std::string_view bytes) {
   return header;
 }
 
-std::string encode_object(ObjectHeader& header, std::span<const Batch> batches) {
-  std::string object;
-  object.reserve(kMaxHeaderBytes + header.get_end().position.offset - header.start.position.offset);
-  for (ChunkDescriptor& chunk : header.chunks) {
-    const size_t batch_count = chunk.end.get_index() - batches.front().get_index() + 1;
-    std::string bytes;
-    bytes.reserve(chunk.end.position.offset - batches.front().get_header().start_offset);
-    for (const Batch& batch : batches.first(batch_count)) bytes.append(batch.get_bytes().view());
-    batches = batches.subspan(batch_count);
-    object += encode_chunk(chunk, std::move(bytes));
+void encode_chunks(ObjectHeader& header, std::span<ChunkParts> chunks) {
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    ChunkDescriptor& descriptor = header.chunks.at(index);
+    descriptor = {descriptor.end};
+    encode_chunk(descriptor, chunks[index]);
   }
-  object.insert(0, encode_object_header(header));
+}
+
+std::string encode_object(ObjectHeader& header, std::span<const Batch> batches) {
+  std::vector<ChunkParts> chunks;
+  for (const ChunkDescriptor& chunk : header.chunks) {
+    const size_t batch_count = chunk.end.get_index() - batches.front().get_index() + 1;
+    std::ranges::transform(batches.first(batch_count), std::back_inserter(chunks.emplace_back()),
+                           &Batch::get_bytes);
+    batches = batches.subspan(batch_count);
+  }
+  encode_chunks(header, chunks);
+  std::string object = encode_object_header(header);
+  for (const ChunkParts& parts : chunks) {
+    for (const SharedBytes& part : parts) object += part.view();
+  }
   return object;
 }
 

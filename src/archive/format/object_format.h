@@ -57,6 +57,8 @@ struct ObjectHeader {
 };
 
 using Chunk = std::vector<HashedBatch>;
+/// The bytes of a chunk.
+using ChunkParts = std::vector<SharedBytes>;
 
 /// Turns the links of the object that ends at `end` into those of its successor.
 void advance_links(std::vector<ObjectLink>& links, const ChainPoint& end);
@@ -64,7 +66,10 @@ void advance_links(std::vector<ObjectLink>& links, const ChainPoint& end);
 std::string encode_object_header(const ObjectHeader& header);
 Result<ObjectHeader> decode_object_header(std::string_view bytes);
 
-/// Returns the bytes of an object. Sets the members of `header.chunks` other than `end`.
+/// Replaces the batches in `chunks` by their stored form. Sets the members of `header.chunks` other than
+/// `end`.
+void encode_chunks(ObjectHeader& header, std::span<ChunkParts> chunks);
+/// Like `encode_chunks`, but returns the whole object in one buffer.
 std::string encode_object(ObjectHeader& header, std::span<const Batch> batches);
 /// Verifies every checksum and the digest of the stored `bytes` of one chunk.
 Result<Chunk> decode_chunk(const ObjectHeader& header, size_t chunk_index, std::string bytes);

@@ -36,6 +36,29 @@ Result<void> add_matching_object(const ArchivedLog& log, const ObjectName& name,
   return {};
 }
 
+Result<std::vector<LocatedObject>> list_log_objects_at(const ArchivedLog& log, const ChainPoint& point,
+                                                       DamagedObjects& damaged) {
+  const BatchIndex index = point.get_index();
+  std::vector<LocatedObject> objects;
+  RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(*log.store, log.log_id, index));
+  for (const ObjectName& name : names) {
+    const bool may_pass_through =
+        !name.is_format1() && name.first_batch_index <= index && index < name.last_batch_index;
+    if (name.ends_at(point) || (may_pass_through && objects.empty()))
+      RWAL_RETURN_IF_ERROR(add_matching_object(log, name, point, damaged, objects));
+  }
+  if (!objects.empty() || names.empty()) return objects;
+  // An uploader writes index entries concurrently, so after its crash an object can lack one although a later
+  // one exists.
+  RWAL_RETURN_IF_ERROR(
+      visit_objects(*log.store, log.log_id, point.position.lsn, [&](const ObjectName& name) -> Result<bool> {
+        if (name.ends_at(point))
+          RWAL_RETURN_IF_ERROR(add_matching_object(log, name, point, damaged, objects));
+        return name.last_lsn == point.position.lsn;
+      }));
+  return objects;
+}
+
 /// Returns the objects of `log` that a search by key may select, best first.
 Result<std::vector<ObjectName>> list_candidates(const ArchivedLog& log, const ReadStart& target) {
   // A listing of a missing mount is empty.
@@ -94,7 +117,9 @@ Result<std::optional<LocatedObject>> ObjectLocator::find_legacy_object(const Log
 Result<LocatedObject> ObjectLocator::find_chained_object(const ChainPoint& head, const ReadStart& target,
                                                          DamagedObjects& damaged) {
   const auto is_reached = [&](const ChainPoint& point) { return is_within(target, point.position); };
-  RWAL_ASSIGN_OR_RETURN(auto object, search_chain(head, is_reached, damaged));
+  auto linked = search_chain(head, is_reached, damaged);
+  if (is_in_cold_storage(linked)) return make_error(describe_cold_range(target, linked.error()));
+  RWAL_ASSIGN_OR_RETURN(auto object, std::move(linked));
   if (object) return std::move(*object);
   if (allows_unlinked_objects_ || !epochs_.empty()) {
     RWAL_ASSIGN_OR_RETURN(object, find_unlinked_object(target, damaged));
@@ -150,10 +175,7 @@ Result<std::optional<LocatedObject>> ObjectLocator::find_object_after_loss(const
 
 Error ObjectLocator::describe_loss(const ReadStart& target, const DamagedObjects& damaged) {
   // The operator may have copied the markers of ancestors to the store since the lineage was loaded.
-  auto lineage = load_lineage(store_, log_id_);
-  if (!lineage) return lineage.error();
-  for (size_t index = lineage_.size(); index < lineage->size(); ++index)
-    lineage_.push_back((*lineage)[index]);
+  if (const Result<void> result = extend_lineage(); !result) return result.error();
   if (!damaged.empty()) return damaged.begin()->second;
   return format_error(
       ErrorCode::kCorruption,
@@ -189,21 +211,37 @@ Result<std::optional<LocatedObject>> ObjectLocator::search_chain(const ChainPoin
 Result<std::vector<LocatedObject>> ObjectLocator::list_objects_at(const ChainPoint& point,
                                                                   DamagedObjects& damaged) {
   if (lineage_.empty()) {
-    RWAL_ASSIGN_OR_RETURN(lineage_, load_lineage(store_, log_id_));
+    RWAL_ASSIGN_OR_RETURN(lineage_, load_lineage(store_, log_id_, LineageScope::kReadableMarkers));
   }
-  const BatchIndex index = point.get_index();
   std::vector<LocatedObject> objects;
-  for (const ArchivedLog& log : lineage_) {
-    if (!objects.empty() || index > log.end.batch_index) break;
-    RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(*log.store, log.log_id, index));
-    for (const ObjectName& name : names) {
-      const bool may_pass_through =
-          !name.is_format1() && name.first_batch_index <= index && index < name.last_batch_index;
-      if (name.ends_at(point) || (may_pass_through && objects.empty()))
-        RWAL_RETURN_IF_ERROR(add_matching_object(log, name, point, damaged, objects));
-    }
+  for (size_t index = 0; objects.empty() && index < lineage_.size(); ++index) {
+    if (point.get_index() > lineage_[index].end.batch_index) break;
+    RWAL_ASSIGN_OR_RETURN(objects, list_log_objects_at(lineage_[index], point, damaged));
+    if (objects.empty() && lineage_.back().has_cold_marker && index + 1 == lineage_.size())
+      RWAL_RETURN_IF_ERROR(extend_lineage());
   }
   return objects;
+}
+
+Result<void> ObjectLocator::extend_lineage() {
+  RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(store_, log_id_));
+  for (size_t index = lineage_.size(); index < lineage.size(); ++index) lineage_.push_back(lineage[index]);
+  return {};
+}
+
+Error ObjectLocator::describe_cold_range(const ReadStart& target, Error error) const {
+  std::string first_key;
+  for (const ArchivedLog& log : lineage_) {
+    if (!first_key.empty() || !is_within(target, log.end)) break;
+    const auto names = list_objects(*log.store, log.log_id, target);
+    if (names && !names->empty() && !names->front().starts_after(target))
+      first_key = names->front().format_data_key();
+  }
+  if (!first_key.empty() && !error.message.ends_with(first_key)) {
+    error.message += fmt::format(" and the data objects before it, back to key={} with {}", first_key,
+                                 format_read_start(target));
+  }
+  return error;
 }
 
 Result<std::optional<LocatedObject>> ObjectLocator::search_keys(const ReadStart& target,

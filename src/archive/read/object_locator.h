@@ -52,6 +52,10 @@ class ObjectLocator {
   Result<LocatedObject> find_chained_object(const ChainPoint& head, const ReadStart& target,
                                             DamagedObjects& damaged);
   Result<std::optional<LocatedObject>> find_unlinked_object(const ReadStart& target, DamagedObjects& damaged);
+  /// Adds the ancestors whose markers were unavailable when the lineage was loaded.
+  Result<void> extend_lineage();
+  /// Adds to `error` the other objects that the search for `target` may read.
+  [[nodiscard]] Error describe_cold_range(const ReadStart& target, Error error) const;
   Error describe_loss(const ReadStart& target, const DamagedObjects& damaged);
 
   ObjectStore& store_;

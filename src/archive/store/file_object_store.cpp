@@ -148,6 +148,8 @@ class FileObjectStore : public ObjectStore {
     return {};
   }
 
+  [[nodiscard]] bool can_be_unmounted() const override { return true; }
+
  private:
   Result<void> publish_file(const File& file, const path& temporary_path, const std::string& key,
                             ObjectParts parts, const ProgressHandler& report_progress) {

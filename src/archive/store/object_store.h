@@ -60,6 +60,9 @@ class ObjectStore {
     return std::nullopt;
   }
 
+  /// Returns true if an empty directory can replace the store at any time.
+  [[nodiscard]] virtual bool can_be_unmounted() const { return false; }
+
   /// Opens `url` with the network policy of this store.
   [[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_other_store(const std::string& url) const;
   void set_allows_insecure_network(bool is_allowed) { allows_insecure_network_ = is_allowed; }
@@ -79,6 +82,13 @@ bool is_in_cold_storage(const Error& error);
 template <typename Value>
 bool is_in_cold_storage(const Result<Value>& result) {
   return !result && is_in_cold_storage(result.error());
+}
+
+/// For a call that only needs the object to exist.
+template <typename Value>
+Result<void> ignore_cold_storage(const Result<Value>& result) {
+  if (result || is_in_cold_storage(result)) return {};
+  return make_error(result.error());
 }
 
 /// Performs no I/O. `url` has one of these forms:

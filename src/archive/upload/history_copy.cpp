@@ -151,7 +151,13 @@ class InheritedHistoryCopy {
 Result<HistoryCopyProgress> copy_inherited_history(ObjectStore& store, LogId log_id,
                                                    const HistoryCopyJob& job, bool uses_threads) {
   // The log may continue a copy, after a recovery or a restore in the same store.
-  RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(store, log_id, LineageScope::kOwnStore));
+  auto own_lineage = load_lineage(store, log_id, LineageScope::kOwnStore);
+  if (is_in_cold_storage(own_lineage)) {
+    // Only a copy that is under way needs the contents of its marker.
+    RWAL_ASSIGN_OR_RETURN(const CopyMark own_mark, read_copy_mark(store, log_id));
+    if (own_mark.batch_index == BatchIndex{} || own_mark.is_complete()) return HistoryCopyProgress{};
+  }
+  RWAL_ASSIGN_OR_RETURN(const auto lineage, std::move(own_lineage));
   const ArchivedLog& copy = lineage.back();
   RWAL_ASSIGN_OR_RETURN(const ArchiveMarker marker, read_archive_marker(store, copy.log_id));
   if (!marker.parent) return HistoryCopyProgress{};

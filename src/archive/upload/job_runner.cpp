@@ -7,14 +7,27 @@
 
 namespace rwal {
 
-ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job) const {
+ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job,
+                                           const ProgressHandler& report_progress) const {
+  // Nothing may be written to an empty mount point.
+  const auto check_mount = [&] {
+    return store.can_be_unmounted() ? check_archive_marker(store, log_id) : Result<void>();
+  };
   return std::visit<ArchiveJobResult>(
       Overloaded{
           [&](const UploadJob& upload) {
-            return upload_archive_range(store, log_id, upload, read_local_batches, options);
+            return prepare_object(store, log_id, upload, read_local_batches, options.object_bytes);
+          },
+          [&](const PutJob& put) -> Result<IndexJob> {
+            RWAL_RETURN_IF_ERROR(check_mount());
+            return put_prepared_object(store, *put.content, report_progress);
+          },
+          [&](const IndexJob& index) -> Result<void> {
+            RWAL_RETURN_IF_ERROR(check_mount());
+            return store_index_entry(store, *index.name);
           },
           [&](const VerificationJob& verification) {
-            return verify_archive_range(store, log_id, verification, options.max_objects_in_flight > 1);
+            return verify_archive_range(store, log_id, verification, report_progress);
           },
           [&](const StoreCheckJob& check) { return check_store(store, log_id, check); },
           [&](const LegacyDigestJob& digest) {
@@ -23,7 +36,7 @@ ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job) const {
             return digest_legacy_history(reader, options.max_object_count * options.object_bytes);
           },
           [&](const HistoryCopyJob& copy) {
-            return copy_inherited_history(store, log_id, copy, options.max_objects_in_flight > 1);
+            return copy_inherited_history(store, log_id, copy, uses_threads);
           },
       },
       job);

@@ -10,8 +10,9 @@ struct ArchiveJobRunner {
   LogId log_id;
   BatchSource read_local_batches;
   UploadOptions options;
+  bool uses_threads = true;  ///< A job may start threads of its own.
 
-  [[nodiscard]] ArchiveJobResult run_job(const ArchiveJob& job) const;
+  [[nodiscard]] ArchiveJobResult run_job(const ArchiveJob& job, const ProgressHandler& report_progress) const;
 };
 
 }  // namespace rwal

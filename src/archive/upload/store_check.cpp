@@ -12,7 +12,7 @@ namespace {
 class StoreChecker {
  public:
   StoreChecker(ObjectStore& store, LogId log_id, const StoreCheckJob& job)
-      : locator_(store, log_id), job_(job) {}
+      : store_(store), log_id_(log_id), locator_(store, log_id), job_(job) {}
 
   Result<void> check_live_history(StoreCheck& check) {
     const BatchIndex head_index = job_.view.head.get_index();
@@ -23,6 +23,11 @@ class StoreChecker {
          count < kObjectsPerListing && end.batch_index < head_index && end.offset < job_.check_end_offset;
          ++count) {
       const auto object = find_object(end.batch_index + 1);
+      if (is_in_cold_storage(object)) {
+        RWAL_ASSIGN_OR_RETURN(const auto listed_end, find_listed_end(end.batch_index + 1));
+        end.batch_index = listed_end.value_or(end.batch_index);
+        if (listed_end) continue;
+      }
       if (!object || !*object) {
         indexes.insert(end.batch_index + 1);
         break;
@@ -32,7 +37,11 @@ class StoreChecker {
     for (const BatchIndex index : indexes) {
       if (index <= job_.live_start.batch_index || index > head_index || check.missing_live_index) continue;
       const auto object = find_object(index);
-      if (!object && !is_damage(object)) return make_error(object.error());
+      if (!is_damage(object)) RWAL_RETURN_IF_ERROR(ignore_cold_storage(object));
+      if (is_in_cold_storage(object)) {
+        RWAL_ASSIGN_OR_RETURN(const auto listed_end, find_listed_end(index));
+        if (listed_end) continue;
+      }
       if (!object) check.missing_live_index = index;
     }
     return {};
@@ -54,6 +63,19 @@ class StoreChecker {
     return locator_.find_object(job_.view, target, damaged);
   }
 
+  /// Only its key shows that an object in cold storage exists. Returns the last batch of the object with
+  /// `index`.
+  Result<std::optional<BatchIndex>> find_listed_end(BatchIndex index) {
+    RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(store_, log_id_, index));
+    for (const ObjectName& name : names) {
+      if (!name.starts_after(index) && !is_damage(StoredObject::open(store_, name)))
+        return name.last_batch_index;
+    }
+    return std::nullopt;
+  }
+
+  ObjectStore& store_;
+  LogId log_id_;
   ObjectLocator locator_;
   const StoreCheckJob& job_;
 };
@@ -61,7 +83,7 @@ class StoreChecker {
 }  // namespace
 
 Result<StoreCheck> check_store(ObjectStore& store, LogId log_id, const StoreCheckJob& job) {
-  RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
+  RWAL_RETURN_IF_ERROR(check_archive_marker(store, log_id));
   RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(store, log_id));
   StoreCheck check{
       .has_other_branch = fork_index.has_value(), .checked_end = job.checked_end, .loss_scan = job.loss_scan};

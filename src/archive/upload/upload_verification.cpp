@@ -1,28 +1,29 @@
 #include "archive/upload/upload_verification.h"
 
 #include <algorithm>
-#include <future>
 #include <map>
 
 #include "archive/format/archive_marker.h"
 #include "archive/format/fork_mark.h"
-#include "archive/format/object_catalog.h"
+#include "archive/read/object_stream.h"
 
 namespace rwal {
 namespace {
 
-Result<std::vector<uint32_t>> read_batch_checksums(const StoredObject& object, size_t chunk_index) {
-  RWAL_ASSIGN_OR_RETURN(const Chunk chunk, object.read_chunk(chunk_index));
-  std::vector<uint32_t> checksums;
-  checksums.reserve(chunk.size());
-  for (const auto& [batch, hash] : chunk) checksums.push_back(batch.get_header().checksum);
-  return checksums;
-}
-
 class RangeVerifier {
  public:
-  RangeVerifier(ObjectStore& store, LogId log_id, const VerificationJob& job, std::launch policy)
-      : store_(store), log_id_(log_id), job_(job), policy_(policy) {}
+  RangeVerifier(ObjectStore& store, LogId log_id, const VerificationJob& job,
+                const ProgressHandler& report_progress)
+      : store_(store), log_id_(log_id), job_(job), report_progress_(report_progress) {}
+
+  /// Lists the objects that may overlap the range.
+  Result<void> list_names() {
+    size_t later_count = 0;
+    return visit_objects(store_, log_id_, job_.start.get_index() + 1, [&](const ObjectName& name) {
+      names_.push_back(name);
+      return name.last_batch_index <= job_.end.get_index() || ++later_count < kObjectsPerListing;
+    });
+  }
 
   /// Keys are ordered by the end of their object, so the chain is followed backward.
   Result<ArchiveRecord> verify_chain() {
@@ -49,17 +50,15 @@ class RangeVerifier {
   /// Compares the other objects that overlap the range with the verified ones.
   Result<void> mark_other_branch() {
     const BatchIndex first_index = job_.start.get_index() + 1;
-    RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(store_, log_id_));
-    if (fork_index && *fork_index <= first_index) return {};
-    size_t later_count = 0;
-    return visit_objects(store_, log_id_, first_index, [&](const ObjectName& name) -> Result<bool> {
+    for (const ObjectName& name : names_) {
       const Result<bool> is_different = has_different_batch(name);
-      if (!is_different && !is_damage(is_different)) return make_error(is_different.error());
-      if (!is_different.value_or(false))
-        return name.last_batch_index <= job_.end.get_index() || ++later_count < kObjectsPerListing;
-      RWAL_RETURN_IF_ERROR(write_fork_mark(store_, log_id_, first_index));
-      return false;
-    });
+      if (!is_damage(is_different)) RWAL_RETURN_IF_ERROR(ignore_cold_storage(is_different));
+      if (!is_different.value_or(false)) continue;
+      RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(store_, log_id_));
+      return fork_index && *fork_index <= first_index ? Result<void>()
+                                                      : write_fork_mark(store_, log_id_, first_index);
+    }
+    return {};
   }
 
  private:
@@ -69,24 +68,29 @@ class RangeVerifier {
         "the archive has no object of log_id={:016x} that ends at batch_index={} with digest={}; check that "
         "archive_url names the same store on all nodes",
         log_id_, end.get_index(), format_digest(end.digest));
-    RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(store_, log_id_, end.get_index()));
-    for (const ObjectName& name : names) {
+    for (const ObjectName& name : names_) {
       if (name.ends_at(end) && is_damage(object)) object = verify_object(name, end);
     }
     return object;
   }
 
   Result<StoredObject> verify_object(const ObjectName& name, const ChainPoint& end) {
-    RWAL_ASSIGN_OR_RETURN(StoredObject object, StoredObject::open(store_, name));
+    const auto record_checksums = [&](const Chunk& chunk) {
+      std::vector<uint32_t>& checksums = checksums_[chunk.back().batch.get_index()];
+      checksums.clear();
+      for (const auto& [batch, hash] : chunk) checksums.push_back(batch.get_header().checksum);
+    };
+    auto streamed = stream_chunks(store_, name, record_checksums,
+                                  [this, earlier_bytes = downloaded_bytes_](uint64_t byte_count) {
+                                    report_progress_(downloaded_bytes_ = earlier_bytes + byte_count);
+                                  });
+    // The live log still has these batches, so they are uploaded again.
+    if (is_in_cold_storage(streamed))
+      return make_error(ErrorCode::kCorruption, "{}", streamed.error().message);
+    RWAL_ASSIGN_OR_RETURN(StoredObject object, std::move(streamed));
     if (object.header.get_end() != end) {
       return make_error(ErrorCode::kCorruption, "archive object key={} does not end with digest={}",
                         name.format_data_key(), format_digest(end.digest));
-    }
-    std::vector<std::future<Result<std::vector<uint32_t>>>> downloads(object.header.chunks.size());
-    for (size_t index = 0; index < downloads.size(); ++index)
-      downloads[index] = std::async(policy_, read_batch_checksums, std::cref(object), index);
-    for (size_t index = 0; index < downloads.size(); ++index) {
-      RWAL_ASSIGN_OR_RETURN(checksums_[object.header.chunks[index].end.get_index()], downloads[index].get());
     }
     verified_names_.push_back(name);
     return object;
@@ -107,7 +111,9 @@ class RangeVerifier {
   ObjectStore& store_;
   LogId log_id_;
   const VerificationJob& job_;
-  std::launch policy_;
+  const ProgressHandler& report_progress_;
+  uint64_t downloaded_bytes_ = 0;
+  std::vector<ObjectName> names_;
   std::vector<ObjectName> verified_names_;
   std::map<BatchIndex, std::vector<uint32_t>> checksums_;  ///< Of the batches of each chunk, by its end.
 };
@@ -115,9 +121,10 @@ class RangeVerifier {
 }  // namespace
 
 Result<ArchiveRecord> verify_archive_range(ObjectStore& store, LogId log_id, const VerificationJob& job,
-                                           bool uses_threads) {
-  RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
-  RangeVerifier verifier(store, log_id, job, uses_threads ? std::launch::async : std::launch::deferred);
+                                           const ProgressHandler& report_progress) {
+  RWAL_RETURN_IF_ERROR(check_archive_marker(store, log_id));
+  RangeVerifier verifier(store, log_id, job, report_progress);
+  RWAL_RETURN_IF_ERROR(verifier.list_names());
   RWAL_ASSIGN_OR_RETURN(ArchiveRecord record, verifier.verify_chain());
   RWAL_RETURN_IF_ERROR(verifier.mark_other_branch());
   return record;

@@ -6,8 +6,8 @@
 namespace rwal {
 
 /// Returns the record that commits the range of `job`. Also writes a fork mark if the store holds different
-/// batches in that range. With `uses_threads`, it downloads the chunks of an object concurrently.
+/// batches in that range.
 Result<ArchiveRecord> verify_archive_range(ObjectStore& store, LogId log_id, const VerificationJob& job,
-                                           bool uses_threads);
+                                           const ProgressHandler& report_progress = ignore_progress);
 
 }  // namespace rwal

@@ -56,8 +56,10 @@ class MetadataPort {
 class ArchivePort {
  public:
   virtual ~ArchivePort() = default;
-  /// At most one job of each type is in progress. `handle_archive_result`.
-  virtual void submit_job(ArchiveJob job) = 0;
+  /// Jobs run concurrently. `handle_archive_result`.
+  virtual void submit_job(uint64_t job_id, ArchiveJob job) = 0;
+  /// Returns how many bytes the current transfer of a job in progress has moved.
+  [[nodiscard]] virtual uint64_t get_transferred_bytes(uint64_t job_id) const = 0;
   /// `handle_read_result`. Lsn 0 selects the first archived batch. kTrimmed if `view` does not hold the
   /// start.
   virtual void read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) = 0;

@@ -8,7 +8,7 @@
 namespace rwal {
 
 std::pair<std::string, std::string> ArchiveCoordinator::assign_roles() {
-  exclude_uploader_on_timeout();
+  exclude_stalled_node();
   // Spares sort before standbys and the primary, which are on the commit path.
   std::vector<std::tuple<bool, TimePoint, Role, std::string>> ranking;
   const auto add_node = [&](const std::string& node, Role role, const ArchiveReport& report) {
@@ -24,20 +24,46 @@ std::pair<std::string, std::string> ArchiveCoordinator::assign_roles() {
   return {std::get<std::string>(ranking[0]), std::get<std::string>(ranking[1])};
 }
 
-void ArchiveCoordinator::exclude_uploader_on_timeout() {
-  const Duration timeout = 3 * options_.archive_interval;
+const ArchiveReport& ArchiveCoordinator::get_report(const std::string& node) const {
+  static const ArchiveReport kEmptyReport;
+  if (node == options_.node) return own_report_;
+  const Peer* peer = peers_.find_connected_peer(node);
+  return peer != nullptr ? peer->state.archive : kEmptyReport;
+}
+
+void ArchiveCoordinator::exclude_stalled_node() {
+  constexpr unsigned kMaxTimeoutExponent = 2;
   const LogState& state = log_.get_state();
   const LogPosition& start = select_later(state.archived, state.trimmed);
+  const uint64_t rejected_run_id = get_report(own_report_.verifier).rejected_run_id;
+  has_rejection_ |=
+      std::exchange(rejected_run_ids_[own_report_.verifier], rejected_run_id) != rejected_run_id;
   const bool is_idle = start.lsn == state.end.lsn && state.archive.last_change_index <= start.batch_index;
+  // In an outage of the store, another node would do no better.
   if (std::exchange(progress_index_, start.batch_index) != start.batch_index || is_idle ||
-      own_report_.uploader.empty()) {
+      own_report_.uploader.empty() ||
+      std::ranges::all_of(list_reports(), &ArchiveReport::is_store_unusable)) {
     progress_time_ = now_;
-  } else if (now_ - progress_time_ > timeout) {
-    observer_.log(Severity::kWarning, "uploader={} and verifier={} archived nothing for {}s",
-                  own_report_.uploader, own_report_.verifier, to_seconds(timeout));
-    excluded_until_[own_report_.uploader] = now_ + 4 * timeout;
-    progress_time_ = now_;
+    timeout_count_ = 0;
+    has_rejection_ = false;
   }
+  const std::optional<UploadRun>& run = get_report(own_report_.uploader).uploaded;
+  const bool awaits_verifier = run && run->end.get_index() > state.archived.batch_index && !has_rejection_;
+  const std::string& node = awaits_verifier ? own_report_.verifier : own_report_.uploader;
+  // An uploader with the wrong store transfers objects forever.
+  const uint64_t progress_count = get_report(node).progress_count;
+  if (std::exchange(progress_counts_[node], progress_count) != progress_count && !has_rejection_)
+    progress_time_ = now_;
+
+  const Duration timeout =
+      3 * options_.archive_interval * (1U << std::min(timeout_count_, kMaxTimeoutExponent));
+  if (now_ - progress_time_ <= timeout) return;
+  observer_.log(Severity::kWarning, "uploader={} and verifier={} archived nothing for {}s; replacing node={}",
+                own_report_.uploader, own_report_.verifier, to_seconds(timeout), node);
+  excluded_until_[node] = now_ + 4 * timeout;
+  progress_time_ = now_;
+  ++timeout_count_;
+  has_rejection_ = false;
 }
 
 std::optional<ControlRecord> ArchiveCoordinator::select_record(const LogState& tail) const {

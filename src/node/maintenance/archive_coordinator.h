@@ -41,7 +41,10 @@ class ArchiveCoordinator {
 
   [[nodiscard]] std::vector<const ArchiveReport*> list_reports() const;
   [[nodiscard]] StoreCounts count_stores(const LogState& state) const;
-  void exclude_uploader_on_timeout();
+  /// Returns an empty report if `node` is not connected.
+  [[nodiscard]] const ArchiveReport& get_report(const std::string& node) const;
+  /// Ranks the node for which the archive waits last, if it has made no progress for some time.
+  void exclude_stalled_node();
 
   const NodeOptions& options_;
   const TimePoint& now_;
@@ -51,6 +54,12 @@ class ArchiveCoordinator {
   const ArchiveReport& own_report_;
   BatchIndex progress_index_;
   TimePoint progress_time_;
+  std::map<std::string, uint64_t>
+      progress_counts_;  ///< The last one that each node reported while it had work.
+  // Since the archive's head last advanced.
+  unsigned timeout_count_ = 0;
+  bool has_rejection_ = false;
+  std::map<std::string, uint64_t> rejected_run_ids_;  ///< The last one of each verifier.
   std::map<std::string, TimePoint> excluded_until_;
 };
 

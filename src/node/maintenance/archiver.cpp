@@ -20,20 +20,18 @@ Archiver::Archiver(const NodeOptions& options, const TimePoint& now, ArchivePort
 }
 
 template <typename Job>
-Archiver::JobSlot& Archiver::get_slot() {
-  return std::get<boost::mp11::mp_find<ArchiveJob, Job>::value>(slots_);
+ArchiveTask& Archiver::get_task() {
+  return std::get<boost::mp11::mp_find<ArchiveJob, Job>::value>(tasks_);
 }
 
 template <typename Job>
 bool Archiver::can_submit() {
-  return !get_slot<Job>().is_running && now_ >= get_slot<Job>().retry_time;
+  return jobs_.get_running_count<Job>() == 0 && jobs_.can_submit(get_task<Job>());
 }
 
 void Archiver::submit_job(ArchiveJob job) {
-  JobSlot& slot = slots_.at(job.index());
-  slot.is_running = true;
-  slot.is_canceled = false;
-  archive_->submit_job(std::move(job));
+  ArchiveTask& task = tasks_.at(job.index());
+  jobs_.submit_job(task, std::move(job));
 }
 
 void Archiver::advance(Role role, const Peer* primary) {
@@ -52,12 +50,18 @@ void Archiver::advance(Role role, const Peer* primary) {
   if (state.needs_chain_start()) return;
   advance_upload();
   advance_verification();
+  report_.progress_count = uploads_.get_progress_count() + verifications_.get_progress_count();
   advance_legacy_digest();
   // Until it has committed the start of the current epoch, a restarted node may not know the archive's head.
   const bool is_state_current =
       role == Role::kPrimary || (primary != nullptr && state.end.epoch >= primary->state.fence_epoch);
   if (is_state_current && can_submit<StoreCheckJob>()) {
-    if (auto job = monitor_.plan_check(coordinator_.find_missing_index())) submit_job(*job);
+    if (auto job = monitor_.plan_check(coordinator_.find_missing_index())) {
+      // The roles depend on this result, so after an outage it does not wait for the check of many older
+      // objects.
+      if (report_.is_store_unusable && report_.store) job->check_end_offset = 0;
+      submit_job(*job);
+    }
   }
 }
 
@@ -69,58 +73,51 @@ void Archiver::discard_outdated_results() {
   report_.store.reset();
   report_.uploaded.reset();
   report_.verified.reset();
-  for (JobSlot& slot : slots_) slot.cancel();
+  tasks_.fill({});
+  uploads_.restart_run();
+  verifications_.cancel_jobs();
   monitor_.restart_checks();
-  planner_.skip_interval();
 }
 
 void Archiver::advance_upload() {
-  const ChainPoint head = log_.get_state().get_archive_view().head;
-  const Peer* verifier = peers_.find_connected_peer(report_.verifier);
-  std::optional<UploadRun>& run = report_.uploaded;
-  const bool is_uploader = report_.uploader == options_.node;
+  uploads_.remove_recorded_objects();
+  if (report_.uploader != options_.node) {
+    // Without an assignment, as during a failover, this node may remain the uploader.
+    if (!report_.uploader.empty()) uploads_.cancel_jobs();
+    return report_.uploaded.reset();
+  }
   // Objects that were never verified are uploaded again.
-  if (!is_uploader || (run && verifier != nullptr && verifier->state.archive.rejected_run_id == run->id)) {
-    run.reset();
-    get_slot<UploadJob>().cancel();
-  }
-  // During an outage only the check, which is cheaper, is repeated.
-  const bool is_in_outage = report_.is_store_unusable && get_slot<UploadJob>().error;
-  if (!is_uploader || is_in_outage || !can_submit<UploadJob>()) return;
-  const ChainPoint& previous = run && run->end.get_index() > head.get_index() ? run->end : head;
-  if (auto job = planner_.plan_upload(previous, /*starts_run=*/!run)) {
-    job->max_io_bytes = scheduler_.get_io_bytes(ReadPriority::kBackground);
-    submit_job(std::move(*job));
-  }
+  const Peer* verifier = peers_.find_connected_peer(report_.verifier);
+  if (verifier != nullptr && verifier->state.archive.rejected_run_id == uploads_.get_run_id())
+    uploads_.restart_run();
+  // A store without the marker is not the archive of this log.
+  const std::optional<Error>& check_error = get_task<StoreCheckJob>().error;
+  if (!check_error || check_error->code != ErrorCode::kLogMismatch)
+    uploads_.submit_jobs(scheduler_.get_io_bytes(ReadPriority::kBackground));
+  report_.uploaded = uploads_.create_report();
 }
 
 void Archiver::advance_verification() {
-  const ChainPoint head = log_.get_state().get_archive_view().head;
   const Peer* uploader = peers_.find_connected_peer(report_.uploader);
-  if (report_.verifier != options_.node || uploader == nullptr) {
-    report_.verified.reset();
-    return get_slot<VerificationJob>().cancel();
+  if (report_.verifier == options_.node && uploader != nullptr &&
+      uploader->state.archive.rewind_count == report_.rewind_count) {
+    verifications_.submit_jobs(log_.get_state().get_archive_view().head, uploader->state.archive.uploaded);
+  } else {
+    verifications_.cancel_jobs();
   }
-  const std::optional<UploadRun>& run = uploader->state.archive.uploaded;
-  if (report_.verified && (report_.verified->start != head || (run && run->id != verification_run_id_)))
-    report_.verified.reset();
-  if (!run || run->id == report_.rejected_run_id || run->end.get_index() <= head.get_index() ||
-      uploader->state.archive.rewind_count != report_.rewind_count || report_.verified ||
-      !can_submit<VerificationJob>()) {
-    return;
-  }
-  verification_run_id_ = run->id;
-  verification_start_ = head;
-  submit_job(VerificationJob{head, run->end});
+  report_.verified = verifications_.create_report();
+  report_.rejected_run_id = verifications_.get_rejected_run_id();
 }
 
 void Archiver::advance_legacy_digest() {
   ArchiveView view = log_.get_state().get_archive_view();
   std::optional<LegacyDigestRecord>& result = report_.legacy_digest;
   if (result && result->digested.get_index() <= view.extent.legacy_digested.get_index()) result.reset();
-  if (report_.uploader != options_.node || view.extent.is_legacy_digest_complete())
-    return get_slot<LegacyDigestJob>().cancel();
-  if (!result && can_submit<LegacyDigestJob>()) submit_job(LegacyDigestJob{view});
+  if (report_.uploader != options_.node || view.extent.is_legacy_digest_complete()) {
+    get_task<LegacyDigestJob>() = {};
+  } else if (!result && can_submit<LegacyDigestJob>()) {
+    submit_job(LegacyDigestJob{view});
+  }
 }
 
 void Archiver::advance_history_copy() {
@@ -135,35 +132,19 @@ void Archiver::publish_epoch_history() {
     archive_->set_epoch_history(state.history);
 }
 
-void Archiver::handle_job_result(const ArchiveJobResult& result) {
-  JobSlot& slot = slots_.at(result.index());
-  slot.is_running = false;
-  if (slot.is_canceled) return;
-  const std::optional<Error> error = std::visit(
-      [this](const auto& value) -> std::optional<Error> {
-        if (!value) return value.error();
-        this->handle_success(*value);
-        return std::nullopt;
-      },
-      result);
-  // Under the override a trim can overtake an upload. The next one starts at the trim position.
-  if (error && error->code == ErrorCode::kTrimmed) return;
-  if (error && !slot.error)
-    observer_.log(Severity::kWarning, "archiving failed and will be retried: {}", error->message);
-  if (error) slot.retry_time = now_ + options_.failure_timeout;
-  if (error && error->code == ErrorCode::kCorruption && &slot == &get_slot<VerificationJob>())
-    report_.rejected_run_id = verification_run_id_;
-  slot.error = error;
-  report_.is_store_unusable = get_slot<StoreCheckJob>().error.has_value();
-}
-
-void Archiver::handle_success(const ChainPoint& uploaded_end) {
-  report_.uploaded = {report_.uploaded ? report_.uploaded->id : ++last_run_id_, uploaded_end};
-  planner_.record_success();
-}
-
-void Archiver::handle_success(const ArchiveRecord& record) {
-  report_.verified = {verification_start_, record};
+void Archiver::handle_job_result(uint64_t job_id, const ArchiveJobResult& result) {
+  jobs_.remove_job(result);
+  uploads_.handle_job_result(job_id, result);
+  verifications_.handle_job_result(job_id, result);
+  if (ArchiveTask& task = tasks_.at(result.index());
+      task.job_id == job_id && jobs_.finish_job(task, result)) {
+    std::visit(
+        [this](const auto& value) {
+          if constexpr (requires { this->handle_success(*value); }) this->handle_success(*value);
+        },
+        result);
+  }
+  report_.is_store_unusable = get_task<StoreCheckJob>().error.has_value();
 }
 
 void Archiver::handle_success(const StoreCheck& check) {
@@ -174,11 +155,14 @@ void Archiver::handle_success(const StoreCheck& check) {
 void Archiver::handle_success(const LegacyDigestRecord& record) { report_.legacy_digest = record; }
 
 void Archiver::add_problems(std::vector<Problem>& problems) const {
-  const auto* const failed =
-      std::ranges::find_if(slots_, [](const JobSlot& slot) { return slot.error.has_value(); });
-  if (failed != slots_.end()) {
-    problems.push_back({fmt::format("archiving fails: {}", failed->error.value_or(Error{}).message),
-                        "restore access to archive_url", "archive_failing"});
+  std::optional<Error> error = uploads_.find_error();
+  if (!error) error = verifications_.find_error();
+  for (const ArchiveTask& task : tasks_) {
+    if (!error) error = task.error;
+  }
+  if (error) {
+    problems.push_back({fmt::format("archiving fails: {}", error->message), "restore access to archive_url",
+                        "archive_failing"});
   }
   const LogState& state = log_.get_state();
   if (archive_ == nullptr && state.was_archived() && !state.is_archive_overridden) {

@@ -7,7 +7,8 @@
 #include "node/maintenance/history_copy_planner.h"
 #include "node/maintenance/storage_scheduler.h"
 #include "node/maintenance/store_monitor.h"
-#include "node/maintenance/upload_planner.h"
+#include "node/maintenance/upload_pipeline.h"
+#include "node/maintenance/verification_pipeline.h"
 
 namespace rwal {
 
@@ -23,24 +24,15 @@ class Archiver {
   /// Starts the jobs that are this node's turn. `primary` is null if it is not connected or if it is this
   /// node.
   void advance(Role role, const Peer* primary);
-  void handle_job_result(const ArchiveJobResult& result);
+  void handle_job_result(uint64_t job_id, const ArchiveJobResult& result);
 
   void fill_heartbeat(Heartbeat& heartbeat) const { heartbeat.archive = report_; }
   [[nodiscard]] const ArchiveCoordinator& get_coordinator() const { return coordinator_; }
 
  private:
-  /// The state of one type of job.
-  struct JobSlot {
-    bool is_running = false;
-    bool is_canceled = false;  ///< The result of the running job is ignored.
-    TimePoint retry_time;
-    std::optional<Error> error;
-
-    void cancel() { *this = {.is_running = is_running, .is_canceled = true, .retry_time = retry_time}; }
-  };
-
+  /// Only for the types of which one job runs at a time.
   template <typename Job>
-  JobSlot& get_slot();
+  ArchiveTask& get_task();
   template <typename Job>
   bool can_submit();
   void submit_job(ArchiveJob job);
@@ -51,8 +43,6 @@ class Archiver {
   void advance_legacy_digest();
   void advance_history_copy();
   void publish_epoch_history();
-  void handle_success(const ChainPoint& uploaded_end);
-  void handle_success(const ArchiveRecord& record);
   void handle_success(const StoreCheck& check);
   void handle_success(const LegacyDigestRecord& record);
   void handle_success(const HistoryCopyProgress& progress) { copy_planner_.record_progress(progress); }
@@ -67,15 +57,13 @@ class Archiver {
   const PeerTable& peers_;
   ArchiveReport report_;
   ArchiveCoordinator coordinator_{options_, now_, observer_, log_, peers_, report_};
-  UploadPlanner planner_{options_, now_, log_};
+  ArchiveJobTable jobs_{options_, now_, archive_, observer_};
+  UploadPipeline uploads_{options_, now_, log_, jobs_};
+  VerificationPipeline verifications_{jobs_};
   StoreMonitor monitor_{options_, now_, log_};
   HistoryCopyPlanner copy_planner_{options_, now_};
-  Epoch published_epoch_;  ///< The last one that `archive_` knows.
-  std::array<JobSlot, std::variant_size_v<ArchiveJob>> slots_;
-  uint64_t last_run_id_ = options_.random_seed;
-  // Of the last verification that was started.
-  uint64_t verification_run_id_ = 0;
-  ChainPoint verification_start_;
+  Epoch published_epoch_;                                           ///< The last one that `archive_` knows.
+  std::array<ArchiveTask, std::variant_size_v<ArchiveJob>> tasks_;  ///< By the type of their job.
 };
 
 }  // namespace rwal

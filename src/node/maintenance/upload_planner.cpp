@@ -10,26 +10,38 @@ namespace {
 // A restore downloads the objects after the last snapshot.
 constexpr uint64_t kFullObjectsPerSnapshot = 16;
 constexpr uint64_t kUploadsPerSnapshot = 32;
-/// Bounds the duration of one verification.
-constexpr uint64_t kMaxUnverifiedObjectCount = 16;
 
 }  // namespace
 
-std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, bool starts_run) {
+std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, bool requires_snapshot,
+                                                    uint64_t min_io_bytes) {
   const LogState& state = log_.get_state();
   const LogPosition& start = select_later(previous.position, state.trimmed);
   const LogPosition& end = select_earlier(log_.get_committed_end(), log_.get_durable_end());
   if (!is_upload_due(start, end)) return std::nullopt;
   UploadJob job{previous, start, end, state.archive.extent};
-  add_snapshot_if_due(job, starts_run);
+  add_snapshot_if_due(job, requires_snapshot);
   add_cached_batches(job);
+  planned_start_ = start;
+  planned_log_offset_ = state.end.offset;
+  reads_disk_ = job.cached_batches.empty();
+  job.max_io_bytes = io_bytes_ = std::clamp(io_bytes_, min_io_bytes, kMaxIoBytes);
   const std::span runs = state.time_runs.runs;
   for (const TimeRun& run : runs.last(std::min(runs.size(), kMaxHeaderTimeRunCount)))
     job.time_runs.push_back({run.first_batch_index, run.first_lsn, run.first_unix_time});
   return job;
 }
 
-void UploadPlanner::record_success() {
+void UploadPlanner::record_success(const LogPosition& end) {
+  // A disk alternates between one read and one flush, so the size of a read sets the archive's share. It
+  // grows until the archive reads a quarter faster than the log is written.
+  const uint64_t object_bytes = end.offset - planned_start_.offset;
+  const uint64_t written_bytes = subtract_saturating(log_.get_state().end.offset, planned_log_offset_);
+  if (!reads_disk_ || 2 * written_bytes < object_bytes) {
+    io_bytes_ /= 2;
+  } else if (written_bytes + written_bytes / 4 > object_bytes) {
+    io_bytes_ *= 2;
+  }
   partial_upload_time_ = now_ + options_.archive_interval;
   uploads_since_snapshot_ = pending_snapshot_position_ ? 0 : uploads_since_snapshot_ + 1;
   snapshot_position_ = pending_snapshot_position_.value_or(snapshot_position_);
@@ -45,17 +57,15 @@ bool UploadPlanner::is_upload_due(const LogPosition& start, const LogPosition& e
     partial_upload_time_ = now_ + options_.archive_interval;
     return false;
   }
-  const uint64_t unverified_bytes = start.offset - select_later(state.archived, state.trimmed).offset;
-  return unverified_bytes < kMaxUnverifiedObjectCount * options_.archive_object_bytes &&
-         (end.offset >= start.offset + options_.archive_object_bytes || now_ >= partial_upload_time_ ||
-          state.archive.expiry_index > start.batch_index);
+  return end.offset >= get_object_end_offset(start, options_.archive_object_bytes) ||
+         now_ >= partial_upload_time_ || state.archive.expiry_index > start.batch_index;
 }
 
-void UploadPlanner::add_snapshot_if_due(UploadJob& job, bool starts_run) {
+void UploadPlanner::add_snapshot_if_due(UploadJob& job, bool requires_snapshot) {
   const LogState& state = log_.get_state();
   // A replay cannot cross a gap or expired history.
-  const bool is_required =
-      starts_run || job.previous.position != job.start || state.archive.expiry_index > job.start.batch_index;
+  const bool is_required = requires_snapshot || job.previous.position != job.start ||
+                           state.archive.expiry_index > snapshot_position_.batch_index;
   pending_snapshot_position_.reset();
   if (is_required || uploads_since_snapshot_ >= kUploadsPerSnapshot ||
       state.end.offset - snapshot_position_.offset >=
@@ -68,7 +78,9 @@ void UploadPlanner::add_snapshot_if_due(UploadJob& job, bool starts_run) {
 void UploadPlanner::add_cached_batches(UploadJob& job) const {
   for (BatchIndex index = job.start.batch_index + 1; index <= job.end.batch_index; index = index + 1) {
     const Batch* batch = log_.find_cached_batch(index);
-    if (batch == nullptr) return;
+    if (batch == nullptr ||
+        batch->get_header().start_offset >= get_object_end_offset(job.start, options_.archive_object_bytes))
+      return;
     job.cached_batches.push_back(*batch);
   }
 }

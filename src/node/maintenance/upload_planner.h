@@ -10,16 +10,18 @@ class UploadPlanner {
   UploadPlanner(const NodeOptions& options, const TimePoint& now, const LocalLog& log)
       : options_(options), now_(now), log_(log) {}
 
-  /// Returns the upload that is due after `previous`, the end of the chain so far. The first upload of a run
-  /// has a snapshot.
-  std::optional<UploadJob> plan_upload(const ChainPoint& previous, bool starts_run);
-  void record_success();
+  /// Returns the upload of the object that is due after `previous`, the end of the chain so far.
+  /// `min_io_bytes` is the size of other background reads.
+  std::optional<UploadJob> plan_upload(const ChainPoint& previous, bool requires_snapshot,
+                                       uint64_t min_io_bytes);
+  /// The planned object ends at `end`, and is prepared.
+  void record_success(const LogPosition& end);
   /// The next upload does not wait for `archive_interval`.
   void skip_interval() { partial_upload_time_ = now_; }
 
  private:
   [[nodiscard]] bool is_upload_due(const LogPosition& start, const LogPosition& end);
-  void add_snapshot_if_due(UploadJob& job, bool starts_run);
+  void add_snapshot_if_due(UploadJob& job, bool requires_snapshot);
   void add_cached_batches(UploadJob& job) const;
 
   const NodeOptions& options_;
@@ -29,6 +31,11 @@ class UploadPlanner {
   LogPosition snapshot_position_;
   std::optional<LogPosition> pending_snapshot_position_;
   uint64_t uploads_since_snapshot_ = 0;
+  // Of the last planned upload.
+  LogPosition planned_start_;
+  uint64_t planned_log_offset_ = 0;
+  bool reads_disk_ = false;
+  uint64_t io_bytes_ = 0;
 };
 
 }  // namespace rwal

@@ -12,7 +12,7 @@ inline Result<void> archive_batches(ObjectStore& store, LogId log_id, const LogP
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, find_last_view(store, log_id));
   UploadJob job{view.head, start, batches.back().get_end(), view.extent, batches};
   job.time_runs = std::move(time_runs);
-  RWAL_RETURN_IF_ERROR(upload_archive_range(store, log_id, job, {}, {.max_objects_in_flight = 1}));
+  RWAL_RETURN_IF_ERROR(upload_archive_range(store, log_id, job, {}, {}));
   return {};
 }
 

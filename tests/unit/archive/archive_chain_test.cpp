@@ -90,6 +90,36 @@ TEST_F(ArchiveChainTest, LosesOnlyTheBatchesOfALostObject) {
   }
 }
 
+TEST_F(ArchiveChainTest, LastIndexEntryEndsACompleteChainIfEarlierEntriesWereNotWritten) {
+  upload_range(0, 300);
+  auto& objects = store_.get_objects();
+  const auto last_entry = std::prev(objects.lower_bound("00000000000000a1/index0"));
+  objects.erase(std::prev(last_entry, 5), last_entry);
+  expect_history(300);
+}
+
+TEST_F(ArchiveChainTest, CheckFindsAMissingLiveObjectAmongObjectsInColdStorage) {
+  upload_range(0, 100);
+  for (const auto& [key, bytes] : store_.get_objects()) store_.cold_keys.insert(key);
+  upload_range(100, 300);
+  EXPECT_EQ(run_check(0, 300, UINT64_MAX).missing_live_index, std::nullopt);
+  EXPECT_THAT(create_node_reader(300).read_batches({BatchIndex{1}}).error().message,
+              testing::HasSubstr(list_names().front().format_data_key()));
+  for (const uint64_t index : {200, 50}) {
+    const ObjectName lost = list_objects(store_, log_id_, BatchIndex{index}).value().at(0);
+    ASSERT_TRUE(store_.delete_object(lost.format_data_key()));
+    EXPECT_EQ(run_check(0, 300, UINT64_MAX).missing_live_index, lost.first_batch_index);
+  }
+}
+
+TEST_F(ArchiveChainTest, ReadsTheWholeHistoryAfterARestoreFromColdStorage) {
+  upload_range(0, 100);
+  for (const auto& [key, bytes] : store_.get_objects()) store_.cold_keys.insert(key);
+  upload_range(100, 300);
+  store_.cold_keys.clear();
+  expect_history(300);
+}
+
 TEST_F(ArchiveChainTest, UploadsADamagedObjectAgainUnderAnotherKey) {
   upload_range(0, 100);
   find_first_object()->second.back() ^= 1;
@@ -134,7 +164,7 @@ TEST_F(ArchiveChainTest, ReportsATimeInAGapAsTrimmed) {
 }
 
 TEST_F(ArchiveChainTest, NeedsALogarithmicNumberOfRequestsToFindATime) {
-  options_ = {.object_bytes = 1, .max_objects_in_flight = 1, .max_object_count = SIZE_MAX};
+  options_ = {.object_bytes = 1, .max_object_count = SIZE_MAX};
   for (const size_t exponent : {7, 10}) {
     const size_t object_count = size_t{1} << exponent;
     reset_store();

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "archive/read/archive_reader.h"
 #include "archive/upload/archive_upload.h"
@@ -70,6 +71,7 @@ class InstrumentedStore : public MemoryObjectStore {
   }
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
     ++request_count;
+    if (cold_keys.contains(key) && get_objects().contains(key)) return make_cold_storage_error(key);
     if (offset > 0) downloaded_batch_bytes += size;
     return MemoryObjectStore::read_object(key, offset, size);
   }
@@ -83,6 +85,7 @@ class InstrumentedStore : public MemoryObjectStore {
   bool is_next_listing_empty = false;
   int64_t puts_until_failure = -1;
   std::string failing_key;
+  std::set<std::string> cold_keys;
   std::atomic<uint64_t> request_count = 0;
   std::atomic<uint64_t> downloaded_batch_bytes = 0;
 
@@ -129,7 +132,7 @@ class ArchiveTest : public testing::Test {
   }
 
   Result<ArchiveRecord> verify_range(size_t start_count, size_t end_count) {
-    return verify_archive_range(store_, log_id_, {get_point(start_count), get_point(end_count)}, false);
+    return verify_archive_range(store_, log_id_, {get_point(start_count), get_point(end_count)});
   }
 
   void upload_range(size_t start_count, size_t end_count) {
@@ -201,7 +204,7 @@ class ArchiveTest : public testing::Test {
   int64_t local_reads_until_trim_ = -1;
   LogId log_id_ = kLogId;
   Log log_ = fork_log({}, 0, 300, 1);
-  UploadOptions options_{.object_bytes = kObjectBytes, .max_objects_in_flight = 1};
+  UploadOptions options_{.object_bytes = kObjectBytes};
 };
 
 }  // namespace rwal

@@ -15,7 +15,7 @@ TEST_F(ArchiveTest, ReadsEveryBatchAfterFailedAndOverlappingUploads) {
       // An uploader that has been replaced starts from an old position.
       const size_t start_count =
           random() % 2 == 0 ? archived_counts.back() : archived_counts[random() % archived_counts.size()];
-      options_ = {.object_bytes = kObjectBytes << (random() % 2), .max_objects_in_flight = 1 + random() % 3};
+      options_ = {.object_bytes = kObjectBytes << (random() % 2)};
       store_.puts_until_failure = static_cast<int64_t>(random() % 12);
       const auto end = upload_prefix(start_count, std::min(start_count + 1 + random() % 80, log_.size()));
       if (!end) continue;
@@ -31,7 +31,6 @@ TEST_F(ArchiveTest, ScanFindsNoObjectAfterOneWhoseUploadFailed) {
   upload_range(0, 300);
   store_.failing_key = find_first_object()->first;
   reset_store();
-  options_.max_objects_in_flight = 3;
   EXPECT_FALSE(upload_prefix(0, 300));
   EXPECT_THAT(scan_positions().value(), testing::IsEmpty());
 }

@@ -7,7 +7,7 @@
 
 namespace rwal {
 
-/// Not thread-safe: use it with `UploadOptions::max_objects_in_flight` = 1.
+/// Not thread-safe.
 class MemoryObjectStore : public ObjectStore {
  public:
   Result<void> put_object(const std::string& key, std::string_view bytes) override {
