@@ -39,9 +39,11 @@ class WorkerPool {
     condition_.notify_one();
   }
 
-  /// Like `submit_task`, for a caller that needs the result. The future's destructor does not wait.
+  /// Like `submit_task`, for a caller that needs the result. The future's destructor does not wait. With a
+  /// `max_thread_count` of 0, `function` runs on the thread that waits for the future.
   template <typename Function>
   std::future<std::invoke_result_t<Function>> submit_call(Function function) {
+    if (max_thread_count_ == 0) return std::async(std::launch::deferred, std::move(function));
     auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(std::move(function));
     auto result = task->get_future();
     submit_task([task = std::move(task)] { (*task)(); });

@@ -1,10 +1,10 @@
 #include "bench/parallel.h"
 
 #include <atomic>
-#include <future>
 #include <vector>
 
 #include "base/error.h"
+#include "platform/worker_pool.h"
 
 namespace rwal {
 
@@ -20,7 +20,8 @@ Result<void> run_in_parallel(size_t count, const std::function<Result<void>(size
     return result;
   };
   std::vector<std::future<Result<void>>> workers(std::min(count, kMaxThreadCount));
-  for (auto& worker : workers) worker = std::async(std::launch::async, run_worker);
+  WorkerPool pool("bench-parallel", workers.size());
+  for (auto& worker : workers) worker = pool.submit_call(run_worker);
   for (auto& worker : workers) RWAL_RETURN_IF_ERROR(worker.get());
   return {};
 }

@@ -1,6 +1,6 @@
 #include "cli/admin_calls.h"
 
-#include <future>
+#include "platform/worker_pool.h"
 
 namespace rwal {
 
@@ -34,10 +34,11 @@ std::vector<std::pair<NodeAddress, Result<ResponseBody>>> call_nodes(AdminClient
                                                                      const RequestBody& request,
                                                                      Duration timeout) {
   std::vector<std::pair<NodeAddress, std::future<Result<ResponseBody>>>> calls;
+  WorkerPool pool("rwal-call", nodes.size());
   calls.reserve(nodes.size());
   for (const NodeAddress& node : nodes) {
-    calls.emplace_back(node, std::async(std::launch::async, &AdminClient::call_node, &admin, node.address,
-                                        request, timeout));
+    calls.emplace_back(node,
+                       pool.submit_call([&] { return admin.call_node(node.address, request, timeout); }));
   }
   std::vector<std::pair<NodeAddress, Result<ResponseBody>>> responses;
   responses.reserve(calls.size());

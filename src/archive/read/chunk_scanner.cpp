@@ -49,9 +49,9 @@ Result<void> ChunkScanner::start_downloads() {
     const BatchIndex end_index =
         std::min(next_object_->header.chunks.at(chunk_index).end.get_index(), next_object_->last_index);
     downloads_.push_back(
-        {*next_start_, next_object_,
-         std::async(concurrency_ > 1 ? std::launch::async : std::launch::deferred,
-                    [object = next_object_, chunk_index] { return object->read_chunk(chunk_index); })});
+        {*next_start_, next_object_, workers_.submit_call([object = next_object_, chunk_index] {
+           return object->read_chunk(chunk_index);
+         })});
     if (end_index == next_object_->last_index) next_object_.reset();
     next_start_ = end_index < last_index_ ? std::optional<ReadStart>(end_index + 1) : std::nullopt;
   }

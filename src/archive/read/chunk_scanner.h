@@ -1,9 +1,9 @@
 #pragma once
 
 #include <deque>
-#include <future>
 
 #include "archive/read/object_locator.h"
+#include "platform/worker_pool.h"
 
 namespace rwal {
 
@@ -38,6 +38,7 @@ class ChunkScanner {
   std::shared_ptr<const LocatedObject> returned_object_;
   DamagedObjects damaged_;
   std::deque<Download> downloads_;
+  WorkerPool workers_{"rwal-download", concurrency_ > 1 ? concurrency_ : 0};
 };
 
 }  // namespace rwal

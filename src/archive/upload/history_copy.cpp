@@ -1,11 +1,11 @@
 #include "archive/upload/history_copy.h"
 
 #include <deque>
-#include <future>
 
 #include "archive/format/archive_snapshot.h"
 #include "archive/format/copy_mark.h"
 #include "archive/read/object_locator.h"
+#include "platform/worker_pool.h"
 
 namespace rwal {
 namespace {
@@ -34,14 +34,14 @@ Result<void> copy_data_object(const StoredObject& object, ObjectStore& target) {
 class InheritedHistoryCopy {
  public:
   InheritedHistoryCopy(ObjectStore& store, LogId copy_id, const ArchiveView& view, const HistoryCopyJob& job,
-                       std::launch policy, HistoryCopyProgress& progress)
+                       size_t thread_count, HistoryCopyProgress& progress)
       : store_(store),
         copy_id_(copy_id),
         view_(view),
         job_(job),
-        policy_(policy),
         progress_(progress),
-        locator_(store, copy_id) {
+        locator_(store, copy_id),
+        workers_("rwal-copy", thread_count) {
     locator_.set_epoch_history(job.epochs);
   }
 
@@ -107,7 +107,7 @@ class InheritedHistoryCopy {
       RWAL_ASSIGN_OR_RETURN(const auto object, locator_.find_object(view_, last_index + 1, damaged));
       if (!object) break;
       copies.push_back({object->name, object->last_index, object->store,
-                        std::async(policy_, copy_data_object, *object, std::ref(store_))});
+                        workers_.submit_call(std::bind_front(copy_data_object, *object, std::ref(store_)))});
     }
     return {};
   }
@@ -140,10 +140,10 @@ class InheritedHistoryCopy {
   LogId copy_id_;
   ArchiveView view_;
   const HistoryCopyJob& job_;
-  std::launch policy_;
   HistoryCopyProgress& progress_;
   ObjectLocator locator_;
   CopyMark copied_;
+  WorkerPool workers_;  ///< Its tasks read the stores that `locator_` owns.
 };
 
 }  // namespace
@@ -170,9 +170,9 @@ Result<HistoryCopyProgress> copy_inherited_history(ObjectStore& store, LogId log
   const ArchiveView view = parent.view.value_or(create_legacy_view(parent.end));
   mark.batch_index = std::max(
       {mark.batch_index, view.extent.expired.get_index(), std::min(job.expired_index, copy.end.batch_index)});
-  const std::launch policy = uses_threads ? std::launch::async : std::launch::deferred;
-  if (const auto result =
-          InheritedHistoryCopy(store, copy.log_id, view, job, policy, progress).copy_objects_after(mark);
+  const size_t thread_count = uses_threads ? kMaxCopiesInFlight : 0;
+  if (const auto result = InheritedHistoryCopy(store, copy.log_id, view, job, thread_count, progress)
+                              .copy_objects_after(mark);
       !result)
     progress.error = result.error();
   return progress;

@@ -3,11 +3,11 @@
 #include <netdb.h>
 
 #include <algorithm>
-#include <future>
 
 #include "client/runtime/admin_client.h"
 #include "net/resolver.h"
 #include "platform/file_descriptor.h"
+#include "platform/worker_pool.h"
 
 namespace rwal {
 namespace {
@@ -52,9 +52,10 @@ NodeProbe probe_node(const NodeAddress& target, const std::optional<TlsOptions>&
 std::vector<NodeProbe> probe_nodes(const std::vector<NodeAddress>& targets,
                                    const std::optional<TlsOptions>& tls) {
   std::vector<std::future<NodeProbe>> calls;
+  WorkerPool pool("rwal-probe", targets.size());
   calls.reserve(targets.size());
   for (const NodeAddress& target : targets)
-    calls.push_back(std::async(std::launch::async, probe_node, target, tls));
+    calls.push_back(pool.submit_call([&] { return probe_node(target, tls); }));
   std::vector<NodeProbe> probes;
   std::ranges::transform(calls, std::back_inserter(probes), [](auto& call) { return call.get(); });
   return probes;
