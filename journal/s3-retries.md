@@ -37,8 +37,20 @@ test proxy corrupted a PUT, SeaweedFS 4.18 stored the corrupt body, and the key 
 same PUT with `Content-MD5`, which Object Lock accepts too. MD5 ran at 549 MB/s here, so 195 MB/s of incompressible
 commits cost the uploader 0.36 cores.
 
+Release 0.3 sends `x-amz-checksum-crc32c` with every PUT, because FIPS mode has no MD5. A data object has neither MD5 nor a signed
+SHA-256: a second node verifies it, and a damaged one is uploaded again under another key. The other objects have only one possible
+key, so they keep both where the policy permits.
+
+## Names
+
+Each retry made libcurl look the endpoint up again, and the 5 s that the resolver waits for a silent nameserver equal the connect
+timeout. Requests now take their addresses from the resolver that nodes and etcd use.
+
 ## Credentials
 
 The file is read for each attempt, which costs less than the request and needs no watch or signal. A file that is missing
 or half written must not stop archiving, so the last valid credentials stay in use. If the server rejects them, the
 error also says why the file is unusable.
+
+Boost's INI parser rejects repeated sections and keys and the delimiter `:`, and keeps a comment as part of its value. The AWS CLI
+and the SDKs also differ from each other, so 30 lines of our own parse the union of their syntax.
