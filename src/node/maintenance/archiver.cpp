@@ -80,7 +80,7 @@ void Archiver::discard_outdated_results() {
 }
 
 void Archiver::advance_upload() {
-  uploads_.remove_recorded_objects();
+  uploads_.remove_obsolete_objects();
   if (report_.uploader != options_.node) {
     // Without an assignment, as during a failover, this node may remain the uploader.
     if (!report_.uploader.empty()) uploads_.cancel_jobs();

@@ -14,12 +14,18 @@ constexpr size_t kMaxUnrecordedFormat2ObjectCount = 16;
 
 }  // namespace
 
-void UploadPipeline::remove_recorded_objects() {
+void UploadPipeline::remove_obsolete_objects() {
   while (!objects_.empty() &&
          objects_.front().prepared.end.get_index() <= log_.get_state().archived.batch_index) {
     last_recorded_ = {objects_.front().prepared.end, objects_.front().prepared.header};
     objects_.pop_front();
   }
+  // Under the override, an upload that a trim has overtaken is not repeated.
+  const auto is_overtaken = [&](const Object& object) {
+    return object.prepared.content && object.task.job_id == 0 &&
+           object.prepared.end.get_index() <= log_.get_state().trimmed.batch_index;
+  };
+  if (std::ranges::any_of(objects_, is_overtaken)) cancel_jobs();
 }
 
 void UploadPipeline::submit_jobs(uint64_t io_bytes) {

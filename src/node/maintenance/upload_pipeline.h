@@ -15,8 +15,8 @@ class UploadPipeline {
   UploadPipeline(const NodeOptions& options, const TimePoint& now, const LocalLog& log, ArchiveJobTable& jobs)
       : options_(options), log_(log), jobs_(jobs), planner_(options, now, log) {}
 
-  /// Forgets the objects that the log has recorded.
-  void remove_recorded_objects();
+  /// Forgets the objects that the log has recorded, or has recycled before they were stored.
+  void remove_obsolete_objects();
   /// `io_bytes` is the size of other background reads of the local log.
   void submit_jobs(uint64_t io_bytes);
   /// Ignores the jobs of other components.

@@ -72,11 +72,21 @@ TEST_F(RetentionTest, RequiresTheArchiveThatOnlyAPeerHasConfigured) {
 }
 
 TEST_F(RetentionTest, DoesNotReportUploadOfTrimmedRangeAsArchiveFailure) {
-  const size_t problem_count = node_.problems.list_problems().size();
-  node_.archiver.handle_job_result(Result<ChainPoint>(make_error(ErrorCode::kTrimmed, "recycled")));
-  EXPECT_EQ(node_.problems.list_problems().size(), problem_count);
-  node_.archiver.handle_job_result(Result<ChainPoint>(make_error(ErrorCode::kUnavailable, "outage")));
-  EXPECT_EQ(node_.problems.list_problems().size(), problem_count + 1);
+  struct : ArchivePort {
+    void submit_job(uint64_t /*job_id*/, ArchiveJob /*job*/) override {}
+    [[nodiscard]] uint64_t get_transferred_bytes(uint64_t /*job_id*/) const override { return 0; }
+    void read_batches(uint64_t /*read_id*/, const ReadRequest& /*request*/,
+                      const ArchiveView& /*view*/) override {}
+    void set_epoch_history(const std::vector<EpochHistoryEntry>& /*epochs*/) override {}
+  } archive;
+  ArchiveJobTable jobs(node_.options, node_.now, &archive, *this);
+  // The archiver lists the error of each task as a problem.
+  for (const ErrorCode code : {ErrorCode::kTrimmed, ErrorCode::kUnavailable}) {
+    ArchiveTask task;
+    jobs.submit_job(task, UploadJob{});
+    EXPECT_FALSE(jobs.finish_job(task, Result<PreparedObject>(make_error(code, "injected failure"))));
+    EXPECT_EQ(task.error.has_value(), code == ErrorCode::kUnavailable);
+  }
 }
 
 TEST_F(RetentionTest, AsksForReplacementIfOnlyEpochStartsFit) {
