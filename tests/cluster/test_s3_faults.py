@@ -129,14 +129,10 @@ def test_archives_to_a_bucket_that_requires_one_checksum_header(deployment, stor
 
 
 def test_archiving_continues_and_reads_name_the_keys_if_objects_are_in_cold_storage(deployment, store):
-    def move_to_cold_storage(keys):
-        store.update_settings(
-            fault_rules=[create_fault_rule(["InvalidObjectState"], f"GET /archive/{key}", 1) for key in keys])
-
     deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}")
     append_and_archive(deployment, ["cold"])
     cold_keys = store.list_keys()
-    move_to_cold_storage(cold_keys)
+    store.move_to_cold_storage(cold_keys)
     for node in NODES:
         deployment.kill_node(node)
         deployment.start_node(node)
@@ -150,5 +146,5 @@ def test_archiving_continues_and_reads_name_the_keys_if_objects_are_in_cold_stor
                                       "--timeout=3s", expected_status=None).stderr
     named_keys = set(re.findall(r"key=([\w./-]+)", error))
     assert "cold storage" in error and any("/data/" in key for key in named_keys), error
-    move_to_cold_storage(set(cold_keys) - named_keys)
+    store.move_to_cold_storage(set(cold_keys) - named_keys)
     assert deployment.read_records("--from=1", "--to=1") == ["cold"]

@@ -11,7 +11,7 @@ import json
 import re
 import subprocess
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from deployment import SOURCE_DIRECTORY, BUILD_DIRECTORY, Deployment, JsonObject
@@ -56,6 +56,11 @@ class S3Store:
     def update_settings(self, **settings: object) -> None:
         """New `fault_rules` reset the fault counts."""
         self._send_request("/", "--json", json.dumps(settings))
+
+    def move_to_cold_storage(self, keys: Iterable[str]) -> None:
+        """Replaces the fault rules, so all other keys are readable."""
+        self.update_settings(
+            fault_rules=[create_fault_rule(["InvalidObjectState"], f"GET /archive/{key}", 1) for key in keys])
 
     def get_fault_counts(self) -> Counter[str]:
         """The key of the requests without a fault is the empty string."""
