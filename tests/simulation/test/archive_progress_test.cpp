@@ -6,29 +6,41 @@
 namespace rwal::simulation {
 namespace {
 
-/// The parameter is the log's format version.
-class ArchiveProgressTest : public testing::TestWithParam<uint32_t> {
+/// A cluster with an archive under a steady load of about 50 kB/s. Each commit occupies a block of the log.
+class ArchivingCluster {
  protected:
   /// The primary replaces a node after three intervals without progress.
   static constexpr Duration kArchiveInterval = 100ms;
 
-  static Scenario create_scenario() {
-    Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, /*log_budget=*/32 * kMiB);
+  ArchivingCluster(uint64_t seed, uint32_t format_version, uint64_t log_budget = 32 * kMiB)
+      : world_(
+            seed,
+            [this](std::string_view line) {
+              replacement_count_ += line.find("archived nothing") != std::string_view::npos ? 1 : 0;
+            },
+            create_scenario(log_budget)) {
+    const LogId log_id = world_.scenario.node_options.log_id;
+    world_.etcd.overwrite_record({.log_id = log_id, .initial_format_version = format_version});
+    EXPECT_TRUE(write_archive_marker(store_, {log_id}));
+    observe_swaps(world_);
+    world_.scheduler.run_for(3s);
+  }
+
+  static Scenario create_scenario(uint64_t log_budget) {
+    Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, log_budget);
     scenario.has_archive = true;
     scenario.node_options.archive_object_bytes = 64 * kKiB;
     scenario.node_options.archive_interval = kArchiveInterval;
     return scenario;
   }
 
-  void SetUp() override {
-    world_.etcd.overwrite_record(
-        {.log_id = world_.scenario.node_options.log_id, .initial_format_version = GetParam()});
-    ASSERT_TRUE(write_archive_marker(store_, {world_.scenario.node_options.log_id}));
-    observe_swaps(world_);
-    world_.scheduler.run_for(3s);
-  }
-
   NodeStatus get_status() { return cluster_.hosts.front().get_status(); }
+
+  uint64_t measure_required_bandwidth() {
+    const uint64_t initial_bytes = store_.get_transferred_bytes();
+    world_.scheduler.run_for(4s);
+    return (store_.get_transferred_bytes() - initial_bytes) / 4;
+  }
 
   /// Returns true if the archive gets within 2 s of the log before `timeout`.
   bool wait_for_catch_up(Duration timeout) {
@@ -41,28 +53,56 @@ class ArchiveProgressTest : public testing::TestWithParam<uint32_t> {
   }
 
   size_t replacement_count_ = 0;
-  World world_{1,
-               [this](std::string_view line) {
-                 replacement_count_ += line.find("archived nothing") != std::string_view::npos ? 1 : 0;
-               },
-               create_scenario()};
+  World world_;
   Cluster cluster_{world_};
   SteadyWriter writer_{world_, 10ms, 500};
   SimulatedObjectStore& store_ = world_.object_store;
 };
 
-TEST_P(ArchiveProgressTest, CatchesUpAfterEachOutageWithAQuarterOfSpareBandwidth) {
-  const uint64_t initial_bytes = store_.get_transferred_bytes();
-  world_.scheduler.run_for(4s);
-  const uint64_t required_bandwidth = (store_.get_transferred_bytes() - initial_bytes) / 4;
-  store_.set_bandwidth(required_bandwidth + required_bandwidth / 4);
-  for (const Duration outage : {1s, 4s, 15s}) {
-    store_.set_outage(outage, /*success_probability=*/0);
+/// The parameter is the seed, which selects the format version, the store's bandwidth and its outages.
+class ArchiveCatchUpTest : public testing::TestWithParam<uint64_t>, protected ArchivingCluster {
+ protected:
+  ArchiveCatchUpTest() : ArchivingCluster(GetParam(), 2 + GetParam() % 2) {}
+};
+
+TEST_P(ArchiveCatchUpTest, CatchesUpAfterEachOutageIfTheStoreIsFasterThanTheLog) {
+  const uint64_t spare_percent = world_.random.draw_magnitude(10, 1000);
+  store_.set_bandwidth(measure_required_bandwidth() * (100 + spare_percent) / 100);
+  for (size_t count = 0; count < 3; ++count) {
+    const Duration outage = world_.random.draw_duration(200ms, 15s);
+    store_.set_outage(outage, /*success_probability=*/world_.random.draw_element({0.0, 0.5}));
     world_.scheduler.run_for(outage);
-    EXPECT_TRUE(wait_for_catch_up(4 * outage + 20s)) << "outage_seconds=" << to_seconds(outage);
+    // The spare bandwidth carries the backlog, which also grows during the last backoff and call.
+    const Duration backlog = outage + 5s;
+    ASSERT_TRUE(wait_for_catch_up(backlog * 100 / spare_percent + 10s))
+        << "outage_seconds=" << to_seconds(outage) << " spare_percent=" << spare_percent;
   }
   EXPECT_EQ(writer_.get_unconfirmed_count(), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ArchiveCatchUpTest, testing::Range<uint64_t>(1, 13));
+
+class ArchiveOfSmallLogTest : public testing::Test, protected ArchivingCluster {
+ protected:
+  ArchiveOfSmallLogTest() : ArchivingCluster(/*seed=*/1, /*format_version=*/3, /*log_budget=*/4 * kMiB) {}
+};
+
+TEST_F(ArchiveOfSmallLogTest, CatchesUpAfterAnOutageThatHasFilledTheLog) {
+  store_.set_bandwidth(2 * measure_required_bandwidth());
+  store_.set_outage(20s, /*success_probability=*/0);
+  world_.scheduler.run_for(20s);
+  EXPECT_GT(writer_.get_unconfirmed_count(), 0);
+  ASSERT_TRUE(wait_for_catch_up(40s));
+  const uint64_t unconfirmed_count = writer_.get_unconfirmed_count();
+  world_.scheduler.run_for(4s);
+  EXPECT_EQ(writer_.get_unconfirmed_count(), unconfirmed_count);
+}
+
+/// The parameter is the log's format version.
+class ArchiveProgressTest : public testing::TestWithParam<uint32_t>, protected ArchivingCluster {
+ protected:
+  ArchiveProgressTest() : ArchivingCluster(/*seed=*/1, GetParam()) {}
+};
 
 TEST_P(ArchiveProgressTest, ReplacesNoNodeWhileTransfersAreSlowerThanTheTimeout) {
   store_.set_bandwidth(5 * kKiB);
