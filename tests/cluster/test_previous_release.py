@@ -78,3 +78,30 @@ def test_discovery_starts_once_primary_is_upgraded(deployment):
     wait_until(lambda: [engine["active_instance"] for engine in deployment.get_status()["engines"]] == ["a"])
     old_wallet.wait_for_results()
     old_wallet.stop_load()
+
+
+@pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
+def test_each_release_verifies_the_objects_of_the_other(deployment, file_url):
+    def archive_objects(new_role):
+        """The spare uploads, and the standby verifies."""
+        assert deployment.wait_until_synchronized()[new_role] == new_node
+        deployment.append_records([os.urandom(400_000).hex() for _ in range(70)])
+        deployment.wait_for_status(lambda status: status["archived_lsn"] == status["commit_lsn"])
+
+    old_executable = Path(PREVIOUS_BUILD_DIRECTORY).resolve() / "bin/rwal"
+    new_executable = BUILD_DIRECTORY / "bin/rwal"
+    deployment.executable = old_executable
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    nodes = deployment.wait_until_synchronized()
+    new_node = nodes["spare"]
+    rolling_upgrade.install_release(deployment, new_node, (new_executable, 3))
+    archive_objects("spare")
+    rolling_upgrade.install_release(deployment, nodes["standby"], (old_executable, 2))
+    archive_objects("standby")
+    deployment.run_command("switchover", f"--to={new_node}", "--timeout=60s")
+    archive_objects("primary")
+    assert "archived nothing" not in deployment.read_node_logs()
+    token = deployment.run_command("archive", "digest").strip()
+    for executable in old_executable, new_executable:
+        output = deployment.run_program(executable, "verify", file_url, f"--digest={token}").stdout
+        assert "lsn=1 to lsn=210" in output
