@@ -123,7 +123,7 @@ def measure_cold_storage(options: MeasurementOptions) -> Metrics:
 
 
 def measure_silent_nameserver(options: MeasurementOptions) -> Metrics:
-    with start_reference_cluster(options, SHORT_LOAD_BUDGET, deployment_class=NamedS3Deployment) as deployment:
+    with start_reference_cluster(options, SHORT_LOAD_BUDGET, (), NamedS3Deployment) as deployment:
         assert isinstance(deployment, NamedS3Deployment)
         # A command resolves the nodes' names when it starts, so each sample of the lag takes longer.
         with deployment.delay_lookups(NAMESERVERS[0]):
