@@ -54,4 +54,4 @@ def measure_tournament(options: MeasurementOptions) -> Metrics:
                           "verify_s": verify_archive(store, token, last_status["commit_lsn"])}
 
 
-CASES: dict[str, Case] = {"tournament": measure_tournament}
+CASES: dict[str, Case] = {"deployed-tournament": measure_tournament}
