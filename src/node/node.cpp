@@ -12,8 +12,7 @@ struct Node::Components : NodeComponents {
     replica.update_synchronization();
     policy.evaluate(publisher.create_view());
     epoch_change.advance(policy.get_plan());
-    if (Shipper* shipper = replica.find_shipper())
-      shipper->update_streams(/*includes_spares=*/replica.is_primary(), policy.get_probed_spare());
+    replica.update_streams(policy.get_spare_feeds());
     repairer.advance();
     archiver.advance(epoch_change.get_role(), replica.find_leader());
     retention.set_archive_health(archiver.get_coordinator().evaluate_health());
@@ -57,7 +56,7 @@ void Node::finish_events() {
   Components& node = *components_;
   if (std::exchange(node.is_control_path_due, false) || node.epoch_change.is_candidate())
     node.advance_control_path();
-  if (Follower* follower = node.replica.find_follower()) follower->send_ack_if_due(node.now);
+  node.replica.advance_follower();
   if (Shipper* shipper = node.replica.find_shipper())
     node.primary.advance_commit_path(*shipper, node.replica.is_primary());
   node.readers.send_batches(node.replica.is_synchronized());
@@ -71,7 +70,7 @@ void Node::handle_tick() {
     node.router.close_connection(closure);
   node.peers.handle_tick();
   node.record_monitor.handle_tick();
-  if (Shipper* shipper = node.replica.find_shipper()) shipper->report_delays(node.links);
+  if (StreamSet* streams = node.replica.find_stream_set()) streams->report_delays(node.links);
   node.links.handle_tick(node.log.get_committed_end());
   node.disk.probe_if_idle();
   node.publisher.handle_tick();
@@ -106,7 +105,7 @@ void Node::handle_storage_progress(uint64_t command_count, StorageState state, D
     components_->disk.record_flush_duration(flush_duration);
   }
   components_->log.handle_storage_progress(command_count, std::move(state));
-  if (Follower* follower = components_->replica.find_follower()) follower->request_ack();
+  components_->replica.request_acks();
 }
 
 void Node::handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches) {

@@ -29,7 +29,7 @@ struct NodeComponents : NodeEnvironment {
   LinkMonitor links{options, now, network, peers};
   ClientTable clients{options, now, problems};
   AccessControl access{log.get_state(), peers, clients, problems};
-  FailoverPolicy policy{options, now, membership};
+  FailoverPolicy policy{options, now, membership, observer};
   BatchClock clock{options, now, membership, log, peers, problems};
   PrimaryRole primary{options, now, clock, network, observer, retention, log, peers};
   Replica replica{options, now, clock, membership, network, observer, retention, log, loader, peers, primary};

@@ -30,7 +30,7 @@ using Message =
                  ReadBatches, SubscriptionEnded, Request, Response, PeerHello, Heartbeat, Fence, Fenced,
                  StartStream, StreamStarted, InstallSnapshot, StreamBatches, StreamAck, FetchBatches,
                  FetchedBatches, ClientHello, LeaseRequest, LeaseState, LeaseRefused, SubscriptionStarted,
-                 WatchEngine, EngineState>;
+                 WatchEngine, EngineState, StartRelay>;
 
 template <typename... Types, typename Variant>
 bool holds_any_of(const Variant& variant) {

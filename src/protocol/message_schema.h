@@ -90,10 +90,12 @@ RWAL_DEFINE_FIELDS(PeerHello, (1, log_id), (2, sender), (3, address), (4, rack),
 RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log), (5, disk),
                    (6, is_synchronized), (7, is_shutting_down), (8, has_leader), (9, reachable_nodes),
                    (10, handover), (11, archive), (14, unix_time), (15, send_time), (16, network),
-                   (17, trial_switchover), (18, blocking_problem));
+                   (17, trial_switchover), (18, blocking_problem), (30, supports_relay),
+                   (31, relayed_spares));
 RWAL_DEFINE_FIELDS(Fence, (1, epoch));
 RWAL_DEFINE_FIELDS(Fenced, (1, epoch), (2, sender), (3, log));
 RWAL_DEFINE_FIELDS(StartStream, (1, epoch), (2, stream_id), (3, history));
+RWAL_DEFINE_FIELDS(StartRelay, (1, epoch), (2, stream_id));
 RWAL_DEFINE_FIELDS(StreamStarted, (1, stream_id), (2, incarnation), (3, end));
 RWAL_DEFINE_FIELDS(InstallSnapshot, (1, stream_id), (2, state));
 RWAL_DEFINE_FIELDS(StreamAck, (1, stream_id), (2, epoch), (3, durable_end), (4, barrier), (5, space),
@@ -135,6 +137,7 @@ RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topo
                   (18, Heartbeat), (19, Fence), (20, Fenced), (21, StartStream), (22, StreamStarted),
                   (23, InstallSnapshot), (24, StreamBatches), (25, StreamAck), (26, FetchBatches),
                   (27, FetchedBatches), (28, ClientHello), (40, LeaseRequest), (41, LeaseState),
-                  (42, LeaseRefused), (29, SubscriptionStarted), (50, WatchEngine), (51, EngineState));
+                  (42, LeaseRefused), (29, SubscriptionStarted), (50, WatchEngine), (51, EngineState),
+                  (43, StartRelay));
 
 }  // namespace rwal

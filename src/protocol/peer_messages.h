@@ -11,7 +11,7 @@
 #include "protocol/node_status.h"
 
 // Messages between nodes. message_schema.h has their encoding.
-// Each node opens two connections to each peer: one for heartbeats and fences, and one for batches.
+// Each node opens one connection to each peer for heartbeats and fences, and others for batches.
 
 namespace rwal {
 
@@ -97,6 +97,8 @@ struct Heartbeat {
   NetworkHealth network;
   LinkTrial trial_switchover;
   std::string blocking_problem;  ///< The `kind` of a problem of the sender that prevents a failover.
+  bool supports_relay = false;   ///< The sender's release knows `StartRelay`.
+  std::vector<std::string> relayed_spares;  ///< From the primary: the spares that the standby should feed.
 };
 
 struct Fence {
@@ -114,6 +116,13 @@ struct StartStream {
   Epoch epoch;
   uint64_t stream_id = 0;  ///< Increases with each stream that the sender starts.
   std::vector<EpochBoundary> history;
+};
+
+/// Starts a stream of committed batches from the standby of `epoch`. A spare answers only while it follows
+/// the primary of that epoch.
+struct StartRelay {
+  Epoch epoch;
+  uint64_t stream_id = 0;
 };
 
 struct StreamStarted {

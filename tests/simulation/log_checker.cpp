@@ -154,6 +154,15 @@ void LogChecker::check_role(const std::string& node, const Message& message) {
   } else if (const auto* ack = std::get_if<StreamAck>(&message)) {
     require(ack->epoch >= state.fence_epoch, "fence: node={} acknowledges epoch={} after fence_epoch={}",
             node, ack->epoch, state.fence_epoch);
+  } else if (holds_any_of<StartStream, StartRelay>(message)) {
+    state.is_relaying = std::holds_alternative<StartRelay>(message);
+  } else if (const auto* stream = std::get_if<StreamBatches>(&message);
+             stream != nullptr && state.is_relaying) {
+    for (const Batch& batch : stream->batches) {
+      require(batch.get_index() <= stream->commit_batch_index,
+              "relay: node={} relays batch_index={} above commit_batch_index={}", node, batch.get_index(),
+              stream->commit_batch_index);
+    }
   }
 }
 

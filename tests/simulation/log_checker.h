@@ -77,6 +77,7 @@ class LogChecker {
     BatchState* durable = nullptr;  ///< The last batch that is durable and is not being truncated.
     Epoch fence_epoch;  ///< The highest one that any incarnation announced or found reserved at its start.
     bool is_stop_expected = false;
+    bool is_relaying = false;  ///< The last stream that the node started is a relay.
   };
 
   static BatchState& find_ancestor(BatchState& batch, BatchIndex index);

@@ -34,6 +34,10 @@ void NodeProcess::request_shutdown() {
 
 void NodeProcess::send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) {
   world_.log_checker.record_sent_message(name_, message);
+  if (const auto* stream = std::get_if<StreamBatches>(&message);
+      stream != nullptr && !stream->batches.empty() && priority == SendPriority::kBackground) {
+    world_.count_event(node_.get_role() == Role::kStandby ? "feed.relayed" : "feed.direct");
+  }
   Process::send_with_priority(connection, message, priority);
 }
 

@@ -87,6 +87,7 @@ void SimulatedNetwork::transmit_packet(ConnectionId receiver, PacketKind kind, S
   if (socket.is_silenced) return;
   Duration delay = latency_ + Duration(context_.random.draw_index(latency_.count()));
   delay += apply_link_fault(receiver, body.size());
+  delay += apply_output_limit(receiver, body.size());
   if (socket.inbound.empty()) schedule_delivery(receiver, delay);
   socket.inbound.push_back({kind, context_.get_time() + delay, std::move(body)});
 }
@@ -103,12 +104,25 @@ Duration SimulatedNetwork::apply_link_fault(ConnectionId receiver, size_t byte_c
     ++socket.inbound_counts.lost_count;
     delay += context_.random.draw_duration(latency_, 200ms);
   }
-  if (fault.bytes_per_second != 0) {
-    socket.transmission_end = std::max(socket.transmission_end, context_.get_time()) +
-                              Duration(byte_count * std::nano::den / fault.bytes_per_second);
-    delay += socket.transmission_end - context_.get_time();
-  }
+  if (fault.bytes_per_second != 0) delay += extend_transmission(receiver, byte_count, fault.bytes_per_second);
   return delay;
+}
+
+Duration SimulatedNetwork::apply_output_limit(ConnectionId receiver, size_t byte_count) {
+  Host& sender = hosts_[sockets_[get_peer(receiver)].host_index];
+  if (sender.output_rate == 0) return {};
+  std::erase_if(sender.busy_receivers,
+                [&](ConnectionId other) { return sockets_[other].transmission_end <= context_.get_time(); });
+  sender.busy_receivers.insert(receiver);
+  return extend_transmission(receiver, byte_count, sender.output_rate / sender.busy_receivers.size());
+}
+
+Duration SimulatedNetwork::extend_transmission(ConnectionId receiver, size_t byte_count,
+                                               uint64_t bytes_per_second) {
+  TimePoint& end_time = sockets_[receiver].transmission_end;
+  end_time =
+      std::max(end_time, context_.get_time()) + Duration(byte_count * std::nano::den / bytes_per_second);
+  return end_time - context_.get_time();
 }
 
 void SimulatedNetwork::schedule_delivery(ConnectionId receiver, Duration delay) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,10 @@ class SimulatedNetwork {
   void set_link_fault(size_t first_index, size_t second_index, const LinkFault& fault) {
     link_faults_[std::minmax(first_index, second_index)] = fault;
   }
+  /// The connections on which the host has a backlog share `bytes_per_second` equally.
+  void limit_output(size_t host_index, uint64_t bytes_per_second) {
+    hosts_[host_index].output_rate = bytes_per_second;
+  }
   /// Each of these three faults affects one random open connection of the host, if it has any.
   void reset_connection(size_t host_index);
   void silence_connection(size_t host_index);
@@ -77,12 +82,17 @@ class SimulatedNetwork {
     std::string name;
     Process* listener = nullptr;
     bool has_power = true;
+    uint64_t output_rate = 0;                   ///< In bytes per second. Zero is unlimited.
+    std::set<ConnectionId> busy_receivers;      ///< Under `output_rate`.
     std::map<size_t, TimePoint> blocked_until;  ///< By receiver.
   };
 
   static ConnectionId get_peer(ConnectionId connection) { return connection ^ 1U; }
   void transmit_packet(ConnectionId receiver, PacketKind kind, SharedBytes body = {});
   Duration apply_link_fault(ConnectionId receiver, size_t byte_count);
+  Duration apply_output_limit(ConnectionId receiver, size_t byte_count);
+  /// Returns the time until `byte_count` bytes have followed the backlog of `receiver`.
+  Duration extend_transmission(ConnectionId receiver, size_t byte_count, uint64_t bytes_per_second);
   void schedule_delivery(ConnectionId receiver, Duration delay);
   void deliver_packets(ConnectionId receiver);
   void deliver_packet(ConnectionId receiver, Packet packet);

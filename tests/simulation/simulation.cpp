@@ -92,6 +92,8 @@ std::vector<std::string> list_missing_events(const Counters& counters) {
                                  "fault.late_swap",
                                  "fault.torn_write",
                                  "fault.unanswered_swap",
+                                 "feed.direct",
+                                 "feed.relayed",
                                  "format.upgraded",
                                  "read.commit_lsn",
                                  "read.from_time",

@@ -1,5 +1,7 @@
 #include "node/failover/cluster_problems.h"
 
+#include <algorithm>
+
 #include "node/failover/slowness.h"
 
 namespace rwal {
@@ -66,11 +68,14 @@ std::optional<Problem> find_slow_link(const NodeView& primary, const NodeView& f
                             are_primary_links_slow(primary, first, second);
   if (!primary.get_link(first.member.node).was_synchronized || !(is_slower || is_congested))
     return std::nullopt;
+  std::string suspects = (is_slower ? first : primary).member.node;
+  // The idle link to a relayed spare does not show whether the primary lacks bandwidth.
+  if (is_slower && std::ranges::count(primary.state.relayed_spares, second.member.node) > 0)
+    suspects += " and of " + primary.member.node;
   return Problem{
       fmt::format("the link to {} is slow, with {}; the link to {} has {}", first.member.node,
                   describe_link(primary, first), second.member.node, describe_link(primary, second)),
-      fmt::format("check the network of {} for delay, packet loss and a lack of bandwidth",
-                  (is_slower ? first : primary).member.node),
+      fmt::format("check the network of {} for delay, packet loss and a lack of bandwidth", suspects),
       "slow_link"};
 }
 

@@ -120,6 +120,10 @@ bool ClusterView::has_foreign_epoch_change() const {
   });
 }
 
+bool ClusterView::needs_reseed(const NodeView& node) const {
+  return node.state.log.end.batch_index < state_.trimmed.batch_index;
+}
+
 bool ClusterView::is_continuous(const NodeView& node) const {
   return self_.state.active && self_.state.active->is_continuous(node.member);
 }

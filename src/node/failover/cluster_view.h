@@ -41,6 +41,8 @@ class ClusterView {
   [[nodiscard]] std::vector<const NodeView*> rank_candidates() const;
   /// Returns true if a peer leads or follows an epoch change that can still succeed.
   [[nodiscard]] bool has_foreign_epoch_change() const;
+  /// Returns true if the next batch of `node` is trimmed.
+  [[nodiscard]] bool needs_reseed(const NodeView& node) const;
   [[nodiscard]] bool is_continuous(const NodeView& node) const;
 
  private:

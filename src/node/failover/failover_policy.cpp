@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSlowMemberDelay = std::chrono::seconds(1);
 /// The measurements of a link already span time. This lets those of other nodes arrive.
 constexpr Duration kSlowLinkDelay = 5 * LatencyWindow::kInterval;
+/// A probe loads the primary's link, which may be the one that is full.
+constexpr Duration kProbeInterval = 4 * LatencyWindow::kLength;
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 
 EpochPlan create_plan(std::string cause, const std::vector<const NodeView*>& partners) {
@@ -28,6 +30,7 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
     switchover_target_.clear();
   }
   update_backoffs(view);
+  feed_policy_.evaluate(view);
 
   std::optional<Proposal> proposal;
   if (role != Role::kStopped && !view.has_foreign_epoch_change()) {
@@ -35,14 +38,19 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   }
   plan_.reset();
   handover_.reset();
-  probed_spare_.clear();
+  spare_feeds_ = feed_policy_.get_feeds();
   if (!proposal || (proposal->successor.empty() && proposal->plan.standby.node.empty()))
     return cause_.clear();
   if (cause_ != proposal->plan.cause) {
     cause_ = proposal->plan.cause;
     cause_time_ = now_;
   }
-  if (now_ - cause_time_ < proposal->probe_duration) probed_spare_ = proposal->plan.standby.node;
+  if (proposal->probe_duration > Duration{}) {
+    probe_epoch_ = membership_.get_active_epoch();
+    probe_time_ = now_;
+    spare_feeds_[proposal->plan.standby.node] =
+        now_ - cause_time_ < proposal->probe_duration ? SpareFeed::kWithheld : SpareFeed::kDirect;
+  }
   if (now_ - cause_time_ < proposal->delay) return;
   if (!proposal->suspect.empty()) {
     (proposal->successor.empty() ? standby_backoff_ : switchover_backoff_)
@@ -105,6 +113,11 @@ void FailoverPolicy::update_backoffs(const ClusterView& view) {
   for (const NodeView* node : view.get_nodes()) {
     if (node->state.role == Role::kPrimary) switchover_backoff_.adopt_trial(node->state.trial_switchover);
   }
+}
+
+bool FailoverPolicy::allows_probe(const std::string& cause) const {
+  return cause == cause_ || probe_epoch_ != membership_.get_active_epoch() ||
+         now_ - probe_time_ >= kProbeInterval;
 }
 
 std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_as_primary(const ClusterView& view) const {
@@ -189,7 +202,8 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const
   const NodeView& self = view.get_self();
   const NodeView& standby = *view.find_node(membership_.active->get_standby().node);
   const Epoch epoch = membership_.get_active_epoch();
-  if (!self.get_link(standby.member.node).was_synchronized) return std::nullopt;
+  if (!self.get_link(standby.member.node).was_synchronized || feed_policy_.has_recently_shed_load())
+    return std::nullopt;
   const auto describe_cause = [](const NodeView& suspect) {
     return fmt::format("{} {} has a slow link", get_role_name(suspect.state.role), suspect.member.node);
   };
@@ -198,17 +212,20 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const
     const LinkHealth link = self.get_link(spare->member.node);
     // A catch-up congests the primary's link only until it ends.
     if (!spare->state.disk.has_space || !(link.was_synchronized || link.is_falling_behind)) continue;
-    if (has_slower_link(self, standby, *spare) && spare->state.is_synchronized &&
-        standby_backoff_.allows_trial(epoch)) {
+    // The link to such a spare is idle now, but was slow under load.
+    const bool is_shedding = feed_policy_.is_shedding(spare->member.node);
+    if (!is_shedding && has_slower_link(self, standby, *spare) && spare->state.is_synchronized &&
+        standby_backoff_.allows_trial(epoch) && allows_probe(describe_cause(standby))) {
       const Duration probe_duration =
           std::min(get_link_delay(self, standby) + LatencyWindow::kInterval, options_.failure_timeout);
       return Proposal{.plan = {describe_cause(standby), spare->member},
-                      .delay = kSlowLinkDelay + probe_duration,
+                      .delay = kSlowLinkDelay + 2 * probe_duration,
                       .suspect = standby.member.node,
                       .probe_duration = probe_duration};
     }
-    if (are_primary_links_slow(self, standby, *spare) && switchover_backoff_.allows_trial(epoch) &&
-        spare->rack != standby.rack && are_connected(standby, *spare) && standby.state.disk.is_responsive &&
+    if ((is_shedding ? is_standby_link_slow : are_primary_links_slow)(self, standby, *spare) &&
+        switchover_backoff_.allows_trial(epoch) && spare->rack != standby.rack &&
+        are_connected(standby, *spare) && standby.state.disk.is_responsive &&
         standby.state.blocking_problem.empty()) {
       // Commits must not wait for a catch-up on links that may be as slow. As the standby, this node sends
       // little.

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "node/failover/disk_backoff.h"
+#include "node/failover/feed_policy.h"
 #include "node/failover/slowness.h"
 #include "node/failover/trial_backoff.h"
 
@@ -19,10 +20,11 @@ struct EpochPlan {
 /// decision is safe.
 class FailoverPolicy {
  public:
-  FailoverPolicy(const NodeOptions& options, const TimePoint& now, const Membership& membership)
-      : options_(options), now_(now), membership_(membership) {}
+  FailoverPolicy(const NodeOptions& options, const TimePoint& now, const Membership& membership,
+                 NodeObserver& observer)
+      : options_(options), now_(now), membership_(membership), feed_policy_(options, now, observer) {}
 
-  /// Recomputes the plan and the handover.
+  /// Recomputes the plan, the handover and the feeds of the spares.
   void evaluate(const ClusterView& view);
   /// On the primary. An empty `node` selects the standby. Returns the target.
   Result<std::string> select_switchover_target(const ClusterView& view, const std::string& node) const;
@@ -32,9 +34,10 @@ class FailoverPolicy {
   [[nodiscard]] const std::optional<EpochPlan>& get_plan() const { return plan_; }
   [[nodiscard]] const std::optional<Handover>& get_handover() const { return handover_; }
   [[nodiscard]] LinkTrial get_trial_switchover() const { return switchover_backoff_.get_trial(); }
-  /// Returns the spare whose batches should be withheld, if any. A spare receives no more than the standby
-  /// has acknowledged, so only the burst that follows shows whether its link has more bandwidth.
-  [[nodiscard]] const std::string& get_probed_spare() const { return probed_spare_; }
+  [[nodiscard]] const SpareFeeds& get_spare_feeds() const { return spare_feeds_; }
+  [[nodiscard]] std::vector<std::string> list_relayed_spares() const {
+    return feed_policy_.list_relayed_spares();
+  }
   [[nodiscard]] bool is_shutting_down() const { return shutdown_deadline_.has_value(); }
   [[nodiscard]] bool can_exit() const { return can_exit_; }
 
@@ -43,9 +46,12 @@ class FailoverPolicy {
   struct Proposal {
     EpochPlan plan;
     Duration delay{};
-    std::string successor;      ///< If not empty, this standby should lead the epoch.
-    std::string suspect;        ///< If not empty, the plan is a trial that replaces this member for its link.
-    Duration probe_duration{};  ///< The first part of `delay`. See `get_probed_spare`.
+    std::string successor;  ///< If not empty, this standby should lead the epoch.
+    std::string suspect;    ///< If not empty, the plan is a trial that replaces this member for its link.
+    /// The first part of `delay`, in which the primary withholds the batches of `plan.standby`. A spare
+    /// receives no more than the standby has acknowledged, so only the burst that follows shows whether its
+    /// link has more bandwidth. A link that has none needs as long again for it.
+    Duration probe_duration{};
   };
 
   struct DiskFault {
@@ -54,6 +60,8 @@ class FailoverPolicy {
   };
 
   void update_backoffs(const ClusterView& view);
+  /// Returns true if a probe of a spare's link is in progress or may start.
+  [[nodiscard]] bool allows_probe(const std::string& cause) const;
   /// Returns why `spare` would be a better member than `member`.
   [[nodiscard]] std::optional<DiskFault> find_disk_fault(const NodeView& member, const NodeView& spare,
                                                          bool is_spare_link_slow) const;
@@ -70,6 +78,7 @@ class FailoverPolicy {
   const NodeOptions& options_;
   const TimePoint& now_;
   const Membership& membership_;
+  FeedPolicy feed_policy_;
   std::optional<TimePoint> start_time_;
   std::string cause_;
   TimePoint cause_time_;
@@ -79,7 +88,9 @@ class FailoverPolicy {
   TrialBackoff switchover_backoff_{now_};
   DiskBackoff slow_disk_backoff_{now_, has_slower_disk};
   DiskBackoff stalled_disk_backoff_{now_, has_only_stalled_disk};
-  std::string probed_spare_;
+  SpareFeeds spare_feeds_;
+  Epoch probe_epoch_;
+  TimePoint probe_time_;
   std::string switchover_target_;
   TimePoint switchover_deadline_;
   std::optional<TimePoint> shutdown_deadline_;

@@ -44,6 +44,20 @@ Duration get_slow_threshold(const NodeView& first, const NodeView& second, Durat
   return std::max(kMinSlowLatency, 2 * flush_latency + kSlowRatio * round_trip);
 }
 
+/// Returns the delay of the primary's links at which `standby` and `spare` could be a better pair.
+Duration get_switchover_threshold(const NodeView& standby, const NodeView& spare) {
+  const auto get_threshold = [&](Duration delay) { return get_slow_threshold(standby, spare, delay); };
+  // A relay shows what delay is normal at this load. That does not excuse a queue of any length.
+  return std::max(get_threshold(standby.get_link(spare.member.node).round_trip),
+                  std::min(get_threshold(get_link_delay(standby, spare)), kRetransmissionTimeout));
+}
+
+bool do_primary_links_exceed(const NodeView& primary, const NodeView& standby, const NodeView& spare,
+                             Duration threshold) {
+  return std::min(get_link_delay(primary, standby), estimate_delay(primary, spare, kPeak)) > threshold &&
+         !has_slower_link(primary, standby, spare);
+}
+
 }  // namespace
 
 bool has_only_stalled_disk(const NodeView& node, const NodeView& other) {
@@ -66,12 +80,25 @@ bool has_slower_link(const NodeView& primary, const NodeView& node, const NodeVi
          get_link_delay(primary, node) > get_slow_threshold(primary, other, other_delay);
 }
 
+bool is_standby_link_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
+  return get_link_delay(primary, standby) > get_switchover_threshold(standby, spare);
+}
+
 bool are_primary_links_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
-  const Duration threshold =
-      get_slow_threshold(standby, spare, standby.get_link(spare.member.node).round_trip);
-  const Duration delay = get_link_delay(primary, standby);
-  return std::min(delay, estimate_delay(primary, spare, kPeak)) > threshold &&
-         !has_slower_link(primary, standby, spare);
+  return do_primary_links_exceed(primary, standby, spare, get_switchover_threshold(standby, spare));
+}
+
+bool is_primary_link_full(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
+  return do_primary_links_exceed(
+      primary, standby, spare,
+      get_slow_threshold(primary, standby, {}) + 2 * primary.get_link(standby.member.node).round_trip);
+}
+
+bool is_relay_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
+  // The link to the standby carries the same load, and shows what delay is normal for it.
+  const Duration other_delay =
+      std::max(estimate_delay(primary, standby, kPeak), get_link_delay(primary, spare));
+  return get_link_delay(standby, spare) > get_slow_threshold(primary, spare, other_delay);
 }
 
 }  // namespace rwal

@@ -17,8 +17,15 @@ Duration get_link_delay(const NodeView& primary, const NodeView& node);
 /// Returns true if the link from `primary` to `node` is so much slower than that to `other` that `other`
 /// should replace it.
 bool has_slower_link(const NodeView& primary, const NodeView& node, const NodeView& other);
+/// Returns true if the link from `primary` to `standby` is much slower than that from `standby` to `spare`.
+bool is_standby_link_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare);
 /// Returns true if the links from `primary` to both `standby` and `spare` are much slower than the link
-/// between those two could be. That link carries no batches, so only a trial shows whether it is faster.
+/// between those two. That link carries only what the first one has delivered, so only a trial shows whether
+/// it is faster.
 bool are_primary_links_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare);
+/// Returns true if batches queue on the links from `primary` to both `standby` and `spare`.
+bool is_primary_link_full(const NodeView& primary, const NodeView& standby, const NodeView& spare);
+/// Returns true if the link from `standby` to `spare` is much slower than both links of `primary`.
+bool is_relay_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare);
 
 }  // namespace rwal

@@ -5,6 +5,8 @@ namespace {
 
 /// Bounds the batches that wait for a follower's flush, in its memory or in the connection.
 constexpr uint64_t kWindowBytes = 32 * kMiB;
+constexpr uint64_t kTicksPerSpareWindow = 4;
+constexpr uint64_t kMinMessageBytes = 8 * kKiB;
 /// Each message wakes two threads of a spare, and two more for each of its readers.
 constexpr unsigned kFlushesPerSpareMessage = 4;
 constexpr unsigned kMaxTimeoutDoublings = 4;
@@ -13,8 +15,7 @@ constexpr unsigned kMaxTimeoutDoublings = 4;
 
 OutboundStream::OutboundStream(const NodeOptions& options, const TimePoint& now, Network& network,
                                NodeObserver& observer, const Retention& retention, uint64_t& last_stream_id,
-                               const LocalLog& log, BatchLoader& loader, ConnectionId connection,
-                               uint64_t standby_incarnation)
+                               const LocalLog& log, BatchLoader& loader, const StreamTarget& target)
     : options_(options),
       now_(now),
       network_(network),
@@ -22,12 +23,14 @@ OutboundStream::OutboundStream(const NodeOptions& options, const TimePoint& now,
       retention_(retention),
       log_(log),
       loader_(loader),
-      connection_(connection),
-      standby_incarnation_(standby_incarnation),
+      connection_(target.connection),
+      standby_incarnation_(target.standby_incarnation),
+      is_relay_(target.is_relay),
       epoch_(log.get_end().epoch),
       id_(++last_stream_id),
       progress_time_(now) {
-  network_.send(connection_, StartStream{epoch_, id_, log_.list_epoch_boundaries()});
+  network_.send(connection_, is_relay_ ? Message(StartRelay{epoch_, id_})
+                                       : Message(StartStream{epoch_, id_, log_.list_epoch_boundaries()}));
 }
 
 Result<void> OutboundStream::handle_started(const StreamStarted& started) {
@@ -42,15 +45,22 @@ Result<void> OutboundStream::handle_started(const StreamStarted& started) {
 }
 
 Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
-  if (!cursor_ || ack.epoch != epoch_ || ack.durable_end.batch_index > sent_end_.batch_index) {
-    return make_error(ErrorCode::kProtocolViolation,
-                      "acknowledged epoch={} batch_index={}, but sent epoch={} batch_index={}", ack.epoch,
-                      ack.durable_end.batch_index, epoch_, sent_end_.batch_index);
+  // A spare also has the batches of the other member's stream.
+  const BatchIndex max_index = (is_standby_ ? sent_end_ : log_.get_end()).batch_index;
+  if (!cursor_ || ack.epoch != epoch_ || ack.durable_end.batch_index > max_index) {
+    return make_error(
+        ErrorCode::kProtocolViolation,
+        "acknowledged epoch={} batch_index={}, but expected epoch={} and at most batch_index={}", ack.epoch,
+        ack.durable_end.batch_index, epoch_, max_index);
   }
   if (!ack_ || ack_->durable_end != ack.durable_end) progress_time_ = now_;
   has_delivered_batch_ |= ack_ && ack_->durable_end != ack.durable_end;
   ack_ = ack;
-  update_message_bytes();
+  if (feed_ == SpareFeed::kRelayed && !has_unacknowledged_batch()) {
+    sent_end_ = ack.durable_end;
+    cursor_.emplace(log_, loader_, sent_end_);
+  }
+  update_rate();
   ack_time_ = now_;
   if (ack.echoed_time) max_delay_ = std::max(max_delay_, now_.time_since_epoch() - *ack.echoed_time);
   return {};
@@ -59,6 +69,7 @@ Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
 void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
   if (!ack_) return;
   if (reseed_time_) return reseed_if_due();
+  if (feed_ != SpareFeed::kDirect) return;
   if (!is_standby_) barrier = 0;
   const bool is_urgent = is_standby_ || needs_standby;
   const BatchIndex commit_index = log_.get_committed_end().batch_index;
@@ -68,6 +79,8 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
       sent_commit_index_ < std::min(commit_index, sent_end_.batch_index) &&
       (log_.get_uncommitted_bytes() == 0 || now_ - send_time_ >= options_.get_tick_interval());
   for (bool is_message_due = is_commit_due || barrier != sent_barrier_;; is_message_due = false) {
+    // A catch-up thus proceeds in small steps, and a stream that ends leaves little in its connection.
+    if (!is_standby_ && !network_.has_output_space(connection_)) return;
     std::vector<Batch> batches =
         collect_batches(is_urgent ? ReadPriority::kCommitPath : ReadPriority::kCatchUp);
     if (batches.empty() && !is_message_due) return;
@@ -89,7 +102,7 @@ bool OutboundStream::should_collect_more(BatchIndex commit_index) {
 }
 
 bool OutboundStream::check_timeout(bool restarts_timeout, unsigned timeout_count) {
-  const bool is_fully_acknowledged = ack_ && ack_->durable_end == sent_end_ && ack_->barrier == sent_barrier_;
+  const bool is_fully_acknowledged = ack_ && !has_unacknowledged_batch() && ack_->barrier == sent_barrier_;
   // A follower also acknowledges each disk probe. Otherwise a half-open stream would go unnoticed while the
   // follower's last report leaves no space to send into.
   if (is_fully_acknowledged) progress_time_ = std::max(progress_time_, ack_time_);
@@ -98,12 +111,12 @@ bool OutboundStream::check_timeout(bool restarts_timeout, unsigned timeout_count
          (2U << std::min(timeout_count, kMaxTimeoutDoublings)) * options_.failure_timeout;
 }
 
-void OutboundStream::update_message_bytes() {
+void OutboundStream::update_rate() {
   const uint64_t tick_count = (now_ - rate_sample_time_) / options_.get_tick_interval();
   if (tick_count == 0) return;
   const uint64_t offset = ack_->durable_end.offset;
   const uint64_t byte_count = subtract_saturating(offset, std::exchange(rate_sample_offset_, offset));
-  message_bytes_ = std::clamp(byte_count / tick_count, kMinMessageBytes, kTransferBytes);
+  bytes_per_tick_ = byte_count / tick_count;
   rate_sample_time_ = now_;
 }
 
@@ -129,11 +142,17 @@ void OutboundStream::send_snapshot() {
 
 std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority) {
   std::vector<Batch> batches;
+  // A longer queue would outlast a change of the spare's feed.
+  const uint64_t window_bytes =
+      priority == ReadPriority::kCommitPath
+          ? kWindowBytes
+          : std::clamp(kTicksPerSpareWindow * bytes_per_tick_, kTransferBytes, kWindowBytes);
   const uint64_t end_offset =
-      std::min(sent_end_.offset + message_bytes_, ack_->durable_end.offset + kWindowBytes);
+      std::min(sent_end_.offset + std::clamp(bytes_per_tick_, kMinMessageBytes, kTransferBytes),
+               ack_->durable_end.offset + window_bytes);
   while (sent_end_.offset < end_offset && now_ >= read_retry_time_) {
     const auto batch = cursor_->peek_batch(is_standby_ ? log_.get_end() : log_.get_committed_end(), priority);
-    if (!batch && batch.error().code == ErrorCode::kTrimmed) {
+    if (!batch && batch.error().code == ErrorCode::kTrimmed && !is_relay_) {
       reseed_time_ = now_ + options_.failure_timeout;
     } else if (!batch) {
       observer_.log(Severity::kWarning, "cannot read batch_index={} for a follower: {}",
@@ -143,7 +162,8 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority) {
     if (!batch || *batch == nullptr) break;
     if (!has_space_for(**batch)) {
       // The trim record that would free the follower's space may be among the batches that do not fit.
-      if (ack_->durable_end == sent_end_ && sent_trim_index_ < log_.get_state().trimmed.batch_index)
+      if (!is_relay_ && !has_unacknowledged_batch() &&
+          sent_trim_index_ < log_.get_state().trimmed.batch_index)
         send_snapshot();
       break;
     }
@@ -153,7 +173,12 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority) {
   return batches;
 }
 
+bool OutboundStream::has_unacknowledged_batch() const {
+  return ack_->durable_end.batch_index < sent_end_.batch_index;
+}
+
 bool OutboundStream::has_space_for(const Batch& batch) const {
+  if (batch.get_index() <= ack_->durable_end.batch_index) return true;
   const SpaceReport& space = ack_->space;
   const uint64_t excluded_bytes = batch.get_header().commit_count > 0 ? space.extra_free_bytes : 0;
   return estimate_remaining_space(subtract_saturating(space.writable_bytes, excluded_bytes),

@@ -2,22 +2,31 @@
 
 #include <optional>
 
+#include "node/failover/feed_policy.h"
 #include "node/log/pipelined_cursor.h"
 #include "node/log/retention.h"
 
 namespace rwal {
 
+struct StreamTarget {
+  ConnectionId connection = 0;
+  /// A follower that answers with this is a standby, and receives batches as they are formed. Any other is a
+  /// spare, and receives them once they are committed.
+  uint64_t standby_incarnation = 0;
+  bool is_relay = false;  ///< The sender is the standby. It leaves matching and reseeding to the primary.
+};
+
 /// The sending end of one stream: brings one follower up to date and keeps it there.
 class OutboundStream {
  public:
-  /// Sends `StartStream`. If the follower answers with `standby_incarnation`, it is a standby and receives
-  /// batches as they are formed. Otherwise it is a spare and receives them once they are committed.
+  /// Sends `StartStream` or `StartRelay`.
   OutboundStream(const NodeOptions& options, const TimePoint& now, Network& network, NodeObserver& observer,
                  const Retention& retention, uint64_t& last_stream_id, const LocalLog& log,
-                 BatchLoader& loader, ConnectionId connection, uint64_t standby_incarnation);
+                 BatchLoader& loader, const StreamTarget& target);
 
   Result<void> handle_started(const StreamStarted& started);
   Result<void> handle_ack(const StreamAck& ack);
+  void set_feed(SpareFeed feed) { feed_ = feed; }
   /// Sends what the follower's window and free space allow. `needs_standby` says that commits wait until a
   /// spare has caught up.
   void send_batches(uint64_t barrier, bool needs_standby);
@@ -37,15 +46,14 @@ class OutboundStream {
   [[nodiscard]] bool is_waiting_for_trim() const { return reseed_time_.has_value(); }
 
  private:
-  static constexpr uint64_t kMinMessageBytes = 8 * kKiB;
-
-  void update_message_bytes();
+  void update_rate();
   /// Returns true if a spare can wait for the commits of further flushes.
   bool should_collect_more(BatchIndex commit_index);
   void start_at(const LogPosition& position);
   void reseed_if_due();
   void send_snapshot();
   std::vector<Batch> collect_batches(ReadPriority priority);
+  [[nodiscard]] bool has_unacknowledged_batch() const;
   [[nodiscard]] bool has_space_for(const Batch& batch) const;
 
   const NodeOptions& options_;
@@ -57,13 +65,15 @@ class OutboundStream {
   BatchLoader& loader_;
   const ConnectionId connection_;
   const uint64_t standby_incarnation_;
+  const bool is_relay_;
   const Epoch epoch_;
   const uint64_t id_;
   bool is_standby_ = false;
   bool has_delivered_batch_ = false;
+  SpareFeed feed_ = SpareFeed::kDirect;
 
   /// What the follower acknowledges in one tick. A larger message would hide the progress of a slow link.
-  uint64_t message_bytes_ = kMinMessageBytes;
+  uint64_t bytes_per_tick_ = 0;
   uint64_t rate_sample_offset_ = 0;
   TimePoint rate_sample_time_;
 

@@ -26,7 +26,7 @@ void Replica::start_at_fence(Epoch reserved_epoch) {
 void Replica::raise_fence(Epoch epoch) {
   if (epoch <= fence_) return;
   fence_ = epoch;
-  follower_.reset();
+  stop_following();
   stop_leading();
 }
 
@@ -43,7 +43,7 @@ void Replica::lead_epoch(Epoch epoch, const Member& standby, const std::string& 
   RWAL_ASSERT(epoch >= fence_, "epoch={} is below fence_epoch={}", epoch, fence_);
   listener_.prepare_epoch();
   fence_ = epoch;
-  follower_.reset();
+  stop_following();
   ActiveEpoch proposal{epoch, log_.get_end().batch_index + 1, options_.get_self(), {standby}};
   AddressMap addresses;
   for (const auto& [node, address] : peers_.list_addresses()) addresses[node] = address;
@@ -61,8 +61,7 @@ void Replica::lead_epoch(Epoch epoch, const Member& standby, const std::string& 
   }
   log_.append_batch(builder.build(log_.get_end(), epoch, log_.get_committed_end().batch_index, unix_time));
   is_epoch_active_ = false;
-  shipper_.emplace(options_, now_, network_, observer_, retention_, last_stream_id_, log_, loader_, peers_,
-                   std::move(proposal));
+  shipper_.emplace(create_stream_set(), log_, peers_, std::move(proposal));
 }
 
 void Replica::activate_epoch() {
@@ -86,7 +85,7 @@ void Replica::stop_node(Problem cause) {
   if (cause.description == stop_cause_.description) return;
   observer_.log(Severity::kError, "stopped, with all data kept: {}; {}", cause.description, cause.action);
   stop_cause_ = std::move(cause);
-  follower_.reset();
+  stop_following();
   stop_leading();
 }
 
@@ -103,18 +102,52 @@ void Replica::handle_start_stream(ConnectionId connection, const std::string& le
   if (shipper_ || (follower_ && start.stream_id <= follower_->get_stream_id())) return;
   if (const auto result = log_.truncate_to_match(start.history); !result)
     return stop_node(result.error().message);
-  follower_.emplace(options_, network_, retention_, log_, connection, leader, start);
+  follower_.emplace(options_, network_, retention_, log_, connection, leader, start.epoch, start.stream_id);
+}
+
+void Replica::handle_start_relay(ConnectionId connection, const std::string& sender,
+                                 const StartRelay& start) {
+  // Only the leader's stream matches the log, which must precede any commit position of its epoch.
+  if (!follower_ || start.epoch != fence_) return;
+  if (relay_follower_ && start.stream_id <= relay_follower_->get_stream_id()) return;
+  relay_follower_.emplace(options_, network_, retention_, log_, connection, sender, start.epoch,
+                          start.stream_id);
 }
 
 void Replica::handle_snapshot(ConnectionId connection, const InstallSnapshot& message) {
-  if (!is_following(connection, message.stream_id)) return;
-  if (const auto result = follower_->handle_snapshot(message); !result) stop_node(result.error().message);
+  Follower* follower = find_follower(connection, message.stream_id);
+  if (follower == nullptr) return;
+  if (const auto result = follower->handle_snapshot(message); !result) stop_node(result.error().message);
 }
 
 void Replica::handle_batches(ConnectionId connection, const StreamBatches& message) {
-  if (!is_following(connection, message.stream_id)) return;
-  if (const auto result = follower_->handle_batches(message, now_); !result)
-    stop_node(result.error().message);
+  Follower* follower = find_follower(connection, message.stream_id);
+  if (follower == nullptr) return;
+  if (const auto result = follower->handle_batches(message, now_); !result) stop_node(result.error().message);
+}
+
+void Replica::update_streams(const SpareFeeds& feeds) {
+  if (shipper_) return shipper_->update_streams(/*includes_spares=*/is_primary(), feeds);
+  if (!follower_ || get_role() != Role::kStandby || membership_.get_active_epoch() != fence_) return;
+  const auto primary = peers_.get_peers().find(follower_->get_sender());
+  if (primary == peers_.get_peers().end()) return relay_.reset();
+  if (!relay_) relay_.emplace(create_stream_set(), fence_);
+  // The stream's commit position waits behind its batches, and the spares must not fall behind with it.
+  if (const Heartbeat& state = primary->second.state;
+      state.role == Role::kPrimary && state.fence_epoch == fence_)
+    log_.commit_through(state.log.commit_batch_index);
+  relay_->update_streams(primary->second);
+}
+
+void Replica::request_acks() {
+  if (follower_) follower_->request_ack();
+  if (relay_follower_) relay_follower_->request_ack();
+}
+
+void Replica::advance_follower() {
+  if (follower_) follower_->send_ack_if_due(now_);
+  if (relay_follower_) relay_follower_->send_ack_if_due(now_);
+  if (relay_) relay_->send_batches();
 }
 
 void Replica::update_synchronization() {
@@ -193,14 +226,33 @@ std::optional<ActiveEpoch> Replica::find_last_stored_epoch() const {
 }
 
 const Peer* Replica::find_leader() const {
-  const Peer* peer = follower_ ? peers_.find_connected_peer(follower_->get_leader()) : nullptr;
+  const Peer* peer = follower_ ? peers_.find_connected_peer(follower_->get_sender()) : nullptr;
   const bool is_leading = peer != nullptr && peer->state.fence_epoch == fence_ &&
                           (peer->state.role == Role::kPrimary || peer->state.role == Role::kCandidate);
   return is_leading ? peer : nullptr;
 }
 
-bool Replica::is_following(ConnectionId connection, uint64_t stream_id) const {
-  return follower_ && follower_->get_connection() == connection && follower_->get_stream_id() == stream_id;
+StreamSet* Replica::find_stream_set() {
+  if (shipper_) return &shipper_->get_stream_set();
+  return relay_ ? &relay_->get_stream_set() : nullptr;
+}
+
+void Replica::stop_following() {
+  follower_.reset();
+  relay_follower_.reset();
+  relay_.reset();
+}
+
+StreamSet Replica::create_stream_set() {
+  return {options_, now_, network_, observer_, retention_, last_stream_id_, log_, loader_, peers_};
+}
+
+Follower* Replica::find_follower(ConnectionId connection, uint64_t stream_id) {
+  for (std::optional<Follower>* follower : {&follower_, &relay_follower_}) {
+    if (*follower && (*follower)->get_connection() == connection && (*follower)->get_stream_id() == stream_id)
+      return &**follower;
+  }
+  return nullptr;
 }
 
 }  // namespace rwal

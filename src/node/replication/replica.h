@@ -6,6 +6,7 @@
 #include "node/log/record_check.h"
 #include "node/replication/batch_clock.h"
 #include "node/replication/follower.h"
+#include "node/replication/relay.h"
 #include "node/replication/shipper.h"
 
 namespace rwal {
@@ -59,9 +60,16 @@ class Replica {
 
   void handle_fence(ConnectionId connection, const Fence& fence);
   void handle_start_stream(ConnectionId connection, const std::string& leader, const StartStream& start);
+  void handle_start_relay(ConnectionId connection, const std::string& sender, const StartRelay& start);
   void handle_snapshot(ConnectionId connection, const InstallSnapshot& message);
   void handle_batches(ConnectionId connection, const StreamBatches& message);
 
+  /// Starts and ends the streams that this node sends. `feeds` applies on the primary.
+  void update_streams(const SpareFeeds& feeds);
+  /// Call when the durable end or the free space may have changed.
+  void request_acks();
+  /// Sends a follower's acknowledgments, and then a standby's batches for the spares.
+  void advance_follower();
   /// Compares the durable log with the primary's heartbeats.
   void update_synchronization();
 
@@ -82,11 +90,13 @@ class Replica {
 
   /// Each returns null unless the node has that part.
   [[nodiscard]] Shipper* find_shipper() { return shipper_ ? &*shipper_ : nullptr; }
-  [[nodiscard]] Follower* find_follower() { return follower_ ? &*follower_ : nullptr; }
+  [[nodiscard]] StreamSet* find_stream_set();
   [[nodiscard]] const Shipper* find_shipper() const { return shipper_ ? &*shipper_ : nullptr; }
 
  private:
-  [[nodiscard]] bool is_following(ConnectionId connection, uint64_t stream_id) const;
+  void stop_following();
+  [[nodiscard]] StreamSet create_stream_set();
+  [[nodiscard]] Follower* find_follower(ConnectionId connection, uint64_t stream_id);
 
   const NodeOptions& options_;
   const TimePoint& now_;
@@ -104,6 +114,9 @@ class Replica {
   Problem stop_cause_;  ///< Empty unless the node is stopped.
   Epoch fence_;
   std::optional<Follower> follower_;
+  /// These two exist only with `follower_`: the first on a spare, the second on a standby.
+  std::optional<Follower> relay_follower_;
+  std::optional<Relay> relay_;
   std::optional<Shipper> shipper_;
   bool is_epoch_active_ = false;  ///< Of `shipper_`.
   uint64_t last_stream_id_ = 0;

@@ -20,6 +20,8 @@ Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello&
     replica_.handle_fence(connection, *fence);
   } else if (const auto* start = std::get_if<StartStream>(&message)) {
     replica_.handle_start_stream(connection, sender.sender.node, *start);
+  } else if (const auto* relay = std::get_if<StartRelay>(&message)) {
+    replica_.handle_start_relay(connection, sender.sender.node, *relay);
   } else if (const auto* snapshot = std::get_if<InstallSnapshot>(&message)) {
     replica_.handle_snapshot(connection, *snapshot);
   } else if (const auto* fetch = std::get_if<FetchBatches>(&message)) {
@@ -32,11 +34,11 @@ Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello&
 
 void PeerRouter::route_reply(ConnectionId connection, Message message) {
   if (!peers_.is_outbound(connection)) return;
-  Shipper* shipper = replica_.find_shipper();
+  StreamSet* streams = replica_.find_stream_set();
   if (const auto* ack = std::get_if<StreamAck>(&message)) {
-    if (shipper != nullptr) shipper->handle_ack(connection, *ack);
+    if (streams != nullptr) streams->handle_ack(connection, *ack);
   } else if (const auto* started = std::get_if<StreamStarted>(&message)) {
-    if (shipper != nullptr) shipper->handle_started(connection, *started);
+    if (streams != nullptr) streams->handle_started(connection, *started);
   } else if (const auto* fenced = std::get_if<Fenced>(&message)) {
     epoch_change_.handle_fenced(*fenced);
   } else if (auto* fetched = std::get_if<FetchedBatches>(&message)) {

@@ -10,7 +10,7 @@ auto get_urgent_fields(const Heartbeat& heartbeat) {
   return std::tuple(heartbeat.role, heartbeat.fence_epoch,
                     heartbeat.active ? heartbeat.active->epoch : Epoch{}, heartbeat.has_leader,
                     heartbeat.is_synchronized, heartbeat.is_shutting_down, heartbeat.handover.has_value(),
-                    heartbeat.reachable_nodes.size(), heartbeat.disk.is_stalled);
+                    heartbeat.reachable_nodes.size(), heartbeat.disk.is_stalled, heartbeat.relayed_spares);
 }
 
 }  // namespace
@@ -60,7 +60,9 @@ Heartbeat StatePublisher::create_heartbeat() const {
                       .handover = policy_.get_handover(),
                       .network = links_.get_health(),
                       .trial_switchover = policy_.get_trial_switchover(),
-                      .blocking_problem = blocking_problem_};
+                      .blocking_problem = blocking_problem_,
+                      .supports_relay = true,
+                      .relayed_spares = policy_.list_relayed_spares()};
   const StorageState& storage = log_.get_storage();
   heartbeat.disk.has_space =
       !storage.is_file_system_full && retention_.has_space_for(SpaceClass::kRelease, storage.free_bytes);

@@ -79,6 +79,80 @@ TEST(SlowNetworkTest, PrimaryIsReplacedAlthoughItsLinkKeepsTheSpareBehind) {
   EXPECT_EQ(primary.get_status().role, Role::kSpare);
 }
 
+/// Runs for `duration`, and returns whether the primary and the standby sent batches to a spare.
+std::pair<bool, bool> find_feeders(HealthyCluster& simulation, Duration duration) {
+  Counters& counters = simulation.world.counters;
+  counters["feed.direct"] = counters["feed.relayed"] = 0;
+  simulation.world.scheduler.run_for(duration);
+  return {counters["feed.direct"] > 0, counters["feed.relayed"] > 0};
+}
+
+constexpr std::pair kOnlyPrimary(true, false);
+constexpr std::pair kOnlyStandby(false, true);
+
+uint64_t get_spare_lag(HealthyCluster& simulation) {
+  return simulation.get_status().commit_lsn - simulation.get_host(Role::kSpare).get_status().commit_lsn;
+}
+
+void block_relay(HealthyCluster& simulation, Duration duration) {
+  simulation.world.network.block_link(simulation.get_host(Role::kStandby).get_index(),
+                                      simulation.get_host(Role::kSpare).get_index(), duration);
+}
+
+TEST(SpareFeedTest, StandbyFeedsTheSpareUnlessTheyAreDisconnected) {
+  HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
+  EXPECT_EQ(find_feeders(simulation, 2s), kOnlyStandby);
+  EXPECT_LE(get_spare_lag(simulation), 1);
+  block_relay(simulation, 2s);
+  simulation.world.scheduler.run_for(1s);
+  EXPECT_EQ(find_feeders(simulation, 900ms), kOnlyPrimary);
+  EXPECT_LE(get_spare_lag(simulation), 1);
+  simulation.world.scheduler.run_for(3s);
+  EXPECT_EQ(find_feeders(simulation, 1s), kOnlyStandby);
+  EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
+}
+
+TEST(SpareFeedTest, PrimaryFeedsTheSpareWhileTheRelayIsSlow) {
+  for (const LinkFault& fault : {LinkFault{.delay = 10ms}, LinkFault{.bytes_per_second = kHalfBandwidth}}) {
+    HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
+    const size_t standby_index = simulation.get_host(Role::kStandby).get_index();
+    const size_t spare_index = simulation.get_host(Role::kSpare).get_index();
+    simulation.world.network.set_link_fault(standby_index, spare_index, fault);
+    simulation.world.scheduler.run_for(2s);
+    EXPECT_EQ(find_feeders(simulation, 1s), kOnlyPrimary);
+    EXPECT_LE(get_spare_lag(simulation), 1);
+    simulation.world.network.set_link_fault(standby_index, spare_index, {});
+    simulation.world.scheduler.run_for(5s);
+    EXPECT_EQ(find_feeders(simulation, 1s), kOnlyStandby);
+    EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
+  }
+}
+
+TEST(SpareFeedTest, PrimaryWithAFullLinkStopsFeedingTheSpare) {
+  HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
+  const size_t primary_index = simulation.get_host(Role::kPrimary).get_index();
+  simulation.world.network.set_link_fault(simulation.get_host(Role::kStandby).get_index(),
+                                          simulation.get_host(Role::kSpare).get_index(), {.delay = 10ms});
+  simulation.world.network.limit_output(primary_index, 3 * kHalfBandwidth);
+  simulation.world.scheduler.run_for(3500ms);
+  simulation.writer.take_max_latency();
+  EXPECT_EQ(find_feeders(simulation, 1s), kOnlyStandby);
+  EXPECT_LT(simulation.writer.take_max_latency(), 20ms);
+  simulation.world.scheduler.run_for(20s);
+  EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
+  EXPECT_EQ(simulation.writer.get_unconfirmed_count(), 0);
+}
+
+TEST(SpareFeedTest, PrimaryWithAFullLinkStopsFeedingASpareThatOnlyItReaches) {
+  HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
+  simulation.world.network.limit_output(simulation.get_host(Role::kPrimary).get_index(), 3 * kHalfBandwidth);
+  block_relay(simulation, 30s);
+  simulation.world.scheduler.run_for(20s);
+  EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
+  EXPECT_EQ(simulation.writer.get_unconfirmed_count(), 0);
+  EXPECT_LT(simulation.writer.take_max_latency(), 1s);
+}
+
 TEST(SlowNetworkTest, SlowDiskAndSlowLinkDoNotReplaceEachOther) {
   for (const Duration delay : {10ms, 50ms}) {
     HealthyCluster simulation(1, /*commit_interval=*/20ms);

@@ -265,8 +265,8 @@ TEST(AuthorizationTest, EachMessageNeedsItsRole) {
        {request(StartSwitchover{}), request(ConsumerRemovalRecord{}), request(ArchiveOverrideRecord{}),
         request(NodeRecord{}), request(InjectFault{})}},
       {AccessRole::kNode,
-       {PeerHello{}, Heartbeat{}, Fence{}, Fenced{}, StartStream{}, StreamStarted{}, InstallSnapshot{},
-        StreamBatches{}, StreamAck{}, FetchBatches{}, FetchedBatches{}}},
+       {PeerHello{}, Heartbeat{}, Fence{}, Fenced{}, StartStream{}, StartRelay{}, StreamStarted{},
+        InstallSnapshot{}, StreamBatches{}, StreamAck{}, FetchBatches{}, FetchedBatches{}}},
   };
   for (const auto& [required_role, messages] : messages_by_role) {
     for (const Message& message : messages) {

@@ -53,7 +53,7 @@ class FailoverPolicyTest : public testing::Test, public NullEnvironment {
   Membership membership_{options_.get_self()};
   LogState state_{.end = {.offset = kGiB}};
   PeerTable peers_{options_, now_, membership_, *this, *this, state_};
-  FailoverPolicy policy_{options_, now_, membership_};
+  FailoverPolicy policy_{options_, now_, membership_, *this};
 };
 
 TEST_F(FailoverPolicyTest, DefersSwitchoverWhileTargetIsBehind) {

@@ -13,7 +13,7 @@ TEST(OutboundStreamTest, TimesOutWithoutAcknowledgmentsEvenIfNothingIsInFlight) 
   NodeComponents node({.node = "n1"}, {environment, environment, environment, environment});
   uint64_t last_stream_id = 0;
   OutboundStream stream(node.options, node.now, node.network, node.observer, node.retention, last_stream_id,
-                        node.log, node.loader, /*connection=*/1, /*standby_incarnation=*/0);
+                        node.log, node.loader, {.connection = 1});
   ASSERT_TRUE(stream.handle_started({.incarnation = 1}));
   for (int ack_index = 0; ack_index < 4; ++ack_index) {
     ASSERT_TRUE(stream.handle_ack({}));
