@@ -59,3 +59,32 @@ the unmodified code passes. Bugs 10 to 17 are new. The last column is the run af
 - **Bug 11** escaped because no seed restored from the archive. A first check compared only the consumers, and also
   missed it. The check now requires the first epoch too.
 - **Bug 17** escaped a first check of the last object's header. The check now reads every header.
+
+## The engine host
+
+Each bug in `HostCore` ran seeds 1 to 12 of `rwal-simulate --engines`. The unmodified code passes seeds 1 to 1,500, which
+have 204,934 acknowledged transactions, 8,904 takeovers and 20,515 resets.
+
+| # | Bug | Check of the first failure | First failing seed | Failing seeds of 12 |
+|---|---|---|---|---|
+| 18 | An instance is active before it has applied the end of the log | `lost_update` | 1 | 8 |
+| 19 | Its own commits are delivered without the other writers' commits before them | `engine_state` | 1 | 12 |
+| 20 | A pipelined engine applies another writer's commit on top of its later changes | `engine_order` | 1 | 6 |
+| 21 | `discard_unconfirmed` is not called | `engine_order` | 1 | 6 |
+| 22 | An unknown outcome is reported as a refusal | `refusal` | 1 | 10 |
+| 23 | A commit that the prefix excludes is skipped, although the active instance applied it | `engine_state` | 1 | 6 |
+| 24 | A reset does not replay the log | `engine_convergence` | 1 | 6 |
+
+One more bug, a read of a gap that includes the instance's own next commit, made the run hang instead of fail.
+
+The first 1,000 seeds of the unmodified code had 12 failures:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 4 | `Writer::reset` timed out with the `generation_closed` of the previous generation, which ended the host | Fixed in the client |
+| 1 | After `log_full` the active instance only repeated its reset. Its own consumer held the log, permanently | It reads the log between resets |
+| 7 | No progress after a deadlock. In the seed that was traced, the deadlocked instance's consumer had filled the log | The workload restarts that instance after the takeover |
+
+A pipelined engine without `commit_prefix` made no progress for 20 s beside a writer of 47 commits per second, because each of
+those costs it a reset. That long run then exceeded the simulator's disk bound, which omits the documented 40 MiB, with a
+snapshot of 82 KB. The final phase now stops a pipelined engine's other writer. The faults still run with it.

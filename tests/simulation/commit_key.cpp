@@ -21,7 +21,7 @@ std::vector<CommitKey> list_commit_keys(const Batch& batch) {
     for (uint64_t index = 0; index < entry.header.commit_count; ++index) {
       records.clear();
       consume_commit(entry.body, records);
-      const Record record = records.front();
+      const Record record = records.at(records.front().starts_with(kEngineTagPrefix) ? 1 : 0);
       require(record.size() == sizeof(CommitKey), "integrity: a first record has size={}", record.size());
       std::memcpy(static_cast<void*>(&keys.emplace_back()), record.data(), record.size());
     }

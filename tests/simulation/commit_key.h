@@ -7,7 +7,10 @@
 
 namespace rwal::simulation {
 
-/// Identifies a commit of the workload. It is the commit's first record.
+/// The start of the first record of an engine's commit.
+inline constexpr std::string_view kEngineTagPrefix = "engine/";
+
+/// Identifies a commit of the workload. It is the commit's first record, or the one after an engine's tag.
 struct CommitKey {
   uint32_t writer_index = 0;
   uint32_t commit_index = 0;

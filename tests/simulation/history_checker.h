@@ -28,6 +28,7 @@ class HistoryChecker {
   void record_commit_lsn(Lsn observed_lsn, Lsn commit_lsn);
   void check_all_commits_ended() const;
 
+  [[nodiscard]] CommitKey get_commit_key(Lsn lsn) const { return log_.at(lsn.value - 1); }
   [[nodiscard]] Lsn get_commit_lsn() const { return {log_.size()}; }
   /// Returns the highest lsn that any client has received.
   [[nodiscard]] Lsn get_observed_lsn() const { return observed_lsn_; }

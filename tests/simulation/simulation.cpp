@@ -58,12 +58,17 @@ void observe_swaps(World& world) {
 }
 
 SimulationResult run_simulation(uint64_t seed, TraceSink trace_sink) {
+  return run_world(seed, std::move(trace_sink), std::nullopt, run_phases);
+}
+
+SimulationResult run_world(uint64_t seed, TraceSink trace_sink, const std::optional<Scenario>& scenario,
+                           const std::function<void(World&)>& run) {
   crash_message = fmt::format("seed={} crashed\n", seed);
   for (const int signal_number : {SIGABRT, SIGFPE, SIGSEGV})
     std::ignore = std::signal(signal_number, report_crash);
-  World world(seed, std::move(trace_sink));
+  World world(seed, std::move(trace_sink), scenario);
   try {
-    run_phases(world);
+    run(world);
   } catch (const std::exception& exception) {
     return {exception.what(), world.counters};
   }

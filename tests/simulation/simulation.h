@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "simulation/context.h"
+#include "simulation/scenario.h"
 
 namespace rwal::simulation {
 
@@ -25,6 +25,10 @@ struct SimulationResult {
 /// Runs a cluster under load and faults, heals the faults, and requires progress and convergence. The run
 /// depends only on `seed`. If the process aborts or crashes during it, `seed` is written to standard error.
 SimulationResult run_simulation(uint64_t seed, TraceSink trace_sink = {});
+
+/// Calls `run` with the world of `seed`, and reports a violation or a crash as `run_simulation` does.
+SimulationResult run_world(uint64_t seed, TraceSink trace_sink, const std::optional<Scenario>& scenario,
+                           const std::function<void(World&)>& run);
 
 /// Returns the faults, recoveries and stop rules that a set of seeds must reach but that `counters` lacks.
 std::vector<std::string> list_missing_events(const Counters& counters);

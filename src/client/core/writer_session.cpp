@@ -170,8 +170,11 @@ void WriterSession::confirm_commits(std::span<const SequenceRun> runs) {
 
 void WriterSession::expire_calls() {
   queue_.expire_commits(get_time(), [this] { return get_timeout_cause(); });
-  if (open_call_ && open_call_->deadline <= get_time())
-    finish_open_call(make_error(refusal_reason_.value_or(channel_.get_primary_error())));
+  if (!open_call_ || open_call_->deadline > get_time()) return;
+  // These reasons ended the previous generation, and do not prevent a new one.
+  const bool has_reason = refusal_reason_ && refusal_reason_->code != ErrorCode::kGenerationClosed &&
+                          refusal_reason_->code != ErrorCode::kTooLarge;
+  finish_open_call(make_error(has_reason ? *refusal_reason_ : channel_.get_primary_error()));
 }
 
 void WriterSession::send_open() {

@@ -33,7 +33,7 @@ HostCore::Step HostCore::find_step(TimePoint now, bool may_call_engine) const {
   if (phase_ == Phase::kFollowing && is_takeover_requested_ && may_call_engine) return Step::kForceTakeover;
   if (now < retry_time_ && (phase_ != Phase::kCatchingUp || has_read_failed_)) return Step::kNone;
   if (is_open() ? log_end_lsn_ <= applied_lsn_ : !may_call_engine) return Step::kNone;
-  if (phase_ == Phase::kDraining) return Step::kResetWriter;
+  if (phase_ == Phase::kDraining && applied_lsn_ >= target_lsn_) return Step::kResetWriter;
   if (needs_info_) return Step::kFetchInfo;
   return phase_ == Phase::kFollowing ? find_follower_step() : Step::kRead;
 }
@@ -52,6 +52,9 @@ void HostCore::finish_step(const Result<void>& result, TimePoint now) {
     has_read_failed_ = !result && phase_ == Phase::kCatchingUp;
   if (!result) {
     retry_time_ = now + kStepRetryInterval;
+    // This instance's own consumer may be what fills the log, so it reads on before the next reset.
+    if (phase_ == Phase::kDraining)
+      target_lsn_ = result.error().code == ErrorCode::kLogFull ? log_end_lsn_ : applied_lsn_;
     if (!is_transient_error(result.error())) {
       end_host(result.error());
     } else if (now >= resolution_deadline_) {

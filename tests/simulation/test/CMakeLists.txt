@@ -1,1 +1,1 @@
-rwal_add_test(simulation rwal_simulation)
+rwal_add_test(simulation rwal_engine_simulation)

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <thread>
 
-#include "simulation/simulation.h"
+#include "simulation/engine/engine_simulation.h"
 
 namespace rwal::simulation {
 namespace {
@@ -16,10 +16,12 @@ struct SweepOptions {
   uint64_t seed_count = 1;
   size_t job_count = 1;
   bool is_traced = false;
+  bool has_engines = false;
 };
 
 bool run_sweep(const SweepOptions& options) {
   const TraceSink print_line = [](std::string_view line) { fmt::print(stderr, "{}\n", line); };
+  const auto run_seed = options.has_engines ? run_engine_simulation : run_simulation;
   std::atomic<uint64_t> next_index = 0;
   std::mutex mutex;
   Counters totals;
@@ -27,7 +29,7 @@ bool run_sweep(const SweepOptions& options) {
   const auto run_seeds = [&] {
     for (uint64_t index = next_index++; index < options.seed_count; index = next_index++) {
       const uint64_t seed = options.first_seed + index;
-      const SimulationResult result = run_simulation(seed, options.is_traced ? print_line : TraceSink{});
+      const SimulationResult result = run_seed(seed, options.is_traced ? print_line : TraceSink{});
       const std::lock_guard lock(mutex);
       for (const auto& [name, count] : result.counters) totals[name] += count;
       if (result.violation.empty()) continue;
@@ -45,7 +47,8 @@ bool run_sweep(const SweepOptions& options) {
                static_cast<double>(count) / static_cast<double>(options.seed_count));
   }
   fmt::print("seed_count={} failure_count={}\n", options.seed_count, failure_count);
-  const std::vector<std::string> missing_events = list_missing_events(totals);
+  const std::vector<std::string> missing_events =
+      options.has_engines ? list_missing_engine_events(totals) : list_missing_events(totals);
   if (options.seed_count < kMinCoverageSeedCount || missing_events.empty()) return failure_count == 0;
   fmt::print(stderr, "events that never occurred: {}\n", fmt::join(missing_events, ", "));
   return false;
@@ -60,6 +63,7 @@ int main(int argc, char** argv) try {
   app.add_option("--seed", options.first_seed, "First seed")->capture_default_str();
   app.add_option("--count", options.seed_count, "Number of consecutive seeds")->check(CLI::PositiveNumber);
   app.add_option("--jobs", options.job_count, "Number of threads")->check(CLI::PositiveNumber);
+  app.add_flag("--engines", options.has_engines, "Run engine hosts on the log, and check their states");
   app.add_flag("--trace", options.is_traced,
                "Print every message, storage command and fault to standard error");
   CLI11_PARSE(app, argc, argv);

@@ -324,6 +324,16 @@ TEST_F(NamedWriterSessionTest, ResetMakesEarlierCommitsFinal) {
   EXPECT_THAT(take_sent_commits(), IsEmpty());
 }
 
+TEST_F(NamedWriterSessionTest, ResetThatTimesOutAfterClosedGenerationIsUnavailable) {
+  open_and_submit("a");
+  deliver_message(CommitsRefused{1, 1, {ErrorCode::kGenerationClosed}});
+  writer.open(now + 10ms, [this](const Result<Lsn>& result) { open_result = result; });
+  finish_events();
+  advance_time(10ms);
+  ASSERT_FALSE(open_result);
+  EXPECT_EQ(open_result.error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(NamedWriterSessionTest, FenceEndsUnansweredCommitsBeforeTheirTimeout) {
   open_and_submit("a");
   start_open();

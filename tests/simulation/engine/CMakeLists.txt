@@ -1,0 +1,1 @@
+rwal_add_library(engine_simulation PUBLIC rwal_simulation rwal_engine_core)

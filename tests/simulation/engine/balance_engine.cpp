@@ -1,0 +1,184 @@
+#include "simulation/engine/balance_engine.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace rwal::simulation {
+
+using ChangeBytes = std::array<char, sizeof(BalanceChange)>;
+
+void EngineContext::submit_change(WriterSession& writer, CommitKey key, const BalanceChange& change,
+                                  TimePoint now, OutcomeCallback callback) {
+  checker.record_submission(key, change);
+  const auto bytes = std::bit_cast<ChangeBytes>(change);
+  writer.get_buffer().submit_commit(
+      std::array<Record, 3>{tag, encode_commit_key(key), {bytes.data(), bytes.size()}}, now,
+      now + core_options.timeout, /*may_block=*/false, std::move(callback));
+}
+
+EngineCheckpoint EngineContext::find_newest_checkpoint() const {
+  return std::ranges::max_element(checkpoints, {}, [](const auto& entry) { return entry.second.lsn; })
+      ->second;
+}
+
+BalanceEngine::BalanceEngine(World& world, EngineContext& context, const Options& options)
+    : HostProcess(world, options, context.checkpoints[options.consumer].lsn),
+      context_(context),
+      checkpoint_(context.checkpoints[options.consumer]),
+      state_(checkpoint_.state),
+      state_lsn_(checkpoint_.lsn),
+      visible_balances_(state_.balances),
+      checkpoint_policy_(options.consumer, world.random.draw_duration(50ms, 400ms), world.get_time()) {
+  get_host_core().start_following();
+}
+
+Duration BalanceEngine::run_step() {
+  run_checkpointer();
+  if (has_consumer_) run_host();
+  Random& random = get_world().random;
+  if (get_host_core().is_active() && !is_engine_blocked() && context_.is_load_enabled &&
+      random.draw_bool(0.15)) {
+    for (uint64_t count = random.draw_magnitude(1, kAccountCount); count > 0; --count) start_transaction();
+  }
+  transactions_.remove_if(
+      [](const Transaction& transaction) { return transaction.phase == Transaction::Phase::kFinished; });
+  for (Transaction& transaction : transactions_) {
+    if (transaction.phase == Transaction::Phase::kUnsubmitted) submit_transaction(transaction);
+    if (transaction.phase == Transaction::Phase::kWaitingForReset &&
+        transaction.open_count < get_host_core().get_open_count())
+      resolve_transaction(transaction);
+  }
+  return random.draw_duration(500us, 10ms);
+}
+
+void BalanceEngine::apply_commit(Lsn lsn, std::span<const Record> records) {
+  require(visible_balances_ == state_.balances,
+          "engine_order: lsn={} is applied on top of unconfirmed changes", lsn);
+  ChangeBytes bytes{};
+  if (records.front() == context_.tag) records.back().copy(bytes.data(), bytes.size());
+  state_.apply_change(lsn, std::bit_cast<BalanceChange>(bytes));
+  visible_balances_ = state_.balances;
+  ++apply_count_;
+  check_position(lsn);
+}
+
+void BalanceEngine::deliver_result(const HostCore::Delivery& delivery) {
+  Transaction& transaction = *static_cast<Transaction*>(delivery.ticket);
+  const bool is_pipelined = context_.core_options.is_pipelined;
+  if (delivery.result) {
+    require(!is_pipelined || transaction.apply_count == apply_count_,
+            "engine_order: lsn={} was executed before a commit with a lower lsn", *delivery.result);
+    state_.apply_change(*delivery.result, transaction.change);
+    if (!is_pipelined) visible_balances_ = state_.balances;
+    check_position(*delivery.result);
+  } else if (delivery.result.error().code == ErrorCode::kOutcomeUnknown && !is_pipelined) {
+    transaction.phase = Transaction::Phase::kWaitingForReset;
+    return;
+  }
+  finish_transaction(transaction, delivery.result);
+}
+
+void BalanceEngine::check_position(Lsn lsn) {
+  context_.checker.check_state(lsn, state_);
+  state_lsn_ = lsn;
+}
+
+void BalanceEngine::start_transaction() {
+  const uint64_t account = get_world().random.draw_index(kAccountCount);
+  const BalanceChange change{account, visible_balances_.at(account),
+                             get_world().random.draw_integer(1, 1000)};
+  if (context_.core_options.is_pipelined) {
+    visible_balances_.at(account) += change.amount;
+  } else if (std::ranges::any_of(transactions_,
+                                 [&](const Transaction& other) { return other.change.account == account; })) {
+    return;
+  }
+  transactions_.push_back({change, get_time(), apply_count_});
+}
+
+void BalanceEngine::submit_transaction(Transaction& transaction) {
+  if (!get_host_core().admit_commit(std::array<Record, 1>{context_.tag})) {
+    if (context_.core_options.is_pipelined ||
+        get_time() > transaction.start_time + context_.core_options.timeout)
+      transaction.phase = Transaction::Phase::kFinished;
+    return;
+  }
+  transaction.phase = Transaction::Phase::kPending;
+  transaction.open_count = get_host_core().get_open_count();
+  transaction.key = get_world().history.record_submission(get_writer_index());
+  context_.submit_change(get_writer(), transaction.key, transaction.change, get_time(),
+                         [this, &transaction](const Outcome& outcome) {
+                           transaction.outcome = outcome;
+                           get_world().history.record_outcome(transaction.key, outcome);
+                           get_host_core().handle_outcome(&transaction, outcome, get_time());
+                         });
+}
+
+void BalanceEngine::resolve_transaction(Transaction& transaction) {
+  get_world().count_event("engine.resolved_after_reset");
+  if (transaction.outcome.is_confirmed()) return finish_transaction(transaction, transaction.outcome.lsn);
+  transaction.phase = Transaction::Phase::kPending;
+  send_request(ResolveCommit{transaction.outcome.commit_id},
+               [this, &transaction](const Result<ResponseBody>& response) {
+                 const Outcome outcome = response ? std::get<Outcome>(*response) : Outcome{};
+                 if (outcome.is_confirmed()) return finish_transaction(transaction, outcome.lsn);
+                 finish_transaction(transaction, make_error(outcome.kind == OutcomeKind::kRefused
+                                                                ? outcome.reason
+                                                                : Error{ErrorCode::kOutcomeUnknown}));
+               });
+}
+
+void BalanceEngine::finish_transaction(Transaction& transaction, const Result<Lsn>& result) {
+  transaction.phase = Transaction::Phase::kFinished;
+  if (result) {
+    get_world().history.record_read(*result, transaction.key);
+    require(*result <= state_lsn_, "acknowledgment: lsn={} is missing from the state at lsn={}", *result,
+            state_lsn_);
+    context_.progress_time = std::max(context_.progress_time, transaction.start_time);
+    get_world().count_event("engine.acknowledged");
+  } else if (result.error().code != ErrorCode::kOutcomeUnknown) {
+    get_world().history.record_resolution(transaction.key,
+                                          {.kind = OutcomeKind::kRefused, .reason = result.error()});
+    get_world().count_event("engine.refused");
+  }
+}
+
+void BalanceEngine::run_checkpointer() {
+  if (get_time() < checkpointer_time_ || is_advance_pending_) return;
+  checkpointer_time_ = get_time() + 50ms;
+  if (checkpoint_policy_.should_save(get_time(), /*is_requested=*/!has_consumer_)) {
+    checkpoint_ = {state_lsn_, state_};
+    advance_consumer(state_lsn_);
+  }
+  if (!has_consumer_) return;
+  send_request(GetEngineInfo{context_.name}, [this](const Result<ResponseBody>& response) {
+    if (!response) return;
+    const auto& info = std::get<EngineInfo>(*response);
+    if (get_host_core().is_active()) get_host_core().observe_log_end(info.commit_lsn);
+    if (context_.eviction_timeout) evict_consumers(info);
+  });
+}
+
+void BalanceEngine::advance_consumer(Lsn lsn) {
+  is_advance_pending_ = true;
+  const AdvanceCheckpoint request{.checkpoint = {get_options().consumer, lsn},
+                                  .position_log_id = get_world().scenario.node_options.log_id,
+                                  .engine = context_.name};
+  send_request(request, [this](const Result<ResponseBody>& response) {
+    is_advance_pending_ = false;
+    has_consumer_ |= response.has_value();
+    if (!has_consumer_ && !is_transient_error(response.error())) get_host_core().end_host(response.error());
+  });
+}
+
+void BalanceEngine::evict_consumers(const EngineInfo& info) {
+  for (const Consumer& consumer :
+       checkpoint_policy_.select_evictions(get_time(), info, checkpoint_.lsn, *context_.eviction_timeout)) {
+    require(context_.checkpoints.contains(consumer.name), "eviction: engine={} evicts consumer={}",
+            context_.name, consumer.name);
+    get_world().count_event("engine.eviction");
+    send_request(ConsumerRemovalRecord{consumer.name});
+  }
+}
+
+}  // namespace rwal::simulation

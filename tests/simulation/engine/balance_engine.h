@@ -1,0 +1,84 @@
+#pragma once
+
+#include <list>
+
+#include "engine/core/checkpoint_policy.h"
+#include "simulation/engine/engine_checker.h"
+#include "simulation/engine/host_process.h"
+
+namespace rwal::simulation {
+
+struct EngineCheckpoint {
+  Lsn lsn;
+  EngineState state;
+};
+
+/// What the instances of one engine and the other writers of its commits share.
+struct EngineContext {
+  /// Submits `change` with the first record `tag`.
+  void submit_change(WriterSession& writer, CommitKey key, const BalanceChange& change, TimePoint now,
+                     OutcomeCallback callback);
+  [[nodiscard]] EngineCheckpoint find_newest_checkpoint() const;
+
+  std::string name;
+  std::string tag;
+  HostCore::Options core_options;
+  std::optional<Duration> eviction_timeout;
+  EngineChecker checker;
+  std::map<std::string, EngineCheckpoint> checkpoints;  ///< By consumer.
+  bool is_load_enabled = false;
+  bool is_other_writer_enabled = true;
+  TimePoint progress_time;  ///< When the last acknowledged transaction started.
+};
+
+/// One run of an instance, whose transactions read, modify and write balances. Unless the engine is
+/// pipelined, each transaction stands for a thread that holds the account's lock in `commit_records`.
+class BalanceEngine final : public HostProcess {
+ public:
+  BalanceEngine(World& world, EngineContext& context, const Options& options);
+
+  [[nodiscard]] bool has_consumer() const { return has_consumer_; }
+
+ private:
+  struct Transaction {
+    enum class Phase : uint8_t { kUnsubmitted, kPending, kWaitingForReset, kFinished };
+
+    BalanceChange change;
+    TimePoint start_time;
+    uint64_t apply_count = 0;  ///< At `start_time`.
+    Phase phase = Phase::kUnsubmitted;
+    uint64_t open_count = 0;  ///< At the submission.
+    CommitKey key;
+    Outcome outcome;
+  };
+
+  Duration run_step() override;
+  void apply_commit(Lsn lsn, std::span<const Record> records) override;
+  void deliver_result(const HostCore::Delivery& delivery) override;
+  void discard_unconfirmed() override { visible_balances_ = state_.balances; }
+  void check_position(Lsn lsn) override;
+
+  void start_transaction();
+  void submit_transaction(Transaction& transaction);
+  void resolve_transaction(Transaction& transaction);
+  void finish_transaction(Transaction& transaction, const Result<Lsn>& result);
+  void run_checkpointer();
+  void advance_consumer(Lsn lsn);
+  void evict_consumers(const EngineInfo& info);
+
+  EngineContext& context_;
+  EngineCheckpoint& checkpoint_;
+  EngineState state_;
+  Lsn state_lsn_;
+  /// What a transaction reads. In a pipelined engine they include unconfirmed changes.
+  std::array<uint64_t, kAccountCount> visible_balances_;
+  uint64_t apply_count_ = 0;
+  std::list<Transaction> transactions_;
+
+  CheckpointPolicy checkpoint_policy_;
+  TimePoint checkpointer_time_;
+  bool is_advance_pending_ = false;
+  bool has_consumer_ = false;
+};
+
+}  // namespace rwal::simulation
