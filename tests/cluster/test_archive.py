@@ -11,11 +11,6 @@ def make_records(first_lsn, last_lsn):
     return [f"{lsn:010}" * 100_000 for lsn in range(first_lsn, last_lsn + 1)]
 
 
-def append_and_archive(deployment, first_lsn, last_lsn):
-    deployment.append_records(make_records(first_lsn, last_lsn))
-    wait_until(lambda: deployment.get_status()["archived_lsn"] == last_lsn)
-
-
 def assert_history(deployment, first_lsn, last_lsn):
     is_equal = deployment.read_records(f"--from={first_lsn}") == make_records(first_lsn, last_lsn)
     assert is_equal, f"the history differs from lsn={first_lsn} to lsn={last_lsn}"
@@ -37,8 +32,8 @@ def test_s3_error_for_a_wrong_secret_does_not_show_it(deployment, s3_url, monkey
 @pytest.mark.parametrize("url_fixture", ["file_url", "s3_url"])
 def test_history_beyond_log_budget_is_readable_before_and_after_a_restore(deployment, url_fixture, request):
     deployment.start_cluster(f"--set=archive_url={request.getfixturevalue(url_fixture)}")
-    append_and_archive(deployment, 1, 150)
-    append_and_archive(deployment, 151, 300)
+    deployment.append_and_archive(*make_records(1, 150))
+    deployment.append_and_archive(*make_records(151, 300))
     old_status = deployment.get_status()
     assert old_status["first_lsn"] > 1
     assert_history(deployment, 1, 300)
@@ -55,15 +50,15 @@ def test_history_beyond_log_budget_is_readable_before_and_after_a_restore(deploy
     deployment.config_path.write_text('log_name = "restored"\n' + deployment.config_path.read_text())
     for node in NODES:
         deployment.start_node(node)
-    append_and_archive(deployment, 301, 302)
+    deployment.append_and_archive(*make_records(301, 302))
     assert deployment.get_status()["log_id"] != old_status["log_id"]
     assert_history(deployment, 1, 302)
 
 
 def test_archive_outage_is_a_transient_error_for_readers(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, 1, 150)
-    append_and_archive(deployment, 151, 300)
+    deployment.append_and_archive(*make_records(1, 150))
+    deployment.append_and_archive(*make_records(151, 300))
     unmounted_archive = (deployment.directory / "archive").rename(deployment.directory / "unmounted")
     assert "unavailable" in deployment.run_command("read", "--from=1", "--to=1", "--timeout=1s",
                                                    expected_status=1)

@@ -5,15 +5,10 @@ import shutil
 import signal
 from contextlib import ExitStack
 
-from deployment import NODES, Deployment, has_problem, parse_json_lines, wait_until
+from deployment import NODES, Deployment, has_problem, wait_until
 from etcd_control import read_record, run_etcdctl
 
 LARGE_RECORD = "x" * 1_000_000
-
-
-def append_and_archive(deployment, records):
-    lsn = parse_json_lines(deployment.append_records(records))[-1]["lsn"]
-    deployment.wait_for_status(lambda status: status["archived_lsn"] == lsn)
 
 
 def recycle_through(deployment, lsn):
@@ -56,7 +51,7 @@ def test_original_serves_its_own_records_after_a_copy_wrote_to_its_archive(deplo
     deployment.append_records(["shared"])
     with ExitStack() as exit_stack:
         copy = start_copy(deployment, exit_stack)
-        append_and_archive(copy, ["copy"])
+        copy.append_and_archive("copy")
     shutil.rmtree(copy.directory)
     deployment.append_records(["original", "original"])
     recycle_through(deployment, 3)
@@ -77,7 +72,7 @@ def test_empty_store_receives_the_live_log_before_it_is_recycled(deployment, fil
     deployment.start_cluster(f"--set=archive_url={file_url}")
     deployment.run_command("checkpoint", "--consumer=engine", "--lsn=0")
     records = [str(lsn) for lsn in range(1, 1001)]
-    append_and_archive(deployment, records)
+    deployment.append_and_archive(*records)
 
     def change_store(name):
         (deployment.directory / name).mkdir()
@@ -99,7 +94,7 @@ def test_empty_store_receives_the_live_log_before_it_is_recycled(deployment, fil
 
 def test_deleted_newest_object_is_uploaded_again(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, ["payout"])
+    deployment.append_and_archive("payout")
     verify = ("verify", file_url, "--digest", deployment.run_command("archive", "digest"))
     deployment.signal_nodes(signal.SIGSTOP, *NODES)
     list_data_objects(deployment)[-1].unlink()
@@ -125,12 +120,12 @@ def test_node_without_archive_url_leaves_archived_reads_to_the_others(deployment
 
     deployment.run_command("switchover", f"--to={spare}", "--timeout=60s")
     deployment.run_command("checkpoint", "--consumer=audit", "--lsn=0", "--timeout=60s")
-    append_and_archive(deployment, ["last"])
+    deployment.append_and_archive("last")
 
 
 def test_restore_keeps_a_consumer_that_no_commit_followed(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, ["first"])
+    deployment.append_and_archive("first")
     deployment.run_command("checkpoint", "--consumer=late", "--lsn=1")
     object_count = len(list_data_objects(deployment))
     wait_until(lambda: len(list(deployment.directory.glob("archive/*/index/**/*.batch-*"))) > object_count)

@@ -9,11 +9,6 @@ from datetime import UTC, datetime, timedelta
 from seaweedfs import CREDENTIALS
 
 
-def append_and_archive(deployment, record):
-    deployment.append_records([record])
-    deployment.wait_for_status(lambda status: status["archived_lsn"] == status["commit_lsn"] > 0)
-
-
 def expire_history(deployment, *options, age_days=0, expected_status=0):
     cutoff = datetime.now(UTC) - timedelta(days=age_days)
     return deployment.run_command("archive", "expire", f"--before-time={cutoff.isoformat()}", *options,
@@ -33,7 +28,7 @@ def send_s3_request(deployment, method, path, *options, body=""):
 
 def test_cutoff_within_the_nodes_min_archive_retention_is_refused(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, "payout")
+    deployment.append_and_archive("payout")
     for age_days in (-175 * 365, 0, 29):
         assert "min_archive_retention=30d" in expire_history(deployment, age_days=age_days, expected_status=2)
     deployment.config_path.write_text('min_archive_retention = "0s"\n' + deployment.config_path.read_text())
@@ -57,7 +52,7 @@ def test_expiry_deletes_all_versions_and_ends_before_a_locked_object(deployment,
     url = s3_url.replace("archive", "locked")
     deployment.start_cluster(f"--set=archive_url={url}", "--set=min_archive_retention=0s")
     for record in ("bet", "payout"):
-        append_and_archive(deployment, record)
+        deployment.append_and_archive(record)
     set_legal_hold("ON")
     send_s3_request(deployment, "PUT", f"locked/{find_data_keys(2)[0]}?retention=",
                     body="<Retention><Mode>COMPLIANCE</Mode>"

@@ -14,10 +14,9 @@ from deployment import NODES, SOURCE_DIRECTORY, TIMEOUT_SECONDS, parse_json_line
 AUDITOR_SCRIPT = SOURCE_DIRECTORY / "scripts/verify-archive"
 
 
-def append_and_archive(deployment, record):
+def archive_and_get_time(deployment, record):
     """Returns a time between this commit and the next one."""
-    lsn = parse_json_lines(deployment.append_records([record]))[0]["lsn"]
-    deployment.wait_for_status(lambda status: status["archived_lsn"] == lsn)
+    deployment.append_and_archive(record)
     return datetime.now(UTC).isoformat()
 
 
@@ -61,10 +60,10 @@ def test_documented_commands(deployment, file_url):
     (deployment.directory / "scripts").symlink_to(AUDITOR_SCRIPT.parent)
     write_drill_config(deployment)
     deployment.run_command("checkpoint", "--consumer=engine", "--lsn=0")
-    start_time = append_and_archive(deployment, "bet")
+    start_time = archive_and_get_time(deployment, "bet")
     variables = {"PATH": f"{deployment.executable.parent}:{os.environ['PATH']}", "ARCHIVE": file_url,
                  "CUTOFF": start_time, "START": start_time,
-                 "END": append_and_archive(deployment, "payout 4420")}
+                 "END": archive_and_get_time(deployment, "payout 4420")}
     blocks = re.findall("```sh\n(.*?)```", (SOURCE_DIRECTORY / "docs/disputes.md").read_text(), re.S)
 
     def run_next_block():
@@ -73,7 +72,7 @@ def test_documented_commands(deployment, file_url):
                                        env=os.environ | variables, text=True, timeout=TIMEOUT_SECONDS)
 
     early_token = deployment.run_command("archive", "digest")
-    append_and_archive(deployment, "deposit")
+    deployment.append_and_archive("deposit")
     assert deployment.run_executable("verify", file_url, f"--digest={early_token}").stdout == (
         "matches the token through lsn=2\nintact: lsn=1 to lsn=3\n")
     assert subprocess.check_output([AUDITOR_SCRIPT, deployment.directory / "archive", early_token]) == (

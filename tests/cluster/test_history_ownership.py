@@ -9,8 +9,8 @@ from datetime import UTC, datetime
 import pytest
 
 from deployment import NODES, SOURCE_DIRECTORY, Deployment
-from test_archive_authority import append_and_archive
-from test_one_history import get_other_address, kill_nodes, start_nodes
+from test_disputes import archive_and_get_time
+from test_one_history import get_other_address, start_nodes
 
 RECORDS = [f"payout {lsn}" for lsn in range(1, 5)]
 
@@ -36,9 +36,9 @@ def copy(deployment, file_url):
 
 
 def test_copy_resumes_after_a_restart_and_then_needs_no_source(deployment, file_url, copy):
-    append_and_archive(deployment, RECORDS)
+    deployment.append_and_archive(*RECORDS)
     token = deployment.run_command("archive", "digest")
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     copy.run_command("restore", "--node=n1", f"--source={file_url}")
     source = deployment.directory / "archive"
     unmounted_source = source.rename(deployment.directory / "unmounted")
@@ -47,7 +47,7 @@ def test_copy_resumes_after_a_restart_and_then_needs_no_source(deployment, file_
     status = copy.wait_for_status(lambda status: list_problems(status, "history_copy_failing"))
     assert "through lsn=4 depends on the source" in list_problems(status, "history_copying")[0]
 
-    kill_nodes(copy)
+    copy.kill_nodes()
     unmounted_source.rename(source)
     start_nodes(copy)
     copy.wait_for_status(lambda status: status["archived_lsn"] == 5 and not status["problems"])
@@ -57,32 +57,53 @@ def test_copy_resumes_after_a_restart_and_then_needs_no_source(deployment, file_
     assert "ends at lsn=5" in copy.run_command("restore", "--node=n1", "--dry-run")
 
 
-def test_moved_archive_serves_the_history_below_its_missing_objects(deployment, file_url):
+def test_moved_archive_serves_and_expires_the_history_below_its_missing_objects(deployment, file_url):
+    def expire_history(lsn, *options):
+        return deployment.run_command("archive", "expire", f"--before-time={times[lsn]}", *options)
+
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, RECORDS[:2])
+    # `times[lsn]` is between that commit and the next one.
+    times = {lsn: archive_and_get_time(deployment, RECORDS[lsn - 1]) for lsn in (1, 2)}
     moved = shutil.copytree(deployment.directory / "archive", deployment.directory / "moved")
-    append_and_archive(deployment, RECORDS[2:])
+    deployment.append_records(RECORDS[2:3])
+    times[3] = datetime.now(UTC).isoformat()
+    deployment.append_and_archive(RECORDS[3])
     # After a restore, all earlier commits are recycled.
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     for node in NODES:
         shutil.rmtree(deployment.get_data_directory(node))
     deployment.config_path.write_text('log_name = "restored"\n' + deployment.config_path.read_text())
     deployment.run_command("restore", "--node=n1")
     shutil.copytree(deployment.directory / "archive/markers", moved / "markers", dirs_exist_ok=True)
-    start_nodes(deployment, f"--set=archive_url=file://{moved}")
-    append_and_archive(deployment, ["moved"])
+    deployment.config_path.write_text(deployment.config_path.read_text().replace(file_url, f"file://{moved}"))
+    start_nodes(deployment, "--set=min_archive_retention=0s")
+    deployment.wait_until_synchronized()
+    times[4] = datetime.now(UTC).isoformat()
+    deployment.append_and_archive("moved")
 
     assert deployment.run_command("read", "--from=1", "--to=2", "--timeout=10s").count("payout") == 2
     status = deployment.wait_for_status(lambda status: list_problems(status, "archive_loss"))
     assert re.findall(r"lsn=(\d+)", list_problems(status, "archive_loss")[0]) == ["3", "4"]
     assert "loss" in deployment.run_command("read", "--from=3", "--to=3", "--timeout=2s", expected_status=1)
+    for source in ([], [f"--archive=file://{moved}"]):
+        assert deployment.read_records(*source, f"--from-time={times[1]}", "--to=2") == [RECORDS[1]]
+
+    assert "through lsn=1 has expired" in expire_history(1)
+    assert deployment.read_records("--to=2") == [RECORDS[1]]
+    # No remaining object shows which of the lost commits precede this cutoff.
+    assert "through lsn=2 would expire" in expire_history(3, "--dry-run")
+    output = expire_history(4)
+    assert "through lsn=4 has expired" in output
+    deployment.wait_for_status(lambda status: not list_problems(status, "archive_loss"))
+    assert deployment.read_records() == ["moved"]
+    deployment.run_executable("verify", f"file://{moved}", f"--digest={re.match('token: (.*)', output)[1]}")
 
 
 def test_documented_drill_runs_twice_with_tls(deployment, file_url):
     deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
     deployment.append_records(["before"])
     end_time = datetime.now(UTC).isoformat()
-    append_and_archive(deployment, ["after"])
+    deployment.append_and_archive("after")
     section = (SOURCE_DIRECTORY / "docs/disputes.md").read_text().partition("## Run a restore drill")[2]
     tls_settings, script = re.findall("```(?:toml|sh)\n(.*?)```", section, re.S)[:2]
     etcd_files = {"ca": "ca.crt", "certificate": "client.crt", "key": "client.key"}

@@ -38,18 +38,8 @@ def append_at_other_site(deployment, record):
     return json.loads(result.stdout)["lsn"]
 
 
-def kill_nodes(deployment, nodes=NODES):
-    for node in nodes:
-        deployment.kill_node(node)
-
-
 def start_nodes(deployment, *options):
     return {node: deployment.start_node(node, *options) for node in NODES}
-
-
-def append_and_archive(deployment, record):
-    lsn = json.loads(deployment.append_records([record]))["lsn"]
-    deployment.wait_for_status(lambda status: status["archived_lsn"] == lsn)
 
 
 def wait_until_durable(deployment, lsn):
@@ -64,7 +54,7 @@ def wait_until_stopped(deployment, nodes):
 
 def test_drill_needs_source_and_leaves_production_restorable(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, "before")
+    deployment.append_and_archive("before")
     drill = list_restored_site(deployment)
     refusal = deployment.run_command("restore", "--node=n1", *drill, expected_status=1)
     assert "is running" in refusal and "--source" in refusal
@@ -86,11 +76,11 @@ def test_drill_needs_source_and_leaves_production_restorable(deployment, file_ur
 
 def test_old_nodes_do_not_start_after_a_restore_until_the_log_is_reinstated(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, "first")
+    deployment.append_and_archive("first")
     restore = ("restore", "--node=n1", *list_restored_site(deployment))
     deployment.signal_nodes(signal.SIGSTOP, *NODES)
     assert "--assume-stopped" in deployment.run_command(*restore, expected_status=1)
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     unmarked_record = read_record(deployment)
     deployment.run_command(*restore)
     for command in "serve", "recover":
@@ -145,7 +135,7 @@ def flush_commits_only_on_the_primary(deployment):
     writer.stdin.write(format_commit_line("refused") * 10)
     commit_ids = [json.loads(writer.stdout.readline())["commit_id"] for _ in range(10)]
     writer.kill()
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     return primary, commit_ids
 
 
@@ -157,7 +147,7 @@ def test_recovery_on_a_partitioned_primary_keeps_no_refused_commit(deployment):
     start_nodes(deployment, "--set=failure_timeout=250ms")
     deployment.append_records(["lost"] * 5)
     assert json.loads(deployment.run_command("resolve", commit_ids[0]))["outcome"] == "refused"
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     for node in NODES:
         shutil.rmtree(deployment.get_data_directory(node))
     saved_directory.rename(directory)
@@ -176,7 +166,7 @@ def test_recovery_report_names_a_stale_record(deployment):
     backup = read_record(deployment)
     deployment.run_command("switchover", f"--to={spare}", "--timeout=60s")
     deployment.append_records(["first"])
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     write_record(deployment, backup)
     report = deployment.run_command("recover", f"--node={spare}", expected_status=2)
     assert "etcd's record is stale" in report and "last members" not in report
@@ -213,7 +203,7 @@ def test_node_add_changes_the_address_of_a_stopped_node(deployment):
 def test_node_add_moves_a_cluster_without_a_primary(deployment):
     deployment.start_cluster()
     deployment.append_records(["first"])
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     add_node = ("node", "add", "--timeout=100ms")
     for node in NODES:
         deployment.run_command(*add_node, f"--node={node}",

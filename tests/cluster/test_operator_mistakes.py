@@ -7,12 +7,12 @@ import pytest
 from deployment import NODES, parse_json_lines, wait_until
 from engine_instances import WALLET
 from etcd_control import delete_record
-from test_one_history import append_and_archive, kill_nodes, list_other_site, start_nodes
+from test_one_history import list_other_site, start_nodes
 
 
 def test_init_is_refused_beside_the_archived_history_of_the_same_name(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, "first")
+    deployment.append_and_archive("first")
     delete_record(deployment)
     refusal = deployment.run_command("init", expected_status=1)
     assert "rwal etcd rebuild" in refusal and "rwal restore" in refusal
@@ -23,7 +23,7 @@ def test_init_is_refused_beside_the_archived_history_of_the_same_name(deployment
 def test_rebuild_does_not_give_the_record_to_copies_of_a_running_log(deployment):
     deployment.start_cluster()
     deployment.append_records(["first"])
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     for node in NODES:
         shutil.copytree(deployment.get_data_directory(node), deployment.get_data_directory(f"other-{node}"))
     originals = start_nodes(deployment)
@@ -44,7 +44,7 @@ def test_rebuild_does_not_give_the_record_to_copies_of_a_running_log(deployment)
 
 def test_offline_read_fails_if_the_archive_ends_before_the_period_does(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, "first")
+    deployment.append_and_archive("first")
     result = deployment.run_executable("read", f"--archive={file_url}", "--to-time=2200-01-01T00:00:00Z",
                                        expected_status=1)
     assert [commit["records"] for commit in parse_json_lines(result.stdout)] == [["first"]]
@@ -76,5 +76,5 @@ def test_node_add_of_a_removed_node_fails_without_a_primary(deployment):
     for member in members:
         deployment.start_node(member)
     assert "added" in deployment.run_command(*add_node, "--timeout=60s")
-    kill_nodes(deployment, members)
+    deployment.kill_nodes(members)
     assert "etcd now records" in deployment.run_command(*add_node, "--timeout=300ms")

@@ -10,7 +10,7 @@ import pytest
 
 import archive_forgery as forgery
 from deployment import NODES, parse_json_lines
-from test_disputes import append_and_archive
+from test_disputes import archive_and_get_time
 from test_restore_point import replace_log
 
 ALTERATION_COUNT = 100
@@ -18,11 +18,6 @@ ALTERATION_COUNT = 100
 
 def create_token(deployment):
     return deployment.run_command("archive", "digest").strip()
-
-
-def stop_nodes(deployment):
-    for node in NODES:
-        deployment.kill_node(node)
 
 
 def run_with_tokens(deployment, tokens, *arguments):
@@ -51,9 +46,9 @@ def payout(deployment, file_url, history):
     directory = deployment.directory / "archive"
     if not history.tokens:
         deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
-        times = [append_and_archive(deployment, record) for record in ("bet", "payout 4420", "deposit")]
+        times = [archive_and_get_time(deployment, record) for record in ("bet", "payout 4420", "deposit")]
         token = create_token(deployment)
-        stop_nodes(deployment)
+        deployment.kill_nodes()
         shutil.copytree(directory, history.directory / "complete")
         for node in NODES:
             deployment.start_node(node)
@@ -61,7 +56,7 @@ def payout(deployment, file_url, history):
         deployment.run_command("archive", "expire", f"--before-time={times[0]}")
         history.tokens = [token, create_token(deployment)]
         history.period = (f"--from-time={times[0]}", f"--to-time={times[1]}")
-        stop_nodes(deployment)
+        deployment.kill_nodes()
         shutil.copytree(directory, history.directory / "expired")
     copy_archive(history.directory / "complete", directory)
     return history
@@ -95,6 +90,7 @@ def test_time_run_that_only_a_header_states_is_detected(deployment, file_url, pa
     forgery.add_time_run(forgery.list_data_objects(deployment.directory / "archive")[-1])
     for result in (run_with_tokens(deployment, [token], "verify", file_url),
                    run_with_tokens(deployment, [], "verify", file_url),
+                   run_with_tokens(deployment, [], *read),
                    run_with_tokens(deployment, [token], *read), run_auditor_script(deployment, [token])):
         assert result.returncode == 1 and "run" in result.stderr
 
@@ -113,10 +109,10 @@ def test_read_uses_the_branch_of_the_token(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
     deployment.append_records(["bet"])
     start_time = datetime.now(UTC).isoformat()
-    append_and_archive(deployment, "payout 4420")
+    deployment.append_and_archive("payout 4420")
     token, read = create_token(deployment), ("read", f"--archive={file_url}")
     replace_log(deployment, "--to-lsn=1", f"--digest={token}")
-    append_and_archive(deployment, "payout 1")
+    deployment.append_and_archive("payout 1")
     for arguments in ((*read, f"--from-time={start_time}"), (*read, "--from=2", "--to=2")):
         result = deployment.run_executable(*arguments, f"--digest={token}")
         assert parse_json_lines(result.stdout) == [{"lsn": 2, "records": ["payout 4420"]}]
@@ -181,7 +177,7 @@ def test_each_alteration_gives_the_original_answer_or_a_failure(deployment, file
 def test_expiry_does_not_trust_the_time_in_a_link(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
     for record in ("payout 4420", "deposit"):
-        append_and_archive(deployment, record)
+        deployment.append_and_archive(record)
     paths = forgery.list_data_objects(deployment.directory / "archive")
 
     def backdate_point(point):

@@ -16,13 +16,12 @@ def get_directory(deployment, node):
     return deployment.config_path.with_name(node)
 
 
-def stop_nodes(deployment, nodes=NODES):
+def kill_synchronized_nodes(deployment, nodes=NODES):
     """Waits until `nodes` hold every commit, and kills them."""
     last_lsn = deployment.get_status()["commit_lsn"]
     wait_until(lambda: all(node["durable_lsn"] == last_lsn
                            for node in deployment.get_status()["nodes"] if node["node"] in nodes))
-    for node in nodes:
-        deployment.kill_node(node)
+    deployment.kill_nodes(nodes)
 
 
 def preview_recovery(deployment, *options):
@@ -57,11 +56,11 @@ def test_recovery_from_a_stale_node_needs_confirmation_and_fences_old_clients(de
     old_client.stdin.write(format_commit_line("kept"))
     assert "confirmed" in old_client.stdout.readline()
     assert "locked" in deployment.run_command("recover", "--node=n1", expected_status=1)
-    stop_nodes(deployment, ["n1"])
+    kill_synchronized_nodes(deployment, ["n1"])
     deployment.append_records(["lost"])
     old_epoch = deployment.get_status()["epoch"]
     assert "stop all nodes" in deployment.run_command("recover", "--node=n1", expected_status=1)
-    stop_nodes(deployment, ["n2", "n3"])
+    kill_synchronized_nodes(deployment, ["n2", "n3"])
 
     files = read_files(get_directory(deployment, "n1"))
     assert "may be lost: every commit after lsn=1," in preview_recovery(deployment)
@@ -79,7 +78,7 @@ def test_repeated_recovery_without_an_etcd_record_keeps_the_archived_history(dep
     deployment.append_records(["archived"])
     wait_until(lambda: deployment.get_status()["archived_lsn"] == 1)
     deployment.append_records(["live"])
-    stop_nodes(deployment)
+    kill_synchronized_nodes(deployment)
     old_record = read_record(deployment)
     deployment.run_command("recover", "--node=n1", "--accept-loss-after=2")
     # A command that is killed before its last swap leaves the old record, marked as superseded.
@@ -106,7 +105,7 @@ def test_recovery_trims_recyclable_damage_and_ends_the_log_at_other_damage(deplo
     deployment.run_command("checkpoint", "--consumer=slow", "--lsn=10")
     deployment.run_command("checkpoint", "--consumer=fast", "--lsn=90")
     deployment.append_records(["last"])
-    stop_nodes(deployment)
+    kill_synchronized_nodes(deployment)
     directory = get_directory(deployment, "n1")
     files = read_files(directory)
     description = deployment.run_executable("inspect", "cluster/n1").stdout

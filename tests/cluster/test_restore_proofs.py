@@ -9,8 +9,7 @@ import pytest
 import zstandard
 
 import archive_forgery as forgery
-from test_disputes import append_and_archive
-from test_proofs import copy_archive, create_token, run_auditor_script, run_with_tokens, stop_nodes
+from test_proofs import copy_archive, create_token, run_auditor_script, run_with_tokens
 from test_restore_point import delete_record, replace_log
 
 ALTERATION_COUNT = 40
@@ -24,14 +23,14 @@ def branches(deployment, file_url):
     directory = deployment.directory
     deployment.start_cluster(f"--set=archive_url={file_url}")
     deployment.run_command("checkpoint", "--consumer=wallet", "--lsn=0", "--timeout=60s")
-    append_and_archive(deployment, "bet")
-    append_and_archive(deployment, "payout 4420")
+    deployment.append_and_archive("bet")
+    deployment.append_and_archive("payout 4420")
     old_token = create_token(deployment)
     shutil.copytree(directory / "archive", directory / "single")
     replace_log(deployment, "--to-lsn=1")
-    append_and_archive(deployment, "payout 1")
+    deployment.append_and_archive("payout 1")
     new_token = create_token(deployment)
-    stop_nodes(deployment)
+    deployment.kill_nodes()
     shutil.copytree(directory / "archive", directory / "forked")
     return SimpleNamespace(old_token=old_token, new_token=new_token)
 

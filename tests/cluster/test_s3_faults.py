@@ -28,11 +28,6 @@ def store(deployment, monkeypatch):
     return store
 
 
-def append_and_archive(deployment, records):
-    deployment.append_records(records)
-    deployment.wait_for_status(lambda status: status["archived_lsn"] == status["commit_lsn"] > 0)
-
-
 def inject_faults(proxy, method, *faults):
     remaining_faults = iter(faults)
     proxy.fault_counts.clear()
@@ -53,7 +48,7 @@ def test_transient_faults_are_retried_in_upload_verify_and_restore(deployment, s
     proxy.select_fault = create_random_selector(0.2)
     records = [f"{lsn:010}" * 10_000 for lsn in range(1, 31)]
     for index in range(0, len(records), 10):
-        append_and_archive(deployment, records[index:index + 10])
+        deployment.append_and_archive(*records[index:index + 10])
     for node in NODES:
         deployment.kill_node(node)
         shutil.rmtree(deployment.get_data_directory(node))
@@ -73,7 +68,7 @@ def test_data_object_that_is_corrupted_in_transit_is_sent_again(deployment, s3_u
     faults = iter(["corrupt_request"])
     proxy.select_fault = lambda request: (
         next(faults, None) if int(request.headers.get("Content-Length", 0)) > entropy_bytes else None)
-    append_and_archive(deployment, [record])
+    deployment.append_and_archive(record)
     assert proxy.fault_counts["corrupt_request"] == 1
     assert "lsn=1 to lsn=1" in deployment.run_executable("verify", s3_url, "--allow-insecure-network").stdout
 
@@ -82,7 +77,7 @@ def test_upload_succeeds_if_all_responses_are_lost(deployment, s3_url, proxy):
     inject_faults(proxy, "PUT", "truncate_response", *["disconnect"] * 9)
     deployment.start_cluster(f"--set=archive_url={s3_url}")
     assert proxy.fault_counts["disconnect"] == 9
-    append_and_archive(deployment, ["archived"])
+    deployment.append_and_archive("archived")
 
 
 def test_retries_are_bounded_and_permanent_errors_have_none(deployment, s3_url, proxy):
@@ -101,16 +96,16 @@ def test_rotated_credentials_are_used_without_restart(deployment, s3_url, proxy)
     path = deployment.directory / "credentials"
     write_credentials(CREDENTIALS)
     deployment.start_cluster(f"--set=archive_url={s3_url}?credentials_file={path}&profile=archive")
-    append_and_archive(deployment, ["before the rotation"])
+    deployment.append_and_archive("before the rotation")
     path.unlink()
-    append_and_archive(deployment, ["while the file is missing"])
+    deployment.append_and_archive("while the file is missing")
 
     proxy.select_fault = lambda request: (
         "ExpiredToken" if f"Credential={CREDENTIALS['accessKey']}/" in str(request.headers) else None)
     deployment.append_records(["after the expiry"])
     wait_until(lambda: "cannot use credentials_file" in str(deployment.get_status()["problems"]))
     write_credentials(ROTATED_CREDENTIALS)
-    append_and_archive(deployment, ["after the rotation"])
+    deployment.append_and_archive("after the rotation")
     assert deployment.get_status()["archived_lsn"] == 4
 
 
@@ -125,19 +120,19 @@ def test_error_has_the_message_of_the_server_without_the_session_token(deploymen
 def test_archives_to_a_bucket_that_requires_one_checksum_header(deployment, store, header):
     store.update_settings(checksum_headers=[header])
     deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}")
-    append_and_archive(deployment, ["archived"])
+    deployment.append_and_archive("archived")
 
 
 def test_archiving_continues_and_reads_name_the_keys_if_objects_are_in_cold_storage(deployment, store):
     deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}")
-    append_and_archive(deployment, ["cold"])
+    deployment.append_and_archive("cold")
     cold_keys = store.list_keys()
     store.move_to_cold_storage(cold_keys)
     for node in NODES:
         deployment.kill_node(node)
         deployment.start_node(node)
     # Exceeds log_budget, so the last commits need segments that the archive has released.
-    append_and_archive(deployment, ["x" * 1_000_000] * 300)
+    deployment.append_and_archive(*["x" * 1_000_000] * 300)
     status = deployment.wait_for_status(lambda status: "archiv" not in str(status["problems"]))
     assert status["first_lsn"] > 2
     assert deployment.read_records("--from=2", "--to=2") == ["x" * 1_000_000]

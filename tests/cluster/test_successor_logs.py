@@ -6,8 +6,7 @@ import pytest
 
 from deployment import NODES, wait_until
 from etcd_control import delete_record
-from test_one_history import (append_and_archive, append_at_other_site, kill_nodes, list_restored_site,
-                              start_nodes)
+from test_one_history import append_at_other_site, list_restored_site, start_nodes
 
 
 def start_restored_log(deployment):
@@ -25,9 +24,9 @@ def assert_restored_log_has_ended(deployment):
 def old_log_id(deployment, file_url):
     """Archives one commit, and kills the nodes."""
     deployment.start_cluster(f"--set=archive_url={file_url}")
-    append_and_archive(deployment, "first")
+    deployment.append_and_archive("first")
     log_id = deployment.get_status()["log_id"]
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     return log_id
 
 
@@ -36,7 +35,7 @@ def test_reinstate_is_refused_until_the_restored_log_is_stopped_and_then_ends_it
     assert "is running" in deployment.run_command("reinstate", expected_status=1)
     deployment.signal_nodes(signal.SIGSTOP, *NODES)
     assert "--assume-stopped" in deployment.run_command("reinstate", expected_status=1)
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     deployment.run_command("reinstate")
     assert_restored_log_has_ended(deployment)
     assert "was not superseded" in deployment.run_command("reinstate")
@@ -45,7 +44,7 @@ def test_reinstate_is_refused_until_the_restored_log_is_stopped_and_then_ends_it
 @pytest.mark.parametrize("loses_record", [False, True])
 def test_reinstated_log_rejects_an_lsn_of_the_restored_log(deployment, old_log_id, loses_record):
     start_restored_log(deployment)
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     deployment.run_command("reinstate")
     if loses_record:
         delete_record(deployment)
@@ -64,7 +63,7 @@ def test_second_restore_of_a_log_is_refused_until_the_first_is_stopped_and_then_
     restore = ("restore", "--node=n1", f"--log-id={old_log_id}", "--set=log_name=second",
                "--set=nodes.n1.data_directory=second-n1")
     assert "is running" in deployment.run_command(*restore, expected_status=1)
-    kill_nodes(deployment)
+    deployment.kill_nodes()
     deployment.run_command(*restore)
     assert_restored_log_has_ended(deployment)
 

@@ -7,7 +7,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
@@ -200,9 +200,17 @@ class Deployment:
         with self.expect_exit(node):
             self.signal_nodes(signal_number, node)
 
+    def kill_nodes(self, nodes: Iterable[str] = NODES) -> None:
+        for node in nodes:
+            self.kill_node(node)
+
     def append_records(self, records: list[str], expected_status: int | None = 0) -> str:
         lines = "".join(map(format_commit_line, records))
         return self.run_command("append", "--timeout=60s", input_text=lines, expected_status=expected_status)
+
+    def append_and_archive(self, *records: str) -> None:
+        last_lsn = parse_json_lines(self.append_records(list(records)))[-1]["lsn"]
+        self.wait_for_status(lambda status: status["archived_lsn"] == last_lsn)
 
     def read_records(self, *options: str) -> list[str]:
         result = self.run_executable("read", "--timeout=60s", *options, f"--config={self.config_path}")
