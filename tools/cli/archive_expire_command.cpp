@@ -38,6 +38,9 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
                         "another branch of log_id={:016x} shares this history; see `rwal archive prune`",
                         status.log_id);
     }
+    RWAL_ASSIGN_OR_RETURN(auto epochs, extract_response<std::vector<EpochHistoryEntry>>(
+                                           client.call_primary(GetHistory{}, get_timeout())));
+    reader.set_epoch_history(std::move(epochs));
     RWAL_ASSIGN_OR_RETURN(const ExpiryPlan plan, plan_expiry(status, reader));
     const LogPosition& end = plan.end.position;
     if (end.lsn == Lsn{})
@@ -137,7 +140,10 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
     for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
       RWAL_ASSIGN_OR_RETURN(const NodeStatus status, query_status(client));
       reader.set_view(status.archive);
-      RWAL_ASSIGN_OR_RETURN(const auto snapshot, reader.find_snapshot(status.archive.head.get_index()));
+      auto found = reader.find_snapshot(status.archive.head.get_index());
+      // Until the new snapshot is stored, the last one can be that of a lost batch.
+      if (is_damage(found)) continue;
+      RWAL_ASSIGN_OR_RETURN(const auto snapshot, std::move(found));
       if (!snapshot) continue;
       RWAL_ASSIGN_OR_RETURN(const LogState state, decode_log_state(snapshot->state));
       if (state.archive.extent.expired.get_index() >= end.get_index()) return {};

@@ -49,8 +49,7 @@ Result<ChainPoint> find_expiry_end(ArchiveReader& reader, const ObjectLocator::P
   };
   ChainPoint end = view.head;
   if (is_reached(end)) {
-    RWAL_ASSIGN_OR_RETURN(const LocatedObject object, reader.search_chain(is_reached));
-    end = object.header.get_previous();
+    RWAL_ASSIGN_OR_RETURN(end, reader.find_last_end_before(is_reached));
   }
   return end.get_index() > min_index && end.unix_time != Duration{} ? end : view.extent.expired;
 }
@@ -69,8 +68,8 @@ Result<std::optional<BatchIndex>> find_first_recent_object(ArchiveReader& reader
               point.unix_time >= unix_time);
     };
     if (!is_reached(view.head)) break;
-    RWAL_ASSIGN_OR_RETURN(const LocatedObject object, reader.search_chain(is_reached));
-    return object.header.get_previous().get_index() + 1;
+    RWAL_ASSIGN_OR_RETURN(const ChainPoint previous, reader.find_last_end_before(is_reached));
+    return previous.get_index() + 1;
   }
   return std::nullopt;
 }

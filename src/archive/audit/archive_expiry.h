@@ -9,7 +9,7 @@ namespace rwal {
 Result<ChainPoint> find_expiry_end(ArchiveReader& reader, const ObjectLocator::PointPredicate& is_kept);
 
 /// Returns the index of a batch in the first retained object that has any time at or after `unix_time`, or
-/// nothing. `runs` are all runs of times of the log.
+/// nothing. Consecutive lost objects count as one. `runs` are all runs of times of the log.
 Result<std::optional<BatchIndex>> find_first_recent_object(ArchiveReader& reader,
                                                            std::span<const TimeRun> runs, Duration unix_time);
 

@@ -133,11 +133,18 @@ Result<void> ArchiveReader::scan_chunks(BatchIndex first_index, BatchIndex last_
 Result<LocatedObject> ArchiveReader::search_chain(const ObjectLocator::PointPredicate& is_reached) {
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, get_view());
   DamagedObjects damaged;
-  RWAL_ASSIGN_OR_RETURN(auto object, locator_.search_chain(view.head, is_reached, damaged));
-  if (object) return std::move(*object);
+  RWAL_ASSIGN_OR_RETURN(ChainBoundary boundary, locator_.find_boundary(view, is_reached, damaged));
+  if (boundary.object) return std::move(*boundary.object);
   if (!damaged.empty()) return make_error(damaged.begin()->second);
   return make_error(ErrorCode::kCorruption,
                     "loss: an archive object of log_id={:016x} is missing; `rwal verify` names it", log_id_);
+}
+
+Result<ChainPoint> ArchiveReader::find_last_end_before(const ObjectLocator::PointPredicate& is_reached) {
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, get_view());
+  DamagedObjects damaged;
+  RWAL_ASSIGN_OR_RETURN(const ChainBoundary boundary, locator_.find_boundary(view, is_reached, damaged));
+  return boundary.previous.value_or(view.extent.expired);
 }
 
 Result<std::optional<Batch>> ArchiveReader::find_batch_at_time(Duration unix_time, BatchIndex first_index,

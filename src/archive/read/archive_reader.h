@@ -56,6 +56,9 @@ class ArchiveReader {
                                                   BatchIndex last_index = BatchIndex{UINT64_MAX});
   /// Returns the first object of the digest chain whose end satisfies `is_reached`, as the head must.
   Result<LocatedObject> search_chain(const ObjectLocator::PointPredicate& is_reached);
+  /// Returns the point before that object. If it is lost, returns the last end of a readable object that does
+  /// not satisfy `is_reached`, or else the end of the expired history.
+  Result<ChainPoint> find_last_end_before(const ObjectLocator::PointPredicate& is_reached);
 
   /// Returns the last metadata snapshot at or before `max_index` that belongs to this history.
   Result<std::optional<Snapshot>> find_snapshot(BatchIndex max_index);

@@ -1,6 +1,7 @@
 #include "archive/read/object_locator.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "archive/format/fork_mark.h"
@@ -121,7 +122,7 @@ Result<LocatedObject> ObjectLocator::find_chained_object(const ChainPoint& head,
   if (is_in_cold_storage(linked)) return make_error(describe_cold_range(target, linked.error()));
   RWAL_ASSIGN_OR_RETURN(auto object, std::move(linked));
   if (object) return std::move(*object);
-  if (allows_unlinked_objects_ || !epochs_.empty()) {
+  if (accepts_unlinked_objects()) {
     RWAL_ASSIGN_OR_RETURN(object, find_unlinked_object(target, damaged));
     if (object) return std::move(*object);
   }
@@ -206,6 +207,34 @@ Result<std::optional<LocatedObject>> ObjectLocator::search_chain(const ChainPoin
   }
   known_links_.clear();
   return std::nullopt;
+}
+
+Result<ChainBoundary> ObjectLocator::find_boundary(const ArchiveView& view, const PointPredicate& is_reached,
+                                                   DamagedObjects& damaged) {
+  RWAL_ASSIGN_OR_RETURN(auto object, search_chain(view.head, is_reached, damaged));
+  if (object) return ChainBoundary{object->header.get_previous(), std::move(object)};
+  return accepts_unlinked_objects() ? bisect_objects(view, is_reached, damaged) : ChainBoundary{};
+}
+
+Result<ChainBoundary> ObjectLocator::bisect_objects(const ArchiveView& view, const PointPredicate& is_reached,
+                                                    DamagedObjects& damaged) {
+  ChainBoundary boundary;
+  BatchIndex low = std::max(view.extent.expired.get_index(), view.extent.legacy_end.batch_index) + 1;
+  for (BatchIndex high = view.head.get_index(); low <= high;) {
+    const BatchIndex middle{std::midpoint(low.value, high.value)};
+    auto found = find_object(view, middle, damaged);
+    if (is_damage(found)) found = find_object_after_loss(view, middle);
+    RWAL_ASSIGN_OR_RETURN(std::optional<LocatedObject> object, std::move(found));
+    if (!object || is_reached(object->header.get_previous())) {
+      high = middle - 1;
+      continue;
+    }
+    RWAL_ASSIGN_OR_RETURN(const ChainPoint end, object->read_point(object->last_index));
+    if (is_reached(end)) return ChainBoundary{object->header.get_previous(), std::move(object)};
+    boundary.previous = end;
+    low = std::max(middle, end.get_index()) + 1;
+  }
+  return boundary;
 }
 
 Result<std::vector<LocatedObject>> ObjectLocator::list_objects_at(const ChainPoint& point,

@@ -16,6 +16,12 @@ struct LocatedObject : StoredObject {
 /// batches.
 using DamagedObjects = std::map<std::string, Error>;
 
+/// The result of a search for the first object whose end satisfies a predicate.
+struct ChainBoundary {
+  std::optional<ChainPoint> previous;   ///< The last known end of an object that does not satisfy it.
+  std::optional<LocatedObject> object;  ///< Follows `previous`. Empty if it is lost.
+};
+
 /// Finds the objects of one branch among those of a log and its ancestors. It follows the links from the head
 /// of the branch, which takes a logarithmic number of requests and never leads to another branch. Legacy
 /// history has no links, and is found by its keys.
@@ -41,10 +47,17 @@ class ObjectLocator {
   /// Returns the first object of the chain whose end satisfies `is_reached`, or nothing if that is lost.
   Result<std::optional<LocatedObject>> search_chain(const ChainPoint& head, const PointPredicate& is_reached,
                                                     DamagedObjects& damaged);
+  /// Like `search_chain`, but also searches the unlinked objects of `view` that are allowed.
+  Result<ChainBoundary> find_boundary(const ArchiveView& view, const PointPredicate& is_reached,
+                                      DamagedObjects& damaged);
   /// Returns the objects that end at `point`, or else those that pass through it.
   Result<std::vector<LocatedObject>> list_objects_at(const ChainPoint& point, DamagedObjects& damaged);
 
  private:
+  [[nodiscard]] bool accepts_unlinked_objects() const { return allows_unlinked_objects_ || !epochs_.empty(); }
+  /// Needs no links: bisects the batch indexes, and skips lost objects.
+  Result<ChainBoundary> bisect_objects(const ArchiveView& view, const PointPredicate& is_reached,
+                                       DamagedObjects& damaged);
   /// Returns an object that holds `target`, or else the first one after it.
   Result<std::optional<LocatedObject>> search_keys(const ReadStart& target, DamagedObjects& damaged);
   Result<std::optional<LocatedObject>> find_legacy_object(const LogPosition& legacy_end,

@@ -1,3 +1,4 @@
+#include "archive/audit/archive_expiry.h"
 #include "archive/upload/store_check.h"
 #include "unit/archive/archive_fixture.h"
 
@@ -37,6 +38,22 @@ class ArchiveLossTest : public ArchiveTest {
     return scan_.lost_ranges;
   }
 
+  /// Returns the first and last lsn of each deleted range.
+  std::map<Lsn, Lsn> delete_random_objects(const std::vector<ObjectName>& names, uint32_t seed) {
+    std::mt19937 random(seed);
+    std::map<Lsn, Lsn> ranges;
+    bool is_lost = seed % 2 == 0;
+    for (const ObjectName& name : names) {
+      is_lost ^= random() % (2 + seed) == 0;
+      if (!is_lost) continue;
+      EXPECT_TRUE(delete_object_and_index_entry(store_, name));
+      if (name.first_lsn > name.last_lsn) continue;
+      const bool extends_range = !ranges.empty() && ranges.rbegin()->second + 1 == name.first_lsn;
+      (extends_range ? ranges.rbegin()->second : ranges[name.first_lsn]) = name.last_lsn;
+    }
+    return ranges;
+  }
+
   ArchiveReader create_reader() {
     ArchiveReader reader = create_node_reader(kBatchCount);
     reader.set_epoch_history(epochs_);
@@ -53,24 +70,46 @@ TEST_F(ArchiveLossTest, ReadsEachRemainingObjectAndReportsExactlyTheOthers) {
   const auto objects = store_.get_objects();
   for (uint32_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
-    std::mt19937 random(seed);
     store_.get_objects() = objects;
-    std::map<Lsn, Lsn> expected_ranges;
-    bool is_lost = seed % 2 == 0;
-    for (const ObjectName& name : names) {
-      is_lost ^= random() % (2 + seed) == 0;
-      if (!is_lost) continue;
-      ASSERT_TRUE(delete_object_and_index_entry(store_, name));
-      if (name.first_lsn > name.last_lsn) continue;
-      const bool extends_range =
-          !expected_ranges.empty() && expected_ranges.rbegin()->second + 1 == name.first_lsn;
-      (extends_range ? expected_ranges.rbegin()->second : expected_ranges[name.first_lsn]) = name.last_lsn;
-    }
+    const std::map<Lsn, Lsn> expected_ranges = delete_random_objects(names, seed);
     ArchiveReader reader = create_reader();
     for (const ObjectName& name : names)
       ASSERT_EQ(reader.read_batches({name.last_batch_index}).has_value(),
                 store_.get_objects().contains(name.format_data_key()));
     ASSERT_EQ(run_scan_pass(), expected_ranges);
+  }
+}
+
+TEST_F(ArchiveLossTest, SearchAndExpiryUseEachRemainingObject) {
+  upload_range(0, kBatchCount);
+  const std::vector<ObjectName> names = list_names();
+  const auto objects = store_.get_objects();
+  const TimeRun run{BatchIndex{1},     BatchIndex{kBatchCount},    Lsn{1}, log_.back().get_end().lsn,
+                    get_batch_time(1), get_batch_time(kBatchCount)};
+  for (uint32_t seed = 0; seed < 12; ++seed) {
+    store_.get_objects() = objects;
+    delete_random_objects(names, seed);
+    ArchiveReader reader = create_reader();
+    BatchIndex expected_end;
+    for (const ObjectName& name : names) {
+      SCOPED_TRACE(fmt::format("seed={} key={}", seed, name.format_data_key()));
+      const bool is_stored = store_.get_objects().contains(name.format_data_key());
+      if (is_stored) expected_end = name.first_batch_index - 1;
+      // Consecutive batches can have equal times.
+      for (uint64_t index = name.first_batch_index.value; index <= name.last_batch_index.value; ++index) {
+        const Duration cutoff = get_batch_time(index);
+        if (index > 1 && get_batch_time(index - 1) == cutoff) continue;
+        const auto batch = reader.find_batch_at_time(cutoff);
+        ASSERT_EQ(is_damage(batch), !is_stored);
+        ASSERT_EQ(batch.value_or(std::nullopt).value_or(Batch()).get_index().value, is_stored ? index : 0);
+        ASSERT_EQ(find_first_recent_object(reader, {&run, 1}, cutoff).value(), expected_end + 1);
+      }
+      const auto is_kept = [&](const ChainPoint& point) {
+        return point.get_index() >= name.last_batch_index;
+      };
+      ASSERT_EQ(find_expiry_end(reader, is_kept).value(), get_point(expected_end.value));
+      if (is_stored) expected_end = name.last_batch_index;
+    }
   }
 }
 
