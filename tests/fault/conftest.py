@@ -12,20 +12,21 @@ from recorder import Recorder
 def run_checked_load(deployment):
     """Returns a context manager that starts a cluster, and loads it during the block.
 
-    It records each call, each outcome and a reader on each node. After the block, commits must continue and
-    the history must satisfy the rules of docs/guarantees.md.
+    It records each call, each outcome and a C++ and a Python reader on each node. After the block, commits
+    must continue and the history must satisfy the rules of docs/guarantees.md.
     """
     @contextmanager
     def run_load(*cluster_options, rate=2000, burst_writer_count=0):
         deployment.start_cluster(*REFERENCE_PROFILE, *cluster_options)
         recorder = Recorder(deployment, f"--rate={rate}", f"--burst-rate={2 * rate}",
                             f"--burst-writers={burst_writer_count}")
-        deployment.wait_for_commits(200)
-        with observe_disk_usage(deployment):
-            yield
-            deployment.wait_until_synchronized()
-        deployment.wait_for_commits(200)
-        recorder.stop_recording(TIMEOUT_SECONDS)
+        with recorder.record_python_readers():
+            deployment.wait_for_commits(200)
+            with observe_disk_usage(deployment):
+                yield
+                deployment.wait_until_synchronized()
+            deployment.wait_for_commits(200)
+            recorder.stop_recording(TIMEOUT_SECONDS)
         has_archive = any("archive_url" in option for option in cluster_options)
         # The tolerance allows for a machine that runs other tests.
         report = recorder.check_history(has_archive, timeout_tolerance="5s")

@@ -1,4 +1,4 @@
-"""The recorder uses the C++ client. These are the readers of the Python binding across failovers."""
+"""Readers of the Python binding that are idle during a failover."""
 
 import pytest
 

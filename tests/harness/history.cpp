@@ -1,5 +1,7 @@
 #include "harness/history.h"
 
+#include <isa-l/crc.h>
+
 #include <chrono>
 #include <fstream>
 
@@ -16,7 +18,10 @@ int64_t get_time_ns() {
 
 uint64_t compute_digest(std::span<const Record> records) {
   uint64_t digest = records.size();
-  for (const Record record : records) digest = digest * 0x9e3779b97f4a7c15 + std::hash<Record>{}(record);
+  for (const Record record : records) {
+    digest = digest * 0x9e3779b97f4a7c15 +
+             crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(record.data()), record.size());
+  }
   return digest;
 }
 

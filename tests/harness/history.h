@@ -51,6 +51,7 @@ struct CommitKey {
 /// Returns Unix time. It is monotonic within a process.
 int64_t get_time_ns();
 
+/// Uses the CRC-32 of zlib, which python_readers.py can compute, and which the product does not use.
 uint64_t compute_digest(std::span<const Record> records);
 /// Combines a commit's digest with its lsn, so that a sum of results depends on the order.
 inline uint64_t bind_digest(uint64_t digest, uint64_t lsn) { return digest * (2 * lsn + 1); }

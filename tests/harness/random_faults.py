@@ -182,8 +182,9 @@ class FaultInjector:
         return hold_faults(self.deployment.drop_packets(links))
 
     def inject_kill(self, node: str) -> Fault:
-        return hold_faults(node_faults.kill_process(self.deployment, node),
-                           is_effective=self.deployment.is_running(node))
+        # Does not wait for the exit, so that the next fault can overlap it.
+        yield self.send_signal(signal.SIGKILL, node)
+        self.deployment.start_node(node)
 
     def inject_terminate(self, node: str) -> Fault:
         yield self.send_signal(signal.SIGTERM, node)

@@ -1,13 +1,17 @@
 """Records what clients send and receive with rwal-promises, and checks it against docs/guarantees.md."""
 
 import json
+import select
 import shutil
 import struct
+import subprocess
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
 
-from deployment import Deployment, JsonObject, wait_until
+from deployment import SOURCE_DIRECTORY, TIMEOUT_SECONDS, Deployment, JsonObject, wait_until
 
 # The layout of `Event` in history.h: zeros, which select kOutage, and then start_ns and end_ns.
 OUTAGE_EVENT = struct.Struct("=32xqq")
@@ -41,6 +45,22 @@ class Recorder:
         yield
         with self._history_path.open("ab") as history:
             history.write(OUTAGE_EVENT.pack(start_ns, time.time_ns()))
+
+    @contextmanager
+    def record_python_readers(self) -> Iterator[None]:
+        """Adds the readers of python_readers.py. At the end of the block they read to the end of the log."""
+        processes = [self._deployment.start_process(
+            "env", f"PYTHONPATH={SOURCE_DIRECTORY}/bindings/python", sys.executable,
+            Path(__file__).with_name("python_readers.py"), self._deployment.config_path, self._history_path,
+            node, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            for node in ("", *(entry["node"] for entry in self._status["nodes"]))]
+        for process in processes:
+            assert process.stdout and select.select([process.stdout], [], [], TIMEOUT_SECONDS)[0]
+            assert process.stdout.readline() == b"recording\n"
+        yield
+        for process in processes:
+            process.communicate(timeout=TIMEOUT_SECONDS)
+            assert process.returncode == 0, f"python_readers.py has exit_status={process.returncode}"
 
     def record_disk(self, member: str) -> None:
         """Records the commits on the disk of `member`. Both members must be stopped."""
