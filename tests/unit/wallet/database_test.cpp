@@ -5,6 +5,9 @@
 
 #include <filesystem>
 
+#include "wallet/engine.h"
+#include "wallet/log_entries.h"
+
 namespace rwal::wallet {
 namespace {
 
@@ -75,6 +78,17 @@ TEST_F(DatabaseTest, KeepsPreviousCheckpointAfterFailedWrite) {
   EXPECT_FALSE(Database::open_for_writing(path_).value().write_checkpoint({&entry, 1}, {kLogId, Lsn{6}}));
   EXPECT_EQ(load_ledger(path_).value(), (Position{kLogId, Lsn{5}}));
   EXPECT_EQ(loaded_.get_balance(7), 70);
+}
+
+TEST_F(DatabaseTest, CheckpointHasNoPartOfCommitThatFailedToApply) {
+  WalletEngine engine(Database::open_for_writing(path_).value());
+  const Position position = engine.load_checkpoint().value();
+  const EntryRecord record = encode_entry({{5, 7, TransactionKind::kPayout, 5000}, /*balance=*/1});
+  ASSERT_FALSE(engine.apply_commit({kLogId, Lsn{6}}, std::array{Record(record.data(), record.size())}));
+  ASSERT_TRUE(engine.save_checkpoint(position));
+  EXPECT_EQ(load_ledger(path_).value(), position);
+  EXPECT_EQ(loaded_.get_balance(7), 70);
+  EXPECT_FALSE(loaded_.find_receipt(5));
 }
 
 TEST_F(DatabaseTest, RefusesSecondWriterButAllowsCopy) {
