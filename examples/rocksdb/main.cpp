@@ -20,9 +20,7 @@ CLI::Option* add_duration_option(CLI::App& command, const char* name, rwal::Time
 
 int main(int argc, char** argv) {
   WorkloadOptions options;
-  // With `envname`, a subcommand that is not selected would overwrite the --config of the selected one.
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
-  if (const char* path = std::getenv("RWAL_CONFIG")) options.config_path = path;
+  options.config_path = rwal::load::get_default_config_path();
   CLI::App program("rwal-rocksdb: RocksDB with rwal as its write-ahead log", "rwal-rocksdb");
   program.require_subcommand(1);
   CLI::App& load = *program.add_subcommand("load", "Run threads that each write a transaction and wait");

@@ -266,9 +266,7 @@ int run_program(int argument_count, char** argument_values) {
   program.get_formatter()->column_width(36);
   program.require_subcommand(0, 1);
   Arguments arguments;
-  // With `envname`, a subcommand that is not selected would overwrite the --config of the selected one.
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
-  if (const char* path = std::getenv("RWAL_CONFIG")) arguments.config_path = path;
+  arguments.config_path = rwal::load::get_default_config_path();
   const std::map<const CLI::App*, Result<void> (*)(const Arguments&)> commands = {
       {&add_audit_command(program, arguments), run_audit_command},
       {&add_bench_command(program, arguments), run_bench_command},

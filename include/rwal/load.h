@@ -12,6 +12,10 @@ namespace rwal::load {
 /// Parses a number with a unit of ns, us, ms, s, m or h, for example "250ms".
 Result<Timeout> parse_duration(std::string_view text);
 
+/// Returns $RWAL_CONFIG, or an empty string. Use it as the initial value of --config: with CLI11's `envname`,
+/// a subcommand that is not selected would overwrite the option of the selected one.
+std::string get_default_config_path();
+
 /// After this call SIGINT and SIGTERM only end the load, and set `is_interrupted`.
 void install_interruption_handler();
 bool is_interrupted();

@@ -1,4 +1,3 @@
 find_package(CURL REQUIRED)
-find_package(OpenSSL REQUIRED)
 find_package(nlohmann_json REQUIRED)
-rwal_add_library(metadata PUBLIC rwal_config PRIVATE rwal_net CURL::libcurl OpenSSL::Crypto nlohmann_json::nlohmann_json)
+rwal_add_library(metadata PUBLIC rwal_config PRIVATE rwal_net CURL::libcurl nlohmann_json::nlohmann_json)

@@ -1,6 +1,6 @@
 #include "metadata/etcd_member_monitor.h"
 
-#include "metadata/base64.h"
+#include "net/base64.h"
 
 namespace rwal {
 

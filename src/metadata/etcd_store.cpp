@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "metadata/base64.h"
 #include "metadata/etcd_member_monitor.h"
 #include "metadata/record_codec.h"
+#include "net/base64.h"
 
 namespace rwal {
 namespace {

@@ -6,7 +6,7 @@
 #include <array>
 #include <cstring>
 
-#include "metadata/base64.h"
+#include "net/base64.h"
 
 namespace rwal {
 namespace {

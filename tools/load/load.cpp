@@ -20,6 +20,12 @@ constexpr Duration kTimelineInterval = std::chrono::seconds(1);
 
 Result<Timeout> parse_duration(std::string_view text) { return rwal::parse_duration(text); }
 
+std::string get_default_config_path() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
+  const char* path = std::getenv("RWAL_CONFIG");
+  return path != nullptr ? path : "";
+}
+
 void install_interruption_handler() { rwal::install_interruption_handler(); }
 
 bool is_interrupted() { return rwal::is_interrupted(); }

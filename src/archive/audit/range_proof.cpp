@@ -5,6 +5,8 @@
 #include "archive/audit/header_checker.h"
 #include "archive/audit/token_matcher.h"
 #include "archive/read/legacy_digest.h"
+#include "format/record_search.h"
+#include "format/untimed_commits.h"
 #include "rwal/utc_time.h"
 
 namespace rwal {
@@ -164,10 +166,8 @@ class RangeProver {
   [[nodiscard]] Result<void> check_untimed_commits() const {
     const Duration bound = query_.min_unix_time.value_or(query_.max_unix_time.value_or(Duration::max()));
     if (!has_untimed_commit_ || bound >= first_timed_.unix_time) return {};
-    return make_error(
-        ErrorCode::kNotFound,
-        "time={} is before the first time: release 0.1 wrote the commits through lsn={} without a time",
-        format_utc_time(UtcTime(bound)), std::min(first_timed_.lsn - 1, last_token_.lsn));
+    return make_error(create_untimed_commit_error(UtcTime(bound), std::nullopt,
+                                                  std::min(first_timed_.lsn - 1, last_token_.lsn)));
   }
 
   [[nodiscard]] Result<void> check_expired_commits(const ChainPoint& expired) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/record_search.h"
+
 namespace rwal {
 
 DigestToken select_last_token(std::span<const DigestToken> tokens) {

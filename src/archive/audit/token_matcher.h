@@ -35,19 +35,6 @@ class TokenMatcher {
   std::map<BatchIndex, Chain> chains_;  ///< By `DigestToken::legacy_index`.
 };
 
-/// Returns the last control record of that type in `batch`.
-template <typename Type>
-std::optional<Type> find_last_record(const Batch& batch) {
-  std::optional<Type> last;
-  for (Entries entries = batch.get_entries(); !entries.empty();) {
-    const Entry entry = consume_entry(entries);
-    if (!entry.is_control_record()) continue;
-    const ControlRecord record = decode_control_record(entry).value();
-    if (const auto* match = std::get_if<Type>(&record)) last = *match;
-  }
-  return last;
-}
-
 /// Finds the last expiry that the tokens accept: a token of the live log covers its record, or every token
 /// does.
 class ExpiryEvidence {

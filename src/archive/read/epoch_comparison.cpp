@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/read/archive_reader.h"
+#include "format/record_search.h"
 
 namespace rwal {
 
@@ -20,14 +21,8 @@ Result<bool> has_other_epoch_start(ObjectStore& store, LogId log_id, const Chain
   const auto batches = reader.read_batches({epoch.start_batch_index});
   if (is_damage(batches) || (!batches && batches.error().code == ErrorCode::kTrimmed)) return false;
   RWAL_RETURN_IF_ERROR(batches);
-  for (Entries entries = batches->front().get_entries(); !entries.empty();) {
-    const Entry entry = consume_entry(entries);
-    if (!entry.is_control_record()) continue;
-    RWAL_ASSIGN_OR_RETURN(const ControlRecord record, decode_control_record(entry));
-    if (const auto* start = std::get_if<EpochStartRecord>(&record))
-      return start->unix_time != epoch.start.unix_time || start->primary != epoch.start.primary;
-  }
-  return true;
+  const auto start = find_last_record<EpochStartRecord>(batches->front());
+  return !start || start->unix_time != epoch.start.unix_time || start->primary != epoch.start.primary;
 }
 
 }  // namespace rwal

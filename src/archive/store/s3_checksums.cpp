@@ -7,6 +7,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/bytes.h"
+#include "net/base64.h"
 
 namespace rwal {
 namespace {
@@ -27,10 +28,7 @@ std::vector<unsigned char> hash_body(ObjectParts body, const char* algorithm_nam
 }
 
 std::string format_base64_header(std::string_view name, const std::vector<unsigned char>& value) {
-  std::vector<char> base64(2 * value.size() + 4);
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(base64.data()), value.data(),
-                  static_cast<int>(value.size()));
-  return fmt::format("{}: {}", name, base64.data());
+  return fmt::format("{}: {}", name, encode_base64(std::string(value.begin(), value.end())));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/untimed_commits.h"
+
 namespace rwal {
 
 void TimeRuns::apply_batch(const BatchHeader& header) {
@@ -32,10 +34,7 @@ Result<std::vector<TimeRun>> TimeRuns::select_runs(std::optional<UtcTime> from_t
   const UtcTime max_time = to_time.value_or(UtcTime::max());
   if (const UtcTime time = from_time.value_or(max_time);
       has_untimed_commits && time < UtcTime(first.first_unix_time)) {
-    return make_error(
-        ErrorCode::kNotFound,
-        "time={} is before first_time={}: release 0.1 wrote the commits through lsn={} without a time",
-        format_utc_time(time), format_utc_time(UtcTime(first.first_unix_time)), first.first_lsn - 1);
+    return make_error(create_untimed_commit_error(time, UtcTime(first.first_unix_time), first.first_lsn - 1));
   }
   std::vector<TimeRun> selected;
   std::ranges::copy_if(runs, std::back_inserter(selected), [&](const TimeRun& run) {

@@ -9,8 +9,8 @@
 #include <future>
 
 #include "dev_cluster/child_processes.h"
-#include "metadata/base64.h"
 #include "metadata/etcd_transport.h"
+#include "net/base64.h"
 #include "net/resolver.h"
 #include "support/error_code.h"
 #include "support/wait_until.h"

@@ -1,4 +1,4 @@
-#include "metadata/base64.h"
+#include "net/base64.h"
 
 #include <openssl/evp.h>
 
