@@ -24,3 +24,10 @@ The first version cached the comparison by epoch number, and a test with two sta
 
 The loss scan lists at most 4,000 keys per check, and reads headers only where lsns are not consecutive. A seeded test deletes random runs of objects
 and compares the reported ranges with them. The scan does not find a damaged object between intact ones; `rwal verify` does.
+
+## Searches below a loss
+
+Only a read by lsn used unlinked objects. A read by time and an expiry followed the links, and failed with a loss. If the links fail,
+a search now bisects the batch indexes with the lookup of a read, and skips lost ranges. The object after a lost range has that range's
+last time, so an expiry can pass it. An earlier cutoff ends the expiry before the range, because no object shows which of its commits are older.
+A seeded test deletes random objects, and checks the search and the expiry for each time.

@@ -21,5 +21,8 @@ The check of the third seed is replaced together with the rule of the time searc
 | Resolvers | Half of them share the loaded client. |
 | Node and admin certificates of the harness | No host name |
 | `FixedSeedsPass` | The two rarest events went from 1 to 5 and 7 in 600 seeds. The test may still continue to 3,000. |
-| Python readers in checked loads | Not restored |
-| A `kill` that does not wait for the exit | Not restored |
+| Python readers in checked loads | One process for each node, and one for any node and random lsns. As in 0.1, the digest of a record is CRC-32. |
+| A `kill` that does not wait for the exit | The random fault `kill` only sends the signal, as in 0.1. |
+
+The first version ran all Python readers as threads of one process. At 40,000 commits/s on an overloaded machine it did not reach the end
+of the log in 90 s. We suspect the interpreter's lock, and did not confirm that.

@@ -1,0 +1,39 @@
+# The test of each wrong answer of 0.2
+
+Each test was read against its expected result. The last column is a run on a build of 539d3a0, without the setting
+`min_archive_retention`, which 0.2 refuses. engine-host-checks.md has the runs of the engine tests.
+
+| Case | Test | On 0.2 |
+|---|---|---|
+| A commit on a follower | `CommitOnFollowerEndsItsHost`, `IsActiveOnlyAfterAllEarlierCommitsAreApplied` | Fail |
+| Another writer with the prefix | `AllInstancesApplyPrefixedCommitsOfOtherWriters`, `test_tutorial_prints_what_it_shows` | The first fails |
+| Another `commit_prefix` | `InstanceWhosePrefixSkipsCommitsOfActiveInstanceEnds` | Fails |
+| One consumer name for two engines | `RefusesConsumerOfAnotherEngine` | Fails |
+| Eviction of another consumer | `EvictsOnlyConsumersOfOwnInstances` | Fails |
+| A lagging follower | `CurrentFollowerTakesOverBeforeLaggingFollower`; benchmark `engine-lagging-follower` | The test fails |
+| A deadlock in `apply_commit` | `BlockedApplyEndsLeaseWhileLoopCommits`, `BlockedApplyEndsLeaseWhileLoopStops` | Fail |
+| A checkpoint blocks `apply_commit` | `CheckpointThatBlocksApplyKeepsLease` | Fails |
+| The rate beside another writer | Benchmark `engine-other-writer` | 20 commits/s |
+| A partial update | `ExceptionFromApplyDuringSaveStartsNoFurtherSave`, `CheckpointHasNoPartOfCommitThatFailedToApply`, `test_rocksdb_stores_no_part_of_invalid_batch`, the tutorial's test | No failure is known |
+| A restore under another name | `test_commit_in_flight_during_restore_under_another_name_has_unknown_outcome` | No result |
+| A forged expiry | `test_expiry_record_after_the_token_is_a_loss` | Exit status 0 |
+| A forged time run | `test_time_run_that_only_a_header_states_is_detected` | `intact` |
+| Two branches | `test_read_uses_the_branch_of_the_token`, `test_documented_commands` | The first names no branch |
+| A cutoff in the future | `test_cutoff_within_the_nodes_min_archive_retention_is_refused` | Deletes the archive |
+| A reset to the past | `test_commits_before_a_reset_to_the_past_are_kept_and_found` | Deletes both commits |
+| A slow clock | `test_one_wrong_clock_of_three_does_not_move_commit_times` | Equal times |
+| A copy and its source | `test_copy_resumes_after_a_restart_and_then_needs_no_source` | Reports no dependence |
+| Object Lock | `test_expiry_deletes_all_versions_and_ends_before_a_locked_object` | Reports a deletion |
+| A moved archive | `test_moved_archive_serves_and_expires_the_history_below_its_missing_objects` | `loss` for lsn 1 |
+| `RWAL_CONFIG` | `test_config_option_wins_over_the_environment` | Reads the variable's file |
+| `node add` | `test_node_add_of_a_removed_node_fails_without_a_primary` | Exit status 0 |
+| The deny list | `test_status_names_a_deny_list_line_with_two_entries`, `NamesInvalidLine` | The first gets no problem |
+| The upgrade from 0.1 | `test_status_advises_no_override_while_the_live_log_is_archived_again`, `AdvisesTheOverrideOnlyIfTheArchiveIsStalled` | The first gets the advice |
+
+| Property | Test |
+|---|---|
+| Any alteration of an archive | `test_each_alteration_*`: 100 seeds with one branch, and 40 with two and a restore |
+| Shared balances on a cluster | `test_instances_have_equal_states_with_every_acknowledged_change` |
+| Data of 0.2 | `test_release_data.py` |
+| A rolling upgrade and a rollback | `test_previous_release.py`, which needs a build of 0.2 |
+| The checks themselves | open-seeds.md, seeded-bugs.md |
