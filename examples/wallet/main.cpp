@@ -95,6 +95,13 @@ void add_count_option(CLI::App& command, const char* name, Target& target, const
       ->capture_default_str();
 }
 
+void add_network_options(CLI::App& command, NetworkOptions& network) {
+  add_count_option(command, "--threads", network.thread_count, "Network threads", 1, 64);
+  add_duration_option(command, "--poll-duration", network.poll_duration,
+                      "How long a busy thread polls before it blocks")
+      ->default_str("200us");
+}
+
 CLI::App& add_serve_command(CLI::App& program, Arguments& arguments) {
   CLI::App& command =
       *program.add_subcommand("serve", "Run one instance, which follows or serves game servers");
@@ -114,7 +121,7 @@ CLI::App& add_serve_command(CLI::App& program, Arguments& arguments) {
       .add_option("--allow-client", arguments.network.allowed_names,
                   "Also accept the `read` certificate with this name; repeatable")
       ->type_name("NAME");
-  add_count_option(command, "--threads", arguments.network.thread_count, "Network threads", 1, 64);
+  add_network_options(command, arguments.network);
   return command;
 }
 
@@ -124,7 +131,7 @@ CLI::App& add_bench_command(CLI::App& program, Arguments& arguments) {
   add_connection_options(command, arguments);
   add_workload_options(command, arguments.workload);
   add_count_option(command, "--connections", arguments.bench.connection_count, "Game servers", 1, 1000);
-  add_count_option(command, "--threads", arguments.network.thread_count, "Network threads", 1, 64);
+  add_network_options(command, arguments.network);
   add_count_option(command, "--players", arguments.workload.player_count, "Players in use", 1, kPlayerCount);
   add_count_option(command, "--read-percent", arguments.bench.read_percent, "Share of balance reads", 0, 100);
   add_file_option(command, "--history", arguments.workload.history_path,

@@ -13,6 +13,7 @@
 #include <mutex>
 #include <thread>
 
+#include "polling.h"
 #include "tls.h"
 
 namespace rwal::wallet {
@@ -151,6 +152,12 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
   bool is_writing_ = true;  ///< Also true until the connection is established.
 };
 
+void run_network_thread(asio::io_context& context, std::chrono::nanoseconds poll_duration) {
+  pthread_setname_np(pthread_self(), "wallet-network");
+  const auto work_guard = asio::make_work_guard(context);
+  while (context.run_one() != 0) poll_until_idle(poll_duration, [&] { return context.poll() != 0; });
+}
+
 }  // namespace
 
 struct Network::Impl {
@@ -203,11 +210,8 @@ Result<Network> Network::start(const NetworkOptions& options) {
     RWAL_ASSIGN_OR_RETURN(impl.tls_context, create_tls_context(*options.tls));
   }
   for (size_t index = 0; index < options.thread_count; ++index) {
-    impl.threads.emplace_back([&context = impl.contexts.emplace_back(1)] {
-      pthread_setname_np(pthread_self(), "wallet-network");
-      const auto work_guard = asio::make_work_guard(context);
-      context.run();
-    });
+    impl.threads.emplace_back(run_network_thread, std::ref(impl.contexts.emplace_back(1)),
+                              options.poll_duration);
   }
   return network;
 }

@@ -2,6 +2,7 @@
 
 #include <rwal/types.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -33,6 +34,8 @@ struct NetworkOptions {
   std::optional<TlsOptions> tls{};
   std::vector<std::string> allowed_names{};  ///< See `authorize_peer`.
   size_t thread_count = 2;
+  /// How long a thread polls for more work before it blocks. Zero uses the least CPU, and adds wake-ups.
+  std::chrono::nanoseconds poll_duration = std::chrono::microseconds(200);
 };
 
 /// Runs connections on threads of its own, with Boost.Asio. Thread-safe. No handler runs after its

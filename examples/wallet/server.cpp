@@ -2,9 +2,9 @@
 
 #include <rwal/load.h>
 
-#include <thread>
-
+#include "polling.h"
 #include "protocol.h"
+#include "request_queue.h"
 
 namespace rwal::wallet {
 namespace {
@@ -14,35 +14,47 @@ using Clock = std::chrono::steady_clock;
 constexpr Timeout kIdleInterval = std::chrono::milliseconds(5);
 constexpr Timeout kWarningInterval = std::chrono::seconds(1);
 
-/// The engine's loop is whichever thread holds `engine_mutex_`: a network thread that has requests, or else
-/// the main thread. A request therefore changes threads only on its way back.
+ReceiptCallback make_responder(const std::shared_ptr<Connection>& connection, const Request& request) {
+  return [connection, id = request.header.request_id](const Result<Receipt>& receipt) {
+    connection->send_bytes(encode_response(id, receipt));
+  };
+}
+
+void refuse_requests(const std::shared_ptr<Connection>& connection, std::string_view bytes,
+                     const Error& error) {
+  while (const auto request = take_request(bytes)) make_responder(connection, *request)(make_error(error));
+}
+
+/// Network threads decrypt requests and queue them. The main thread is the engine's loop, and executes them.
+/// The host's threads queue each response on its connection when the log confirms it.
 class Server {
  public:
-  explicit Server(Database database) : engine_(std::move(database)) {}
+  Server(Database database, Timeout poll_duration)
+      : engine_(std::move(database)), poll_duration_(poll_duration) {}
 
   Result<void> run_instance(const Client& client, const InstanceOptions& options) {
     RWAL_ASSIGN_OR_RETURN(EngineHost host, start_host(client, engine_, options));
     const std::string description =
         fmt::format("with consumer={} address={}", derive_consumer_name(options), options.engine.address);
     fmt::print(stderr, "following {}\n", description);
-    set_host(&host);
-    const Result<void> status = run_loop(host, description);
-    set_host(nullptr);
-    const Result<void> stopped = host.stop();
-    return status ? stopped : status;
+    RWAL_RETURN_IF_ERROR(follow_log(host));
+    if (host.is_active()) {
+      fmt::print(stderr, "active {}\n", description);
+      RWAL_RETURN_IF_ERROR(serve_requests(host));
+    }
+    return host.stop();
   }
 
+  /// Releases the connections of the queued requests.
+  void close() { queue_.close(); }
+
   void handle_data(const std::shared_ptr<Connection>& connection, std::string_view& bytes) {
-    const std::scoped_lock lock(engine_mutex_);
-    const Result<void> status = prepare_engine();
-    while (const std::optional<Request> request = take_request(bytes)) {
-      ReceiptCallback send_response = [connection,
-                                       id = request->header.request_id](const Result<Receipt>& receipt) {
-        connection->send_bytes(encode_response(id, receipt));
-      };
-      status ? execute_request(*request, std::move(send_response))
-             : send_response(make_error(status.error()));
+    std::string_view requests = bytes;
+    while (take_request(bytes)) {
     }
+    requests.remove_suffix(bytes.size());
+    if (!requests.empty() && !queue_.push_batch({connection, std::string(requests)}))
+      refuse_requests(connection, requests, {ErrorCode::kOverloaded, "the request queue is full or closed"});
   }
 
   void handle_close(const std::shared_ptr<Connection>& /*connection*/, const Error& reason) {
@@ -52,50 +64,56 @@ class Server {
   }
 
  private:
-  void set_host(EngineHost* host) {
-    const std::scoped_lock lock(engine_mutex_);
-    host_ = host;
-  }
-
-  Result<void> run_loop(EngineHost& host, const std::string& description) {
-    for (bool is_active = false; !is_active;) {
-      if (load::is_interrupted()) return {};
-      RWAL_ASSIGN_OR_RETURN(is_active, host.follow_log(kIdleInterval));
-    }
-    for (; !load::is_interrupted(); std::this_thread::sleep_for(kIdleInterval)) {
-      const std::scoped_lock lock(engine_mutex_);
-      if (!std::exchange(is_serving_, true)) fmt::print(stderr, "active {}\n", description);
-      RWAL_RETURN_IF_ERROR(host.keep_active());
+  /// Returns when this instance is active, or after a signal.
+  Result<void> follow_log(EngineHost& host) {
+    while (!load::is_interrupted()) {
+      RWAL_RETURN_IF_ERROR(host.follow_log(kIdleInterval));
+      const Result<void> active = host.check_active();
+      if (active) break;
+      for (const auto& [connection, bytes] : queue_.take_batches({}))
+        refuse_requests(connection, bytes, active.error());
     }
     return {};
   }
 
-  Result<void> prepare_engine() {
-    if (host_ != nullptr) RWAL_RETURN_IF_ERROR(host_->check_active());
-    if (host_ == nullptr || !is_serving_)
-      return format_failure(ErrorCode::kUnavailable, "this instance is starting or stopping");
-    return host_->keep_active();
+  /// Returns after a signal, or when this instance cannot continue.
+  Result<void> serve_requests(EngineHost& host) {
+    Result<void> status;
+    const auto execute_batches = [&](Timeout timeout) {
+      if (!status || load::is_interrupted()) return false;
+      const std::vector<RequestQueue::Batch> batches = queue_.take_batches(timeout);
+      for (auto batch = batches.begin(); batch != batches.end() && status; ++batch) {
+        for (std::string_view bytes = batch->bytes; const auto request = take_request(bytes);)
+          execute_request(host, *request, make_responder(batch->connection, *request));
+        status = host.keep_active();
+      }
+      return !batches.empty();
+    };
+    while (status && !load::is_interrupted()) {
+      status = host.keep_active();
+      if (execute_batches(kIdleInterval))
+        poll_until_idle(poll_duration_, [&] { return execute_batches({}); });
+    }
+    return status;
   }
 
-  void execute_request(const Request& request, ReceiptCallback callback) {
+  void execute_request(EngineHost& host, const Request& request, ReceiptCallback callback) {
     const Transaction& transaction = request.header.transaction;
+    const auto documents = std::span(request.documents).first(request.document_count);
     switch (request.header.operation) {
       case Operation::kTransaction:
-        return engine_.submit_transaction(*host_, transaction,
-                                          std::span(request.documents).first(request.document_count),
-                                          std::move(callback));
+        return engine_.submit_transaction(host, transaction, documents, std::move(callback));
       case Operation::kReadBalance:
-        return engine_.read_balance(*host_, transaction.player, std::move(callback));
+        return engine_.read_balance(host, transaction.player, std::move(callback));
     }
     callback(format_failure(ErrorCode::kInvalidArgument, "operation={} must be 1 or 2",
                             static_cast<uint32_t>(request.header.operation)));
   }
 
-  std::atomic<Clock::time_point> next_warning_time_;
-  std::mutex engine_mutex_;
   WalletEngine engine_;
-  EngineHost* host_ = nullptr;
-  bool is_serving_ = false;  ///< Before that, the main thread uses the engine without the mutex.
+  const Timeout poll_duration_;
+  RequestQueue queue_;
+  std::atomic<Clock::time_point> next_warning_time_;
 };
 
 }  // namespace
@@ -110,14 +128,16 @@ Result<void> run_server(const Client& client, InstanceOptions instance, const Ne
     return format_failure(ErrorCode::kInvalidArgument, "--listen {:?} needs --advertise", listen_address);
   }
   RWAL_ASSIGN_OR_RETURN(Database database, Database::open_for_writing(instance.database_path));
-  Server server(std::move(database));
+  Server server(std::move(database), network_options.poll_duration);
   RWAL_ASSIGN_OR_RETURN(Network network, Network::start(network_options));
   RWAL_ASSIGN_OR_RETURN(const uint16_t port,
                         network.listen(local, {std::bind_front(&Server::handle_data, &server),
                                                std::bind_front(&Server::handle_close, &server)}));
   if (address.empty()) address = format_address({local.host, port});
   load::install_interruption_handler();
-  return explain_failure(server.run_instance(client, instance), instance);
+  const Result<void> status = server.run_instance(client, instance);
+  server.close();
+  return explain_failure(status, instance);
 }
 
 }  // namespace rwal::wallet

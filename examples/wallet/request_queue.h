@@ -1,0 +1,54 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <utility>
+
+#include "network.h"
+
+namespace rwal::wallet {
+
+/// Passes requests from the network threads to the engine's loop. Thread-safe.
+class RequestQueue {
+ public:
+  /// The complete requests of one read.
+  struct Batch {
+    std::shared_ptr<Connection> connection;
+    std::string bytes;
+  };
+
+  /// Returns false if the queue is full or closed.
+  bool push_batch(Batch batch) {
+    const std::scoped_lock lock(mutex_);
+    if (is_closed_ || byte_count_ > kMaxBytes) return false;
+    byte_count_ += batch.bytes.size();
+    batches_.push_back(std::move(batch));
+    pushed_.notify_one();
+    return true;
+  }
+
+  /// Waits up to `timeout` for a batch, and returns all of them.
+  std::vector<Batch> take_batches(std::chrono::nanoseconds timeout) {
+    std::unique_lock lock(mutex_);
+    if (timeout.count() != 0) pushed_.wait_for(lock, timeout, [this] { return !batches_.empty(); });
+    byte_count_ = 0;
+    return std::exchange(batches_, {});
+  }
+
+  void close() {
+    const std::scoped_lock lock(mutex_);
+    is_closed_ = true;
+    batches_.clear();
+  }
+
+ private:
+  static constexpr size_t kMaxBytes = size_t{64} << 20U;
+
+  std::mutex mutex_;
+  std::condition_variable pushed_;
+  std::vector<Batch> batches_;
+  size_t byte_count_ = 0;
+  bool is_closed_ = false;
+};
+
+}  // namespace rwal::wallet
