@@ -85,7 +85,7 @@ groups:
       - alert: RwalCertificateExpiring
         expr: rwal_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
-        annotations: {summary: "The {{ $labels.certificate }} certificate of a node expires within 30 days."}
+        annotations: {summary: "The {{ $labels.certificate }} certificate that a node reports expires within 30 days."}
       - alert: RwalProblemReported
         expr: rwal_problem{kind!~"engine_.*"} > 0
         for: 1m

@@ -5,8 +5,6 @@
 namespace rwal {
 namespace {
 
-constexpr std::chrono::seconds kExpiryWarningPeriod = std::chrono::days(30);
-
 void report_expiry(const std::string& name, int64_t expiry_time, CertificateState& state) {
   state.expiry_times[name] = expiry_time;
   const int64_t remaining_seconds = expiry_time - std::time(nullptr);
@@ -54,7 +52,7 @@ Result<CertificateMonitor> CertificateMonitor::open(const ClusterConfig& config,
 }
 
 CertificateState CertificateMonitor::reload_files(Logger& logger) {
-  CertificateState state;
+  CertificateState state{.unix_time = std::time(nullptr)};
   for (const auto& [name, store] : {std::pair("node", node_certificates_), {"etcd", etcd_certificates_}}) {
     if (!store) continue;
     report_reload(fmt::format("{} certificates", name), store->reload_files(), logger, state);

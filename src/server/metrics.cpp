@@ -138,7 +138,7 @@ MetricFamily collect_problems(const NodeStatus& status) {
 
 MetricFamily collect_certificates(const NodeStatus& status) {
   MetricFamily family{"rwal_certificate_expiry_timestamp_seconds",
-                      "The Unix time at which a certificate of this node, or its authority, expires.",
+                      "The Unix time at which a certificate that this node uses or has accepted expires.",
                       MetricType::Gauge};
   for (const auto& [name, time] : status.certificate_expiry_times)
     family.metric.push_back(make_sample(time, {{"certificate", name}}));

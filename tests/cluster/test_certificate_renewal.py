@@ -31,7 +31,10 @@ def read_expiry_metric(deployment, node, certificate="node"):
     with closing(HTTPSConnection("127.0.0.1", port, context=context, timeout=TIMEOUT_SECONDS)) as connection:
         connection.request("GET", "/metrics")
         text = connection.getresponse().read().decode()
-    return float(re.search(f'expiry_timestamp_seconds{{certificate="{certificate}"}} (.*)', text)[1])
+    match = re.search(f'expiry_timestamp_seconds{{certificate="{certificate}"}} (.*)', text)
+    if not match and certificate == "client":
+        return float("inf")  # No client is connected.
+    return float(match[1])
 
 
 def install_files(deployment, subject, contents_by_name, nodes=NODES):
@@ -101,6 +104,22 @@ def test_status_warns_30_days_before_expiry(deployment):
     status = deployment.wait_for_status(lambda status: has_problem(status, "n1: the node certificate"))
     assert not has_problem(status, "n2: the node certificate")
     issue_certificate(deployment, "node", "n1")
+    deployment.wait_for_status(lambda status: not has_problem(status, "certificate"))
+
+
+def test_status_warns_about_the_certificate_of_a_connected_client(deployment):
+    def start_client(name, days):
+        options = issue_certificate(deployment, "write", name, f"--days={days}")
+        return deployment.start_command("append", *options)
+
+    start_client("auditor", 31)
+    wait_until(lambda: read_expiry_metric(deployment, "n1", "client") < time.time() + 32 * 86400)
+    assert not has_problem(deployment.get_status(), "certificate")
+    engine = start_client("engine", 29)
+    status = deployment.wait_for_status(lambda status: has_problem(status, '"engine", which expires'))
+    assert not has_problem(status, "auditor")
+    wait_until(lambda: read_expiry_metric(deployment, "n1", "client") < time.time() + 30 * 86400)
+    engine.communicate()
     deployment.wait_for_status(lambda status: not has_problem(status, "certificate"))
 
 

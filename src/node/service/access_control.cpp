@@ -1,6 +1,13 @@
 #include "node/service/access_control.h"
 
+#include <fmt/chrono.h>
+
 namespace rwal {
+namespace {
+
+constexpr size_t kMaxReportedCertificateCount = 8;
+
+}  // namespace
 
 AccessControl::AccessControl(const LogState& state, const PeerTable& peers, const ClientTable& clients,
                              ProblemRegistry& problems)
@@ -8,6 +15,23 @@ AccessControl::AccessControl(const LogState& state, const PeerTable& peers, cons
   problems.add_source([this](std::vector<Problem>& output) {
     output.insert(output.end(), certificates_.problems.begin(), certificates_.problems.end());
   });
+}
+
+void AccessControl::set_certificate_state(CertificateState state) {
+  size_t reported_count = 0;
+  for (const auto& [certificate, connection_count] : clients_.get_certificate_counts()) {
+    const auto& [expiry_time, name] = certificate;
+    state.expiry_times.try_emplace("client", expiry_time);
+    if (expiry_time - state.unix_time > kExpiryWarningPeriod.count() ||
+        ++reported_count > kMaxReportedCertificateCount)
+      break;
+    state.problems.push_back(
+        {fmt::format("a client is connected with certificate_name={:?}, which {} at {:%FT%T}Z", name,
+                     expiry_time <= state.unix_time ? "expired" : "expires", fmt::gmtime(expiry_time)),
+         "renew the client's files, and then revoke the old serial number, so that it reconnects with them",
+         "client_certificate_expiring"});
+  }
+  certificates_ = std::move(state);
 }
 
 Result<void> AccessControl::authorize_client(const ClientOrigin& origin) const {

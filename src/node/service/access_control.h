@@ -13,7 +13,8 @@ class AccessControl {
   AccessControl(const LogState& state, const PeerTable& peers, const ClientTable& clients,
                 ProblemRegistry& problems);
 
-  void set_certificate_state(CertificateState state) { certificates_ = std::move(state); }
+  /// Adds the expiry of the connected clients' certificates to `state`.
+  void set_certificate_state(CertificateState state);
   /// Fails with kPermissionDenied.
   [[nodiscard]] Result<void> authorize_client(const ClientOrigin& origin) const;
   /// Sufficient for a peer: `PeerTable` rejects a removed node once it has handed its role over.

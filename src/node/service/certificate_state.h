@@ -7,11 +7,14 @@
 
 namespace rwal {
 
+inline constexpr std::chrono::seconds kExpiryWarningPeriod = std::chrono::days(30);
+
 /// What the owner of a node has read from the certificate files and the deny list.
 struct CertificateState {
   std::shared_ptr<const DenyList> deny_list;    ///< May be null. A changed list is another object.
   std::map<std::string, int64_t> expiry_times;  ///< See `NodeStatus::certificate_expiry_times`.
   std::vector<Problem> problems;
+  int64_t unix_time = 0;  ///< In seconds, when the files were read.
 };
 
 }  // namespace rwal

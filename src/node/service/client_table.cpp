@@ -37,13 +37,20 @@ Result<std::optional<ConnectionClosure>> ClientTable::add_connection(ConnectionI
     remove_connection(*evicted);
   }
   limit.add_connection(connection, hello);
+  if (const auto& identity = hello.sender.identity)
+    ++certificate_counts_[{identity->expiry_time, identity->name}];
   const RecentRate rate(now_);
   connections_.emplace(connection, ClientConnection{std::move(hello), rate, rate, rate});
   return closure;
 }
 
 void ClientTable::remove_connection(ConnectionId connection) {
-  connections_.erase(connection);
+  const auto entry = connections_.extract(connection);
+  if (!entry) return;
+  if (const auto& identity = entry.mapped().hello.sender.identity) {
+    const auto count = certificate_counts_.find({identity->expiry_time, identity->name});
+    if (--count->second == 0) certificate_counts_.erase(count);
+  }
   general_limit_.remove_connection(connection);
   reserved_limit_.remove_connection(connection);
 }

@@ -34,6 +34,8 @@ class ClientTable {
   [[nodiscard]] const std::unordered_map<ConnectionId, ClientConnection>& get_connections() const {
     return connections_;
   }
+  /// Returns the number of connections for each expiry time and name of a certificate.
+  [[nodiscard]] const auto& get_certificate_counts() const { return certificate_counts_; }
 
  private:
   [[nodiscard]] std::string describe_limit() const;
@@ -41,6 +43,7 @@ class ClientTable {
   const NodeOptions& options_;
   const TimePoint& now_;
   std::unordered_map<ConnectionId, ClientConnection> connections_;
+  std::map<std::pair<int64_t, std::string>, size_t> certificate_counts_;
   SharedLimit general_limit_;
   SharedLimit reserved_limit_;
 };
