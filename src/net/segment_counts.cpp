@@ -4,6 +4,9 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace rwal {
 namespace {
 
@@ -15,9 +18,26 @@ tcp_info read_tcp_info(int descriptor) {
   return info;
 }
 
+/// A retransmission restarts only the first time, and a probe of a full receive window only the second.
+Duration get_send_idle_time(const tcp_info& info) {
+  return std::chrono::milliseconds(std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv));
+}
+
 }  // namespace
 
+bool has_recent_acknowledgment(int descriptor, Duration duration) {
+  const tcp_info info = read_tcp_info(descriptor);
+  return info.tcpi_data_segs_out > 0 && get_send_idle_time(info) <= duration;
+}
+
 bool is_retransmitting(int descriptor) { return read_tcp_info(descriptor).tcpi_retransmits > 0; }
+
+Duration SendProgress::measure_idle_time(int descriptor) {
+  const tcp_info info = read_tcp_info(descriptor);
+  const bool has_backlog = info.tcpi_notsent_bytes > 0;
+  if (!std::exchange(had_backlog_, has_backlog) && !has_backlog) return Duration::max();
+  return get_send_idle_time(info);
+}
 
 SegmentCounts read_segment_counts(int descriptor) {
   const tcp_info info = read_tcp_info(descriptor);

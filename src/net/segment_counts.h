@@ -9,5 +9,20 @@ SegmentCounts read_segment_counts(int descriptor);
 /// Returns true if the retransmission timer of the TCP socket `descriptor` has expired since its last
 /// acknowledgment.
 bool is_retransmitting(int descriptor);
+/// Returns true if the TCP socket `descriptor` has sent data and received an acknowledgment within
+/// `duration`.
+bool has_recent_acknowledgment(int descriptor, Duration duration);
+
+/// Detects that a TCP socket is still sending output that had to wait for the link. Output that is sent at
+/// once does not count, because the kernel of a stopped process acknowledges it too.
+class SendProgress {
+ public:
+  /// Returns the time since that output last advanced. Returns `Duration::max()` if `descriptor` had no
+  /// backlog at this call or the previous one.
+  Duration measure_idle_time(int descriptor);
+
+ private:
+  bool had_backlog_ = false;
+};
 
 }  // namespace rwal

@@ -57,6 +57,7 @@ struct Route {
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
   bool is_client = false;
   std::shared_ptr<ConnectionGauge> gauge;
+  SendProgress send_progress;
 };
 
 class TcpTransport final : public Transport, private EventGroup {
@@ -133,7 +134,13 @@ class TcpTransport final : public Transport, private EventGroup {
     const ConnectionGauge& gauge = *route->second.gauge;
     if (gauge.is_handshake_pending && !is_retransmitting(gauge.descriptor)) return {};
     const TimePoint read_time = gauge.read_time;
-    return read_time == TimePoint{} ? Duration::max() : TimePoint::clock::now() - read_time;
+    return std::min(read_time == TimePoint{} ? Duration::max() : TimePoint::clock::now() - read_time,
+                    route->second.send_progress.measure_idle_time(gauge.descriptor));
+  }
+
+  bool is_host_responsive(ConnectionId id, Duration duration) override {
+    const auto route = routes_.find(id);
+    return route != routes_.end() && has_recent_acknowledgment(route->second.gauge->descriptor, duration);
   }
 
   void set_preferred_sources(const std::vector<std::string>& addresses) override {

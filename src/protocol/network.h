@@ -44,9 +44,16 @@ class Network {
   [[nodiscard]] virtual SegmentCounts get_segment_counts(ConnectionId /*connection*/) { return {}; }
 
   /// Returns the time since bytes last arrived on the outgoing `connection`, also those of a handshake or of
-  /// an incomplete message. It is zero while the handshake waits in a queue of either side, and
-  /// `Duration::max()` if the connection is closed or the remote side has not responded.
+  /// an incomplete message, or since a backlog of its output last advanced. It is zero while the handshake
+  /// waits in a queue of either side, and `Duration::max()` if the connection is closed or the remote side
+  /// has not responded.
   [[nodiscard]] virtual Duration get_idle_time(ConnectionId /*connection*/) { return Duration::max(); }
+
+  /// Returns true if the remote host has acknowledged output of `connection` within `duration`. The host of a
+  /// paused or busy process does.
+  [[nodiscard]] virtual bool is_host_responsive(ConnectionId /*connection*/, Duration /*duration*/) {
+    return false;
+  }
 
   /// Handshakes from the hosts of `addresses`, each HOST:PORT, get priority. Replaces the previous list.
   virtual void set_preferred_sources(const std::vector<std::string>& /*addresses*/) {}
