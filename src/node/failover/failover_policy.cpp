@@ -14,6 +14,8 @@ constexpr Duration kSlowLinkDelay = 5 * LatencyWindow::kInterval;
 /// A probe loads the primary's link, which may be the one that is full.
 constexpr Duration kProbeInterval = 4 * LatencyWindow::kLength;
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
+/// Nothing is confirmed during this delay, so it stays short.
+constexpr int kMaxAcknowledgmentDelayFactor = 8;
 
 EpochPlan create_plan(std::string cause, const std::vector<const NodeView*>& partners) {
   return {std::move(cause), partners.empty() ? Member{} : partners.front()->member};
@@ -102,7 +104,22 @@ std::optional<FailoverPolicy::DiskFault> FailoverPolicy::find_disk_fault(const N
   return std::nullopt;
 }
 
+bool FailoverPolicy::is_acknowledgment_overdue(const NodeView& member) const {
+  return member.member.node != options_.node && now_ - acknowledgment_time_ >= get_acknowledgment_timeout();
+}
+
 void FailoverPolicy::update_backoffs(const ClusterView& view) {
+  const LogReport& log = view.get_self().state.log;
+  // A wait for an unreachable standby or for this node's disk has another cause.
+  const std::optional<ActiveEpoch>& active = membership_.active;
+  const bool waits_for_standby = active && active->primary == membership_.self && !active->standbys.empty() &&
+                                 view.get_self().state.disk.is_responsive &&
+                                 view.find_node(active->get_standby().node) != nullptr &&
+                                 log.commit_batch_index < log.end.batch_index;
+  if (std::exchange(commit_batch_index_, log.commit_batch_index) != log.commit_batch_index ||
+      !waits_for_standby)
+    acknowledgment_time_ = now_;
+  acknowledgment_backoff_.record_view(view);
   slow_disk_backoff_.record_view(view);
   stalled_disk_backoff_.record_view(view);
   if (view.get_self().state.role == Role::kPrimary) {
@@ -142,7 +159,8 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_as_primary(const
     // The cause changes with each commit, so the delay expires only if commits have stopped.
     return Proposal{
         {fmt::format("no standby acknowledges batch_index={}", log.commit_batch_index + 1), spare->member},
-        4 * options.failure_timeout};
+        std::min(acknowledgment_backoff_.get_delay_factor(), kMaxAcknowledgmentDelayFactor) *
+            get_acknowledgment_timeout()};
   }
   return std::nullopt;
 }

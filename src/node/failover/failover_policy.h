@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "node/failover/disk_backoff.h"
 #include "node/failover/feed_policy.h"
+#include "node/failover/replacement_backoff.h"
 #include "node/failover/slowness.h"
 #include "node/failover/trial_backoff.h"
 
@@ -62,6 +62,8 @@ class FailoverPolicy {
   void update_backoffs(const ClusterView& view);
   /// Returns true if a probe of a spare's link is in progress or may start.
   [[nodiscard]] bool allows_probe(const std::string& cause) const;
+  [[nodiscard]] Duration get_acknowledgment_timeout() const { return 4 * options_.failure_timeout; }
+  [[nodiscard]] bool is_acknowledgment_overdue(const NodeView& member) const;
   /// Returns why `spare` would be a better member than `member`.
   [[nodiscard]] std::optional<DiskFault> find_disk_fault(const NodeView& member, const NodeView& spare,
                                                          bool is_spare_link_slow) const;
@@ -86,11 +88,17 @@ class FailoverPolicy {
   std::optional<Handover> handover_;
   TrialBackoff standby_backoff_{now_};
   TrialBackoff switchover_backoff_{now_};
-  DiskBackoff slow_disk_backoff_{now_, has_slower_disk};
-  DiskBackoff stalled_disk_backoff_{now_, has_only_stalled_disk};
   SpareFeeds spare_feeds_;
   Epoch probe_epoch_;
   TimePoint probe_time_;
+  ReplacementBackoff slow_disk_backoff_{now_, has_slower_disk};
+  ReplacementBackoff stalled_disk_backoff_{now_, has_only_stalled_disk};
+  BatchIndex commit_batch_index_;
+  TimePoint acknowledgment_time_;  ///< When this node last committed a batch, or had none to commit.
+  ReplacementBackoff acknowledgment_backoff_{
+      now_,
+      [this](const NodeView& member, const NodeView& /*spare*/) { return is_acknowledgment_overdue(member); },
+      get_acknowledgment_timeout()};
   std::string switchover_target_;
   TimePoint switchover_deadline_;
   std::optional<TimePoint> shutdown_deadline_;

@@ -13,14 +13,14 @@ using namespace std::chrono_literals;
 class FailoverPolicyTest : public testing::Test, public NullEnvironment {
  protected:
   FailoverPolicyTest() {
-    membership_.active = ActiveEpoch{.primary = membership_.self, .standbys = {{"n2"}}};
+    membership_.active = ActiveEpoch{.primary = membership_.self, .standbys = {{"n2", 1}}};
     receive_heartbeat("n2", Role::kStandby, state_.end);
     receive_heartbeat("n3", Role::kSpare, state_.end);
   }
 
   void receive_heartbeat(const std::string& node, Role role, const LogPosition& end,
                          const DiskHealth& disk = {}) {
-    peers_.handle_heartbeat(1, {.sender = {node}, .rack = node},
+    peers_.handle_heartbeat(1, {.sender = {node, 1}, .rack = node},
                             {.role = role,
                              .log = {end},
                              .disk = disk,
@@ -29,7 +29,11 @@ class FailoverPolicyTest : public testing::Test, public NullEnvironment {
   }
 
   [[nodiscard]] ClusterView create_view() const {
-    return {{membership_.self, "n1", {.role = Role::kPrimary, .active = membership_.active}}, peers_, state_};
+    return {{membership_.self,
+             "n1",
+             {.role = Role::kPrimary, .active = membership_.active, .log = own_log_, .disk = own_disk_}},
+            peers_,
+            state_};
   }
 
   /// Gives the standby `disk` for at most `duration`. Returns the time until the spare has replaced it.
@@ -52,6 +56,8 @@ class FailoverPolicyTest : public testing::Test, public NullEnvironment {
   TimePoint now_;
   Membership membership_{options_.get_self()};
   LogState state_{.end = {.offset = kGiB}};
+  LogReport own_log_;
+  DiskHealth own_disk_;
   PeerTable peers_{options_, now_, membership_, *this, *this, state_};
   FailoverPolicy policy_{options_, now_, membership_, *this};
 };
@@ -75,6 +81,19 @@ TEST_F(FailoverPolicyTest, BacksOffWhileEachNewStandbyHasTheSameDiskSymptom) {
     EXPECT_EQ(run_until_replaced({.is_responsive = true}, 4s), 4s);
     EXPECT_EQ(run_until_replaced(disk), expected_delays.front());
   }
+}
+
+TEST_F(FailoverPolicyTest, BacksOffWhileNoNewStandbyAcknowledges) {
+  const DiskHealth healthy_disk = own_disk_ = {.is_responsive = true};
+  const auto run_stalled_batch = [&] {
+    own_log_.commit_batch_index = own_log_.end.batch_index;
+    own_log_.end.batch_index = own_log_.end.batch_index + 1;
+    return run_until_replaced(healthy_disk);
+  };
+  for (const Duration expected_delay : {1s, 4s, 8s, 8s}) EXPECT_EQ(run_stalled_batch(), expected_delay);
+  own_log_.commit_batch_index = own_log_.end.batch_index;
+  EXPECT_EQ(run_until_replaced(healthy_disk, 5s), 5s);
+  EXPECT_EQ(run_stalled_batch(), 1s);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "node/failover/disk_backoff.h"
+#include "node/failover/replacement_backoff.h"
 
 #include <algorithm>
 
@@ -12,15 +12,21 @@ constexpr int kMaxDelayFactor = 1024;
 
 }  // namespace
 
-void DiskBackoff::record_view(const ClusterView& view) {
+ReplacementBackoff::ReplacementBackoff(const TimePoint& now, SymptomCheck has_symptom,
+                                       Duration detection_time)
+    : now_(now),
+      has_symptom_(std::move(has_symptom)),
+      symptom_free_duration_(kSymptomFreeDuration + detection_time) {}
+
+void ReplacementBackoff::record_view(const ClusterView& view) {
   const std::optional<ActiveEpoch>& active = view.get_self().state.active;
   if (!active) return;
   const auto is_member = [&](const std::string& node) { return active->find_member(node) != nullptr; };
   std::erase_if(symptom_times_,
-                [&](const auto& entry) { return now_ - entry.second >= kSymptomFreeDuration; });
+                [&](const auto& entry) { return now_ - entry.second >= symptom_free_duration_; });
   if (std::erase_if(symptom_times_, [&](const auto& entry) { return !is_member(entry.first); }) > 0)
     delay_factor_ = std::min(4 * delay_factor_, kMaxDelayFactor);
-  if (now_ - last_symptom_time_ >= kSymptomFreeDuration) delay_factor_ = 1;
+  if (now_ - last_symptom_time_ >= symptom_free_duration_) delay_factor_ = 1;
   for (const NodeView* member : view.get_nodes()) {
     for (const NodeView* spare : view.get_nodes()) {
       if (is_member(member->member.node) && !is_member(spare->member.node) && has_symptom_(*member, *spare))
