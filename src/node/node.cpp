@@ -69,6 +69,7 @@ void Node::handle_tick() {
   for (const ConnectionClosure& closure : node.access.take_revoked_connections())
     node.router.close_connection(closure);
   node.peers.handle_tick();
+  node.handshake_priority.handle_tick();
   node.record_monitor.handle_tick();
   if (StreamSet* streams = node.replica.find_stream_set()) streams->report_delays(node.links);
   node.links.handle_tick(node.log.get_committed_end());
@@ -86,6 +87,8 @@ void Node::handle_message(ConnectionId connection, Message message) {
   components_->is_control_path_due |=
       !holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit, OpenWriter, ReleaseWriter,
                     LeaseRequest, WatchEngine>(message);
+  if (const auto* open = std::get_if<OpenWriter>(&message); open != nullptr && !open->name.empty())
+    components_->handshake_priority.record_name_holder(connection);
   if (const auto result = components_->router.route_message(connection, std::move(message)); !result) {
     components_->router.close_connection({connection, result.error()});
   }

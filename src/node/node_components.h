@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/routing/message_router.h"
+#include "node/service/handshake_priority.h"
 
 namespace rwal {
 
@@ -28,6 +29,7 @@ struct NodeComponents : NodeEnvironment {
   PeerTable peers{options, now, membership, network, observer, log.get_state()};
   LinkMonitor links{options, now, network, peers};
   ClientTable clients{options, now, problems};
+  HandshakePriority handshake_priority{network, peers, clients};
   AccessControl access{log.get_state(), peers, clients, problems};
   FailoverPolicy policy{options, now, membership, observer};
   BatchClock clock{options, now, membership, log, peers, problems};

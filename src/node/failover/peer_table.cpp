@@ -5,8 +5,8 @@
 namespace rwal {
 namespace {
 
-/// A rejected process connects again at each tick.
-constexpr Duration kDuplicateTimeout = std::chrono::seconds(2);
+/// A rejected process keeps connecting.
+constexpr Duration kDuplicateTimeout = 2 * ReconnectBackoff::kMaxRetryDelay;
 
 void mark_unreachable(Peer& peer) {
   peer.heartbeat_connection = 0;
@@ -53,8 +53,7 @@ PeerTable::PeerTable(const NodeOptions& options, const TimePoint& now, const Mem
 void PeerTable::handle_tick() {
   const Duration timeout = options_.failure_timeout;
   // While this node itself was paused, its peers were not silent.
-  const Duration pause =
-      std::max(Duration{}, now_ - std::exchange(tick_time_, now_) - 2 * options_.get_tick_interval());
+  const Duration pause = options_.compute_pause(now_ - std::exchange(tick_time_, now_));
   apply_node_records();
   has_applied_records_ = true;
   for (auto& [node, peer] : peers_) {
@@ -69,12 +68,27 @@ void PeerTable::handle_tick() {
       hellos_.erase(peer.heartbeat_connection);
       mark_unreachable(peer);
     }
+    peer.reconnect_time = std::min(peer.reconnect_time + pause, now_ + 2 * timeout);
+    if (peer.is_connected) peer.backoff = {};
     if (peer.is_connected || now_ >= peer.reconnect_time) {
       // After a partition, an old connection can wait many seconds for its next retransmission.
-      if (!peer.is_connected) close_connections(peer);
+      if (!peer.is_connected) close_idle_connections(peer);
       peer.reconnect_time = now_ + 2 * timeout;
     }
-    open_connections(peer);
+    if (peer.backoff.allows_retry(now_)) open_connections(peer);
+  }
+}
+
+void PeerTable::close_idle_connections(Peer& peer) {
+  // New connections do not help a paused or busy process, and their handshakes delay its recovery.
+  const bool is_host_responsive =
+      network_.get_idle_time(peer.control_connection) == Duration{} ||
+      network_.is_host_responsive(peer.control_connection, options_.failure_timeout);
+  if (is_host_responsive && !peer.backoff.check_replacement(options_, now_, random_())) return;
+  for (ConnectionId* connection :
+       {&peer.control_connection, &peer.stream_connection, &peer.spare_stream_connection}) {
+    if (*connection != 0 && network_.get_idle_time(*connection) >= 2 * options_.failure_timeout)
+      network_.close(std::exchange(*connection, 0));
   }
 }
 
@@ -137,6 +151,7 @@ bool PeerTable::handle_disconnect(ConnectionId connection) {
       if (peer.is_connected) observer_.log(Severity::kWarning, "node={} closed its connection", node);
       mark_unreachable(peer);
     }
+    if (peer.control_connection == connection) peer.backoff.record_failure(options_, now_, random_());
     for (ConnectionId* outbound :
          {&peer.control_connection, &peer.stream_connection, &peer.spare_stream_connection}) {
       if (*outbound != connection) continue;
@@ -149,6 +164,7 @@ bool PeerTable::handle_disconnect(ConnectionId connection) {
 
 void PeerTable::broadcast_heartbeat(Heartbeat heartbeat) {
   heartbeat.send_time = now_.time_since_epoch();
+  heartbeat.name_holder_addresses = name_holder_addresses_;
   const Message message = std::move(heartbeat);
   for (const auto& [node, peer] : peers_) {
     if (peer.control_connection != 0) network_.send(peer.control_connection, message);

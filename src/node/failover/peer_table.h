@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <random>
 #include <string>
 #include <vector>
 
+#include "node/failover/reconnect_backoff.h"
 #include "node/log/environment.h"
 #include "node/log/log_state.h"
 
@@ -43,6 +45,7 @@ struct Peer : NodeView {
   TimePoint reconnect_time;
   std::optional<DuplicateProcess> duplicate;
   std::string recorded_address;  ///< Of the last node record that was applied to this peer.
+  ReconnectBackoff backoff;
 };
 
 /// The other nodes, the connections to them, and the failure detector.
@@ -61,6 +64,10 @@ class PeerTable {
   bool handle_disconnect(ConnectionId connection);
 
   void broadcast_heartbeat(Heartbeat heartbeat);
+  /// Applies to all later heartbeats.
+  void set_name_holder_addresses(std::vector<std::string> addresses) {
+    name_holder_addresses_ = std::move(addresses);
+  }
   /// The connection is opened again at the next tick.
   void close_stream_connection(const std::string& node);
   /// Closes both connections to `node`. They are opened again at the next tick.
@@ -83,6 +90,7 @@ class PeerTable {
   void apply_node_records();
   void open_connections(Peer& peer);
   void close_connections(Peer& peer);
+  void close_idle_connections(Peer& peer);
   [[nodiscard]] bool is_excluded(const std::string& node) const;
 
   const NodeOptions& options_;
@@ -94,6 +102,8 @@ class PeerTable {
   std::string own_address_;
   std::map<std::string, Peer> peers_;
   std::map<ConnectionId, PeerHello> hellos_;
+  std::vector<std::string> name_holder_addresses_;
+  std::mt19937_64 random_{options_.random_seed};
   TimePoint tick_time_;
   bool has_applied_records_ = false;
 };

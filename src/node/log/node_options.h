@@ -49,6 +49,10 @@ struct NodeOptions {
   [[nodiscard]] Duration get_tick_interval() const {
     return std::min<Duration>(failure_timeout / 5, std::chrono::milliseconds(50));
   }
+  /// Returns for how long this node did not run, if `elapsed` has passed since its previous tick.
+  [[nodiscard]] Duration compute_pause(Duration elapsed) const {
+    return std::max(Duration{}, elapsed - 2 * get_tick_interval());
+  }
 };
 
 }  // namespace rwal

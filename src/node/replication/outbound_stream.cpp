@@ -106,7 +106,8 @@ bool OutboundStream::check_timeout(bool restarts_timeout, unsigned timeout_count
   // A follower also acknowledges each disk probe. Otherwise a half-open stream would go unnoticed while the
   // follower's last report leaves no space to send into.
   if (is_fully_acknowledged) progress_time_ = std::max(progress_time_, ack_time_);
-  if (restarts_timeout) progress_time_ = now_;
+  const bool is_handshake_pending = !ack_ && network_.get_idle_time(connection_) == Duration{};
+  if (restarts_timeout || is_handshake_pending) progress_time_ = now_;
   return now_ - progress_time_ >
          (2U << std::min(timeout_count, kMaxTimeoutDoublings)) * options_.failure_timeout;
 }

@@ -5,6 +5,7 @@
 namespace rwal {
 
 void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(const Peer&)>& select_target) {
+  const Duration pause = options_.compute_pause(now_ - std::exchange(update_time_, now_));
   std::erase_if(streams_, [&](const auto& entry) {
     const auto peer = peers_.get_peers().find(entry.first);
     return peer == peers_.get_peers().end() ||
@@ -14,6 +15,7 @@ void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(con
     if (const auto stream = streams_.find(node); stream != streams_.end()) {
       unsigned& timeout_count = timeout_counts_[node];
       if (stream->second.has_delivered_batch()) timeout_count = 0;
+      stream->second.extend_timeout(pause);
       if (!stream->second.check_timeout(/*restarts_timeout=*/!peer.state.disk.is_responsive, timeout_count))
         continue;
       // A stream that never started was not slow, but broken.

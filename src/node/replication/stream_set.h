@@ -50,6 +50,7 @@ class StreamSet {
   PeerTable& peers_;
   std::map<std::string, OutboundStream> streams_;
   std::map<std::string, unsigned> timeout_counts_;  ///< By node, since it last received a batch.
+  TimePoint update_time_;
 };
 
 }  // namespace rwal
