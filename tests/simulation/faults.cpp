@@ -63,7 +63,7 @@ void block_etcd(Target target) {
 
 void pause_writer(Target target) {
   std::deque<WriterClient>& writers = target.cluster.writers;
-  writers[target.world.random.draw_index(writers.size())].pause_for(target.duration);
+  if (!writers.empty()) writers[target.world.random.draw_index(writers.size())].pause_for(target.duration);
 }
 
 void damage_disk(Target target, void (SimulatedDisk::*damage)()) {

@@ -14,6 +14,12 @@ SegmentCounts Process::get_segment_counts(ConnectionId connection) {
   return network_.get_segment_counts(connection);
 }
 
+Duration Process::get_idle_time(ConnectionId connection) { return network_.get_idle_time(connection); }
+
+bool Process::is_host_responsive(ConnectionId connection, Duration /*duration*/) {
+  return network_.is_host_responsive(connection);
+}
+
 void Process::close(ConnectionId connection) { network_.close(connection); }
 
 void Process::post_event(Action event) {

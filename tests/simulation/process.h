@@ -20,6 +20,8 @@ class Process : public Network {
   ConnectionId connect(const std::string& address) override;
   void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override;
   SegmentCounts get_segment_counts(ConnectionId connection) override;
+  Duration get_idle_time(ConnectionId connection) override;
+  bool is_host_responsive(ConnectionId connection, Duration duration) override;
   void close(ConnectionId connection) override;
 
   /// Runs `event` in the next iteration of the event loop, unless the process terminates first.

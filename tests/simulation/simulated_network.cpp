@@ -83,6 +83,99 @@ void SimulatedNetwork::heal() {
 }
 
 void SimulatedNetwork::transmit_packet(ConnectionId receiver, PacketKind kind, SharedBytes body) {
+  const size_t host_index = sockets_[get_peer(receiver)].host_index;
+  Host& host = hosts_[host_index];
+  host.usage.sent_bytes += body.size();
+  if (host.capacity.sent_bytes_per_second == 0) return propagate_packet(receiver, kind, std::move(body));
+  std::list<Packet>& unsent = sockets_[receiver].unsent;
+  unsent.push_back({.kind = kind, .body = std::move(body)});
+  if (unsent.size() > 1) return;
+  host.receivers.push_back(receiver);
+  if (host.receivers.size() == 1) use_link(host_index);
+}
+
+/// Sends one TCP segment of the first receiver.
+void SimulatedNetwork::use_link(size_t host_index) {
+  constexpr size_t kSegmentBytes = 1460;
+  const ConnectionId receiver = hosts_[host_index].receivers.front();
+  size_t byte_count = 0;
+  for (Packet& packet : sockets_[receiver].unsent) {
+    const size_t size = std::min(packet.body.size() - packet.sent_bytes, kSegmentBytes - byte_count);
+    packet.sent_bytes += size;
+    byte_count += size;
+    if (byte_count == kSegmentBytes) break;
+  }
+  const Duration delay(byte_count * std::nano::den / hosts_[host_index].capacity.sent_bytes_per_second);
+  context_.scheduler.schedule(delay, [this, host_index, receiver] {
+    std::list<Packet>& unsent = sockets_[receiver].unsent;
+    if (is_reachable(receiver)) sockets_[receiver].read_time = context_.get_time();
+    for (; !unsent.empty() && unsent.front().sent_bytes == unsent.front().body.size(); unsent.pop_front())
+      propagate_packet(receiver, unsent.front().kind, std::move(unsent.front().body));
+    // A reset discards what the sender's kernel has not sent.
+    if (sockets_[receiver].process != nullptr && !sockets_[receiver].is_open) unsent.clear();
+    std::list<ConnectionId>& receivers = hosts_[host_index].receivers;
+    receivers.pop_front();
+    if (!unsent.empty()) receivers.push_back(receiver);
+    if (!receivers.empty()) use_link(host_index);
+  });
+}
+
+Duration SimulatedNetwork::charge_cpu(size_t host_index, Duration cpu_time) {
+  TimePoint& idle_time = hosts_[host_index].cpu_idle_time;
+  idle_time = std::max(idle_time, context_.get_time()) + cpu_time;
+  return idle_time - context_.get_time();
+}
+
+void SimulatedNetwork::queue_handshake(ConnectionId connection) {
+  const size_t host_index = sockets_[connection].host_index;
+  hosts_[host_index].handshakes.push_back(connection);
+  if (hosts_[host_index].handshakes.size() == 1) run_handshake(host_index, 0);
+}
+
+/// Frames get the CPU between the steps, as they do beside a handshake thread.
+void SimulatedNetwork::run_handshake(size_t host_index, int step_index) {
+  constexpr int kStepCount = 20;
+  Host& host = hosts_[host_index];
+  const ConnectionId connection = host.handshakes.front();
+  if (step_index < kStepCount && sockets_[connection].is_open && sockets_[get_peer(connection)].is_open) {
+    const Duration delay = std::max(charge_cpu(host_index, host.capacity.handshake_time / kStepCount),
+                                    sockets_[connection].process->get_resume_time() - context_.get_time());
+    return context_.scheduler.schedule(delay, [=, this] { run_handshake(host_index, step_index + 1); });
+  }
+  host.handshakes.pop_front();
+  if (!host.handshakes.empty()) run_handshake(host_index, 0);
+  finish_handshake(connection);
+}
+
+/// The accepting end, whose identifier is odd, does its work first.
+void SimulatedNetwork::finish_handshake(ConnectionId connection) {
+  if (connection % 2 == 1) return queue_handshake(get_peer(connection));
+  Socket& accepted = sockets_[get_peer(connection)];
+  if (!sockets_[connection].is_open) {
+    for (Packet& packet : accepted.inbound) packet.kind = PacketKind::kClose;
+  }
+  sockets_[connection].read_time = context_.get_time();
+  accepted.is_in_handshake = false;
+  schedule_delivery(get_peer(connection), latency_);
+}
+
+Duration SimulatedNetwork::get_idle_time(ConnectionId connection) const {
+  if (is_progress_hidden_) return Duration::max();
+  const Socket& socket = sockets_[connection];
+  if (sockets_[get_peer(connection)].is_in_handshake && !is_blocked(get_peer(connection))) return {};
+  return socket.read_time ? context_.get_time() - *socket.read_time : Duration::max();
+}
+
+bool SimulatedNetwork::is_host_responsive(ConnectionId connection) const {
+  const ConnectionId remote = get_peer(connection);
+  return !is_progress_hidden_ && sockets_[remote].is_open && is_reachable(remote) && is_reachable(connection);
+}
+
+bool SimulatedNetwork::is_reachable(ConnectionId receiver) const {
+  return !sockets_[receiver].is_silenced && !is_blocked(receiver);
+}
+
+void SimulatedNetwork::propagate_packet(ConnectionId receiver, PacketKind kind, SharedBytes body) {
   Socket& socket = sockets_[receiver];
   if (socket.is_silenced) return;
   Duration delay = latency_ + Duration(context_.random.draw_index(latency_.count()));
@@ -137,6 +230,7 @@ void SimulatedNetwork::deliver_packets(ConnectionId receiver) {
   }
   std::list<Packet>& inbound = sockets_[receiver].inbound;
   while (!inbound.empty() && inbound.front().arrival_time <= context_.get_time()) {
+    if (sockets_[receiver].is_in_handshake) return;
     deliver_packet(receiver, std::move(inbound.front()));
     inbound.pop_front();
   }
@@ -149,9 +243,16 @@ void SimulatedNetwork::deliver_packet(ConnectionId receiver, Packet packet) {
   if (packet.kind == PacketKind::kConnect && listener != nullptr && listener->is_running()) {
     socket.process = listener;
     socket.is_open = true;
+    socket.is_in_handshake = hosts_[socket.host_index].capacity.handshake_time > Duration{};
+    if (socket.is_in_handshake) queue_handshake(receiver);
   } else if (socket.is_open) {
-    socket.process->post_event(
-        [this, receiver, packet = std::move(packet)] { dispatch_packet(receiver, packet); });
+    Host& host = hosts_[socket.host_index];
+    ++host.usage.frame_count;
+    socket.read_time = context_.get_time();
+    Action dispatch = [this, receiver, packet = std::move(packet)] { dispatch_packet(receiver, packet); };
+    if (host.capacity.frame_time == Duration{}) return socket.process->post_event(std::move(dispatch));
+    socket.process->post_event_after(charge_cpu(socket.host_index, host.capacity.frame_time),
+                                     std::move(dispatch));
   } else if (packet.kind != PacketKind::kClose) {
     transmit_packet(get_peer(receiver), PacketKind::kClose);
   }

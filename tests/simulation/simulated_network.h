@@ -17,6 +17,18 @@ struct LinkFault {
   uint64_t bytes_per_second = 0;  ///< Zero is unlimited.
 };
 
+/// The resources that all connections of a host share. Zero is unlimited.
+struct HostCapacity {
+  Duration frame_time{};      ///< The CPU time to receive a frame.
+  Duration handshake_time{};  ///< The CPU time for one side of a TLS handshake.
+  uint64_t sent_bytes_per_second = 0;
+};
+
+struct HostUsage {
+  uint64_t frame_count = 0;
+  uint64_t sent_bytes = 0;
+};
+
 /// TCP between simulated hosts. Each message is encoded and decoded as on a real socket.
 class SimulatedNetwork {
  public:
@@ -35,6 +47,17 @@ class SimulatedNetwork {
   [[nodiscard]] SegmentCounts get_segment_counts(ConnectionId connection) const {
     return sockets_[get_peer(connection)].inbound_counts;
   }
+  /// See `Network::get_idle_time`.
+  [[nodiscard]] Duration get_idle_time(ConnectionId connection) const;
+  [[nodiscard]] bool is_host_responsive(ConnectionId connection) const;
+  /// Makes every connection look idle and every host unresponsive from now on, so that processes replace
+  /// those that are progressing.
+  void hide_progress() { is_progress_hidden_ = true; }
+  void set_capacity(size_t host_index, const HostCapacity& capacity) {
+    hosts_[host_index].capacity = capacity;
+  }
+  /// Returns the usage since the previous call.
+  HostUsage take_usage(size_t host_index) { return std::exchange(hosts_[host_index].usage, {}); }
   /// Closes the sockets of a terminated process. The end of what it sent may be lost.
   void close_all(const Process& process);
 
@@ -64,6 +87,7 @@ class SimulatedNetwork {
     PacketKind kind;
     TimePoint arrival_time;
     SharedBytes body;
+    size_t sent_bytes = 0;
   };
 
   /// One end of a connection. The two ends have the identifiers 2n and 2n + 1.
@@ -72,6 +96,9 @@ class SimulatedNetwork {
     Process* process = nullptr;  ///< Null until the connection is accepted.
     bool is_open = false;
     bool is_silenced = false;
+    bool is_in_handshake = false;  ///< Of the accepting end, which receives nothing meanwhile.
+    std::optional<TimePoint> read_time;
+    std::list<Packet> unsent;  ///< Inbound packets that wait for the sender's link.
     TimePoint delayed_until;
     SegmentCounts inbound_counts;
     TimePoint transmission_end;  ///< Of the last inbound packet, under a bandwidth limit.
@@ -85,10 +112,23 @@ class SimulatedNetwork {
     uint64_t output_rate = 0;                   ///< In bytes per second. Zero is unlimited.
     std::set<ConnectionId> busy_receivers;      ///< Under `output_rate`.
     std::map<size_t, TimePoint> blocked_until;  ///< By receiver.
+    HostCapacity capacity;
+    HostUsage usage;
+    TimePoint cpu_idle_time;
+    std::list<ConnectionId> handshakes;  ///< Its ends of connections. The first one uses the CPU.
+    std::list<ConnectionId> receivers;   ///< With unsent packets, in round-robin order.
   };
 
   static ConnectionId get_peer(ConnectionId connection) { return connection ^ 1U; }
   void transmit_packet(ConnectionId receiver, PacketKind kind, SharedBytes body = {});
+  [[nodiscard]] bool is_reachable(ConnectionId receiver) const;
+  void use_link(size_t host_index);
+  void propagate_packet(ConnectionId receiver, PacketKind kind, SharedBytes body);
+  /// Returns the delay until the host has done its earlier work and `cpu_time` more.
+  Duration charge_cpu(size_t host_index, Duration cpu_time);
+  void queue_handshake(ConnectionId connection);
+  void run_handshake(size_t host_index, int step_index);
+  void finish_handshake(ConnectionId connection);
   Duration apply_link_fault(ConnectionId receiver, size_t byte_count);
   Duration apply_output_limit(ConnectionId receiver, size_t byte_count);
   /// Returns the time until `byte_count` bytes have followed the backlog of `receiver`.
@@ -105,6 +145,7 @@ class SimulatedNetwork {
   std::vector<Host> hosts_;
   std::deque<Socket> sockets_{2};  ///< By identifier. The first pair is unused, as identifiers are nonzero.
   std::map<std::pair<size_t, size_t>, LinkFault> link_faults_;
+  bool is_progress_hidden_ = false;
 };
 
 }  // namespace rwal::simulation
