@@ -34,9 +34,9 @@ def count_writers(status: JsonObject) -> int:
     return sum(node.get("writer_count") or 0 for node in status["nodes"] if node["node"] == status["primary"])
 
 
-def get_handshake_cpu_seconds(pid: int) -> float:
+def get_handshake_cpu_seconds(pids: list[int]) -> float:
     return sum(int((task / "schedstat").read_text().split()[0]) / 1e9
-               for task in Path(f"/proc/{pid}/task").iterdir()
+               for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()
                if (task / "comm").read_text() == "rwal-handshake\n")
 
 
@@ -59,32 +59,33 @@ def measure_failover(
     """The fleet offers one commit per second and connection. `gap` and `refused` are the engine's.
 
     A writer reconnects at its next commit, so `fleet_slowest` is the longest wait for a connection.
+    `handshake_cpu_s` is the time of the handshake threads of both sides, which share this machine's cores.
     """
     connection_count = options.scale_value(connection_count)
     with start_reference_cluster(replace(options, uses_tls=True)) as deployment:
         fleet = start_load(deployment, connection_count, f"--connections={connection_count}", "--timeout=60s")
-        deployment.wait_for_commits(1)
+        deployment.wait_for_status(lambda status: count_writers(status) >= connection_count)
         engine = start_load(deployment, options.get_rate(NORMAL_RATE), "--connections=1", "--writers=64",
                             f"--timeout={timeout}")
         deployment.wait_for_status(lambda status: count_writers(status) >= connection_count + 64)
         old_status = deployment.wait_for_commits(2 * options.get_rate(NORMAL_RATE))
+        pids = [fleet.pid, deployment.get_pid(list_members(old_status)[1])]
+        initial_cpu_seconds = get_handshake_cpu_seconds(pids)
         start_time = time.time()
         deployment.kill_node(old_status["primary"])
-        status = deployment.wait_until_replaced(old_status["primary"])
-        statuses = [status]
-        pid = deployment.get_pid(status["primary"])
-        initial_cpu_seconds = get_handshake_cpu_seconds(pid)
+        time.sleep(1)  # The handshakes of `rwal status` must not delay the failover.
+        statuses = [deployment.wait_until_replaced(old_status["primary"])]
         end_time = time.time() + options.get_seconds(20)
         while time.time() < end_time:
             time.sleep(0.5)
             statuses.append(deployment.wait_for_status(bool))
-        cpu_seconds = get_handshake_cpu_seconds(pid) - initial_cpu_seconds
+        cpu_seconds = get_handshake_cpu_seconds(pids) - initial_cpu_seconds
         report = finish_load(engine)
         fleet_report = finish_load(fleet)
         return {"gap": measure_window(report, start_time, end_time)["gap"],
                 "refused": report["refused_count"], "fleet_refused": fleet_report["refused_count"],
                 "fleet_slowest": fleet_report["max_outcome_latency_ms"],
-                "reconnected": count_writers(statuses[-1]), "handshake_cpu_s": cpu_seconds,
+                "reconnected": count_writers(statuses[-1]) - 64, "handshake_cpu_s": cpu_seconds,
                 "epochs": statuses[-1]["epoch"] - old_status["epoch"],
                 "wrong_statuses": sum(not status["writable"] for status in statuses)}
 

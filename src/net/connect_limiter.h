@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -36,6 +37,10 @@ class ConnectLimiter {
         return *queue.started_ids.insert(queue.waiting_ids.extract(queue.waiting_ids.begin())).position;
     }
     return std::nullopt;
+  }
+
+  [[nodiscard]] bool has_waiting_connections() const {
+    return std::ranges::any_of(queues_, [](const auto& entry) { return !entry.second.waiting_ids.empty(); });
   }
 
  private:

@@ -127,6 +127,11 @@ uint64_t raise_file_descriptor_limit() {
   return limit.rlim_cur;
 }
 
+FileDescriptor renumber_socket(const FileDescriptor& socket, uint64_t min_number) {
+  const int number = fcntl(socket.get(), F_DUPFD_CLOEXEC, static_cast<int>(min_number));
+  return number >= 0 ? FileDescriptor(number) : socket;
+}
+
 void reserve_descriptor_table(uint64_t descriptor_count) {
   ::close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(descriptor_count - 1)));
 }

@@ -35,5 +35,9 @@ uint64_t raise_file_descriptor_limit();
 /// Grows the kernel's descriptor table to `descriptor_count`, which must not exceed RLIMIT_NOFILE. In a
 /// multithreaded process each later doubling would block `accept` for an RCU grace period.
 void reserve_descriptor_table(uint64_t descriptor_count);
+/// Returns a duplicate of `socket` whose number is at least `min_number`, or `socket` if none is available.
+/// Linux closes the descriptors of a terminated process from the highest number down, at 10 to 20 us for
+/// each connection. A peer must not wait for those of thousands of clients to learn of a crash.
+FileDescriptor renumber_socket(const FileDescriptor& socket, uint64_t min_number);
 
 }  // namespace rwal

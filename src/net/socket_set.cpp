@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "net/socket.h"
 #include "pki/certificate_store.h"
 
 namespace rwal {
@@ -111,6 +112,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready) 
       continue;
     }
     if (!socket->connection.has_finished_handshake()) {
+      if (offload_handshake_step(*socket)) continue;
       const TimePoint time = TimePoint::clock::now();
       if (time > handshake_deadline) continue;
       handshake_deadline = std::min(handshake_deadline, time + kMaxRoundHandshakeTime);
@@ -163,6 +165,7 @@ void SocketSet::write_until_full(Socket& socket) const {
 }
 
 bool SocketSet::can_write(const Socket& socket) const {
+  if (socket.is_offloaded) return false;
   return options_.certificates ? socket.connection.has_started_tls() : !socket.dialer;
 }
 
@@ -221,7 +224,8 @@ void SocketSet::start_connect_attempt(Socket& socket) {
   if (!attempt) return close_socket(id, attempt.error());
   set_timer(socket, std::min(now_ + attempt->timeout, socket.setup_deadline));
   if (!attempt->socket.is_open()) return;
-  socket.descriptor = attempt->socket;
+  socket.descriptor =
+      socket.is_between_nodes ? renumber_socket(attempt->socket, limits_.max_connections) : attempt->socket;
   if (const auto added = loop_.add_descriptor(socket.descriptor, id); !added)
     return close_socket(id, added.error());
   loop_.watch_writability(socket.descriptor, id, true);
@@ -230,6 +234,7 @@ void SocketSet::start_connect_attempt(Socket& socket) {
 void SocketSet::finish_connect_attempt(Socket& socket) {
   if (!socket.dialer->finish_attempt(socket.descriptor)) return start_connect_attempt(socket);
   socket.dialer.reset();
+  if (offload_handshake_step(socket)) return;
   start_tls(socket);
   record_connect_progress(socket, /*has_finished_step=*/true);
   loop_.watch_writability(socket.descriptor, socket.connection.get_id(), false);
@@ -356,6 +361,7 @@ void SocketSet::write_socket(Socket& socket) {
 }
 
 void SocketSet::count_bytes(Socket& socket, bool is_removed) {
+  if (socket.is_offloaded) return;
   const Connection& connection = socket.connection;
   const bool is_limited = !is_removed && (connection.get_kind() == ConnectionKind::kClient ||
                                           connection.get_kind() == ConnectionKind::kUnidentified);

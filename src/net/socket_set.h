@@ -43,6 +43,7 @@ struct Socket {
   bool is_output_blocked = false;
   bool is_between_nodes = false;
   bool is_connect_limited = false;  ///< See `ConnectLimiter`.
+  bool is_offloaded = false;        ///< A handshake thread owns the input and TLS state of `connection`.
 };
 
 /// The connections of one event loop. Only that loop's thread may use it.
@@ -95,6 +96,9 @@ class SocketSet {
   void queue_handshake_step(Socket& socket);
   void start_handshake_steps();
   void finish_handshake_step(const std::shared_ptr<Socket>& socket, std::vector<NetworkEvent> first_events);
+  /// Returns false if the loop should run the next step of the outgoing `socket` itself.
+  bool offload_handshake_step(Socket& socket);
+  void finish_offloaded_step(Socket& socket, std::vector<NetworkEvent> events);
   void record_connect_progress(Socket& socket, bool has_finished_step);
   size_t read_socket(Socket& socket, size_t max_bytes);
   void handle_read_error(ConnectionId id, const Error& error);
@@ -124,7 +128,7 @@ class SocketSet {
   ConnectLimiter connect_limiter_;
   HandshakeQueue handshake_queue_;
   size_t running_step_count_ = 0;
-  /// A socket leaves the set while one of these threads runs a step of its handshake.
+  /// An accepted socket leaves the set while one of these threads runs a step of its handshake.
   WorkerPool handshake_threads_{"rwal-handshake", options_.handshake_thread_count};
 };
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "net/resolver.h"
+#include "platform/thread.h"
 
 namespace rwal {
 
@@ -24,8 +25,8 @@ struct TransportOptions {
   bool has_stream_loop = false;  ///< The first socket loop serves the replication stream instead.
   /// Event loops that accept connections and serve readers. They never poll.
   size_t background_loop_count = 0;
-  /// Threads for the TLS handshakes of accepted connections. They start on demand.
-  size_t handshake_thread_count = 1;
+  /// Threads for the TLS handshakes of accepted connections, and of many outgoing ones. They start on demand.
+  size_t handshake_thread_count = std::max(get_core_count() / 2, 1U);
 
   /// The transport reloads these files on demand.
   std::optional<TlsOptions> tls;

@@ -119,7 +119,6 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Cer
       .handler_connection_count = is_automatic ? kHandlerConnectionCount : 0,
       .has_stream_loop = config.network_threads >= kMinThreadsForStreamLoop,
       .background_loop_count = std::clamp(get_core_count() / 4, 1U, 4U),
-      .handshake_thread_count = std::max(get_core_count() / 2, 1U),
       .certificates = certificates.get_node_certificates(),
       .poll_duration = config.poll_duration,
       .client_limits = {.max_connections = max_connections + 2 * kOperatorConnectionCount},

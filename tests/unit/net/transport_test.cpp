@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -202,6 +203,29 @@ TEST(TransportTest, ClosesClientThatNeverReadsAndServesOtherClient) {
   EXPECT_EQ(event.connection, stalled_connection);
   ASSERT_FALSE(event.message);
   expect_error(event.message.error(), ErrorCode::kOverloaded, "max_unsent_bytes");
+}
+
+TEST(TransportTest, ConnectionToAPeerHasAHigherDescriptorThanClients) {
+  constexpr int kMaxConnections = 700;
+  TestEndpoint server;
+  TestEndpoint node({.client_limits = {.max_connections = kMaxConnections}});
+  ASSERT_EQ(fcntl(kMaxConnections, F_GETFD), -1);
+  node.connect_and_send(server, PeerHello{});
+  server.take_message<PeerHello>();
+  EXPECT_EQ(fcntl(kMaxConnections, F_GETFD), FD_CLOEXEC);
+}
+
+TEST(TransportTest, HostIsResponsiveOnlyWhileItAcknowledgesOutput) {
+  TestEndpoint server;
+  TestEndpoint node;
+  const ConnectionId id = node.connect_and_send(server, PeerHello{});
+  server.take_message<PeerHello>();
+  const auto is_responsive = [&](Duration duration) {
+    return node.run_task([&] { return node.get_transport().is_host_responsive(id, duration); });
+  };
+  EXPECT_TRUE(is_responsive(1h));
+  std::this_thread::sleep_for(50ms);
+  EXPECT_FALSE(is_responsive(10ms));
 }
 
 TEST(TransportTest, AcceptsAgainAfterDescriptorsWereExhausted) {
