@@ -40,5 +40,11 @@ One run each of `benchmarks/run CASE --duration=10 --set=log_budget=512MiB`, on 
 | `leaked-writers` | 0 | 6.7 ms | 0 | Under 1 |
 | `heavy-client` | 0 | 199 ms | 0 | 35,700 |
 
-The light client's p50 beside the heavy one is 112 ms, well above the admission window's target of 20 ms. The cause has not been measured.
+The light client's p50 beside the heavy one is 112 ms, well above the admission window's target of 20 ms. A trace of the window, in a run with a p50 of 87 ms, showed two causes:
+
+- The window had taken a drain time of 20.4 ms for the disk's base latency, which is 0.5 ms. Its target is 20 ms plus twice that, so it held 1.6 MiB instead of 0.6.
+  It does so when up to 1 MiB drains in over 20 ms, and at 30 MB/s that is transfer time. Only a shorter drain corrects it, and a saturated queue has none.
+- 1.5 to 3.4 MiB were uncommitted, and drained in 50 to 140 ms. Light writers may exceed the window by its size, and while only the heavy client waits, its less busy writers count as light.
+
+A sequenced commit waits for all earlier bytes, whatever its client's share. Neither cause refuses a commit, and neither was changed.
 Readers share their count per client, but their bandwidth per reader.

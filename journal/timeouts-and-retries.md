@@ -7,7 +7,7 @@ A cluster must carry its load again after a disturbance, on the same resources. 
 3. A diagnosis measures the part that it blames, and a change of role backs off if it did not help.
 
 *Periodic* means one small request at a time from one node or command, at a rate that a failure does not raise. T is `failure_timeout`.
-TLS handshakes, reconnections between nodes, S3 requests, uploads and the engine host have their own entries.
+S3 requests, uploads and the engine host have their own entries.
 
 ## Node
 
@@ -17,10 +17,10 @@ TLS handshakes, reconnections between nodes, S3 requests, uploads and the engine
 | Pending flush | T | Had no backoff. Fixed: four times longer after each replacement that did not help. |
 | Slow disk | 1 s | Included the loop's delay, and had no backoff. [Both fixed](client-shares.md). |
 | Slow link | Trials after 20, 100, 500 and 2,500 s | Conforms |
-| No standby acknowledges | 4 T | Restarts with each commit. **No backoff**; it applies only while nothing is confirmed. |
+| No standby acknowledges | 4 T to 32 T | Restarts with each commit. Had no backoff. Fixed, with a low maximum, because nothing is confirmed meanwhile. |
 | Handover | 5 s | Absolute by design |
 | Step of an epoch change | 2 T to 32 T | Restarts on progress; attempts back off with jitter |
-| Replication stream | 2 T to 32 T | Restarts with each flush of the follower, which keeps its batches |
+| Replication stream | 2 T to 32 T | Restarts with each flush of the follower, which keeps its batches. Counted a pending handshake and the primary's own pause. Both fixed. |
 | Failed read for a follower, reseed | T | Periodic |
 | Repair from a peer | 8 T | A late reply is still accepted |
 | Repair from the archive | 8 T | Replaced a running read, so a slow archive never repaired. Fixed. |
@@ -33,13 +33,28 @@ TLS handshakes, reconnections between nodes, S3 requests, uploads and the engine
 | etcd at the start of a node | 50 ms | Periodic |
 | Metrics connection | 5 s | Absolute; a scrape is small, and the next one is independent |
 
+## Handshakes and connections between nodes
+
+[Recovery with many handshakes](handshakes.md) has the measurements.
+
+| Timeout or retry | Value | Finding |
+|---|---|---|
+| Setup of a connection | 10 s | Covered all steps. Fixed: TCP, the wait in the node's queue and TLS each get 10 s. |
+| TCP attempt to one address | Doubles | Replaced only while the host does not answer, which costs it nothing |
+| Order of a node's handshakes | | Followed readiness, so all advanced and none finished. Fixed: started ones first, then by source address. |
+| A client's handshakes with one node | 24 at a time | Had no limit, and the receive timeout replaced waiting ones. Both fixed. |
+| Connections to a lost peer whose host is silent | 2 T | Periodic: an unanswered SYN costs no handshake. The interval bounds the gap after a partition. |
+| Connections to a lost peer whose host acknowledges | 16 T to 32 T, with jitter | Was 2 T, which replaced pending handshakes and working connections. Fixed. |
+| Refused or closed connection to a peer | Up to 2 T or 1 s, with jitter | Was retried at each tick. Fixed. A hello from the peer ends the wait. |
+| Closed stream of a connected peer | The next tick | Periodic. Only the stream's timeout or a protocol error closes it. |
+
 ## Client
 
 | Timeout or retry | Value | Finding |
 |---|---|---|
 | Commit, request | The caller's timeout | Absolute by design |
 | Reconnection | Exponential, with jitter | Conforms |
-| Receive timeout of writers, requests and the topology | 1 s to 4 s | Counted whole messages. Fixed: any received byte restarts it. **Sent bytes do not**, so a commit that takes over 4 s to send cannot succeed. |
+| Receive timeout of writers, requests and the topology | 1 s to 4 s | Counted whole messages. Fixed: any received byte restarts it, and so does a backlog that is being sent. |
 | Receive timeout of a reader | 300 ms to 1.2 s | A message of 512 KiB takes 420 ms at 10 Mbit/s. Fixed: any byte restarts it, and it grows with the time spent on the message. |
 | Change of a reader's node | On a topology change | Discarded a partial message. Fixed. |
 | Refused open of a writer | 10 ms | Had no backoff. Fixed. |
@@ -57,5 +72,8 @@ TLS handshakes, reconnections between nodes, S3 requests, uploads and the engine
 | Probe of a node in `recover` and `restore` | 2 s | No transfer |
 | Status in `bench` | 1 s | No transfer |
 | Start of `dev` | 120 s | Local |
+
+Sent bytes count only while the kernel has a backlog. Counting all of them was rejected: the kernel of a paused primary acknowledges a steady writer's
+commits until its buffer is full, and a proxy may do so without end.
 
 In one run of `benchmarks/run slow-read`, the records used 86% of a link of 10 Mbit/s and 91% of one of 1 Mbit/s. The traffic was 1.1 times their size.

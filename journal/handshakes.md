@@ -1,0 +1,57 @@
+# Recovery with many handshakes
+
+## Problem
+
+In 0.2, recovery with TLS needed more CPU time than normal work. A switchover with 2,000 connections refused 48,000 commits. Nodes with a CPU
+quota never reconnected after a pause, because each attempt was replaced before its handshake finished.
+
+The measured machines have 8 AMD EPYC cores and OpenSSL 3.0.19. Their OpenSSL policy lists P-384 first, and `openssl speed` gives 1 ms for each of its
+two operations per side, against 0.04 ms for X25519. A handshake takes 3 to 4 ms on each side. All figures use that policy.
+
+## Clients after a change of primary
+
+All processes share the 8 cores. Each row adds to the previous one, and is a single run.
+
+| Change | Refused in `tls-switchover` | Slowest commit, ms |
+|---|---|---|
+| The node queues handshakes for its handshake threads, and a client thread starts 24 at a time | 1,462 | 3,013 |
+| A client with more than that waiting runs them on handshake threads too | 0 | 1,311 |
+
+In the first row the client's two network threads were 90% busy with the key exchange, and the node's four handshake threads under 50%.
+
+| Rejected | Why |
+|---|---|
+| Four network threads in `rwal bench` | It refused nothing, and its slowest commit took 1,011 ms. But it helps no other client. |
+| Prefer X25519 within the policy | The order of `Groups` is the operator's choice, for example of a post-quantum group. |
+| Session resumption | It repeats the key exchange, needs a ticket key on all nodes, and skips the check of the certificate. Not built. |
+| Connect to the standby in advance | It doubles the connections, and does not help if the spare takes over. Not built. |
+
+## The engine's gap
+
+The first guess was that the engine's handshake waited behind the fleet's. But the gap was as long without TLS, and the standby's log showed that it
+saw the end of the killed primary's connection 140 to 210 ms late. Linux closes a dead process's descriptors from the highest number
+down, and the connections to peers were the oldest. A node now moves them above `max_connections`.
+
+| Gap of the engine, ms | Before | After |
+|---|---|---|
+| Alone, TLS | 24 | 30 |
+| Beside 10,000 connections without TLS | 152 | 26 |
+| Beside 10,000 connections with TLS | 251 | 45 |
+
+The preference for the addresses of named writers has no effect in these runs, where all clients share one address. Only unit tests cover it.
+
+## Connections between nodes
+
+The simulator gives each node 1.25 times the CPU time and bandwidth that the busiest one uses, and charges 200 frames for one side of a handshake, about 0.3 s.
+Two nodes pause for 1 s.
+
+| Change, cumulative | Result |
+|---|---|
+| A pending handshake is not replaced, and replacements back off from 2 T to 32 T | The stream's own timeout of 2 T still replaced its pending handshake, without end. |
+| That timeout waits for the handshake | Commits resumed, but with five nodes not always within 5 s. A pause cost each pair of nodes six handshakes, and some of them twice. |
+| Connections stay while the peer's host acknowledges them, and the primary's own pause does not count against a stream | Commits resume within 5 s in all seeds. |
+
+One failure was the simulator's: a partly received message did not count as progress, so a reader never finished a large one.
+
+With three and with five nodes, 150 seeds of random faults each returned to their load. The check fails when the network hides progress from
+the nodes, which restores the policy of 0.2, and with 30% of the needed capacity.
