@@ -55,3 +55,30 @@ One failure was the simulator's: a partly received message did not count as prog
 
 With three and with five nodes, 150 seeds of random faults each returned to their load. The check fails when the network hides progress from
 the nodes, which restores the policy of 0.2, and with 30% of the needed capacity.
+
+## Results
+
+`benchmarks/run CASE` on one idle machine. The first two cases ran three times, with `--set=log_budget=1GB` and a `--duration` of 6 and 15 s, and the others once.
+
+| Case | Figure | Required | Measured |
+|---|---|---|---|
+| `tls-switchover` | Refused commits | 0 | 0, 0, 0 |
+| `tls-failover` | The engine's gap alone, ms | | 35, 35, 27 |
+| `tls-failover` | Its gap beside the fleet, ms | At most twice that | 50, 61, 47 |
+| `tls-failover` | CPU time of the handshakes of both sides, divided by 8 cores, s | | 9.9, 9.8, 9.6 |
+| `tls-failover` | Longest wait for a connection, s | At most twice that | 7.4, 6.8, 6.1 |
+| `tls-failover` | Statuses that were not writable, from 1 s after the kill | 0 | 0, 0, 0 |
+| `tls-cpu-quota` | Time until commits resume with three nodes, ms | 5,000 | 63 |
+| `tls-cpu-quota` | The same with five nodes, ms | 5,000 | 49 |
+| `excess-writers` | Epoch changes | 0 | 0 |
+| `leaked-writers` | Refused commits of the engine | 0 | 0 |
+| `heavy-client` | Refused commits of the light client | 0 | 0 |
+| `slow-read` | Use of 10 Mbit/s | 70% | 86% |
+| `slow-read` | Use of 1 Mbit/s | 70% | 75% |
+| `etcd-restore` | Time until a failover has completed, s | 15 | 3.3 |
+| `etcd-restarts` | Gap without authentication, ms | | 301 |
+| `etcd-restarts` | Gap with authentication, ms | The same | 332 |
+| `client-certificate-expiry` | Time until status warns, s | | 0.3 |
+| `etcd-certificate` | Time until status warns, s | | 2.6 |
+
+A writer reconnects at its next commit, and the fleet's load is uneven, so 92 to 95% of its connections returned within these runs.
