@@ -118,7 +118,8 @@ def measure_expiry_warning(options: MeasurementOptions) -> Metrics:
         deployment.run_executable("certs", "issue", f"--directory={directory}", "--role=write",
                                   "--name=engine", "--days=29")
         start_time = time.monotonic()
-        deployment.start_command("append", f"--tls-ca={directory}/ca.crt", f"--tls-key={directory}/engine.key",
+        deployment.start_command("append", f"--tls-ca={directory}/ca.crt",
+                                 f"--tls-key={directory}/engine.key",
                                  f"--tls-certificate={directory}/engine.crt")
         deployment.wait_for_status(lambda status: has_problem(status, 'certificate_name="engine"'))
         return {"warning_ms": 1000 * (time.monotonic() - start_time)}
