@@ -34,6 +34,7 @@ Each test was read against its expected result. The last column is a run on a bu
 |---|---|
 | Any alteration of an archive | `test_each_alteration_*`: 100 seeds with one branch, and 40 with two and a restore |
 | Shared balances on a cluster | `test_instances_have_equal_states_with_every_acknowledged_change` |
+| Shared balances in the simulator | `EngineSimulationTest.FixedSeedsPassAndReachEveryEvent` |
 | Data of 0.2 | `test_release_data.py` |
 | A rolling upgrade and a rollback | `test_previous_release.py`, which needs a build of 0.2 |
 | The checks themselves | open-seeds.md, seeded-bugs.md |
