@@ -81,7 +81,6 @@ struct EngineInfo {
   Lsn commit_lsn;                     ///< Every later period starts above it.
   std::vector<PrefixPeriod> periods;  ///< In log order. Of several with one `first_lsn`, the last applies.
   std::vector<Consumer> consumers;    ///< Those that the engine owns.
-  bool has_engine_records = false;    ///< False below kEngineFormatVersion.
 };
 
 }  // namespace rwal

@@ -5,8 +5,7 @@
 namespace rwal {
 
 EngineInfo create_engine_info(const LogState& state, const std::string& engine, Lsn commit_lsn) {
-  EngineInfo info{.commit_lsn = commit_lsn,
-                  .has_engine_records = state.format_version >= kEngineFormatVersion};
+  EngineInfo info{.commit_lsn = commit_lsn};
   if (const auto periods = state.engines.periods.find(engine); periods != state.engines.periods.end())
     info.periods = periods->second;
   for (const auto& [consumer, owner] : state.engines.engines_by_consumer) {

@@ -69,7 +69,6 @@ TEST_F(EngineRegistryTest, WritesNoRecordInFormat2) {
   open_writer(1, "wallet/1");
   EXPECT_TRUE(advance_consumer("wallet", "wallet-a"));
   const EngineInfo info = read_info_from_snapshot();
-  EXPECT_FALSE(info.has_engine_records);
   EXPECT_TRUE(info.periods.empty());
   EXPECT_TRUE(info.consumers.empty());
 }
