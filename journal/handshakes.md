@@ -82,3 +82,7 @@ the nodes, which restores the policy of 0.2, and with 30% of the needed capacity
 | `etcd-certificate` | Time until status warns, s | | 2.6 |
 
 A writer reconnects at its next commit, and the fleet's load is uneven, so 92 to 95% of its connections returned within these runs.
+Three more runs of `etcd-restarts` gave 750, 325 and 299 ms without authentication, and 298, 364 and 449 ms with it. etcd denied no request in any run.
+
+The changed order of events exposed a reader's fault in a simulator test. It counted a healthy standby that it had left for the spare as failed.
+When the spare fell behind, it read from the primary for 5 s and filled that link. It now returns to the standby.

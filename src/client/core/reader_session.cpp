@@ -132,16 +132,19 @@ void ReaderSession::subscribe_to_best_node() {
   const TopologyWatcher::Reports::value_type* best = nullptr;
   // The second element keeps the current node among equals.
   std::pair<NodeRank, bool> best_rank;
+  bool is_peer_synchronized = false;
   for (const auto& entry : get_watcher().get_reports()) {
     const Result<Topology>& report = entry.second;
     if (!report || report->role == Role::kStarting || report->role == Role::kStopped) continue;
     if (!required_node_.empty() && report->node != required_node_) continue;
+    is_peer_synchronized |= report->node == get_peer().node && report->is_synchronized;
     const std::pair rank(get_rank(*report), !is_connected() || report->node != get_peer().node);
     if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::pair(&entry, rank);
   }
   if (best == nullptr || !best_rank.second) return;
 
-  if (is_connected()) failure_times_[get_peer().node] = get_time();
+  // A standby that is left only for a spare must still rank before the primary.
+  if (is_connected() && !is_peer_synchronized) failure_times_[get_peer().node] = get_time();
   is_at_tail_ = false;
   message_time_.reset();
   connect({best->second->node, best->first});
