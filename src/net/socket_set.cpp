@@ -107,12 +107,8 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready) 
       schedule_write(*socket);
     }
     if (!is_readable) continue;
-    if (options_.certificates && needs_server_handshake(socket->connection)) {
-      queue_handshake_step(*socket);
-      continue;
-    }
+    if (delegate_handshake_step(*socket)) continue;
     if (!socket->connection.has_finished_handshake()) {
-      if (offload_handshake_step(*socket)) continue;
       const TimePoint time = TimePoint::clock::now();
       if (time > handshake_deadline) continue;
       handshake_deadline = std::min(handshake_deadline, time + kMaxRoundHandshakeTime);
@@ -254,6 +250,13 @@ void SocketSet::record_connect_progress(Socket& socket, bool has_finished_step) 
   } else if (has_finished_step) {
     set_timer(socket, socket.setup_deadline = now_ + options_.connect_timeout);
   }
+}
+
+bool SocketSet::delegate_handshake_step(Socket& socket) {
+  if (!options_.certificates || !needs_server_handshake(socket.connection))
+    return !socket.connection.has_finished_handshake() && offload_handshake_step(socket);
+  queue_handshake_step(socket);
+  return true;
 }
 
 void SocketSet::queue_handshake_step(Socket& socket) {

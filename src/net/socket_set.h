@@ -93,6 +93,8 @@ class SocketSet {
   void start_connect_attempt(Socket& socket);
   void finish_connect_attempt(Socket& socket);
   void start_tls(Socket& socket) const;
+  /// Returns false if the loop should read `socket` itself.
+  bool delegate_handshake_step(Socket& socket);
   void queue_handshake_step(Socket& socket);
   void start_handshake_steps();
   void finish_handshake_step(const std::shared_ptr<Socket>& socket, std::vector<NetworkEvent> first_events);
