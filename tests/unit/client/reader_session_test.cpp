@@ -42,6 +42,22 @@ TEST_F(ReaderSessionTest, LeavesNodeThatIsNotSynchronized) {
   EXPECT_EQ(get_session_address(), "n2");
 }
 
+TEST_F(ReaderSessionTest, ReturnsToTheStandbyThatItLeftForTheSpare) {
+  const auto report_spare = [&](bool is_synchronized) {
+    topologies.at("n3").is_synchronized = is_synchronized;
+    publish_topology("n3");
+  };
+  report_spare(false);
+  for (int count = 0; count < 60; ++count) {
+    deliver_message(ReadBatches{Lsn{3}, true});
+    advance_time(100ms);
+  }
+  report_spare(true);
+  ASSERT_EQ(get_session_address(), "n3");
+  report_spare(false);
+  EXPECT_EQ(get_session_address(), "n2");
+}
+
 TEST_F(ReaderSessionTest, DropsRepeatedBatchAndRejectsGap) {
   for (const uint64_t lsn : {4, 4, 6}) deliver_commit(Lsn{lsn});
   EXPECT_EQ(reader.take_batches().value().size(), 1U);
