@@ -102,14 +102,14 @@ def test_client_follows_takeovers_without_failed_request(deployment):
     bench = start_bench(deployment, "second", "--history=second.history", timeout="3s")
     bench.wait_for_results()
     servers[-1].stop_process()
-    wait_until(lambda: "outcome_unknown" in (deployment.directory / "second.history").read_text())
+    result = run_bench(deployment, "--timeout=1s")
+    assert result.returncode == 1 and "unavailable" in result.stderr
     assert bench.stop_load()["unknown_count"] > 0
+    assert "outcome_unknown" in (deployment.directory / "second.history").read_text()
     payout_ids = [[int(line.split()[0]) for line in (deployment.directory / name).read_text().splitlines()]
                   for name in ("bench.payouts", "second.payouts")]
     assert max(payout_ids[0]) < min(payout_ids[1])
     check_wallet(deployment, "d.db")
-    result = run_bench(deployment, "--timeout=1s")
-    assert result.returncode == 1 and "unavailable" in result.stderr
 
 
 def test_tls_admits_only_writers_and_allowed_names(deployment):
