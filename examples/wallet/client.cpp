@@ -1,5 +1,6 @@
 #include "client.h"
 
+#include <deque>
 #include <mutex>
 
 namespace rwal::wallet {
@@ -27,14 +28,14 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
 
   void submit_request(RequestHeader header, std::span<const Record> documents, ReceiptCallback callback) {
     std::unique_lock lock(mutex_);
-    header.request_id = ++last_request_id_;
+    remove_finished_requests();
+    header.request_id = get_end_id();
     Result<std::string> message = encode_request(header, documents);
     if (!message) {
       lock.unlock();
       return callback(make_error(message.error()));
     }
-    requests_.emplace_hint(requests_.end(), header.request_id,
-                           PendingRequest{std::move(*message), std::move(callback), Clock::now() + timeout_});
+    requests_.push_back({std::move(*message), std::move(callback), Clock::now() + timeout_});
     send_requests();
   }
 
@@ -66,8 +67,27 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
     std::string message;
     ReceiptCallback callback;
     Clock::time_point deadline;
+    bool is_finished = false;
   };
-  using RequestMap = std::map<uint64_t, PendingRequest>;
+
+  [[nodiscard]] uint64_t get_end_id() const { return first_id_ + requests_.size(); }
+
+  PendingRequest* find_unfinished_request(uint64_t id) {
+    if (id < first_id_ || id >= get_end_id() || requests_[id - first_id_].is_finished) return nullptr;
+    return &requests_[id - first_id_];
+  }
+
+  ReceiptCallback finish_request(uint64_t id) {
+    PendingRequest& request = requests_[id - first_id_];
+    request.is_finished = true;
+    if (id < next_send_id_) sent_bytes_ -= request.message.size();
+    return std::move(request.callback);
+  }
+
+  /// The submitting thread calls this, so that it reuses the memory of messages from its own cache.
+  void remove_finished_requests() {
+    for (; !requests_.empty() && requests_.front().is_finished; ++first_id_) requests_.pop_front();
+  }
 
   void connect(const std::string& text) {
     const Result<Address> address = parse_address(text);
@@ -82,24 +102,19 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
   void disconnect(const Error& reason) {
     if (connection_) std::exchange(connection_, nullptr)->close();
     last_error_ = reason;
-    last_sent_id_ = 0;
+    next_send_id_ = first_id_;
     sent_bytes_ = 0;
   }
 
   void send_requests() {
     if (!connection_) return;
     if (sent_bytes_ == 0) progress_time_ = Clock::now();
-    for (auto request = requests_.upper_bound(last_sent_id_);
-         request != requests_.end() && sent_bytes_ < kWindowBytes; ++request) {
-      connection_->send_bytes(request->second.message);
-      last_sent_id_ = request->first;
-      sent_bytes_ += request->second.message.size();
+    for (; next_send_id_ < get_end_id() && sent_bytes_ < kWindowBytes; ++next_send_id_) {
+      if (const PendingRequest* request = find_unfinished_request(next_send_id_)) {
+        connection_->send_bytes(request->message);
+        sent_bytes_ += request->message.size();
+      }
     }
-  }
-
-  ReceiptCallback remove_request(RequestMap::iterator request) {
-    if (request->first <= last_sent_id_) sent_bytes_ -= request->second.message.size();
-    return std::move(requests_.extract(request).mapped().callback);
   }
 
   void handle_data(const std::shared_ptr<Connection>& connection, std::string_view& bytes) {
@@ -108,8 +123,8 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
     while (std::optional<Response> response = take_response(bytes)) {
       if (!is_final_result(response->receipt)) {
         if (connection == connection_) disconnect(response->receipt.error());
-      } else if (const auto request = requests_.find(response->request_id); request != requests_.end()) {
-        results.emplace_back(remove_request(request), std::move(response->receipt));
+      } else if (find_unfinished_request(response->request_id) != nullptr) {
+        results.emplace_back(finish_request(response->request_id), std::move(response->receipt));
       }
     }
     progress_time_ = Clock::now();
@@ -124,9 +139,10 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
   }
 
   void expire_requests(Clock::time_point now) {
-    for (std::unique_lock lock(mutex_); !requests_.empty() && requests_.begin()->second.deadline <= now;
-         lock.lock()) {
-      const ReceiptCallback callback = remove_request(requests_.begin());
+    for (std::unique_lock lock(mutex_);; lock.lock()) {
+      remove_finished_requests();
+      if (requests_.empty() || requests_.front().deadline > now) return;
+      const ReceiptCallback callback = finish_request(first_id_);
       const Result<Receipt> failure = format_failure(
           ErrorCode::kOutcomeUnknown, "no result within the timeout; the last error was {}: {}",
           get_error_name(last_error_.code), last_error_.message);
@@ -140,12 +156,12 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
   Network& network_;
   const Timeout timeout_;
 
-  std::mutex mutex_;  ///< Guards the members below it.
-  RequestMap requests_;
-  uint64_t last_request_id_ = 0;
+  std::mutex mutex_;                     ///< Guards the members below it.
+  std::deque<PendingRequest> requests_;  ///< Their ids are consecutive, from `first_id_`.
+  uint64_t first_id_ = 0;
   std::shared_ptr<Connection> connection_;
-  uint64_t last_sent_id_ = 0;  ///< On `connection_`.
-  size_t sent_bytes_ = 0;      ///< Of the elements of `requests_` through `last_sent_id_`.
+  uint64_t next_send_id_ = 0;  ///< On `connection_`.
+  size_t sent_bytes_ = 0;      ///< Of the unfinished requests below `next_send_id_`.
   Clock::time_point progress_time_;
   Error last_error_{ErrorCode::kUnavailable, "the wallet has no active instance"};
 };
