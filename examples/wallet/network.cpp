@@ -5,7 +5,6 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/redirect_error.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
@@ -26,17 +25,14 @@ using Socket = asio::basic_stream_socket<tcp, asio::io_context::executor_type>;
 
 constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(100);
-constexpr size_t kMinReadBytes = size_t{64} << 10U;
+constexpr size_t kMaxReadBytes = size_t{256} << 10U;
 /// A connection closes if its peer leaves this much unread.
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20U;
 
 class AsioConnection final : public Connection, public std::enable_shared_from_this<AsioConnection> {
  public:
-  AsioConnection(Socket socket, SSL_CTX* tls_context, const NetworkOptions& options,
-                 ConnectionHandlers handlers)
-      : socket_(std::move(socket)), options_(options), handlers_(std::move(handlers)) {
-    if (tls_context != nullptr) tls_stream_.emplace(socket_, SSL_new(tls_context));
-  }
+  AsioConnection(Socket socket, std::optional<TlsSession> tls, ConnectionHandlers handlers)
+      : socket_(std::move(socket)), tls_(std::move(tls)), handlers_(std::move(handlers)) {}
 
   /// A client's connection first connects to `address`. For an accepted one, `address` only names the peer.
   void start(Address address, bool is_client) {
@@ -64,19 +60,9 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
       if (is_client) co_await connect_socket(address);
       socket_.set_option(tcp::no_delay(true));
       socket_.set_option(tcp::socket::keep_alive(true));
-      if (tls_stream_) co_await run_handshake(is_client);
-      const Result<void> authorized =
-          tls_stream_ ? authorize_peer(tls_stream_->native_handle(), options_.allowed_names) : Result<void>();
-      if (authorized) {
-        write_queued_bytes();
-        co_await read_messages(self);
-      } else {
-        reason = authorized.error();
-      }
+      reason = co_await read_messages(self);
     } catch (const boost::system::system_error& error) {
       reason.message = error.code().message();
-      if (error.code().category() == asio::error::get_ssl_category())
-        reason.code = ErrorCode::kPermissionDenied;
     } catch (const std::exception& error) {
       reason.message = error.what();
     }
@@ -93,46 +79,45 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
     co_await asio::async_connect(socket_, endpoints, use_awaitable);
   }
 
-  asio::awaitable<void> run_handshake(bool is_client) {
-    asio::steady_timer timer(socket_.get_executor(), kHandshakeTimeout);
-    timer.async_wait([self = shared_from_this()](boost::system::error_code error) {
-      if (!error) self->close_socket();
+  /// Returns an error of TLS, and throws one of the socket.
+  asio::awaitable<Error> read_messages(const std::shared_ptr<Connection>& self) {
+    asio::steady_timer handshake_timer(socket_.get_executor(), kHandshakeTimeout);
+    handshake_timer.async_wait([self = shared_from_this()](boost::system::error_code error) {
+      if (!error && !self->is_established()) self->close_socket();
     });
-    using Side = asio::ssl::stream_base;
-    co_await tls_stream_->async_handshake(is_client ? Side::client : Side::server, use_awaitable);
-  }
-
-  /// Ends only with an exception.
-  asio::awaitable<void> read_messages(const std::shared_ptr<Connection>& self) {
-    std::vector<char> buffer;
-    for (size_t size = 0;;) {
-      buffer.resize(std::max(buffer.size(), size + kMinReadBytes));
-      const asio::mutable_buffer free_space = asio::buffer(buffer) + size;
-      if (tls_stream_) {
-        size += co_await tls_stream_->async_read_some(free_space, use_awaitable);
+    const auto buffer = std::make_unique_for_overwrite<std::array<char, kMaxReadBytes>>();
+    std::string received_bytes;
+    write_queued_bytes();
+    for (size_t size = 0;; size = co_await socket_.async_read_some(asio::buffer(*buffer), use_awaitable)) {
+      if (tls_) {
+        const bool was_established = tls_->is_established();
+        const Result<void> decrypted = tls_->decrypt_bytes({buffer->data(), size}, received_bytes);
+        if (!decrypted) co_return decrypted.error();
+        if (!was_established || tls_->has_output()) send_bytes({});
       } else {
-        size += co_await socket_.async_read_some(free_space, use_awaitable);
+        received_bytes.append(buffer->data(), size);
       }
-      std::string_view bytes(buffer.data(), size);
-      handlers_.on_data(self, bytes);
-      std::memmove(buffer.data(), bytes.data(), bytes.size());
-      size = bytes.size();
+      std::string_view bytes = received_bytes;
+      if (!bytes.empty()) handlers_.on_data(self, bytes);
+      received_bytes.erase(0, received_bytes.size() - bytes.size());
     }
   }
 
   void write_queued_bytes() {
     written_bytes_.clear();
     std::unique_lock lock(mutex_);
-    written_bytes_.swap(queued_bytes_);
-    is_writing_ = !written_bytes_.empty();
+    if (is_established()) written_bytes_.swap(queued_bytes_);
+    is_writing_ = !written_bytes_.empty() || (tls_ && tls_->has_output());
+    if (!is_writing_) return;
     lock.unlock();
-    if (written_bytes_.empty()) return;
-    auto on_written = [self = shared_from_this()](boost::system::error_code error, size_t) {
-      error ? self->close_socket() : self->write_queued_bytes();
-    };
-    tls_stream_ ? asio::async_write(*tls_stream_, asio::buffer(written_bytes_), std::move(on_written))
-                : asio::async_write(socket_, asio::buffer(written_bytes_), std::move(on_written));
+    if (tls_ && !tls_->encrypt_bytes(written_bytes_)) return close_socket();
+    asio::async_write(socket_, asio::buffer(written_bytes_),
+                      [self = shared_from_this()](boost::system::error_code error, size_t) {
+                        error ? self->close_socket() : self->write_queued_bytes();
+                      });
   }
+
+  [[nodiscard]] bool is_established() const { return !tls_ || tls_->is_established(); }
 
   void close_socket() {
     is_closed_ = true;
@@ -141,15 +126,14 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
   }
 
   Socket socket_;
-  std::optional<asio::ssl::stream<Socket&>> tls_stream_;
-  const NetworkOptions& options_;
+  std::optional<TlsSession> tls_;
   const ConnectionHandlers handlers_;
   std::string written_bytes_;
   bool is_closed_ = false;
 
   std::mutex mutex_;  ///< Guards the members below it. Only the network thread uses those above it.
   std::string queued_bytes_;
-  bool is_writing_ = true;  ///< Also true until the connection is established.
+  bool is_writing_ = true;  ///< Also true until the socket is connected.
 };
 
 void run_network_thread(asio::io_context& context, std::chrono::nanoseconds poll_duration) {
@@ -170,8 +154,9 @@ struct Network::Impl {
 
   std::shared_ptr<Connection> start_connection(Socket socket, const Address& address, bool is_client,
                                                const ConnectionHandlers& handlers) {
-    auto connection =
-        std::make_shared<AsioConnection>(std::move(socket), tls_context.get(), options, handlers);
+    std::optional<TlsSession> tls;
+    if (tls_context) tls.emplace(*tls_context, is_client, allowed_names);
+    auto connection = std::make_shared<AsioConnection>(std::move(socket), std::move(tls), handlers);
     connection->start(address, is_client);
     return connection;
   }
@@ -193,7 +178,7 @@ struct Network::Impl {
     }
   }
 
-  NetworkOptions options;
+  std::vector<std::string> allowed_names;
   std::shared_ptr<SSL_CTX> tls_context;
   std::atomic<size_t> connection_count = 0;
   std::deque<asio::io_context> contexts;  ///< One for each thread, so a connection needs no strand.
@@ -205,7 +190,7 @@ Result<Network> Network::start(const NetworkOptions& options) {
     return format_failure(ErrorCode::kInvalidArgument, "thread_count=0 must be above 0");
   Network network;
   Impl& impl = *(network.impl_ = std::make_shared<Impl>());
-  impl.options = options;
+  impl.allowed_names = options.allowed_names;
   if (options.tls) {
     RWAL_ASSIGN_OR_RETURN(impl.tls_context, create_tls_context(*options.tls));
   }
