@@ -12,7 +12,7 @@
 #include <mutex>
 #include <thread>
 
-#include "polling.h"
+#include "poller.h"
 #include "tls.h"
 
 namespace rwal::wallet {
@@ -139,7 +139,8 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
 void run_network_thread(asio::io_context& context, std::chrono::nanoseconds poll_duration) {
   pthread_setname_np(pthread_self(), "wallet-network");
   const auto work_guard = asio::make_work_guard(context);
-  while (context.run_one() != 0) poll_until_idle(poll_duration, [&] { return context.poll() != 0; });
+  for (Poller poller(poll_duration); context.run_one() != 0;)
+    poller.poll_until_idle([&] { return context.poll() != 0; });
 }
 
 }  // namespace

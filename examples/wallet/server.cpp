@@ -2,7 +2,7 @@
 
 #include <rwal/load.h>
 
-#include "polling.h"
+#include "poller.h"
 #include "protocol.h"
 #include "request_queue.h"
 
@@ -29,8 +29,7 @@ void refuse_requests(const std::shared_ptr<Connection>& connection, std::string_
 /// The host's threads queue each response on its connection when the log confirms it.
 class Server {
  public:
-  Server(Database database, Timeout poll_duration)
-      : engine_(std::move(database)), poll_duration_(poll_duration) {}
+  Server(Database database, Timeout poll_duration) : engine_(std::move(database)), poller_(poll_duration) {}
 
   Result<void> run_instance(const Client& client, const InstanceOptions& options) {
     RWAL_ASSIGN_OR_RETURN(EngineHost host, start_host(client, engine_, options));
@@ -91,8 +90,7 @@ class Server {
     };
     while (status && !load::is_interrupted()) {
       status = host.keep_active();
-      if (execute_batches(kIdleInterval))
-        poll_until_idle(poll_duration_, [&] { return execute_batches({}); });
+      if (execute_batches(kIdleInterval)) poller_.poll_until_idle([&] { return execute_batches({}); });
     }
     return status;
   }
@@ -111,7 +109,7 @@ class Server {
   }
 
   WalletEngine engine_;
-  const Timeout poll_duration_;
+  Poller poller_;
   RequestQueue queue_;
   std::atomic<Clock::time_point> next_warning_time_;
 };
