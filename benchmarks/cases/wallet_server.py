@@ -52,7 +52,7 @@ def summarize_trials(values: list[float]) -> tuple[float, float]:
     return statistics.median(values), max(values)
 
 
-def measure_latency(read_percent: int, options: MeasurementOptions) -> Metrics:
+def measure_latency(thread_count: int, read_percent: int, options: MeasurementOptions) -> Metrics:
     """Alternates three runs of `bench` and `load`, without a follower. `excess` compares their p99."""
     load = [f"--rate={options.get_rate()}", f"--duration={options.get_seconds(TOURNAMENT_SECONDS)}s"]
 
@@ -60,16 +60,18 @@ def measure_latency(read_percent: int, options: MeasurementOptions) -> Metrics:
         with start_separate_cluster(options) as deployment:
             command = ["load", f"--database={deployment.directory}/a.db"]
             if uses_network:
-                WalletServer(deployment, "a").wait_for_state("active")
-                command = ["bench", f"--read-percent={read_percent}", *list_shape_options(options)]
+                WalletServer(deployment, "a", f"--threads={thread_count}").wait_for_state("active")
+                command = ["bench", f"--threads={thread_count}", f"--read-percent={read_percent}",
+                           *list_shape_options(options)]
             output = run_program(WALLET, *command, *load, "--json", f"--config={deployment.config_path}")
         return dict(json.loads(output))
 
     runs = [(run_load(uses_network=True), run_load(uses_network=False)) for _ in range(3)]
     bench_p99, load_p99 = ([get_latency_ms(report, "p99") for report in reports] for reports in zip(*runs))
     excesses = [bench - load for bench, load in zip(bench_p99, load_p99)]
+    p50 = [get_latency_ms(bench, "p50") - get_latency_ms(load, "p50") for bench, load in runs]
     return {"bench_p99": bench_p99, "load_p99": load_p99, "excess": summarize_trials(excesses),
-            "failed": sum(count_failures(run[0]) for run in runs)}
+            "p50_excess": summarize_trials(p50), "failed": sum(count_failures(run[0]) for run in runs)}
 
 
 def measure_gap(inject_fault: Callable[[Deployment, WalletServer], AbstractContextManager[None]],
@@ -121,7 +123,9 @@ def measure_linearizability(options: MeasurementOptions) -> Metrics:
 
 
 CASES: dict[str, Case] = {
-    "wallet-latency": {"transactions": partial(measure_latency, 0), "reads": partial(measure_latency, 20)},
+    "wallet-latency": partial(measure_latency, 1, 0),
+    "wallet-latency-two-threads": partial(measure_latency, 2, 0),
+    "wallet-latency-reads": partial(measure_latency, 1, 20),
     "wallet-killed": partial(measure_gap, kill_engine),
     "wallet-paused": partial(measure_gap, pause_engine),
     "wallet-partitioned": partial(measure_gap, drop_engine_packets),
