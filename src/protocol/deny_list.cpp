@@ -24,7 +24,11 @@ bool is_unquoted_character(unsigned char character) {
 /// continues the last word of a comment, so such a comment is invalid.
 bool is_valid_line_end(const std::string& text) {
   const std::string comment = boost::to_lower_copy(boost::trim_copy(text));
-  const std::string last_word = comment.substr(comment.find_last_of(" \t#") + 1);
+  const bool ends_with_quote = comment.size() > 1 && (comment.ends_with('"') || comment.ends_with('\''));
+  // The spaces of a quoted value do not end the word.
+  const size_t word_end =
+      ends_with_quote ? comment.rfind(comment.back(), comment.size() - 2) : std::string::npos;
+  const std::string last_word = comment.substr(comment.find_last_of(" \t#", word_end) + 1);
   return comment.empty() || (comment.starts_with('#') && last_word.find("name=", 1) == std::string::npos &&
                              last_word.find("serial=", 1) == std::string::npos);
 }

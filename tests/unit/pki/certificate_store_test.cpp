@@ -77,6 +77,7 @@ TEST(DenyListTest, NamesInvalidLine) {
                                  R"(name="a)",
                                  "name=a # lostserial=0F",
                                  "# lostname=a",
+                                 R"(# lostname="a b")",
                                  "name=engine-*",
                                  "name=a#1",
                                  "name=CN=a",
