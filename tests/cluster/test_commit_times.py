@@ -147,3 +147,24 @@ def test_commits_before_a_reset_to_the_past_are_kept_and_found(deployment, file_
     output = deployment.run_command("restore", "--node=n1", "--set=log_name=restored",
                                     f"--to-time={times[1]}", expected_status=2)
     assert "run of times from lsn=1 to 1" in output and "run of times from lsn=2" in output
+
+
+def test_read_without_a_standby_covers_every_run_of_times(deployment):
+    deployment.start_cluster("--set=failure_timeout=5s")
+    restart_with_fake_clocks(deployment, NODES)
+    now = datetime.now(timezone.utc)
+    deployment.append_records(["first"])
+    set_clocks(deployment, NODES, 10)
+    late_time = (now + 9 * DAY).isoformat()
+    wait_until(lambda: deployment.append_records(["late"]) and read_times(deployment)[-1] > late_time)
+    set_clocks(deployment, NODES, 0)
+    deployment.wait_for_status(
+        lambda status: has_problem(status, "ahead of the clocks") and not has_problem(status, "disagree"))
+    deployment.run_command("time", "reset", "--reason=mistake")
+    deployment.append_records(["last"])
+    roles = deployment.wait_until_synchronized()
+    deployment.kill_nodes([roles["spare"], roles["standby"]])
+    result = deployment.run_executable("read", f"--config={deployment.config_path}", "--timeout=1s",
+                                       f"--to-time={late_time}", expected_status=1)
+    records = [commit["records"] for commit in parse_json_lines(result.stdout)]
+    assert (records[0], records[-1]) == (["first"], ["last"]) and "may exist" in result.stderr

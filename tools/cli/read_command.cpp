@@ -12,6 +12,7 @@ namespace {
 struct ReadEnd {
   Lsn lsn;
   Result<void> certainty;  ///< Failed if the range may continue after `lsn`.
+  NodeStatus status;       ///< If `certainty` has failed, of the node that has `lsn`.
 };
 
 class ReadCommand : public Command {
@@ -41,7 +42,12 @@ class ReadCommand : public Command {
     if (!node_.empty()) RWAL_RETURN_IF_ERROR(find_node_address(AdminClient(client), node_));
     RWAL_RETURN_IF_ERROR(check_branch_of_end(client));
     RWAL_ASSIGN_OR_RETURN(const ReadEnd end, find_end(client));
-    if ((range_.from_time || range_.to_time) && end.certainty) {
+    const bool has_time_bound = range_.from_time || range_.to_time;
+    if (has_time_bound && end.status.time_runs.size() > 1) {
+      RWAL_RETURN_IF_ERROR(read_time_runs(client, end.status, end.lsn));
+      return end.certainty;
+    }
+    if (has_time_bound && end.certainty) {
       AdminClient admin(client);
       const auto status = admin.get_primary_status(connection_.get_timeout());
       if (status && status->time_runs.size() > 1) return read_time_runs(client, *status, end.lsn);
@@ -51,8 +57,8 @@ class ReadCommand : public Command {
     return read_consecutive_commits(client, end);
   }
 
-  Result<void> read_time_runs(Client& client, const NodeStatus& primary, Lsn end_lsn) const {
-    const std::vector<TimeRun>& runs = primary.time_runs;
+  Result<void> read_time_runs(Client& client, const NodeStatus& status, Lsn end_lsn) const {
+    const std::vector<TimeRun>& runs = status.time_runs;
     if (!is_following_) {
       if (range_.from_time > UtcTime(std::ranges::max(runs, {}, &TimeRun::last_unix_time).last_unix_time))
         return make_late_start_error(end_lsn);
@@ -65,25 +71,25 @@ class ReadCommand : public Command {
       RWAL_RETURN_IF_ERROR(find_start_lsn(client, {Lsn{*range_.from_lsn}, node_, range_.log_id}));
     return print_time_runs({runs}, range_, [&](const TimeRun& run) {
       const bool is_last = run.first_batch_index == runs.back().first_batch_index;
-      return read_time_run(client, primary, run, is_last ? end_lsn : std::min(end_lsn, run.last_lsn));
+      return read_time_run(client, status, run, is_last ? end_lsn : std::min(end_lsn, run.last_lsn));
     });
   }
 
-  Result<void> read_time_run(Client& client, const NodeStatus& primary, const TimeRun& run,
+  Result<void> read_time_run(Client& client, const NodeStatus& status, const TimeRun& run,
                              Lsn last_lsn) const {
-    const bool is_first = run.first_batch_index == primary.time_runs.front().first_batch_index;
+    const bool is_first = run.first_batch_index == status.time_runs.front().first_batch_index;
     Lsn first_lsn = std::max(Lsn{range_.from_lsn.value_or(0)}, is_first ? Lsn{} : run.first_lsn);
     if (first_lsn > last_lsn || (range_.to_time && range_.to_time < UtcTime(run.first_unix_time))) return {};
     if (range_.from_time) {
       // Another node may not know of the run yet.
-      RWAL_ASSIGN_OR_RETURN(first_lsn, find_start_lsn(client, {.node = primary.node,
+      RWAL_ASSIGN_OR_RETURN(first_lsn, find_start_lsn(client, {.node = status.node,
                                                                .log_id = range_.log_id,
                                                                .from_time = range_.from_time,
                                                                .min_run_lsn = run.first_lsn}));
     }
     if (std::max(first_lsn, Lsn{1}) > last_lsn) return {};
     ReaderOptions options{.node = node_, .log_id = range_.log_id};
-    if (first_lsn != Lsn{}) options = {first_lsn, node_, primary.log_id};
+    if (first_lsn != Lsn{}) options = {first_lsn, node_, status.log_id};
     options.to_lsn = last_lsn;
     RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
     CommitPrinter printer(range_, last_lsn);
@@ -123,26 +129,27 @@ class ReadCommand : public Command {
     if (range_.to_lsn || is_following_) return ReadEnd{Lsn{range_.to_lsn.value_or(UINT64_MAX)}};
     const Result<Lsn> commit_lsn = client.get_commit_lsn(connection_.get_timeout());
     if (commit_lsn) return ReadEnd{*commit_lsn};
-    RWAL_ASSIGN_OR_RETURN(const Lsn known_lsn, query_highest_commit_lsn());
+    RWAL_ASSIGN_OR_RETURN(const NodeStatus status, query_most_advanced_status());
     return ReadEnd{
-        known_lsn,
+        status.commit_lsn,
         make_error(commit_lsn.error().code,
                    "commits after lsn={} may exist: cannot get commit_lsn, the default of --to: {}",
-                   known_lsn, commit_lsn.error().message)};
+                   status.commit_lsn, commit_lsn.error().message),
+        status};
   }
 
-  /// Returns a lower bound on the log's commit_lsn, from the nodes that the reader may use.
-  [[nodiscard]] Result<Lsn> query_highest_commit_lsn() const {
+  /// Returns the status with the highest commit_lsn among the nodes that the reader may use, or an empty one.
+  [[nodiscard]] Result<NodeStatus> query_most_advanced_status() const {
     RWAL_ASSIGN_OR_RETURN(const ClientOptions options, connection_.get_client_options());
     RWAL_ASSIGN_OR_RETURN(const ClusterStatus cluster,
                           query_cluster_status(options, connection_.get_timeout()));
-    Lsn highest_lsn;
+    NodeStatus most_advanced;
     for (const auto& [identity, status] : cluster.nodes) {
       if (status && status->role != Role::kStopped && (node_.empty() || identity.node == node_)) {
-        highest_lsn = std::max(highest_lsn, status->commit_lsn);
+        if (status->commit_lsn > most_advanced.commit_lsn) most_advanced = *status;
       }
     }
-    return highest_lsn;
+    return most_advanced;
   }
 
   Result<Lsn> find_start_lsn(Client& client, ReaderOptions options) const {
