@@ -41,6 +41,8 @@ their lowest and highest time. A proof that overlaps the merged entry reads all 
 
 A token of `rwal archive digest --archive` would cover a forged expiry record. Refusing to print one would leave a log that no
 longer runs without any token. It is marked with `-store` instead, and excuses an expiry only if no supplied token precedes the record.
+The first version set the mark only if the last header stated an expiry. A forger could append the record, wait for the next
+token, and only then change the header and delete the objects. Every token from the store therefore has the mark.
 
 A token that ends in expired history cannot be checked. Failing for it would force an auditor to sort tokens after each expiry,
 so it is reported as `not checked` if another token of the same log covers the expiry.
@@ -54,6 +56,9 @@ a snapshot's consumers and runs of times, and an expiry that only a header state
 |---|---|---|
 | Replay all proved batches | The retained history | Chosen. It works with tokens of 0.2. A restore without a token stays as fast. |
 | Commit the digest of each snapshot | From that snapshot to the token | Not built. It needs a new field, and would also cover a history with an expiry or a gap. |
+
+With `--verify-from` above 1 nothing is replayed, and the batch that `--to-lsn` cuts was at first not proved: it came from a
+search by lsn, and the proof downloaded it again. The restore now compares that batch with the proof.
 
 The property test over two branches found two more faults. `scripts/verify-archive` compared an ancestor's links after the
 fork with the batches of the new log, and so rejected an intact store. A restore also inherited unexamined fields of the extent.

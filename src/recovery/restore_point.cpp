@@ -53,6 +53,7 @@ Result<RestorePoint> load_point_at_lsn(ArchiveReader& reader, const ChainPoint& 
                       batch.get_end().lsn);
   }
   point.partial_batch = cut_batch(batch, point.state.end, lsn);
+  point.uncut_batch = batch;
   return point;
 }
 

@@ -17,6 +17,7 @@ struct RestorePoint {
   LogState state;  ///< Of the whole batches that the log inherits from the archive.
   /// If the target is inside a batch: its commits through the target, as the first batch of the live log.
   std::optional<Batch> partial_batch;
+  std::optional<Batch> uncut_batch;  ///< The archived batch that `partial_batch` is a part of.
 
   [[nodiscard]] Lsn get_last_lsn() const {
     return partial_batch ? partial_batch->get_end().lsn : state.end.lsn;

@@ -84,6 +84,22 @@ def test_expiry_record_after_the_token_is_a_loss(deployment, file_url, payout):
             assert (result.returncode, result.stdout) == (1, "") and "loss" in result.stderr
 
 
+def test_store_token_is_no_evidence_of_an_expiry_that_the_header_omitted(deployment, file_url, payout):
+    directory = deployment.directory / "archive"
+    forgery.forge_expiry(directory, 2)
+    path = forgery.list_data_objects(directory)[-1]
+    content = path.read_bytes()
+    original_header = forgery.read_envelope(forgery.list_data_objects(directory)[-2])[1]
+    forgery.edit_envelope(path, lambda header: forgery.encode_message(
+        forgery.parse_message(header) | {5: forgery.parse_message(original_header)[5]}))
+    store_token = deployment.run_executable("archive", "digest", f"--archive={file_url}").stdout
+    path.write_bytes(content)
+    tokens = [payout.tokens[0], store_token]
+    result = run_with_tokens(deployment, tokens, "verify", file_url)
+    assert result.returncode == 1 and "loss" in result.stderr
+    assert run_auditor_script(deployment, tokens).returncode == 1
+
+
 def test_time_run_that_only_a_header_states_is_detected(deployment, file_url, payout):
     token, read = payout.tokens[0], ("read", f"--archive={file_url}", *payout.period)
     assert "payout 4420" in deployment.run_executable(*read, f"--digest={token}").stdout

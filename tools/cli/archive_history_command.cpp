@@ -22,9 +22,7 @@ class ArchiveDigestCommand : public LiveArchiveCommand {
     if (!is_offline()) return LiveArchiveCommand::run();
     RWAL_ASSIGN_OR_RETURN(const auto store, open_store());
     RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, DigestOption().open_reader(*store, log_id_text_));
-    RWAL_ASSIGN_OR_RETURN(DigestToken token, create_digest_token(reader));
-    RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
-    token.is_from_store = view.extent.expired != ChainPoint{};
+    RWAL_ASSIGN_OR_RETURN(const DigestToken token, create_store_token(reader));
     RWAL_RETURN_IF_ERROR(write_output(format_digest_token(token) + "\n"));
     return ExitStatus::kSuccess;
   }

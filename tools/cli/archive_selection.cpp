@@ -51,7 +51,7 @@ Result<void> DigestOption::prove_restore_point(ArchiveReader& reader, const Rest
                                                const RestorePoint& point) const {
   RWAL_ASSIGN_OR_RETURN(const auto tokens, parse_tokens());
   if (tokens.empty()) return {};
-  RestoredPrefix prefix{point.state.get_archive_view(), point.get_last_lsn()};
+  RestoredPrefix prefix{point.state.get_archive_view(), point.get_last_lsn(), {}, point.uncut_batch};
   if (target.time) prefix.max_unix_time = target.time->time_since_epoch();
   RWAL_RETURN_IF_ERROR(prove_restored_prefix(reader, tokens, prefix));
   if (const Lsn lsn = select_last_token(tokens).lsn; lsn < prefix.last_lsn)

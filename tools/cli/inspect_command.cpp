@@ -16,7 +16,7 @@ Result<std::string> describe_archived_range(ObjectStore& store, LogId log_id) {
   for (const ArchiveView& view : branches) {
     ArchiveReader reader(store, log_id);
     reader.set_view(view);
-    RWAL_ASSIGN_OR_RETURN(const DigestToken token, create_digest_token(reader));
+    RWAL_ASSIGN_OR_RETURN(const DigestToken token, create_store_token(reader));
     text += fmt::format("\n  branch last_lsn={} last_time={} digest={}", token.lsn,
                         format_utc_time(UtcTime(view.head.unix_time)), format_digest_token(token));
   }

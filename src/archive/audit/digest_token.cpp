@@ -32,6 +32,12 @@ Result<DigestToken> create_digest_token(ArchiveReader& reader) {
   return token;
 }
 
+Result<DigestToken> create_store_token(ArchiveReader& reader) {
+  RWAL_ASSIGN_OR_RETURN(DigestToken token, create_digest_token(reader));
+  token.is_from_store = true;
+  return token;
+}
+
 std::string format_digest_token(const DigestToken& token) {
   return fmt::format("{:016x}-{}-{}-{}-{}{}", token.log_id, token.lsn, token.batch_index, token.legacy_index,
                      format_digest(token.digest), token.is_from_store ? "-store" : "");

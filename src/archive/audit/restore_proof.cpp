@@ -5,6 +5,22 @@
 #include "rwal/utc_time.h"
 
 namespace rwal {
+namespace {
+
+/// Proves that `batch` holds `lsn` in the history of `tokens`.
+Result<void> prove_batch(ArchiveReader& reader, std::span<const DigestToken> tokens, const Batch& batch,
+                         Lsn lsn) {
+  RWAL_ASSIGN_OR_RETURN(const RangeProof proof, prove_range(reader, tokens, {lsn, lsn}));
+  RWAL_RETURN_IF_ERROR(proof.completeness);
+  ProvedBatches expected;
+  expected.add_batch(HashedBatch(batch));
+  if (proof.batches == std::vector{expected}) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "batch_index={} with lsn={} differs from the history of the token", batch.get_index(),
+                    lsn);
+}
+
+}  // namespace
 
 Result<void> prove_restored_prefix(ArchiveReader& reader, std::vector<DigestToken> tokens,
                                    const RestoredPrefix& prefix) {
@@ -15,10 +31,11 @@ Result<void> prove_restored_prefix(ArchiveReader& reader, std::vector<DigestToke
       index <= last_token.batch_index && index > prefix.view.extent.expired.get_index()) {
     ArchiveReader prefix_reader = reader;
     prefix_reader.set_view(prefix.view);
-    RWAL_ASSIGN_OR_RETURN(tokens.emplace_back(), create_digest_token(prefix_reader));
-    tokens.back().is_from_store = true;
+    RWAL_ASSIGN_OR_RETURN(tokens.emplace_back(), create_store_token(prefix_reader));
   }
   const Lsn end_lsn = std::min(prefix.last_lsn, last_token.lsn);
+  if (const Lsn lsn = prefix.view.head.position.lsn + 1; prefix.uncut_batch && lsn <= end_lsn)
+    return prove_batch(proof_reader, tokens, *prefix.uncut_batch, lsn);
   // Without a time the query selects no commit, and only the tokens are compared.
   const CommitQuery query = prefix.max_unix_time
                                 ? CommitQuery{end_lsn, last_token.lsn, {}, prefix.max_unix_time}

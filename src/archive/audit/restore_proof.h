@@ -9,6 +9,7 @@ struct RestoredPrefix {
   ArchiveView view;  ///< Of its whole batches.
   Lsn last_lsn;
   std::optional<Duration> max_unix_time;  ///< Set if a time has selected `last_lsn`.
+  std::optional<Batch> uncut_batch;       ///< Follows `view` and holds `last_lsn`. Not with a time.
 };
 
 /// Proves that `prefix` ends in the history of `tokens`, and that its time selects the same end among the

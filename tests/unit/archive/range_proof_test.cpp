@@ -220,6 +220,19 @@ TEST_F(RangeProofTest, ProvesOnlyTheTrueEndOfARestore) {
   EXPECT_EQ(get_error_code(prove_end(101, std::nullopt)), ErrorCode::kCorruption);
 }
 
+TEST_F(RangeProofTest, ProvesTheBatchThatARestoreCuts) {
+  upload_range(0, 200);
+  const DigestToken token = create_token();
+  ArchiveReader reader(store_, log_id_);
+  const auto prove_cut = [&](const Batch& batch) {
+    return prove_restored_prefix(reader, {token},
+                                 {{get_point(101)}, batch.get_header().first_lsn, {}, batch});
+  };
+  EXPECT_TRUE(prove_cut(log_.at(101)));
+  EXPECT_EQ(get_error_code(prove_cut(create_batch(get_position(log_, 101), "payout 1"))),
+            ErrorCode::kCorruption);
+}
+
 TEST_F(RangeProofTest, ProvesTheHistoryOfFormat1) {
   log_.clear();
   while (log_.size() < 50) log_.push_back(create_batch(get_position(log_, log_.size()), "record"));
