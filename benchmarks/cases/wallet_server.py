@@ -123,9 +123,9 @@ def measure_linearizability(options: MeasurementOptions) -> Metrics:
 
 
 CASES: dict[str, Case] = {
-    "wallet-latency": partial(measure_latency, 1, 0),
-    "wallet-latency-two-threads": partial(measure_latency, 2, 0),
-    "wallet-latency-reads": partial(measure_latency, 1, 20),
+    "wallet-latency": partial(measure_latency, 2, 0),
+    "wallet-latency-one-thread": partial(measure_latency, 1, 0),
+    "wallet-latency-reads": partial(measure_latency, 2, 20),
     "wallet-killed": partial(measure_gap, kill_engine),
     "wallet-paused": partial(measure_gap, pause_engine),
     "wallet-partitioned": partial(measure_gap, drop_engine_packets),

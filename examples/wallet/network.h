@@ -33,7 +33,7 @@ struct ConnectionHandlers {
 struct NetworkOptions {
   std::optional<TlsOptions> tls{};
   std::vector<std::string> allowed_names{};  ///< See `TlsSession`.
-  size_t thread_count = 1;
+  size_t thread_count = 2;
   /// How long a thread polls for more work before it blocks. Zero uses the least CPU, and adds wake-ups.
   std::chrono::nanoseconds poll_duration = std::chrono::microseconds(200);
 };
