@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import runpy
 import subprocess
 import tempfile
@@ -20,6 +21,7 @@ NORMAL_RATE = 40_000
 PEAK_RATE = 250_000
 TOURNAMENT_SECONDS = 90
 REPORT_TIMEOUT_SECONDS = 300
+MIN_CPU_COUNT_FOR_SPLIT = 16
 
 Metric = float | list[float] | tuple[float, float]
 Metrics = dict[str, Metric]
@@ -142,3 +144,19 @@ def start_reference_cluster(
             *REFERENCE_PROFILE, f"--set=log_budget={log_budget}", *cluster_options))
         deployment.wait_until_synchronized()
         yield deployment
+
+
+@contextmanager
+def start_separate_cluster(
+    options: MeasurementOptions, deployment_class: type[Deployment] = Deployment
+) -> Iterator[Deployment]:
+    """With enough CPUs, the log gets one half of them, and the processes of the block get the other."""
+    cpus = sorted(os.sched_getaffinity(0))
+    half_count = len(cpus) // 2 if len(cpus) >= MIN_CPU_COUNT_FOR_SPLIT else 0
+    os.sched_setaffinity(0, cpus[:half_count] or cpus)
+    try:
+        with start_reference_cluster(options, deployment_class=deployment_class) as deployment:
+            os.sched_setaffinity(0, cpus[half_count:])
+            yield deployment
+    finally:
+        os.sched_setaffinity(0, cpus)

@@ -1,12 +1,14 @@
-"""The engine host: a takeover beside a lagging instance, and the commit rate beside another writer."""
+"""The engine host: a takeover beside a lagging instance, and commit rates of waiting threads."""
 
+import json
 import statistics
 import time
 from contextlib import nullcontext
 
 from balance_engine import BalanceInstance, check_history, read_changes, read_events, run_other_writer
-from deployment import wait_until
-from measurements import Case, MeasurementOptions, Metrics, start_reference_cluster
+from deployment import BUILD_DIRECTORY, wait_until
+from measurements import (Case, MeasurementOptions, Metrics, run_program, start_reference_cluster,
+                          start_separate_cluster, summarize_load)
 
 LAG_SECONDS = 6
 LAGGING_APPLY_DELAY_US = 2000
@@ -64,5 +66,13 @@ def measure_shared_log(options: MeasurementOptions) -> Metrics:
             "rate%": (statistics.median(percentages), min(percentages))}
 
 
+def measure_waiting_threads(options: MeasurementOptions) -> Metrics:
+    with start_separate_cluster(options) as deployment:
+        return summarize_load(json.loads(run_program(
+            BUILD_DIRECTORY / "bin/commit-threads", deployment.config_path,
+            str(options.writer_count or options.scale_value(512)), f"{options.get_seconds(20)}s")))
+
+
 CASES: dict[str, Case] = {"engine-lagging-follower": measure_takeover,
-                          "engine-other-writer": measure_shared_log}
+                          "engine-other-writer": measure_shared_log,
+                          "engine-threads": measure_waiting_threads}

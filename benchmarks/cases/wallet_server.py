@@ -1,43 +1,25 @@
 """`rwal-wallet serve`, measured at the game servers: latency, takeover gaps and linearizability."""
 
 import json
-import os
 import random
 import statistics
 import sys
 import time
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from functools import partial
 
 from cases.engines import ACTIVE_SECONDS, FilteredDeployment, drop_engine_packets, kill_engine, pause_engine
 from deployment import Deployment, JsonObject
 from engine_instances import WALLET, check_wallet
 from measurements import (TOURNAMENT_SECONDS, Case, MeasurementOptions, Metrics, run_program,
-                          start_reference_cluster)
+                          start_reference_cluster, start_separate_cluster)
 from timeline import get_latency_ms
 from wallet_faults import WalletDeployment, WalletFaultRun
 from wallet_history import list_violating_players, parse_history
 from wallet_servers import WalletServer, start_bench
 
-MIN_CPU_COUNT_FOR_SPLIT = 16
 FAULT_SECONDS = 2
-
-
-@contextmanager
-def start_separate_cluster(
-    options: MeasurementOptions, deployment_class: type[Deployment] = Deployment
-) -> Iterator[Deployment]:
-    """With enough CPUs, the log gets one half of them, and the processes of the block get the other."""
-    cpus = sorted(os.sched_getaffinity(0))
-    half_count = len(cpus) // 2 if len(cpus) >= MIN_CPU_COUNT_FOR_SPLIT else 0
-    os.sched_setaffinity(0, cpus[:half_count] or cpus)
-    try:
-        with start_reference_cluster(options, deployment_class=deployment_class) as deployment:
-            os.sched_setaffinity(0, cpus[half_count:])
-            yield deployment
-    finally:
-        os.sched_setaffinity(0, cpus)
 
 
 def list_shape_options(options: MeasurementOptions) -> list[str]:

@@ -32,6 +32,7 @@ int main(int argc, char** argv) {
     command->add_option("--config", options.config_path,
                         "Cluster configuration file; the default is $RWAL_CONFIG");
     command->add_option("--directory", options.directory, "RocksDB directory; created if absent")->required();
+    command->add_option("--options", options.database_options, "RocksDB options, as NAME=VALUE;NAME=VALUE");
     command->add_option("--instance", options.instance, "Unique name of this instance; required on rwal");
     add_duration_option(*command, "--timeout", options.run.timeout, "Timeout of each commit or request")
         ->default_str("3s");

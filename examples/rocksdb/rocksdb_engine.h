@@ -4,6 +4,7 @@
 #include <rwal/engine_host.h>
 
 #include <array>
+#include <cstring>
 
 /// A RocksDB database with one column family and the default comparator, whose write-ahead log is rwal.
 /// Read from the database directly.
@@ -30,13 +31,29 @@ class RocksDbEngine : public rwal::Engine {
     return position;
   }
 
-  /// The position is part of the batch, so each flush, RocksDB's own included, stores the matching one.
   rwal::Result<void> apply_commit(const rwal::Position& position,
                                   std::span<const rwal::Record> records) override {
-    rocksdb::WriteBatch batch(std::string(records.back()));
-    RWAL_RETURN_IF_ERROR(validate_batch(batch));
-    batch.Put(kPositionKey, rocksdb::Slice(reinterpret_cast<const char*>(&position), sizeof(position)));
-    return convert_status(database_.Write(write_options_, &batch));
+    RWAL_RETURN_IF_ERROR(apply_commits(std::array{rwal::EngineCommit{position, records}}));
+    return {};
+  }
+
+  /// Writes all `commits` as one batch. The position is part of it, so each flush, RocksDB's own included,
+  /// stores the matching one.
+  rwal::Result<size_t> apply_commits(std::span<const rwal::EngineCommit> commits) override {
+    std::string bytes(kHeaderBytes, '\0');
+    uint32_t operation_count = 0;
+    for (const rwal::EngineCommit& commit : commits) {
+      const rocksdb::WriteBatch batch(std::string(commit.records.back()));
+      RWAL_RETURN_IF_ERROR(validate_batch(batch));
+      bytes.append(batch.Data(), kHeaderBytes);
+      operation_count += batch.Count();
+    }
+    std::memcpy(&bytes[kHeaderBytes - sizeof(operation_count)], &operation_count, sizeof(operation_count));
+    rocksdb::WriteBatch group(std::move(bytes));
+    const rwal::Position& position = commits.back().position;
+    group.Put(kPositionKey, rocksdb::Slice(reinterpret_cast<const char*>(&position), sizeof(position)));
+    RWAL_RETURN_IF_ERROR(convert_status(database_.Write(write_options_, &group)));
+    return commits.size();
   }
 
   rwal::Result<void> save_checkpoint(const rwal::Position& /*position*/) override {
@@ -49,6 +66,9 @@ class RocksDbEngine : public rwal::Engine {
   }
 
  private:
+  /// A serialized `WriteBatch` has a sequence number, a little-endian count, and then its operations.
+  static constexpr size_t kHeaderBytes = 12;
+
   /// The base class accepts the other operations of the default column family.
   struct BatchValidator : rocksdb::WriteBatch::Handler {
     rocksdb::Status DeleteRangeCF(uint32_t column_family_id, const rocksdb::Slice& begin_key,

@@ -19,13 +19,17 @@ using WriteFunction = std::function<Result<void>(rocksdb::WriteBatch&)>;
 constexpr std::string_view kTransactionPrefix = "transaction/";
 constexpr uint32_t kPlayerCount = 1'000'000;
 
-Result<std::unique_ptr<rocksdb::DB>> open_database(const std::string& directory) {
+Result<std::unique_ptr<rocksdb::DB>> open_database(const WorkloadOptions& workload) {
   rocksdb::Options options;
+  if (const auto parsed = rocksdb::GetOptionsFromString({}, workload.database_options, &options);
+      !parsed.ok())
+    return rwal::make_error({rwal::ErrorCode::kInvalidArgument, "--options: " + parsed.ToString()});
   options.create_if_missing = true;
   RWAL_RETURN_IF_ERROR(RocksDbEngine::convert_status(rocksdb::MergeOperator::CreateFromString(
       rocksdb::ConfigOptions(), "uint64add", &options.merge_operator)));
   rocksdb::DB* database = nullptr;
-  RWAL_RETURN_IF_ERROR(RocksDbEngine::convert_status(rocksdb::DB::Open(options, directory, &database)));
+  RWAL_RETURN_IF_ERROR(
+      RocksDbEngine::convert_status(rocksdb::DB::Open(options, workload.directory, &database)));
   return std::unique_ptr<rocksdb::DB>(database);
 }
 
@@ -114,7 +118,7 @@ Result<void> run_load(const WorkloadOptions& options) {
     return rwal::make_error(
         {rwal::ErrorCode::kInvalidArgument, "cannot open " + options.acknowledgment_path});
   }
-  RWAL_ASSIGN_OR_RETURN(const auto database, open_database(options.directory));
+  RWAL_ASSIGN_OR_RETURN(const auto database, open_database(options));
   RocksDbEngine engine(*database);
   RWAL_RETURN_IF_ERROR(check_log_kind(*database, engine, options));
   rwal::load::install_interruption_handler();
@@ -144,7 +148,7 @@ Result<void> run_load(const WorkloadOptions& options) {
 }
 
 Result<void> print_transactions(const WorkloadOptions& options) {
-  RWAL_ASSIGN_OR_RETURN(const auto database, open_database(options.directory));
+  RWAL_ASSIGN_OR_RETURN(const auto database, open_database(options));
   RocksDbEngine engine(*database);
   RWAL_RETURN_IF_ERROR(check_log_kind(*database, engine, options));
   RWAL_ASSIGN_OR_RETURN(rwal::EngineHost host, start_host(engine, options));

@@ -5,6 +5,7 @@
 struct WorkloadOptions {
   std::string config_path;
   std::string directory;
+  std::string database_options;
   std::string instance;
   rwal::load::RunOptions run;
   size_t thread_count = 256;

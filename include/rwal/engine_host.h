@@ -14,6 +14,11 @@ struct Position {
   friend bool operator==(const Position&, const Position&) = default;
 };
 
+struct EngineCommit {
+  Position position;
+  std::span<const Record> records;
+};
+
 /// What a storage engine supplies to its host. An error or exception from these methods ends the host.
 class Engine {
  public:
@@ -25,6 +30,14 @@ class Engine {
   /// Applies the commit at `position`. Called in lsn order, once for each commit, by one thread at a time.
   /// A call that fails must leave no change that `save_checkpoint` can store, because a save may be running.
   virtual Result<void> apply_commit(const Position& position, std::span<const Record> records) = 0;
+
+  /// Applies the first one or more of `commits`, which are confirmed and in lsn order, and returns how many.
+  /// The host applies every commit through this method, and passes the remaining ones to the next call.
+  /// Override it if a group costs less than its commits one by one. The contract of `apply_commit` applies.
+  virtual Result<size_t> apply_commits(std::span<const EngineCommit> commits) {
+    RWAL_RETURN_IF_ERROR(apply_commit(commits.front().position, commits.front().records));
+    return 1;
+  }
 
   /// Makes a state at or after `position` durable, atomically with that state's own position. The log then
   /// releases the commits through `position`. Runs on a thread of the host, concurrently with other methods.
@@ -70,12 +83,18 @@ struct EngineOptions {
 /// Receives the lsn of a confirmed commit. With kOutcomeUnknown the commit may be in the log; with any other
 /// error it never will be. Has the restrictions of `OutcomeCallback`.
 using CommitCallback = std::function<void(const Result<Lsn>&)>;
+/// Receives the result of `confirm_read`. Has the restrictions of `OutcomeCallback`.
+using ReadCallback = std::function<void(const Result<void>&)>;
 
 /// Runs one instance of an engine on the log: recovery, following, takeover, fencing, the reset after a
 /// failed commit, and checkpoints. At most one instance of a name is active, that is, able to commit.
 ///
-/// `is_active`, `commit_records`, `request_checkpoint` and `get_position` are thread-safe. One thread at a
-/// time, the engine's loop, calls the other methods.
+/// `is_active`, `request_checkpoint` and `get_position` are thread-safe. So are `commit_records`,
+/// `submit_commit` and `confirm_read`, unless the engine is pipelined. One thread at a time, the engine's
+/// loop, calls the other methods.
+///
+/// `apply_commit` runs on a thread that is in a call of the host. For an engine that is not pipelined it may
+/// also run on a thread of the host, while a `submit_commit` or a `confirm_read` is pending.
 class EngineHost {
  public:
   class Impl;
@@ -126,10 +145,34 @@ class EngineHost {
   /// commit exactly if the log has it.
   Result<Lsn> commit_records(std::span<const Record> records);
 
-  /// For a `PipelinedEngine`, which has already made the change. Copies `records`, and calls `callback` once,
-  /// within the timeout. Confirmations arrive in submission order, and end at the first commit that fails.
-  /// After commits of other writers, the callback also waits until the host has read those.
+  /// Copies `records`, and calls `callback` once. Blocks only while the client buffer is full.
+  ///
+  /// A `PipelinedEngine` has already made the change. The callback runs within the timeout. Confirmations
+  /// arrive in submission order, and end at the first commit that fails. After commits of other writers, the
+  /// callback also waits until the host has read those.
+  ///
+  /// For any other engine this is `commit_records` without a waiting thread: the callback receives its
+  /// result, on a thread of the host, or on the calling thread for an immediate error. Pending commits are
+  /// independent, like those of several threads: each may fail alone, and a retry may reorder them.
   void submit_commit(std::span<const Record> records, CommitCallback callback);
+
+  /// Makes a read linearizable. See `is_active`, read the state, make this call, and reveal the value only if
+  /// it succeeds. It then shows that this instance was still active after the call began, and that each
+  /// change which the read saw is confirmed. It takes a round trip through the primary to its standby, which
+  /// concurrent calls share, and writes nothing to the log. After an error, repeat the read too.
+  ///
+  /// A pipelined engine must have submitted each change that it read, and must not call `keep_active` between
+  /// the read and this call. On success the state has each commit that any writer had made before the call,
+  /// so another engine can instead read after the call, and must if other writers use its `commit_prefix`.
+  /// Errors:
+  ///   kWriterFenced     Another instance has taken over. The host has ended.
+  ///   kUnavailable      The read was not confirmed within the timeout.
+  ///   kInvalidArgument  This instance has never been active. The host has ended.
+  ///   Any other         The host has ended, or a commit of a pipelined engine has failed, with this error.
+  Result<void> confirm_read();
+  /// Does not block. `callback` runs once, on a thread of the host in call order, or on the calling thread
+  /// for an immediate error. It may run concurrently with the commit callbacks of a pipelined engine.
+  void confirm_read(ReadCallback callback);
 
   /// Starts a checkpoint without waiting for it.
   void request_checkpoint();
@@ -137,7 +180,7 @@ class EngineHost {
   [[nodiscard]] Position get_position() const;
 
   /// Waits for the submitted commits, lets a following instance take over, and saves a final checkpoint.
-  /// Later commits fail with kClosed.
+  /// Pending reads, and later commits and reads, fail with kClosed.
   Result<void> stop();
 
  private:

@@ -81,6 +81,7 @@ struct EngineInfo {
   Lsn commit_lsn;                     ///< Every later period starts above it.
   std::vector<PrefixPeriod> periods;  ///< In log order. Of several with one `first_lsn`, the last applies.
   std::vector<Consumer> consumers;    ///< Those that the engine owns.
+  uint64_t holder_id = 0;             ///< Of the writer that holds the name. Zero if none does.
 };
 
 }  // namespace rwal

@@ -79,7 +79,7 @@ RWAL_DEFINE_FIELDS(RetireEngine, (1, engine));
 RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time));
 RWAL_DEFINE_FIELDS(LeaseRefused, (1, reason));
 RWAL_DEFINE_FIELDS(GetEngineInfo, (1, engine));
-RWAL_DEFINE_FIELDS(EngineInfo, (1, commit_lsn), (2, periods), (3, consumers));
+RWAL_DEFINE_FIELDS(EngineInfo, (1, commit_lsn), (2, periods), (3, consumers), (5, holder_id));
 RWAL_DEFINE_FIELDS(GrantReadCredit, (1, credit_bytes));
 RWAL_DEFINE_FIELDS(SubscriptionEnded, (1, reason));
 RWAL_DEFINE_FIELDS(Request, (1, request_id), (2, log_id), (3, body), (4, token), (5, min_result_index),

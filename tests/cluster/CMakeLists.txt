@@ -28,7 +28,7 @@ foreach(source ${sources})
 endforeach()
 
 # These tests need a cluster, so test_engine_host.py runs them, and ctest does not.
-add_executable(engine_host_test engine_discovery_test.cpp engine_host_test.cpp
+add_executable(engine_host_test engine_calls_test.cpp engine_discovery_test.cpp engine_host_test.cpp
                                 engine_lease_test.cpp engine_ownership_test.cpp
                                 engine_state_test.cpp)
 target_include_directories(engine_host_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -147,7 +147,10 @@ TEST_F(EngineHostTest, RefusesCallsThatWouldMakeInstancesDiverge) {
   EngineHost host = start_active_host(engine);
   EXPECT_EQ(get_error_code(host.commit_records(std::array<Record, 1>{"no prefix"})),
             ErrorCode::kInvalidArgument);
-  EXPECT_EQ(get_error_code(submit_value(host, "not pipelined").get()), ErrorCode::kInvalidArgument);
+  std::optional<ErrorCode> callback_code;
+  host.submit_commit(std::array<Record, 1>{"no prefix"},
+                     [&](const Result<Lsn>& lsn) { callback_code = get_error_code(lsn); });
+  EXPECT_EQ(callback_code, ErrorCode::kInvalidArgument);
   DiscardingEngine pipelined_engine;
   EngineHost follower = start_host(pipelined_engine, "b");
   EXPECT_EQ(get_error_code(commit_value(follower, "pipelined")), ErrorCode::kInvalidArgument);

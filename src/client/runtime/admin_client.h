@@ -14,6 +14,9 @@ class AdminClient {
 
   /// Finds the primary, and repeats `request` across failovers until `timeout`.
   Result<ResponseBody> call_primary(const RequestBody& request, Timeout timeout);
+  /// Like `call_primary`, but does not block. `callback` runs on a network thread. Not for a child of `fork`.
+  void post_to_primary(const RequestBody& request, Timeout timeout,
+                       std::function<void(Result<ResponseBody>)> callback);
   Result<NodeStatus> get_primary_status(Timeout timeout);
   /// Makes one attempt. Fails at once if `address` refuses the connection.
   Result<ResponseBody> call_node(const std::string& address, const RequestBody& request, Timeout timeout);

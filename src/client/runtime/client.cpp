@@ -137,6 +137,11 @@ Result<ResponseBody> AdminClient::call_primary(const RequestBody& request, Timeo
   return client_.impl_->send_request({}, request, timeout);
 }
 
+void AdminClient::post_to_primary(const RequestBody& request, Timeout timeout,
+                                  std::function<void(Result<ResponseBody>)> callback) {
+  client_.impl_->post_request({}, request, timeout, std::move(callback));
+}
+
 Result<NodeStatus> AdminClient::get_primary_status(Timeout timeout) {
   return extract_response<NodeStatus>(call_primary(GetStatus{}, timeout));
 }

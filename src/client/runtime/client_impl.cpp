@@ -59,10 +59,16 @@ Topology Client::Impl::get_topology() {
 Result<ResponseBody> Client::Impl::send_request(const std::string& address, const RequestBody& request,
                                                 Timeout timeout) {
   RWAL_RETURN_IF_ERROR(check_process());
-  const TimePoint deadline = make_deadline(timeout);
-  return threads_.front()->run_operation<Result<ResponseBody>>([&](ClientCore& core, const auto& complete) {
+  return wait_for_completion<Result<ResponseBody>>(
+      [&](const auto& complete) { post_request(address, request, timeout, complete); });
+}
+
+void Client::Impl::post_request(const std::string& address, const RequestBody& request, Timeout timeout,
+                                RequestSession::ResponseCallback callback) {
+  threads_.front()->post_task([this, address, request, deadline = make_deadline(timeout),
+                               callback = std::move(callback)](ClientCore& core) {
     request_sessions_.try_emplace(address, core, address)
-        .first->second.send_request(request, deadline, complete);
+        .first->second.send_request(request, deadline, callback);
   });
 }
 

@@ -38,6 +38,9 @@ class Client::Impl {
 
   /// An empty `address` selects the primary.
   Result<ResponseBody> send_request(const std::string& address, const RequestBody& request, Timeout timeout);
+  /// Like `send_request`, but does not block. `callback` runs on a network thread. Requires `check_process`.
+  void post_request(const std::string& address, const RequestBody& request, Timeout timeout,
+                    RequestSession::ResponseCallback callback);
 
  private:
   Result<void> wait_for_topology(ClientThread& thread, TimePoint deadline);

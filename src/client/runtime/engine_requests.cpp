@@ -16,6 +16,28 @@ Result<EngineInfo> get_engine_info(Client& client, const std::string& engine, Ti
   return extract_response<EngineInfo>(std::move(response));
 }
 
+void request_engine_holder(Client& client, const std::string& engine, Timeout timeout,
+                           const std::function<void(const Result<EngineInfo>&)>& callback) {
+  const auto request_holder = [=, &client](Lsn commit_lsn) {
+    AdminClient(client).post_to_primary(ListWriters{}, timeout, [=](Result<ResponseBody> response) {
+      const auto writers = extract_response<std::vector<WriterName>>(std::move(response));
+      if (!writers) return callback(make_error(writers.error()));
+      const auto holder = std::ranges::find(*writers, engine, &WriterName::name);
+      callback(EngineInfo{.commit_lsn = commit_lsn,
+                          .holder_id = holder == writers->end() ? 0 : holder->writer_id});
+    });
+  };
+  AdminClient(client).post_to_primary(
+      GetEngineInfo{engine}, timeout, [=, &client](Result<ResponseBody> info) {
+        if (info || info.error().code != ErrorCode::kUnsupportedVersion)
+          return callback(extract_response<EngineInfo>(std::move(info)));
+        AdminClient(client).post_to_primary(GetCommitLsn{}, timeout, [=](Result<ResponseBody> response) {
+          const Result<Lsn> commit_lsn = extract_response<Lsn>(std::move(response));
+          commit_lsn ? request_holder(*commit_lsn) : callback(make_error(commit_lsn.error()));
+        });
+      });
+}
+
 Result<void> advance_engine_consumer(Client& client, const std::string& engine, const std::string& consumer,
                                      Lsn lsn, LogId log_id, Timeout timeout) {
   RWAL_RETURN_IF_ERROR(validate_name_size("consumer", consumer));

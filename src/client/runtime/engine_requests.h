@@ -3,12 +3,17 @@
 #include "protocol/lease_messages.h"
 #include "rwal/client.h"
 
-// The requests of an engine host. Both also work with a primary of release 0.2.
+// The requests of an engine host. All also work with a primary of release 0.2.
 
 namespace rwal {
 
 /// Linearizable.
 Result<EngineInfo> get_engine_info(Client& client, const std::string& engine, Timeout timeout);
+
+/// Linearizable. Passes an `EngineInfo` with at least `commit_lsn` and `holder_id` to `callback`, on a
+/// network thread. `client` must exist until then.
+void request_engine_holder(Client& client, const std::string& engine, Timeout timeout,
+                           const std::function<void(const Result<EngineInfo>&)>& callback);
 
 /// Creates or advances `consumer`, and records that `engine` owns it. A consumer at or above `lsn` keeps its
 /// position. Fails like `Client::advance_checkpoint`, and with kPermissionDenied if another engine owns it.

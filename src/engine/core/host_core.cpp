@@ -48,6 +48,7 @@ HostCore::Step HostCore::find_follower_step() const {
 
 void HostCore::finish_step(const Result<void>& result, TimePoint now) {
   const Step step = std::exchange(step_, Step::kNone);
+  delivered_count_ = admitted_count_ - submitted_count_ - deliveries_.size();
   if (step == Step::kRead || step == Step::kFetchInfo)
     has_read_failed_ = !result && phase_ == Phase::kCatchingUp;
   if (!result) {
@@ -113,8 +114,13 @@ std::optional<bool> HostCore::select_commit(Lsn lsn, std::span<const Record> rec
   if (!selection) end_host(selection.error());
   needs_info_ = selection == kNeedsInfo;
   if (is_ended() || needs_info_) return std::nullopt;
-  const bool may_have_later_changes = options_.is_pipelined && (has_commits() || !may_call_engine_);
-  if (selection == kSkip || !may_have_later_changes) return selection == kApply;
+  if (selection == kSkip || !options_.is_pipelined) return selection == kApply;
+  if (may_call_engine_ && !has_commits()) {
+    if (has_reads())
+      reads_.fail_reads(format_error(ErrorCode::kUnavailable, "the read lacks the commit at lsn={}", lsn));
+    return true;
+  }
+  // The engine may have made later changes.
   abandon_confirmed_commits(format_error(ErrorCode::kPredecessorFailed,
                                          "another writer has committed lsn={} for this engine", lsn));
   return std::nullopt;
@@ -126,12 +132,7 @@ void HostCore::take_deliveries(std::vector<Delivery>& deliveries) {
 }
 
 Result<void> HostCore::admit_commit(std::span<const Record> records) {
-  if (open_count_ == 0) {
-    end_host(
-        {ErrorCode::kInvalidArgument,
-         "a commit was made on an instance that has not been active; check is_active() before reading the "
-         "state that a commit depends on"});
-  }
+  check_has_been_active("a commit");
   if (!is_ended() && !selector_.has_prefix(records)) {
     const std::string message = fmt::format(
         "the commit has no first record that starts with commit_prefix={:?}", options_.commit_prefix);
@@ -143,6 +144,7 @@ Result<void> HostCore::admit_commit(std::span<const Record> records) {
     return make_error(reason_);
   }
   ++submitted_count_;
+  ++admitted_count_;
   return {};
 }
 
@@ -165,8 +167,31 @@ void HostCore::handle_outcome(void* ticket, const Outcome& outcome, TimePoint no
   if (is_ended()) end_host(reason_);
 }
 
+Result<void> HostCore::admit_read(void* ticket, TimePoint now) {
+  check_has_been_active("a call of confirm_read");
+  const bool may_have_failed_changes =
+      options_.is_pipelined && (needs_discard_ || (has_step() && may_call_engine_));
+  if (is_ended() || may_have_failed_changes) return make_error(reason_);
+  reads_.add_read(ticket, options_.is_pipelined ? admitted_count_ : 0, now + options_.timeout);
+  return {};
+}
+
+void HostCore::handle_barrier(const ReadQueue::Barrier& barrier, const Result<EngineInfo>& info,
+                              uint64_t writer_id, TimePoint now) {
+  if (!info) return reads_.finish_barrier(barrier, make_error(info.error()), now);
+  if (info->holder_id != writer_id) {
+    end_host(format_error(ErrorCode::kWriterFenced, "holder_id={} has the name instead of writer_id={}",
+                          info->holder_id, writer_id));
+  }
+  observe_log_end(info->commit_lsn);
+  reads_.finish_barrier(barrier, info->commit_lsn, now);
+}
+
 void HostCore::end_host(const Error& reason) {
-  if (!is_ended()) reason_ = reason;
+  if (!is_ended()) {
+    reason_ = reason;
+    reads_.fail_reads(reason);
+  }
   phase_ = Phase::kEnded;
   if (step_ == Step::kNone && !deliveries_.empty() && !can_deliver(applied_lsn_))
     abandon_confirmed_commits(reason_);
@@ -176,8 +201,16 @@ bool HostCore::can_deliver(Lsn applied_lsn) const {
   return !deliveries_.empty() && deliveries_.front().result.value_or(applied_lsn + 1) == applied_lsn + 1;
 }
 
+void HostCore::check_has_been_active(std::string_view call) {
+  if (open_count_ > 0) return;
+  end_host(format_error(ErrorCode::kInvalidArgument,
+                        "{} was made on an instance that has not been active; check is_active() before "
+                        "reading the state",
+                        call));
+}
+
 void HostCore::close_admission(const Error& reason) {
-  needs_discard_ = options_.is_pipelined;
+  if (options_.is_pipelined && !std::exchange(needs_discard_, true)) reads_.fail_reads(reason);
   // kPredecessorFailed would hide the cause.
   if (is_ended() || (!is_open() && reason.code == ErrorCode::kPredecessorFailed)) return;
   reason_ = reason;

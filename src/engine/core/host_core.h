@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "engine/core/commit_selector.h"
+#include "engine/core/read_queue.h"
 #include "rwal/outcome.h"
 
 namespace rwal {
@@ -56,7 +57,8 @@ class HostCore {
 
   /// Returns the last lsn of the read, or nothing if it takes only the commits that have arrived.
   [[nodiscard]] std::optional<Lsn> get_read_end() const;
-  /// Returns whether to apply the commit, or nothing if the read ends before it. `advance_to` follows.
+  /// Returns whether to apply the commit, or nothing if the read ends before it. `advance_to` follows,
+  /// possibly after further commits are selected.
   std::optional<bool> select_commit(Lsn lsn, std::span<const Record> records);
   /// Appends the next results in order. `advance_to` follows for the last confirmed one that was applied.
   void take_deliveries(std::vector<Delivery>& deliveries);
@@ -65,6 +67,19 @@ class HostCore {
   /// After a success the owner submits the commit, and later calls `handle_outcome`.
   Result<void> admit_commit(std::span<const Record> records);
   void handle_outcome(void* ticket, const Outcome& outcome, TimePoint now);
+
+  /// Queues the confirmation of a read that the engine has just made. `start_barrier` follows.
+  Result<void> admit_read(void* ticket, TimePoint now);
+  /// For each barrier the owner requests the `EngineInfo`, and calls `handle_barrier` and then this again.
+  std::optional<ReadQueue::Barrier> start_barrier(TimePoint now) { return reads_.start_barrier(now); }
+  /// `writer_id` is that of this instance's writer.
+  void handle_barrier(const ReadQueue::Barrier& barrier, const Result<EngineInfo>& info, uint64_t writer_id,
+                      TimePoint now);
+  /// Appends the results of reads in call order. The owner also calls it periodically, for their timeouts.
+  void take_read_deliveries(TimePoint now, std::vector<ReadQueue::Delivery>& deliveries) {
+    reads_.take_deliveries({applied_lsn_, delivered_count_}, now, deliveries);
+  }
+
   /// Reports an end of the log. An active instance without commits of its own learns of others only so.
   void observe_log_end(Lsn commit_lsn) { log_end_lsn_ = std::max(log_end_lsn_, commit_lsn); }
   /// Until this call a follower stops at the end that the log had at its start.
@@ -81,6 +96,10 @@ class HostCore {
   [[nodiscard]] bool is_active() const { return open_count_ > 0 && !is_ended(); }
   [[nodiscard]] bool has_step() const { return step_ != Step::kNone; }
   [[nodiscard]] bool is_idle() const { return !has_commits() && !has_step(); }
+  [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
+  [[nodiscard]] bool has_read_delivery() const {
+    return reads_.has_delivery({applied_lsn_, delivered_count_});
+  }
   /// Returns false if the instance holds the name, but another one should have it.
   [[nodiscard]] bool needs_lease() const { return is_ended() ? !is_idle() : !has_read_failed_; }
   /// Returns the ticket of the oldest result that is not delivered, or null.
@@ -102,6 +121,8 @@ class HostCore {
   [[nodiscard]] Step find_follower_step() const;
   [[nodiscard]] bool has_commits() const { return submitted_count_ > 0 || !deliveries_.empty(); }
   [[nodiscard]] bool can_deliver(Lsn applied_lsn) const;
+  /// Ends the host if it has never been active.
+  void check_has_been_active(std::string_view call);
   void close_admission(const Error& reason);
   void start_resolution_timeout(TimePoint now);
   /// Reports the confirmed commits that are not delivered as unknown. A replay applies them.
@@ -134,6 +155,11 @@ class HostCore {
   std::deque<Delivery> deliveries_;
   std::optional<Error> abandonment_;  ///< The result of each further confirmed commit, until the reset.
   TimePoint resolution_deadline_ = TimePoint::max();
+
+  // Totals of this instance's commits.
+  uint64_t admitted_count_ = 0;
+  uint64_t delivered_count_ = 0;
+  ReadQueue reads_;
 };
 
 }  // namespace rwal

@@ -134,6 +134,12 @@ void EngineHost::submit_commit(std::span<const Record> records, CommitCallback c
   impl_->get_driver().submit_commit(records, std::move(callback));
 }
 
+Result<void> EngineHost::confirm_read() { return impl_->get_driver().confirm_read(); }
+
+void EngineHost::confirm_read(ReadCallback callback) {
+  impl_->get_driver().confirm_read(std::move(callback));
+}
+
 void EngineHost::request_checkpoint() { impl_->request_checkpoint(); }
 
 Position EngineHost::get_position() const { return impl_->get_driver().get_position(); }

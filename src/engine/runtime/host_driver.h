@@ -5,13 +5,16 @@
 #include <mutex>
 #include <thread>
 
-#include "engine/core/host_core.h"
+#include "client/runtime/fork_detector.h"
+#include "engine/core/commit_call.h"
 #include "engine/runtime/commit_cursor.h"
+#include "engine/runtime/wakeup.h"
 
 namespace rwal {
 
-/// Executes the steps of a `HostCore`. Only the engine's own threads call the engine: its loop, or one of the
-/// threads that wait in `commit_records`. See `EngineHost` for the calls of the same name. Thread-safe.
+/// Executes the steps of a `HostCore`. The engine is called by its loop, by a thread that waits in
+/// `commit_records`, or by the host thread on behalf of a call with a callback. See `EngineHost` for the
+/// calls of the same name. Thread-safe.
 class HostDriver {
  public:
   /// `start` is the position of the engine's state on the log's own branch.
@@ -25,6 +28,8 @@ class HostDriver {
   Result<void> keep_active(Timeout timeout);
   Result<Lsn> commit_records(std::span<const Record> records);
   void submit_commit(std::span<const Record> records, CommitCallback callback);
+  Result<void> confirm_read();
+  void confirm_read(ReadCallback callback);
   /// Waits for the submitted commits and ends the lease. Must precede the destructor.
   void stop();
 
@@ -43,27 +48,74 @@ class HostDriver {
 
  private:
   using Lock = std::unique_lock<std::mutex>;
-  struct Waiter;
-  class LoopCall;
+  using Clock = TimePoint::clock;
+
+  /// The longest wait for the end of the lease, or for a step that is to be repeated.
+  static constexpr Timeout kStepInterval = std::chrono::milliseconds(5);
+  /// How often a thread of the host checks a condition within that condition's timeout.
+  static constexpr int kTimeoutCheckCount = 16;
+
+  /// A commit of an engine that is not pipelined. Without `callback` it is on the stack of a waiting thread.
+  struct PendingCommit {
+    PendingCommit(std::span<const Record> source, Timeout timeout, CommitCallback result_callback);
+    void report_result() const { callback(call.get_result()); }
+
+    CommitCall call;
+    std::span<const Record> records;
+    CommitCallback callback;
+    std::string copied_bytes;
+    std::vector<Record> copied_records;
+    Wakeup wakeup;
+    std::atomic<bool> is_leader = false;  ///< The next signal asks the thread to run a step.
+  };
+
+  /// Spans a call of the host, and counts it if the engine's loop makes it.
+  class LoopCall {
+   public:
+    explicit LoopCall(HostDriver& driver, bool is_loop_method = true);
+    LoopCall(const LoopCall&) = delete;
+    LoopCall& operator=(const LoopCall&) = delete;
+    ~LoopCall();
+
+   private:
+    std::atomic<uint64_t>* count_ = nullptr;
+  };
 
   /// Executes the next step without `lock`. Returns its result, or nothing if no step is due.
   std::optional<Result<void>> run_step(Lock& lock, bool may_call_engine);
   Result<void> read_commits(Lock& lock);
   void deliver_results(Lock& lock);
+  void report_pipelined_results();
+  void apply_deliveries();
   Result<Lsn> open_writer(HostCore::Step step);
-  Result<void> apply_commit(Lsn lsn, std::span<const Record> records);
+  /// Applies and clears `commits_`.
+  Result<void> apply_commits();
   /// Publishes the core's state, and wakes a thread for its next step. Requires `mutex_`.
   void publish_state();
   [[nodiscard]] Result<void> check_running() const;
-
-  void submit_and_wait(Lock& lock, Waiter& waiter, Timeout timeout);
-  /// Runs steps until `get_open_count` exceeds `open_count`.
-  Result<void> wait_for_reset(Lock& lock, uint64_t open_count, TimePoint deadline);
-  Result<Lsn> resolve_outcome(Outcome outcome);
   void renew_lease(const std::stop_token& stop_token);
-  /// Reads the commits of other writers for a pipelined engine, whose loop must not wait for that.
-  void run_pipeline_steps();
 
+  // Defined in host_calls.cpp.
+
+  /// After kSubmit and kResolve, `lock` is unlocked, and the caller must not use `commit` until it is
+  /// resumed.
+  CommitCall::Action advance_commit(Lock& lock, PendingCommit& commit);
+  /// Returns `commit` to its waiting thread or to the host thread. Requires `mutex_`.
+  void resume_commit(PendingCommit& commit);
+  void wait_for_resumption(PendingCommit& commit);
+  void submit_pipelined_commit(std::span<const Record> records, CommitCallback callback);
+  /// Requires `mutex_`.
+  void send_barrier(TimePoint now);
+  /// Runs the callbacks, and the steps for which no thread waits. For a pipelined engine those are the reads
+  /// of other writers' commits, which must not delay its loop.
+  void run_host_thread();
+  /// Returns true if the next step is the host thread's. Requires `mutex_`.
+  [[nodiscard]] bool has_host_step() const;
+  // Each returns false if it had no work, and so did not release `lock`.
+  bool resume_callback_commits(Lock& lock);
+  bool deliver_reads(Lock& lock);
+
+  const ForkDetector fork_detector_;
   Client client_;
   Engine& engine_;
   PipelinedEngine* const pipelined_engine_;  ///< Null unless `engine_` is one.
@@ -74,22 +126,37 @@ class HostDriver {
   // Used by the thread that runs a step.
   CommitCursor cursor_;
   std::vector<HostCore::Delivery> deliveries_;
+  std::vector<EngineCommit> commits_;
+  std::vector<Wakeup*> wakeups_;
+
+  // Used by the host thread: when it last checked `waiting_commits_`.
+  std::pair<uint64_t, bool> checked_state_;
+  TimePoint check_time_;
 
   std::atomic<Lsn> applied_lsn_;
   std::atomic<bool> is_active_ = false;
   std::atomic<bool> is_saving_ = false;
   std::atomic<bool> has_apply_failed_ = false;
-  std::atomic<uint64_t> engine_call_count_ = 0;  ///< See `LeasePolicy`.
-  std::atomic<uint64_t> loop_call_count_ = 0;    ///< Likewise, of the loop's calls of the host.
+  std::atomic<uint64_t> engine_call_count_ = 0;    ///< See `LeasePolicy`.
+  std::atomic<uint64_t> loop_call_count_ = 0;      ///< Likewise, of the loop's calls of the host.
+  std::atomic<uint64_t> host_callback_count_ = 0;  ///< Likewise, of the callbacks on the host thread.
+  std::atomic<uint64_t> writer_id_ = 0;
   std::atomic<std::thread::id> loop_thread_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  HostCore core_;            ///< Guarded by `mutex_`.
-  bool has_leader_ = false;  ///< A waiter has been woken to run steps. Guarded by `mutex_`.
-  bool was_open_ = false;    ///< When `changed_` was last notified. Guarded by `mutex_`.
+  std::condition_variable host_work_added_;
+
+  // Guarded by `mutex_`.
+  HostCore core_;
+  bool has_leader_ = false;    ///< A waiting thread has been woken to run a step.
+  bool was_open_ = false;      ///< When `changed_` was last notified.
+  size_t callback_count_ = 0;  ///< Pending barriers, reads, and commits that are the host thread's.
+  std::vector<PendingCommit*> resumed_commits_;
+  std::vector<PendingCommit*> waiting_commits_;  ///< Their last action was kWait.
+
   std::jthread lease_thread_;
-  std::jthread pipeline_thread_;
+  std::jthread host_thread_;
 };
 
 }  // namespace rwal

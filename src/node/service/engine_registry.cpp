@@ -6,6 +6,8 @@ namespace rwal {
 
 EngineInfo create_engine_info(const LogState& state, const std::string& engine, Lsn commit_lsn) {
   EngineInfo info{.commit_lsn = commit_lsn};
+  if (const auto holder = state.writers.names.find(engine); holder != state.writers.names.end())
+    info.holder_id = holder->second.writer_id;
   if (const auto periods = state.engines.periods.find(engine); periods != state.engines.periods.end())
     info.periods = periods->second;
   for (const auto& [consumer, owner] : state.engines.engines_by_consumer) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "client/runtime/admin_client.h"
+
 namespace rwal::simulation {
 
 using ChangeBytes = std::array<char, sizeof(BalanceChange)>;
@@ -40,14 +42,13 @@ Duration BalanceEngine::run_step() {
       random.draw_bool(0.15)) {
     for (uint64_t count = random.draw_magnitude(1, kAccountCount); count > 0; --count) start_transaction();
   }
+  if (get_host_core().is_active() && context_.is_load_enabled && random.draw_bool(0.15)) start_read();
   transactions_.remove_if(
       [](const Transaction& transaction) { return transaction.phase == Transaction::Phase::kFinished; });
   for (Transaction& transaction : transactions_) {
-    if (transaction.phase == Transaction::Phase::kUnsubmitted) submit_transaction(transaction);
-    if (transaction.phase == Transaction::Phase::kWaitingForReset &&
-        transaction.open_count < get_host_core().get_open_count())
-      resolve_transaction(transaction);
+    if (transaction.phase == Transaction::Phase::kWaiting) advance_transaction(transaction);
   }
+  deliver_reads();
   return random.draw_duration(500us, 10ms);
 }
 
@@ -71,11 +72,16 @@ void BalanceEngine::deliver_result(const HostCore::Delivery& delivery) {
     state_.apply_change(*delivery.result, transaction.change);
     if (!is_pipelined) visible_balances_ = state_.balances;
     check_position(*delivery.result);
-  } else if (delivery.result.error().code == ErrorCode::kOutcomeUnknown && !is_pipelined) {
-    transaction.phase = Transaction::Phase::kWaitingForReset;
-    return;
   }
-  finish_transaction(transaction, delivery.result);
+  if (is_pipelined) return finish_transaction(transaction, delivery.result);
+  transaction.call.handle_delivery(delivery.result, get_time());
+  transaction.phase = Transaction::Phase::kWaiting;
+  if (transaction.call.is_finished()) finish_transaction(transaction, transaction.call.get_result());
+}
+
+void BalanceEngine::handle_takeover(TimePoint start_time) {
+  takeover_end_time_ = get_time();
+  context_.takeover_start_time = std::max(context_.takeover_start_time, start_time);
 }
 
 void BalanceEngine::check_position(Lsn lsn) {
@@ -93,53 +99,94 @@ void BalanceEngine::start_transaction() {
                                  [&](const Transaction& other) { return other.change.account == account; })) {
     return;
   }
-  transactions_.push_back({change, get_time(), apply_count_});
+  transactions_.push_back({change, get_time(), apply_count_, {get_time(), context_.core_options.timeout}});
+  advance_transaction(transactions_.back());
+}
+
+void BalanceEngine::advance_transaction(Transaction& transaction) {
+  const std::array<Record, 1> records{context_.tag};
+  if (context_.core_options.is_pipelined) {
+    const Result<void> admitted = get_host_core().admit_commit(records);
+    return admitted ? submit_transaction(transaction)
+                    : finish_transaction(transaction, make_error(admitted.error()));
+  }
+  switch (transaction.call.advance(get_host_core(), records, get_time())) {
+    case CommitCall::Action::kWait:
+      return;
+    case CommitCall::Action::kSubmit:
+      return submit_transaction(transaction);
+    case CommitCall::Action::kResolve:
+      return resolve_transaction(transaction);
+    case CommitCall::Action::kFinish:
+      return finish_transaction(transaction, transaction.call.get_result());
+  }
 }
 
 void BalanceEngine::submit_transaction(Transaction& transaction) {
-  if (!get_host_core().admit_commit(std::array<Record, 1>{context_.tag})) {
-    if (context_.core_options.is_pipelined ||
-        get_time() > transaction.start_time + context_.core_options.timeout)
-      transaction.phase = Transaction::Phase::kFinished;
-    return;
-  }
   transaction.phase = Transaction::Phase::kPending;
-  transaction.open_count = get_host_core().get_open_count();
   transaction.key = get_world().history.record_submission(get_writer_index());
-  context_.submit_change(get_writer(), transaction.key, transaction.change, get_time(),
+  context_.submit_change(get_writer(), *transaction.key, transaction.change, get_time(),
                          [this, &transaction](const Outcome& outcome) {
-                           transaction.outcome = outcome;
-                           get_world().history.record_outcome(transaction.key, outcome);
+                           transaction.call.handle_outcome(outcome);
+                           get_world().history.record_outcome(*transaction.key, outcome);
                            get_host_core().handle_outcome(&transaction, outcome, get_time());
                          });
 }
 
 void BalanceEngine::resolve_transaction(Transaction& transaction) {
   get_world().count_event("engine.resolved_after_reset");
-  if (transaction.outcome.is_confirmed()) return finish_transaction(transaction, transaction.outcome.lsn);
   transaction.phase = Transaction::Phase::kPending;
-  send_request(ResolveCommit{transaction.outcome.commit_id},
-               [this, &transaction](const Result<ResponseBody>& response) {
-                 const Outcome outcome = response ? std::get<Outcome>(*response) : Outcome{};
-                 if (outcome.is_confirmed()) return finish_transaction(transaction, outcome.lsn);
-                 finish_transaction(transaction, make_error(outcome.kind == OutcomeKind::kRefused
-                                                                ? outcome.reason
-                                                                : Error{ErrorCode::kOutcomeUnknown}));
-               });
+  send_request(ResolveCommit{transaction.call.get_commit_id()}, [this, &transaction](
+                                                                    const Result<ResponseBody>& response) {
+    transaction.call.handle_resolution(extract_response<Outcome>(response), get_host_core(), get_time());
+    transaction.phase = Transaction::Phase::kWaiting;
+  });
 }
 
 void BalanceEngine::finish_transaction(Transaction& transaction, const Result<Lsn>& result) {
   transaction.phase = Transaction::Phase::kFinished;
+  if (!transaction.key) return;
   if (result) {
-    get_world().history.record_read(*result, transaction.key);
+    get_world().history.record_read(*result, *transaction.key);
+    const BalanceChange& change = transaction.change;
+    context_.checker.record_acknowledgment(change.account, change.read_balance + change.amount);
     require(*result <= state_lsn_, "acknowledgment: lsn={} is missing from the state at lsn={}", *result,
             state_lsn_);
     context_.progress_time = std::max(context_.progress_time, transaction.start_time);
     get_world().count_event("engine.acknowledged");
   } else if (result.error().code != ErrorCode::kOutcomeUnknown) {
-    get_world().history.record_resolution(transaction.key,
+    get_world().history.record_resolution(*transaction.key,
                                           {.kind = OutcomeKind::kRefused, .reason = result.error()});
     get_world().count_event("engine.refused");
+  }
+}
+
+void BalanceEngine::start_read() {
+  const uint64_t account = get_world().random.draw_index(kAccountCount);
+  if (!get_host_core().admit_read(nullptr, get_time())) return;
+  reads_.push_back(context_.checker.start_read(account, visible_balances_.at(account)));
+  reads_.back().is_fenced = context_.takeover_start_time > takeover_end_time_;
+  send_barrier();
+}
+
+void BalanceEngine::send_barrier() {
+  const std::optional<ReadQueue::Barrier> barrier = get_host_core().start_barrier(get_time());
+  if (!barrier) return;
+  send_request(GetEngineInfo{context_.name}, [this, barrier](const Result<ResponseBody>& response) {
+    get_host_core().handle_barrier(*barrier, extract_response<EngineInfo>(response),
+                                   get_writer().get_writer_id(), get_time());
+    send_barrier();
+  });
+}
+
+void BalanceEngine::deliver_reads() {
+  std::vector<ReadQueue::Delivery> deliveries;
+  get_host_core().take_read_deliveries(get_time(), deliveries);
+  if (!deliveries.empty()) check_position(get_host_core().get_applied_lsn());
+  for (const ReadQueue::Delivery& delivery : deliveries) {
+    if (delivery.result) context_.checker.check_read(reads_.front(), state_lsn_);
+    get_world().count_event(delivery.result ? "engine.read_confirmed" : "engine.read_refused");
+    reads_.pop_front();
   }
 }
 

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "engine/core/checkpoint_policy.h"
+#include "engine/core/commit_call.h"
 #include "simulation/engine/engine_checker.h"
 #include "simulation/engine/host_process.h"
 
@@ -28,7 +29,8 @@ struct EngineContext {
   std::map<std::string, EngineCheckpoint> checkpoints;  ///< By consumer.
   bool is_load_enabled = false;
   bool is_other_writer_enabled = true;
-  TimePoint progress_time;  ///< When the last acknowledged transaction started.
+  TimePoint takeover_start_time;  ///< The latest of the takeovers that have succeeded.
+  TimePoint progress_time;        ///< When the last acknowledged transaction started.
 };
 
 /// One run of an instance, whose transactions read, modify and write balances. Unless the engine is
@@ -41,27 +43,31 @@ class BalanceEngine final : public HostProcess {
 
  private:
   struct Transaction {
-    enum class Phase : uint8_t { kUnsubmitted, kPending, kWaitingForReset, kFinished };
+    enum class Phase : uint8_t { kWaiting, kPending, kFinished };
 
     BalanceChange change;
     TimePoint start_time;
     uint64_t apply_count = 0;  ///< At `start_time`.
-    Phase phase = Phase::kUnsubmitted;
-    uint64_t open_count = 0;  ///< At the submission.
-    CommitKey key;
-    Outcome outcome;
+    CommitCall call;           ///< Unused in a pipelined engine.
+    Phase phase = Phase::kWaiting;
+    std::optional<CommitKey> key;  ///< Of the last submission.
   };
 
   Duration run_step() override;
   void apply_commit(Lsn lsn, std::span<const Record> records) override;
   void deliver_result(const HostCore::Delivery& delivery) override;
   void discard_unconfirmed() override { visible_balances_ = state_.balances; }
+  void handle_takeover(TimePoint start_time) override;
   void check_position(Lsn lsn) override;
 
   void start_transaction();
+  void advance_transaction(Transaction& transaction);
   void submit_transaction(Transaction& transaction);
   void resolve_transaction(Transaction& transaction);
   void finish_transaction(Transaction& transaction, const Result<Lsn>& result);
+  void start_read();
+  void send_barrier();
+  void deliver_reads();
   void run_checkpointer();
   void advance_consumer(Lsn lsn);
   void evict_consumers(const EngineInfo& info);
@@ -73,7 +79,9 @@ class BalanceEngine final : public HostProcess {
   /// What a transaction reads. In a pipelined engine they include unconfirmed changes.
   std::array<uint64_t, kAccountCount> visible_balances_;
   uint64_t apply_count_ = 0;
+  TimePoint takeover_end_time_;
   std::list<Transaction> transactions_;
+  std::deque<BalanceRead> reads_;  ///< Those that wait for their confirmation.
 
   CheckpointPolicy checkpoint_policy_;
   TimePoint checkpointer_time_;

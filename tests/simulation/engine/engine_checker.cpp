@@ -1,5 +1,7 @@
 #include "simulation/engine/engine_checker.h"
 
+#include <algorithm>
+
 namespace rwal::simulation {
 
 void EngineState::apply_change(Lsn lsn, const BalanceChange& change) {
@@ -32,6 +34,27 @@ void EngineChecker::check_state(Lsn lsn, const EngineState& state) {
   require(state == expected, "engine_state: lsn={} has balances={} digest={}, expected balances={} digest={}",
           lsn, fmt::join(state.balances, ","), state.digest, fmt::join(expected.balances, ","),
           expected.digest);
+}
+
+void EngineChecker::record_acknowledgment(uint64_t account, uint64_t balance) {
+  acknowledged_balances_.at(account) = std::max(acknowledged_balances_.at(account), balance);
+}
+
+BalanceRead EngineChecker::start_read(uint64_t account, uint64_t balance) const {
+  return {account, balance, acknowledged_balances_.at(account), history_.get_commit_lsn()};
+}
+
+void EngineChecker::check_read(const BalanceRead& read, Lsn lsn) {
+  require(read.balance >= read.acknowledged_balance,
+          "stale_read: account={} has balance={}, but balance={} was acknowledged before the read",
+          read.account, read.balance, read.acknowledged_balance);
+  const auto get_balance = [&](const EngineState& state) { return state.balances.at(read.account); };
+  require(std::ranges::binary_search(states_, read.balance, {}, get_balance),
+          "dirty_read: account={} has balance={}, which the log does not have", read.account, read.balance);
+  require(!read.is_fenced, "fenced_read: account={} was read after another instance took over", read.account);
+  require(lsn >= read.commit_lsn, "read_position: the state has lsn={}, but the log had commit_lsn={}", lsn,
+          read.commit_lsn);
+  record_acknowledgment(read.account, read.balance);
 }
 
 }  // namespace rwal::simulation

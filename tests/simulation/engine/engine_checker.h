@@ -23,6 +23,15 @@ struct EngineState {
   friend bool operator==(const EngineState&, const EngineState&) = default;
 };
 
+struct BalanceRead {
+  uint64_t account = 0;
+  uint64_t balance = 0;
+  // At the time of the read.
+  uint64_t acknowledged_balance = 0;
+  Lsn commit_lsn;
+  bool is_fenced = false;  ///< Another instance had taken over.
+};
+
 /// Computes one engine's state at each lsn from the committed history, without the host's code.
 class EngineChecker {
  public:
@@ -36,11 +45,20 @@ class EngineChecker {
   /// change.
   void check_state(Lsn lsn, const EngineState& state);
 
+  /// Reports that a transaction or a read has revealed `balance` to its caller.
+  void record_acknowledgment(uint64_t account, uint64_t balance);
+  [[nodiscard]] BalanceRead start_read(uint64_t account, uint64_t balance) const;
+  /// Throws `Violation` unless the confirmed `read` is linearizable. A balance only increases, so that holds
+  /// if the log has its value, and no higher one was acknowledged before it. `lsn` is the instance's
+  /// position, which must have passed `check_state`.
+  void check_read(const BalanceRead& read, Lsn lsn);
+
  private:
   const HistoryChecker& history_;
   const bool applies_all_commits_;
   std::map<std::pair<uint32_t, uint32_t>, BalanceChange> changes_;  ///< By `CommitKey`.
   std::vector<EngineState> states_{1};                              ///< By lsn.
+  std::array<uint64_t, kAccountCount> acknowledged_balances_{};
 };
 
 }  // namespace rwal::simulation

@@ -78,6 +78,8 @@ std::vector<std::string> list_missing_engine_events(const Counters& counters) {
                                  "engine.ended.invalid_argument",
                                  "engine.ended.writer_fenced",
                                  "engine.eviction",
+                                 "engine.read_confirmed",
+                                 "engine.read_refused",
                                  "engine.refused",
                                  "engine.reset",
                                  "engine.resolved_after_reset",

@@ -31,6 +31,8 @@ class HostProcess : public ClientProcess {
   virtual void apply_commit(Lsn lsn, std::span<const Record> records) = 0;
   virtual void deliver_result(const HostCore::Delivery& delivery) = 0;
   virtual void discard_unconfirmed() = 0;
+  /// A takeover that was requested at `start_time` has just succeeded.
+  virtual void handle_takeover(TimePoint start_time) = 0;
   /// The core takes the engine's state to be the log's at `lsn`.
   virtual void check_position(Lsn lsn) = 0;
 

@@ -44,5 +44,16 @@ TEST_F(EngineCheckerTest, RejectsCommitFromStaleRead) {
   EXPECT_THAT([&] { checker_.check_state(Lsn{2}, state_); }, violates_check("lost_update"));
 }
 
+TEST_F(EngineCheckerTest, RejectsStaleAndDirtyReads) {
+  commit_change({.amount = 100});
+  checker_.check_state(Lsn{1}, state_);
+  const BalanceRead concurrent_read = checker_.start_read(0, 0);
+  checker_.check_read(checker_.start_read(0, 100), Lsn{1});
+  checker_.check_read(concurrent_read, Lsn{1});
+  EXPECT_THAT([&] { checker_.check_read(checker_.start_read(0, 0), Lsn{1}); }, violates_check("stale_read"));
+  EXPECT_THAT([&] { checker_.check_read(checker_.start_read(0, 150), Lsn{1}); },
+              violates_check("dirty_read"));
+}
+
 }  // namespace
 }  // namespace rwal::simulation

@@ -8,6 +8,10 @@ namespace {
 using namespace std::chrono_literals;
 using Step = HostCore::Step;
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kWriterId = 7;
 constexpr std::array<Record, 1> kRecords{"wallet"};
 
 /// Starts with an active instance at lsn 0. The parameter selects a pipelined engine.
@@ -38,6 +42,25 @@ class HostCoreTest : public testing::TestWithParam<bool> {
     core_.finish_step({}, now_);
   }
 
+  /// Returns the barrier that the read starts, if any.
+  std::optional<ReadQueue::Barrier> start_read() {
+    EXPECT_TRUE(core_.admit_read(nullptr, now_));
+    return core_.start_barrier(now_);
+  }
+
+  void answer_barrier(const std::optional<ReadQueue::Barrier>& barrier, uint64_t holder_id = kWriterId) {
+    core_.handle_barrier(barrier.value(), EngineInfo{.holder_id = holder_id}, kWriterId, now_);
+  }
+
+  std::vector<std::string> take_read_results() {
+    std::vector<ReadQueue::Delivery> deliveries;
+    core_.take_read_deliveries(now_, deliveries);
+    std::vector<std::string> results;
+    for (const auto& [ticket, result] : deliveries)
+      results.emplace_back(result ? "confirmed" : get_error_name(result.error().code));
+    return results;
+  }
+
   TimePoint now_;
   HostCore core_{{.commit_prefix = "wallet", .is_pipelined = GetParam(), .timeout = 3s}, Lsn{}};
 };
@@ -57,6 +80,51 @@ TEST_P(HostCoreTest, ReadsLogWhileResetFailsWithLogFull) {
   core_.advance_to(Lsn{1});
   core_.finish_step({}, now_);
   expect_step(Step::kResetWriter);
+}
+
+TEST_P(HostCoreTest, ReadSharesOnlyBarrierThatIsSentAfterIt) {
+  std::vector<std::optional<ReadQueue::Barrier>> barriers;
+  while (const auto barrier = start_read()) barriers.push_back(barrier);
+  EXPECT_FALSE(start_read());
+  for (const auto& barrier : barriers) {
+    answer_barrier(barrier);
+    EXPECT_THAT(take_read_results(), ElementsAre("confirmed"));
+  }
+  answer_barrier(core_.start_barrier(now_));
+  EXPECT_THAT(take_read_results(), ElementsAre("confirmed", "confirmed"));
+  EXPECT_FALSE(core_.start_barrier(now_));
+}
+
+TEST_P(HostCoreTest, BarrierThatNamesAnotherHolderEndsHost) {
+  answer_barrier(start_read(), kWriterId + 1);
+  EXPECT_THAT(take_read_results(), ElementsAre("writer_fenced"));
+  EXPECT_TRUE(core_.is_ended());
+}
+
+TEST_P(HostCoreTest, ReadFailsAtItsTimeoutWithoutEndingHost) {
+  const auto barrier = start_read();
+  now_ += 2s;
+  start_read();
+  EXPECT_THAT(take_read_results(), IsEmpty());
+  now_ += 1s;
+  EXPECT_THAT(take_read_results(), ElementsAre("unavailable"));
+  answer_barrier(barrier);
+  EXPECT_THAT(take_read_results(), IsEmpty());
+  EXPECT_TRUE(core_.is_active());
+}
+
+TEST_P(HostCoreTest, FailedCommitFailsReadsOfPipelinedEngineUntilDiscard) {
+  ASSERT_TRUE(core_.admit_commit(kRecords));
+  answer_barrier(start_read());
+  EXPECT_EQ(core_.has_read_delivery(), !GetParam());
+  deliver_outcome({.kind = OutcomeKind::kRefused, .reason = {ErrorCode::kLogFull}});
+  EXPECT_THAT(take_read_results(), ElementsAre(GetParam() ? "log_full" : "confirmed"));
+  if (GetParam()) {
+    EXPECT_FALSE(core_.admit_read(nullptr, now_));
+  }
+  discard_if_pipelined();
+  answer_barrier(start_read());
+  EXPECT_THAT(take_read_results(), ElementsAre("confirmed"));
 }
 
 }  // namespace
