@@ -28,13 +28,10 @@ void WalletEngine::submit_transaction(EngineHost& host, const Transaction& trans
 void WalletEngine::read_balance(EngineHost& host, uint32_t player, ReceiptCallback callback) {
   if (const auto valid = validate_player(player); !valid) return callback(make_error(valid.error()));
   // The balance may include unconfirmed transactions, and another instance may have taken over.
-  remove_confirmed_requests();
-  pending_requests_.push_back({{{.id = ledger_.get_highest_id()}, ledger_.get_balance(player)},
-                               std::move(callback),
-                               /*is_repeated=*/true});
-  host.submit_commit(
-      std::array{Record(kEntryTag)},
-      [this, &pending = pending_requests_.back()](const Result<Lsn>& lsn) { finish_request(pending, lsn); });
+  const Receipt receipt{ledger_.get_highest_id(), ledger_.get_balance(player)};
+  host.confirm_read([receipt, callback = std::move(callback)](const Result<void>& status) {
+    status ? callback(receipt) : callback(make_error(status.error()));
+  });
 }
 
 Result<void> WalletEngine::apply_commit(const Position& position, std::span<const Record> records) {
