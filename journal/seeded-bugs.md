@@ -88,3 +88,18 @@ The first 1,000 seeds of the unmodified code had 12 failures:
 A pipelined engine without `commit_prefix` made no progress for 20 s beside a writer of 47 commits per second, because each of
 those costs it a reset. That long run then exceeded the simulator's disk bound, which omits the documented 40 MiB, with a
 snapshot of 82 KB. The final phase now stops a pipelined engine's other writer. The faults still run with it.
+
+### Reads
+
+Each bug ran seeds 1 to 100. The unmodified code passes seeds 1 to 1,500, with 174,664 confirmed reads.
+
+| # | Bug | Check of the first failure | First failing seed | Failing seeds of 100 |
+|---|---|---|---|---|
+| 25 | The barrier's holder is not compared | None | None | 0 |
+| 26 | Neither its holder nor its lsn is used | `read_position` | 1 | 99 |
+| 27 | A read shares a barrier that was sent before it | `read_position` | 8 | 24 |
+| 28 | A pipelined read does not wait for earlier commits | `dirty_read` | 1 | 46 |
+| 29 | A read is admitted before `discard_unconfirmed` | `dirty_read` | 4 | 17 |
+| 30 | A failed commit does not fail the pending reads | `dirty_read` | 4 | 12 |
+
+Bug 25 escaped because no check required that the instance still held its name. The check `fenced_read` now does.
