@@ -102,4 +102,5 @@ Each bug ran seeds 1 to 100. The unmodified code passes seeds 1 to 1,500, with 1
 | 29 | A read is admitted before `discard_unconfirmed` | `dirty_read` | 4 | 17 |
 | 30 | A failed commit does not fail the pending reads | `dirty_read` | 4 | 12 |
 
-Bug 25 escaped because no check required that the instance still held its name. The check `fenced_read` now does.
+Bug 25 escaped because no check required that the instance still held its name. The check `fenced_read` now does, and the
+bug fails seeds 21, 32 and 94. The figure for 1,500 seeds predates that check.
