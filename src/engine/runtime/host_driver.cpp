@@ -186,7 +186,7 @@ Result<void> HostDriver::read_commits(Lock& lock) {
     if (*is_selected) commits_.push_back({{log_id_, commit.lsn}, commit.records});
     selected_lsn = commit.lsn;
   }
-  const Result<void> applied =
+  Result<void> applied =
       commits_.empty() ? Result<void>() : call_unlocked(lock, [this] { return apply_commits(); });
   core_.advance_to(applied ? selected_lsn : applied_lsn_.load());
   return applied;
