@@ -43,7 +43,7 @@ def measure_tournament(options: MeasurementOptions) -> Metrics:
             # Otherwise it would take over when the active instance stops.
             follower.process.terminate()
             metrics = summarize_load(active.stop_load())
-            follower.wait_for_exit(0)
+            assert "interrupted before the takeover" in follower.wait_for_exit(1)[1]
         assert not metrics.keys() & {"refused", "unknown"}, f"some commits are not confirmed: {metrics}"
         for database in "a.db", "b.db":
             check_wallet(deployment, database)
