@@ -7,9 +7,10 @@ namespace rwal {
 ArchiveService::ArchiveService(std::unique_ptr<ObjectStore> store, const NodeOptions& options,
                                BatchSource read_local_batches, NodeDriver& driver)
     : store_(std::move(store)),
+      read_ahead_(std::move(read_local_batches)),
       runner_{*store_,
               options.log_id,
-              std::move(read_local_batches),
+              std::bind_front(&ReadAhead::read_batches, &read_ahead_),
               {.object_bytes = options.archive_object_bytes}},
       driver_(driver),
       reader_(*store_, options.log_id) {}

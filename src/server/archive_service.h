@@ -2,6 +2,7 @@
 
 #include "archive/read/archive_reader.h"
 #include "archive/upload/job_runner.h"
+#include "archive/upload/read_ahead.h"
 #include "platform/worker_pool.h"
 #include "server/node_driver.h"
 
@@ -22,6 +23,7 @@ class ArchiveService final : public ArchivePort {
 
  private:
   const std::unique_ptr<ObjectStore> store_;
+  ReadAhead read_ahead_;  ///< The node runs one `UploadJob` at a time.
   const ArchiveJobRunner runner_;
   NodeDriver& driver_;
   ArchiveReader reader_;

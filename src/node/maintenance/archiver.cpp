@@ -6,7 +6,7 @@
 namespace rwal {
 
 Archiver::Archiver(const NodeOptions& options, const TimePoint& now, ArchivePort* archive,
-                   NodeObserver& observer, const StorageScheduler& scheduler, const LocalLog& log,
+                   NodeObserver& observer, StorageScheduler& scheduler, const LocalLog& log,
                    const PeerTable& peers, ProblemRegistry& problems)
     : options_(options),
       now_(now),
@@ -92,8 +92,7 @@ void Archiver::advance_upload() {
     uploads_.restart_run();
   // A store without the marker is not the archive of this log.
   const std::optional<Error>& check_error = get_task<StoreCheckJob>().error;
-  if (!check_error || check_error->code != ErrorCode::kLogMismatch)
-    uploads_.submit_jobs(scheduler_.get_io_bytes(ReadPriority::kBackground));
+  if (!check_error || check_error->code != ErrorCode::kLogMismatch) uploads_.submit_jobs();
   report_.uploaded = uploads_.create_report();
 }
 

@@ -18,7 +18,7 @@ namespace rwal {
 class Archiver {
  public:
   Archiver(const NodeOptions& options, const TimePoint& now, ArchivePort* archive, NodeObserver& observer,
-           const StorageScheduler& scheduler, const LocalLog& log, const PeerTable& peers,
+           StorageScheduler& scheduler, const LocalLog& log, const PeerTable& peers,
            ProblemRegistry& problems);
 
   /// Starts the jobs that are this node's turn. `primary` is null if it is not connected or if it is this
@@ -52,13 +52,13 @@ class Archiver {
   const TimePoint& now_;
   ArchivePort* archive_;
   NodeObserver& observer_;
-  const StorageScheduler& scheduler_;
+  StorageScheduler& scheduler_;
   const LocalLog& log_;
   const PeerTable& peers_;
   ArchiveReport report_;
   ArchiveCoordinator coordinator_{options_, now_, observer_, log_, peers_, report_};
   ArchiveJobTable jobs_{options_, now_, archive_, observer_};
-  UploadPipeline uploads_{options_, now_, log_, jobs_};
+  UploadPipeline uploads_{options_, now_, log_, scheduler_, jobs_};
   VerificationPipeline verifications_{jobs_};
   StoreMonitor monitor_{options_, now_, log_};
   HistoryCopyPlanner copy_planner_{options_, now_};

@@ -54,11 +54,16 @@ void StorageScheduler::record_read_result(uint64_t read_id, const Result<std::ve
   const auto read = started_reads_.extract(read_id);
   if (read.empty()) return;  // A read of the archive.
   if (batches && !batches->empty()) {
-    sizes_.record_transfer(batches->back().get_end().offset - batches->front().get_header().start_offset,
-                           now_ - read.mapped().start_time);
+    record_transfer(batches->back().get_end().offset - batches->front().get_header().start_offset,
+                    read.mapped().start_time);
   }
   background_end_time_ = transfer_end_time_ = now_;
   start_waiting_reads();
+}
+
+void StorageScheduler::record_transfer(uint64_t byte_count, TimePoint start_time) {
+  sizes_.record_transfer(byte_count, now_ - start_time);
+  transfer_end_time_ = now_;
 }
 
 void StorageScheduler::handle_maintenance_result(bool has_prewritten, const StorageState& state) {
@@ -69,8 +74,7 @@ void StorageScheduler::handle_maintenance_result(bool has_prewritten, const Stor
     scrub_start_time_ = start_time;
     scrub_duration_ = now_ - start_time;
   } else if (has_prewritten) {
-    sizes_.record_transfer(prewrite_bytes, now_ - start_time);
-    transfer_end_time_ = now_;
+    record_transfer(prewrite_bytes, start_time);
   } else {
     prewrite_retry_time_ = now_ + (state.is_file_system_full ? kNoSpaceRetryInterval : kLoadInterval);
   }

@@ -26,6 +26,8 @@ class StorageScheduler final : public StoragePort {
   /// Reports completed commands. `latency` excludes their wait for earlier commands.
   void record_flush(Duration latency);
   void record_read_result(uint64_t read_id, const Result<std::vector<Batch>>& batches);
+  /// Reports a completed read or prewrite. Also for the archive's reads, which this class does not start.
+  void record_transfer(uint64_t byte_count, TimePoint start_time);
   void handle_maintenance_result(bool has_prewritten, const StorageState& state);
 
   /// Returns the current value for `ReadRequest::max_io_bytes`.

@@ -28,7 +28,7 @@ void UploadPipeline::remove_obsolete_objects() {
   if (std::ranges::any_of(objects_, is_overtaken)) cancel_jobs();
 }
 
-void UploadPipeline::submit_jobs(uint64_t io_bytes) {
+void UploadPipeline::submit_jobs() {
   submit_transfers();
   // Concurrent objects finish together on a slow store, so they must be a small part of the log.
   const uint64_t max_put_count = std::clamp<uint64_t>(options_.log_budget / 4 / options_.archive_object_bytes,
@@ -38,7 +38,7 @@ void UploadPipeline::submit_jobs(uint64_t io_bytes) {
   if (jobs_.get_running_count<UploadJob>() == 0 && jobs_.can_submit(preparation_) &&
       jobs_.get_running_count<PutJob>() < max_put_count && objects_.size() < max_object_count &&
       std::ranges::none_of(objects_, [](const Object& object) { return object.task.error.has_value(); }))
-    prepare_next_object(io_bytes);
+    prepare_next_object();
 }
 
 void UploadPipeline::submit_transfers() {
@@ -57,10 +57,10 @@ void UploadPipeline::submit_transfers() {
   }
 }
 
-void UploadPipeline::prepare_next_object(uint64_t io_bytes) {
+void UploadPipeline::prepare_next_object() {
   const PreparedObject& last = objects_.empty() ? last_recorded_ : objects_.back().prepared;
   const ChainPoint previous = objects_.empty() ? log_.get_state().get_archive_view().head : last.end;
-  std::optional<UploadJob> job = planner_.plan_upload(previous, requires_snapshot_, io_bytes);
+  std::optional<UploadJob> job = planner_.plan_upload(previous, requires_snapshot_);
   if (!job) return;
   if (last.end == previous) job->previous_header = last.header;
   jobs_.submit_job(preparation_, std::move(*job));

@@ -12,13 +12,13 @@ namespace rwal {
 /// indexed concurrently. A failed step is repeated for its object alone. See journal/archive-pipeline.md.
 class UploadPipeline {
  public:
-  UploadPipeline(const NodeOptions& options, const TimePoint& now, const LocalLog& log, ArchiveJobTable& jobs)
-      : options_(options), log_(log), jobs_(jobs), planner_(options, now, log) {}
+  UploadPipeline(const NodeOptions& options, const TimePoint& now, const LocalLog& log,
+                 StorageScheduler& scheduler, ArchiveJobTable& jobs)
+      : options_(options), log_(log), jobs_(jobs), planner_(options, now, log, scheduler) {}
 
   /// Forgets the objects that the log has recorded, or has recycled before they were stored.
   void remove_obsolete_objects();
-  /// `io_bytes` is the size of other background reads of the local log.
-  void submit_jobs(uint64_t io_bytes);
+  void submit_jobs();
   /// Ignores the jobs of other components.
   void handle_job_result(uint64_t job_id, const ArchiveJobResult& result);
   /// Keeps the complete objects, from which a later `submit_jobs` continues.
@@ -41,7 +41,7 @@ class UploadPipeline {
   };
 
   void submit_transfers();
-  void prepare_next_object(uint64_t io_bytes);
+  void prepare_next_object();
 
   const NodeOptions& options_;
   const LocalLog& log_;

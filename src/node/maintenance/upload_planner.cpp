@@ -13,8 +13,7 @@ constexpr uint64_t kUploadsPerSnapshot = 32;
 
 }  // namespace
 
-std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, bool requires_snapshot,
-                                                    uint64_t min_io_bytes) {
+std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, bool requires_snapshot) {
   const LogState& state = log_.get_state();
   const LogPosition& start = select_later(previous.position, state.trimmed);
   const LogPosition& end = select_earlier(log_.get_committed_end(), log_.get_durable_end());
@@ -22,10 +21,12 @@ std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, 
   UploadJob job{previous, start, end, state.archive.extent};
   add_snapshot_if_due(job, requires_snapshot);
   add_cached_batches(job);
+  planned_time_ = now_;
   planned_start_ = start;
   planned_log_offset_ = state.end.offset;
   reads_disk_ = job.cached_batches.empty();
-  job.max_io_bytes = io_bytes_ = std::clamp(io_bytes_, min_io_bytes, kMaxIoBytes);
+  job.max_io_bytes = io_bytes_ =
+      std::clamp(io_bytes_, scheduler_.get_io_bytes(ReadPriority::kBackground), kMaxIoBytes);
   const std::span runs = state.time_runs.runs;
   for (const TimeRun& run : runs.last(std::min(runs.size(), kMaxHeaderTimeRunCount)))
     job.time_runs.push_back({run.first_batch_index, run.first_lsn, run.first_unix_time});
@@ -33,9 +34,11 @@ std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, 
 }
 
 void UploadPlanner::record_success(const LogPosition& end) {
+  const uint64_t object_bytes = end.offset - planned_start_.offset;
+  // If no commit waits for this disk, the scheduler derives larger reads from their rate.
+  if (reads_disk_) scheduler_.record_transfer(object_bytes, planned_time_);
   // A disk alternates between one read and one flush, so the size of a read sets the archive's share. It
   // grows until the archive reads a quarter faster than the log is written.
-  const uint64_t object_bytes = end.offset - planned_start_.offset;
   const uint64_t written_bytes = subtract_saturating(log_.get_state().end.offset, planned_log_offset_);
   if (!reads_disk_ || 2 * written_bytes < object_bytes) {
     io_bytes_ /= 2;

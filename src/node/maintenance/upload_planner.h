@@ -1,19 +1,19 @@
 #pragma once
 
 #include "node/log/local_log.h"
+#include "node/maintenance/storage_scheduler.h"
 
 namespace rwal {
 
 /// Decides when the uploader starts an upload, and what that contains.
 class UploadPlanner {
  public:
-  UploadPlanner(const NodeOptions& options, const TimePoint& now, const LocalLog& log)
-      : options_(options), now_(now), log_(log) {}
+  UploadPlanner(const NodeOptions& options, const TimePoint& now, const LocalLog& log,
+                StorageScheduler& scheduler)
+      : options_(options), now_(now), log_(log), scheduler_(scheduler) {}
 
   /// Returns the upload of the object that is due after `previous`, the end of the chain so far.
-  /// `min_io_bytes` is the size of other background reads.
-  std::optional<UploadJob> plan_upload(const ChainPoint& previous, bool requires_snapshot,
-                                       uint64_t min_io_bytes);
+  std::optional<UploadJob> plan_upload(const ChainPoint& previous, bool requires_snapshot);
   /// The planned object ends at `end`, and is prepared.
   void record_success(const LogPosition& end);
   /// The next upload does not wait for `archive_interval`.
@@ -27,11 +27,13 @@ class UploadPlanner {
   const NodeOptions& options_;
   const TimePoint& now_;
   const LocalLog& log_;
+  StorageScheduler& scheduler_;
   TimePoint partial_upload_time_;
   LogPosition snapshot_position_;
   std::optional<LogPosition> pending_snapshot_position_;
   uint64_t uploads_since_snapshot_ = 0;
   // Of the last planned upload.
+  TimePoint planned_time_;
   LogPosition planned_start_;
   uint64_t planned_log_offset_ = 0;
   bool reads_disk_ = false;
