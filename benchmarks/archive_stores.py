@@ -16,11 +16,8 @@ def start_s3_store(options: MeasurementOptions) -> Iterator[S3Store]:
     """The store has TLS, and the latency and bandwidth of AMAZON_PROFILE."""
     os.environ.update(CLIENT_ENVIRONMENT)
     with create_deployment(options.base_port) as deployment:
-        store = S3Store(deployment, data_directory=options.archive_parent_directory.resolve(), uses_tls=True,
-                        settings=AMAZON_PROFILE)
-        # A real store uses no core of the nodes. The threads of the connections inherit this value.
-        os.setpriority(os.PRIO_PROCESS, store.process.pid, os.getpriority(os.PRIO_PROCESS, 0) + 10)
-        yield store
+        yield S3Store(deployment, data_directory=options.archive_parent_directory.resolve(), uses_tls=True,
+                      settings=AMAZON_PROFILE)
 
 
 def verify_archive(store: S3Store, token: str, last_lsn: int) -> float:

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/resource.h>
-
 #include <condition_variable>
 #include <deque>
 #include <future>
@@ -13,16 +11,12 @@
 
 namespace rwal {
 
-/// The share of a core that a thread gets while another thread is runnable there. The value is added to the
-/// nice value of the process.
-enum class CpuShare : uint8_t { kHalf = 0, kQuarter = 5 };
-
 /// Runs blocking tasks on threads that it starts on demand. Each kind of task has its own pool, so that etcd
 /// never waits behind a disk or an upload. With one thread, tasks run in order.
 class WorkerPool {
  public:
-  explicit WorkerPool(std::string name, size_t max_thread_count = 1, CpuShare cpu_share = CpuShare::kHalf)
-      : name_(std::move(name)), max_thread_count_(max_thread_count), cpu_share_(cpu_share) {}
+  explicit WorkerPool(std::string name, size_t max_thread_count = 1)
+      : name_(std::move(name)), max_thread_count_(max_thread_count) {}
 
   /// Waits for the running tasks, and discards the others.
   ~WorkerPool() {
@@ -58,9 +52,6 @@ class WorkerPool {
 
  private:
   void run_tasks() {
-    // On Linux, each thread has its own nice value.
-    if (cpu_share_ != CpuShare::kHalf)
-      setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + static_cast<int>(cpu_share_));
     for (std::unique_lock lock(mutex_);; --running_count_) {
       condition_.wait(lock, [this] { return is_stopped_ || !tasks_.empty(); });
       if (is_stopped_) return;
@@ -75,7 +66,6 @@ class WorkerPool {
 
   const std::string name_;
   const size_t max_thread_count_;
-  const CpuShare cpu_share_;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<std::function<void()>> tasks_;

@@ -29,8 +29,8 @@ class ArchiveService final : public ArchivePort {
   ArchiveReader reader_;
   /// By job id. Only the node's loop changes the map, and each job's thread updates its value.
   std::map<uint64_t, std::atomic<uint64_t>> transferred_bytes_;
-  /// The node bounds the number of jobs. The serial step needs a fifth of a core at 200 MB/s.
-  WorkerPool job_threads_{"rwal-archive", SIZE_MAX, CpuShare::kQuarter};
+  /// The node bounds the number of jobs.
+  WorkerPool job_threads_{"rwal-archive", SIZE_MAX};
   WorkerPool download_thread_{"rwal-download"};
 };
 
