@@ -24,7 +24,8 @@ def measure_archive_cost(scheme: str, options: MeasurementOptions) -> Metrics:
             arguments.append(f"--set=archive_url=file://{directory}")
         elif scheme == "s3":
             arguments.append(f"--set=archive_url={exit_stack.enter_context(start_s3_store(options)).url}")
-        return measure_rwal(options, seconds=15, arguments=arguments, summarize_report=summarize_nodes)
+        metrics = measure_rwal(options, seconds=15, arguments=arguments, summarize_report=summarize_nodes)
+    return metrics
 
 
 CASES: dict[str, Case] = {
