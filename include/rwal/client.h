@@ -31,8 +31,9 @@ struct [[gnu::abi_tag("v3")]] ClientOptions {
   /// Limit on the bytes of all commits of this client that have no outcome yet.
   size_t max_buffered_bytes = size_t{256} << 20U;
   /// How long a network thread polls before it blocks, while it has work at shorter intervals and no other
-  /// thread needs its core. Zero uses the least CPU and adds a wake-up to each direction.
-  std::chrono::nanoseconds poll_duration = std::chrono::microseconds(200);
+  /// thread needs its core. 200 us saves about 0.05 ms of latency and uses a whole core, so it is off by
+  /// default. Set it if cores are idle (journal/commit-path.md).
+  std::chrono::nanoseconds poll_duration{};
   /// An idle network thread sends a commit at once. A busy one collects commits for at least this long, and
   /// longer, up to 2 ms, as the commit latency rises.
   std::chrono::nanoseconds coalescing_interval = std::chrono::microseconds(75);
@@ -190,6 +191,12 @@ class Client {
   /// kLogMismatch if it does. If no node answers, the next `get_commit_lsn` or `open_writer` makes this
   /// check; after one of those has succeeded, this call fails with kUnavailable instead.
   Result<Reader> open_reader(const ReaderOptions& options = {});
+
+  /// Optional, for a thread that submits commits in bursts, such as an event loop: call it after each burst.
+  /// It sends the submitted commits from the calling thread, which saves a hand-off to a network thread. It
+  /// respects `coalescing_interval`, does not wait, and calls no callback. A commit that is submitted soon
+  /// after one call, and is followed by no other, waits for up to nine such intervals.
+  void send_commits();
 
   /// Returns the branch of every lsn that this client returns. It never changes: after a fork, the client's
   /// calls fail with kLogMismatch. Store it with each lsn. Blocks only until a running node has answered

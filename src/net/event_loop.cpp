@@ -7,7 +7,6 @@
 #include <array>
 
 #include "base/moving_average.h"
-#include "platform/thread.h"
 
 namespace rwal {
 namespace {
@@ -56,10 +55,10 @@ EventLoop::EventLoop(Duration poll_duration)
   }
 }
 
-void EventLoop::start(std::string name, RoundHandler handler) {
+void EventLoop::start(std::string name, RoundHandler handler, Urgency urgency) {
   thread_ = start_thread(
       std::move(name), [this, handler = std::move(handler)] { run_rounds(handler); },
-      may_poll_ ? TimeSlice::kDefault : TimeSlice::kShort);
+      may_poll_ ? Urgency::kDefault : urgency);
 }
 
 void EventLoop::stop() {
@@ -75,6 +74,15 @@ void EventLoop::post_task(std::function<void()> task) {
     has_posted_tasks_ = true;
   }
   if (is_blocked_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);
+}
+
+bool EventLoop::try_run_task(const std::function<TimePoint()>& task) {
+  std::unique_lock lock(round_mutex_, std::try_to_lock);
+  if (!lock || !wait_deadline_ || has_posted_tasks_) return false;
+  const bool needs_round = task() < *wait_deadline_;
+  lock.unlock();
+  if (needs_round) post_task([] {});
+  return true;
 }
 
 Result<void> EventLoop::add_descriptor(const FileDescriptor& descriptor, uint64_t key) const {
@@ -93,6 +101,7 @@ void EventLoop::remove_descriptor(const FileDescriptor& descriptor) const {
 }
 
 void EventLoop::run_rounds(const RoundHandler& handler) {
+  const std::lock_guard lock(round_mutex_);
   for (TimePoint deadline = TimePoint::max(); !is_stopped_;) {
     const bool is_polling = wait_for_work(deadline);
     const TimePoint start_time = TimePoint::clock::now();
@@ -146,11 +155,19 @@ void EventLoop::wait_for_descriptors(const FileDescriptor& epoll, TimePoint dead
   }
   std::array<epoll_event, kMaxReadyCount> events;  // NOLINT(*-member-init)
   const timespec interval = to_timespec(timeout);
+  if (timeout > Duration{}) {
+    wait_deadline_ = deadline;
+    round_mutex_.unlock();
+  }
   const int count = wait_for_events(
       epoll.get(), events, deadline == TimePoint::max() && timeout > Duration{} ? nullptr : &interval);
   RWAL_ASSERT(count >= 0 || errno == EINTR, "the wait for epoll events failed with errno={}", errno);
   if (is_blocked_.load(std::memory_order_relaxed)) is_blocked_ = false;
-  if (count == 0 && timeout > Duration{}) update_mean(mean_wakeup_delay_, TimePoint::clock::now() - deadline);
+  if (timeout > Duration{}) {
+    if (count == 0) update_mean(mean_wakeup_delay_, TimePoint::clock::now() - deadline);
+    round_mutex_.lock();
+    wait_deadline_.reset();
+  }
   ready_.clear();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     if (event.data.u64 != kWakeupKey)

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <span>
 #include <thread>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "platform/adaptive_mutex.h"
 #include "platform/file_descriptor.h"
 #include "platform/poll_policy.h"
+#include "platform/thread.h"
 
 namespace rwal {
 
@@ -34,11 +36,14 @@ class EventLoop {
   ~EventLoop() { stop(); }
 
   /// Throws std::system_error without a thread.
-  void start(std::string name, RoundHandler handler);
+  void start(std::string name, RoundHandler handler, Urgency urgency = Urgency::kHigh);
   /// Finishes the current round and joins the thread. Later tasks never run.
   void stop();
   /// Thread-safe. Tasks run in order.
   void post_task(std::function<void()> task);
+  /// Runs `task` on the calling thread, in place of a round, if the loop is blocked and no posted task must
+  /// run first. `task` returns the time by which the next round must run. Not on the loop's thread.
+  bool try_run_task(const std::function<TimePoint()>& task);
 
   /// Only on the loop's thread. Replaces the previous event.
   void expect_event(const DueEvent& event);
@@ -64,6 +69,9 @@ class EventLoop {
   std::vector<ReadyDescriptor> ready_;
   std::vector<std::function<void()>> running_tasks_;
   bool is_stopped_ = false;
+
+  AdaptiveMutex round_mutex_;               ///< The loop's thread releases it only while it is blocked.
+  std::optional<TimePoint> wait_deadline_;  ///< Present while the loop is blocked.
 
   DueEvent due_event_;
   bool has_read_early_ = false;

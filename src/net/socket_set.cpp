@@ -11,8 +11,10 @@
 namespace rwal {
 namespace {
 
-/// Bounds the memory of a round's events, and the wait of the first. Each ready socket still gets one read.
-constexpr size_t kMaxRoundBytes = 512 * kKiB;
+/// Each ready socket gets one read, and further ones up to this total. After a delay, the backlog thus moves
+/// through the nodes as a pipeline, and acknowledgments pass between its parts.
+constexpr size_t kMaxRoundBytes = 64 * kKiB;
+constexpr size_t kMaxSocketWriteBytes = kMiB;
 /// Further outgoing TLS handshakes wait for the next round, so that they delay no timeout and no heartbeat.
 constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
 
@@ -26,6 +28,16 @@ bool is_abandoned(const Socket& socket) {
 bool needs_server_handshake(const Connection& connection) {
   return connection.get_kind() == ConnectionKind::kUnidentified &&
          (!connection.has_started_tls() || !connection.has_finished_handshake());
+}
+
+bool receives_acknowledgments(const Socket* socket) {
+  return socket != nullptr && socket->purpose == ConnectionPurpose::kStream &&
+         socket->connection.get_kind() == ConnectionKind::kOutgoing;
+}
+
+bool receives_payload(const Socket& socket) {
+  return (socket.purpose == ConnectionPurpose::kCommits || socket.purpose == ConnectionPurpose::kStream) &&
+         socket.connection.get_kind() != ConnectionKind::kOutgoing;
 }
 
 }  // namespace
@@ -90,7 +102,11 @@ void SocketSet::set_preferred_sources(const std::vector<std::string>& addresses)
   handshake_queue_.set_preferred_hosts(std::move(hosts));
 }
 
-void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready) {
+void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion) {
+  defers_payload_ =
+      !defers_payload_ && (has_completion || std::ranges::any_of(ready, [this](const auto& entry) {
+                             return entry.is_readable && receives_acknowledgments(find_socket(entry.key));
+                           }));
   now_ = TimePoint::clock::now();
   round_input_bytes_ = 0;
   TimePoint handshake_deadline = TimePoint::max();
@@ -106,7 +122,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready) 
       loop_.watch_writability(socket->descriptor, id, false);
       schedule_write(*socket);
     }
-    if (!is_readable) continue;
+    if (!is_readable || (defers_payload_ && receives_payload(*socket))) continue;
     if (delegate_handshake_step(*socket)) continue;
     if (!socket->connection.has_finished_handshake()) {
       const TimePoint time = TimePoint::clock::now();
@@ -343,7 +359,7 @@ void SocketSet::write_socket(Socket& socket) {
     const size_t previous_bytes = connection.get_unsent_bytes();
     // A round must be able to write more than it can read. Background output only has to keep up.
     const size_t max_bytes =
-        socket.priority == SendPriority::kBackground ? round_input_bytes_ : 2 * kMaxRoundBytes;
+        socket.priority == SendPriority::kBackground ? round_input_bytes_ : kMaxSocketWriteBytes;
     do {
       socket.is_output_blocked = !connection.write_output(socket.descriptor);
     } while (!socket.is_output_blocked && connection.has_output() &&

@@ -38,6 +38,7 @@ struct Socket {
   TimePoint timer = TimePoint::max();
   size_t counted_partial_frame_bytes = 0;
   size_t counted_unsent_bytes = 0;
+  ConnectionPurpose purpose = ConnectionPurpose::kControl;
   SendPriority priority = SendPriority::kCommitPath;
   bool is_write_scheduled = false;
   bool is_output_blocked = false;
@@ -71,7 +72,8 @@ class SocketSet {
   void set_preferred_sources(const std::vector<std::string>& addresses);
 
   // The steps of a round.
-  void read_sockets(std::span<const EventLoop::ReadyDescriptor> ready);
+  /// Leaves commits and batches for the next round if this one has a completion or an acknowledgment.
+  void read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion);
   std::vector<NetworkEvent>& get_events() { return events_; }
   /// Writes what commits wait for first, and a bounded part of the rest. Returns when to run the next round.
   TimePoint write_sockets();
@@ -124,6 +126,7 @@ class SocketSet {
   std::array<std::deque<ConnectionId>, 3> write_queues_;
   std::vector<NetworkEvent> events_;
   size_t round_input_bytes_ = 0;
+  bool defers_payload_ = false;  ///< Never in two consecutive rounds.
   size_t partial_frame_bytes_ = 0;
   size_t unsent_bytes_ = 0;
 

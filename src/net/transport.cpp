@@ -84,8 +84,9 @@ class TcpTransport final : public Transport, private EventGroup {
       loops_.emplace_back(selector_.is_background(index) ? Duration{} : options_.poll_duration, options_,
                           limits, callbacks);
     for (size_t index = 0; index < loop_count; ++index)
-      loops_[index].thread.start(fmt::format("rwal-loop-{}", index),
-                                 std::bind_front(&TcpTransport::run_round, this, index));
+      loops_[index].thread.start(
+          fmt::format("rwal-loop-{}", index), std::bind_front(&TcpTransport::run_round, this, index),
+          selector_.is_background(index) || is_background_thread() ? Urgency::kBackground : Urgency::kHigh);
   }
 
   ConnectionId connect(const std::string& address) override {
@@ -168,6 +169,14 @@ class TcpTransport final : public Transport, private EventGroup {
 
   void post_task(std::function<void()> task) override { loops_.front().thread.post_task(std::move(task)); }
 
+  bool try_run_task(const std::function<void()>& task) override {
+    return loops_.front().thread.try_run_task([&] {
+      task();
+      route_output();
+      return std::min(loops_.front().sockets.write_sockets(), wakeup_time_);
+    });
+  }
+
   void request_wakeup(TimePoint deadline) override { wakeup_time_ = std::min(wakeup_time_, deadline); }
 
   void expect_event(const DueEvent& event) override { loops_.front().thread.expect_event(event); }
@@ -184,7 +193,7 @@ class TcpTransport final : public Transport, private EventGroup {
     Loop& loop = loops_[index];
     const TimePoint accept_deadline = &loop == &loops_.back() ? accept_sockets(ready) : TimePoint::max();
     if (loop.forwarded_round_count < kMaxForwardedRounds) {
-      loop.sockets.read_sockets(ready);
+      loop.sockets.read_sockets(ready, /*has_completion=*/index == 0 && wakeup_time_ == TimePoint{});
     } else {
       std::this_thread::sleep_for(kFullHandlerDelay);
     }
@@ -206,6 +215,10 @@ class TcpTransport final : public Transport, private EventGroup {
       group_.clear();
       next_event_index_ = 0;
     }
+    route_output();
+  }
+
+  void route_output() {
     for (const auto& [id, socket] : std::exchange(new_sockets_, {})) assign_socket(socket, {});
     for (Loop& loop : loops_) post_output(loop);
   }
@@ -303,6 +316,7 @@ class TcpTransport final : public Transport, private EventGroup {
     const bool is_client = socket->connection.get_kind() == ConnectionKind::kClient;
     const size_t loop_index = selector_.add_connection(purpose);
     client_count_ += is_client ? 1 : 0;
+    socket->purpose = purpose;
     socket->is_between_nodes = std::holds_alternative<PeerHello>(first_message);
     socket->is_connect_limited = options_.certificates && (purpose == ConnectionPurpose::kCommits ||
                                                            purpose == ConnectionPurpose::kReads);

@@ -23,7 +23,8 @@ using EventHandler = std::function<void(EventGroup&)>;
 /// write to each socket. A connection's first message selects the loop that serves it until it closes.
 class Transport : public Network {
  public:
-  /// Starts the loops. The destructor calls `stop` and closes all connections.
+  /// Starts the loops, as background threads if the caller is one. The destructor calls `stop` and closes all
+  /// connections.
   static Result<std::unique_ptr<Transport>> create(TransportOptions options, EventHandler handler);
 
   /// Binds HOST:PORT and returns the port. Connections wait in the backlog until `start_accepting`.
@@ -32,6 +33,9 @@ class Transport : public Network {
 
   /// Runs `task` on the handler's loop. Thread-safe.
   virtual void post_task(std::function<void()> task) = 0;
+  /// If the handler's loop is blocked, runs `task` as that loop and writes its output, all on the calling
+  /// thread. Never calls the handler. Not on the handler's loop.
+  virtual bool try_run_task(const std::function<void()>& task) = 0;
   /// Only on the handler's loop. Calls the handler at `deadline`, even without events. Of several pending
   /// deadlines only the earliest is kept, so request the next one in each call of the handler.
   virtual void request_wakeup(TimePoint deadline) = 0;

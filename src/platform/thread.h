@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <functional>
 #include <string>
@@ -36,11 +37,18 @@ inline timespec to_timespec(std::chrono::nanoseconds duration) {
   return {duration / std::chrono::seconds(1), (duration % std::chrono::seconds(1)).count()};
 }
 
-/// In nanoseconds. A thread that wakes up preempts one with a longer time slice.
-enum class TimeSlice : uint32_t { kDefault = 0, kShort = 300'000, kShortest = 100'000 };
+/// Decides which of two threads on one core waits. All have the same share of the CPU time, so none starves.
+enum class Urgency : uint8_t {
+  kBackground,  ///< Never preempts a thread when it wakes up.
+  kDefault,
+  kHigh,  ///< Preempts the threads of lower urgency when it wakes up, from Linux 6.12 on.
+  kHighest,
+};
 
-/// Applies to the calling thread, and needs no privilege. Kernels before Linux 6.12 ignore it.
-inline void set_time_slice(TimeSlice time_slice) {
+/// Applies to the calling thread, and needs no privilege. Keeps a real-time or idle policy.
+inline void set_urgency(Urgency urgency) {
+  // A shorter time slice preempts a longer one. Zero is the system's default.
+  constexpr std::array<uint64_t, 4> kTimeSliceNanoseconds{0, 0, 300'000, 100'000};
   // The first version of `struct sched_attr`, which glibc 2.36 does not declare.
   struct {
     uint32_t size, policy;
@@ -50,17 +58,21 @@ inline void set_time_slice(TimeSlice time_slice) {
     uint64_t runtime_ns, deadline_ns, period_ns;
   } attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  attributes.runtime_ns = static_cast<uint64_t>(time_slice);
+  if (attributes.policy != SCHED_OTHER && attributes.policy != SCHED_BATCH) return;
+  attributes.policy = urgency == Urgency::kBackground ? SCHED_BATCH : SCHED_OTHER;
+  attributes.runtime_ns = kTimeSliceNanoseconds.at(static_cast<size_t>(urgency));
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+inline bool is_background_thread() { return sched_getscheduler(0) == SCHED_BATCH; }
+
 /// Starts a named thread with a timer slack of 1 ns. The default slack adds up to 50 us to each timed wait.
 inline std::thread start_thread(std::string name, std::function<void()> function,
-                                TimeSlice time_slice = TimeSlice::kDefault) {
-  return std::thread([name = std::move(name), function = std::move(function), time_slice] {
+                                Urgency urgency = Urgency::kDefault) {
+  return std::thread([name = std::move(name), function = std::move(function), urgency] {
     prctl(PR_SET_NAME, name.c_str());
     prctl(PR_SET_TIMERSLACK, 1UL);
-    set_time_slice(time_slice);
+    set_urgency(urgency);
     function();
   });
 }

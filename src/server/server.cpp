@@ -198,6 +198,11 @@ class Server final : private NodeObserver {
     });
     transport_->request_wakeup(std::min(tick_time_, state.get_next_deadline()));
     transport_->expect_event(state.get_role() == Role::kStandby ? storage_.predict_completion() : DueEvent{});
+    if (const bool is_spare = state.get_role() == Role::kSpare;
+        std::exchange(is_spare_, is_spare) != is_spare)
+      set_urgency(is_spare                             ? Urgency::kBackground
+                  : config_.poll_duration > Duration{} ? Urgency::kDefault
+                                                       : Urgency::kHigh);
     if (loses_power) stop_transport([this] { disk_.lose_power(); });
     if (is_tick_due && state.can_exit())
       stop_transport([this] { logger_.exit_process(EXIT_SUCCESS, "stopped"); });
@@ -284,6 +289,7 @@ class Server final : private NodeObserver {
   NodeDriver driver_;
   std::unique_ptr<MetricsServer> metrics_server_;
   TimePoint tick_time_;
+  bool is_spare_ = false;
   /// Flushes fail once this connection closes. An earlier failure could end the process before its reply.
   ConnectionId flush_failure_requester_ = 0;
   std::atomic<bool> is_reload_queued_ = false;

@@ -73,8 +73,9 @@ void StorageService::report_maintenance_result(bool has_prewritten) {
   driver_.post_event([=](Node& node) { node.handle_maintenance_result(has_prewritten); });
 }
 
-size_t StorageService::execute_commands(std::span<const StorageCommand> commands) {
+size_t StorageService::execute_commands(std::span<StorageCommand> commands) {
   const TimePoint start_time = Clock::now();
+  postpone_snapshot(commands);
   const Result<size_t> command_count = store_->execute_commands(commands);
   if (!command_count && command_count.error().code == ErrorCode::kNoSpace) {
     logger_.log_rate_limited_warning("waiting for disk space: " + command_count.error().message);

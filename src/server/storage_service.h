@@ -34,7 +34,7 @@ class StorageService final : public DiskPort {
   void scrub_extent() override;
 
  private:
-  size_t execute_commands(std::span<const StorageCommand> commands);
+  size_t execute_commands(std::span<StorageCommand> commands);
   void report_progress(uint64_t command_count);
   void report_maintenance_result(bool has_prewritten);
 
@@ -46,7 +46,7 @@ class StorageService final : public DiskPort {
   StorageState maintenance_state_;  ///< After the previous step. Only for `maintenance_thread_`.
 
   WorkerThread<StorageCommand> flush_thread_{
-      "rwal-flush", std::bind_front(&StorageService::execute_commands, this), TimeSlice::kShortest};
+      "rwal-flush", std::bind_front(&StorageService::execute_commands, this), Urgency::kHighest};
   /// Enough that a read for which commits wait never waits for a thread.
   WorkerPool read_threads_{"rwal-read", 2 * kMaxStartedReads};
   WorkerPool maintenance_thread_{"rwal-maintain"};

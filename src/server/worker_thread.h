@@ -10,13 +10,13 @@
 
 namespace rwal {
 
-/// A thread that passes all queued items, in order, to a blocking function. The function returns the length
-/// of the prefix that it has processed, and receives the rest again with the items that arrived meanwhile.
+/// A thread that passes all queued items, in order, to a blocking function. The function may reorder
+/// them. It returns the length of the prefix that it has processed, and receives the rest again with the
+/// items that arrived meanwhile.
 template <typename Item>
 class WorkerThread {
  public:
-  WorkerThread(std::string name, std::function<size_t(std::span<const Item>)> process_items,
-               TimeSlice time_slice = TimeSlice::kDefault)
+  WorkerThread(std::string name, std::function<size_t(std::span<Item>)> process_items, Urgency urgency)
       : thread_(start_thread(
             std::move(name),
             [this, process_items = std::move(process_items)] {
@@ -24,7 +24,7 @@ class WorkerThread {
                 items.erase(items.begin(), items.begin() + static_cast<ptrdiff_t>(process_items(items)));
               }
             },
-            time_slice)) {}
+            urgency)) {}
 
   /// Waits for the items in progress, and discards the others.
   ~WorkerThread() {

@@ -62,6 +62,26 @@ uint64_t derive_file_count(uint64_t log_budget, uint64_t segment_bytes) {
 
 }  // namespace
 
+void postpone_snapshot(std::span<StorageCommand> commands) {
+  auto snapshot = commands.end();
+  auto command = commands.begin();
+  const Batch* previous = nullptr;
+  for (uint64_t byte_count = 0; command != commands.end(); ++command) {
+    if (previous != nullptr && snapshot == commands.end() && std::holds_alternative<SaveSnapshot>(*command)) {
+      snapshot = command;
+      continue;
+    }
+    const auto* append = std::get_if<AppendBatch>(&*command);
+    // After a reseed, the next batch needs the snapshot first.
+    if (append == nullptr || (previous != nullptr && !append->batch.is_successor_of(previous->get_end())))
+      break;
+    previous = &append->batch;
+    // A backlog of several flushes would postpone the snapshot again and again.
+    if (byte_count += previous->size(); byte_count > kMaxFlushBytes / 2) break;
+  }
+  if (snapshot < command) std::rotate(snapshot, snapshot + 1, command);
+}
+
 LogStore::LogStore(FileSystem& files, const LogStoreOptions& options, uint64_t segment_bytes)
     : files_(files),
       log_id_(options.log_id),

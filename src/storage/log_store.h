@@ -19,6 +19,9 @@ struct LogStoreOptions {
   SpaceReserve reserve;
 };
 
+/// Moves a snapshot that splits the leading appends of `commands` behind them, so that they share one flush.
+void postpone_snapshot(std::span<StorageCommand> commands);
+
 /// The log in one data directory. All calls block. Each of the three groups of
 /// methods may be used by one thread at a time; `get_state` by any.
 class LogStore {

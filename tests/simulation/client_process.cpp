@@ -33,7 +33,12 @@ TimePoint ClientProcess::draw_deadline() {
 }
 
 void ClientProcess::finish_events() {
-  core_.finish_events();
+  if (const TimePoint now = world_.get_time();
+      world_.random.draw_bool(0.2) && core_.get_coalescer().end_burst(now)) {
+    core_.send_submissions(now);
+  } else {
+    core_.finish_events();
+  }
   const TimePoint deadline = core_.get_next_deadline();
   if (deadline == kNoDeadline || (wakeup_time_ > world_.get_time() && wakeup_time_ <= deadline)) return;
   wakeup_time_ = deadline;

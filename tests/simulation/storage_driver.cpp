@@ -90,6 +90,7 @@ void StorageDriver::schedule_commands() {
 void StorageDriver::execute_commands(TimePoint start_time) {
   if (!owner_.process.is_running()) return;
   World& world = owner_.world;
+  postpone_snapshot(std::span(commands_).first(started_count_));
   if (std::holds_alternative<TruncateLog>(commands_.front())) {
     world.count_event("store.truncation");
     disk_.save_image();

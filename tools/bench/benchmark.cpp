@@ -31,6 +31,7 @@ class BenchRun {
 
   BenchSummary execute_run(const std::function<void()>& on_load_end) {
     for (const auto& generator : generators_) generator->start_load(clock_);
+    set_urgency(Urgency::kBackground);
     for (bool is_finished = false; !is_finished;) {
       std::this_thread::sleep_for(kCollectionInterval);
       is_finished = std::ranges::all_of(generators_, &LoadGenerator::is_finished);
@@ -137,13 +138,15 @@ class BenchRun {
 Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
                                    const LoadCallbacks& callbacks) {
   const uint64_t core_count = get_core_count();
-  prefault_heap(192 * kMiB);  // Includes the backlog of a failover at 250,000 commits/s.
+  prefault_heap(192 * kMiB);          // Includes the backlog of a failover at 250,000 commits/s.
+  set_urgency(Urgency::kBackground);  // For the threads of the reader.
   ClientOptions reader_options = options.client;
   reader_options.thread_count = select_reader_count(options, core_count);
   RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(reader_options, options.get_request_timeout()));
   TailReader reader(options, client);
   RWAL_RETURN_IF_ERROR(reader.catch_up(first_lsn, reader_options.thread_count));
 
+  set_urgency(Urgency::kDefault);
   Generators generators;
   size_t writer_count = 0;
   for (const GeneratorPlan& plan : plan_generators(options, core_count)) {

@@ -1,5 +1,6 @@
 #include "bench/load_generator.h"
 
+#include "bench/interruption.h"
 #include "bench/parallel.h"
 #include "platform/thread.h"
 
@@ -15,6 +16,7 @@ constexpr Duration kOutcomePollInterval = std::chrono::microseconds(25);
 LoadGenerator::LoadGenerator(const BenchOptions& options, GeneratorPlan plan, Client client)
     : plan_(std::move(plan)),
       timeout_(options.timeout),
+      burst_interval_(options.client.coalescing_interval),
       client_(std::move(client)),
       random_(derive_seed(options.payload.seed, plan_.first_writer_index)),
       connection_distribution_(plan_.writer_weights.begin(), plan_.writer_weights.end()),
@@ -51,24 +53,32 @@ Result<void> LoadGenerator::open_connection(size_t index) {
 
 void LoadGenerator::start_load(const RunClock& clock) {
   clock_ = clock;
-  thread_ = start_thread("bench-load", [this] {
-    if (plan_.outstanding_count == 0) {
-      run_open_loop();
-    } else {
-      run_closed_loop();
-    }
-    wait_for_outcomes(0);
-    is_finished_ = true;
-  });
+  thread_ = start_thread(
+      "bench-load",
+      [this] {
+        if (plan_.outstanding_count == 0) {
+          run_open_loop();
+        } else {
+          run_closed_loop();
+        }
+        wait_for_outcomes(0);
+        is_finished_ = true;
+      },
+      Urgency::kHigh);
 }
 
 void LoadGenerator::run_open_loop() {
   ArrivalSchedule schedule(plan_.profile, plan_.share, random_());
-  while (const auto arrival_time = schedule.draw_arrival_time()) {
-    const auto now = clock_.wait_until(*arrival_time);
+  // Like the event loop of a server, it takes what has arrived, and then sends it.
+  Duration burst_time = -burst_interval_;
+  for (auto arrival_time = schedule.draw_arrival_time(); arrival_time; client_.send_commits()) {
+    const auto now = clock_.wait_until(std::max(*arrival_time, burst_time + burst_interval_));
     if (!now) return;
-    submit_commit(*arrival_time, *now);
-    if (plan_.role == GeneratorRole::kChurn) replace_connection();
+    for (burst_time = *now; arrival_time && *arrival_time <= burst_time && !is_interrupted();
+         arrival_time = schedule.draw_arrival_time()) {
+      submit_commit(*arrival_time, clock_.get_time());
+      if (plan_.role == GeneratorRole::kChurn) replace_connection();
+    }
   }
 }
 

@@ -54,6 +54,7 @@ class LoadGenerator {
 
   GeneratorPlan plan_;
   Duration timeout_;
+  const Duration burst_interval_;
   Client client_;
   RunClock clock_;
 

@@ -41,7 +41,7 @@ Result<void> TailReader::catch_up(Lsn first_lsn, size_t thread_count) {
   for (size_t index = 0; index < thread_count; ++index) {
     const Lsn start_lsn = checkpoint_lsn + 1 + index * kStripeCommitCount;
     threads_.push_back(start_thread(
-        "bench-reader", [=, this] { read_stripes(start_lsn, thread_count); }, TimeSlice::kShort));
+        "bench-reader", [=, this] { read_stripes(start_lsn, thread_count); }, Urgency::kBackground));
   }
   RWAL_RETURN_IF_ERROR(wait_for_lsn(commit_lsn, [] {}));
   return advance_checkpoint();

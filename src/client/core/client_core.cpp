@@ -12,6 +12,11 @@ ClientCore::ClientCore(const ClientCoreOptions& options, Network& network, TimeP
       watcher_(*this, options.servers, {.log_id = branch_->get_log_id(), .log_name = options.log_name},
                [this] { handle_topology_change(); }) {}
 
+void ClientCore::begin_events(TimePoint now) {
+  scheduler_.set_time(now);
+  outcomes_.resume_callbacks();
+}
+
 void ClientCore::handle_message(ConnectionId connection, Message message) {
   const auto entry = sessions_by_connection_.find(connection);
   if (entry != sessions_by_connection_.end()) entry->second->receive_message(message);
@@ -27,6 +32,13 @@ void ClientCore::finish_events() {
   scheduler_.advance_tasks();
 }
 
+void ClientCore::send_submissions(TimePoint now) {
+  scheduler_.set_time(now);
+  outcomes_.suspend_callbacks();
+  coalescer_.dispatch_for_caller(now);
+  scheduler_.advance_senders();
+}
+
 void ClientCore::schedule_disconnected_sessions() {
   for (Session* session : sessions_) {
     if (!session->is_connected()) session->schedule_advance();
@@ -34,6 +46,7 @@ void ClientCore::schedule_disconnected_sessions() {
 }
 
 TimePoint ClientCore::get_next_deadline() const {
+  if (outcomes_.has_held_outcomes()) return scheduler_.get_time();
   return std::min(coalescer_.get_deadline(scheduler_.get_time()), scheduler_.get_next_deadline());
 }
 

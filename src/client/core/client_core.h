@@ -6,6 +6,7 @@
 
 #include "client/core/branch_tracker.h"
 #include "client/core/coalescer.h"
+#include "client/core/outcome_dispatcher.h"
 #include "client/core/session.h"
 #include "client/core/task_scheduler.h"
 #include "client/core/topology_watcher.h"
@@ -31,12 +32,15 @@ class ClientCore {
   ClientCore(const ClientCoreOptions& options, Network& network, TimePoint now);
 
   /// `now` never decreases.
-  void begin_events(TimePoint now) { scheduler_.set_time(now); }
+  void begin_events(TimePoint now);
   void handle_message(ConnectionId connection, Message message);
   void handle_disconnect(ConnectionId connection,
                          const Error& cause = {ErrorCode::kUnavailable, "connection closed"});
   /// Advances the sessions that had an event or whose deadline has expired.
   void finish_events();
+  /// A group of its own, which sends the buffered commits and calls no callback of the application. What
+  /// else has become due is left to the next group.
+  void send_submissions(TimePoint now);
   /// Makes `finish_events` advance the sessions that have no connection.
   void schedule_disconnected_sessions();
 
@@ -46,6 +50,7 @@ class ClientCore {
   [[nodiscard]] TopologyWatcher& get_watcher() { return watcher_; }
   [[nodiscard]] BranchTracker& get_branch() { return *branch_; }
   [[nodiscard]] Coalescer& get_coalescer() { return coalescer_; }
+  [[nodiscard]] OutcomeDispatcher& get_outcomes() { return outcomes_; }
   uint64_t generate_random() { return random_(); }
 
   [[nodiscard]] TaskScheduler& get_scheduler() { return scheduler_; }
@@ -67,6 +72,7 @@ class ClientCore {
   std::shared_ptr<BranchTracker> branch_;
   TaskScheduler scheduler_;
   Coalescer coalescer_;
+  OutcomeDispatcher outcomes_;
   std::mt19937_64 random_;
   std::list<Session*> sessions_;
   std::unordered_map<ConnectionId, Session*> sessions_by_connection_;

@@ -31,6 +31,9 @@ class ClientTask {
  protected:
   /// Does all work that is due and returns the next deadline, at which it runs again.
   virtual TimePoint advance() = 0;
+  /// Returns true if `advance` sends commits, and reaches the application only through the
+  /// `OutcomeDispatcher`.
+  [[nodiscard]] virtual bool is_sender() const { return false; }
 
   [[nodiscard]] TimePoint get_time() const;
   [[nodiscard]] BranchTracker& get_branch() const;

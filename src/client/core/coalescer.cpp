@@ -10,6 +10,8 @@ constexpr uint32_t kFramesPerLatency = 64;
 // The interval stays between a sixteenth and a quarter of the latency.
 constexpr uint32_t kMinConnectionCount = kFramesPerLatency / 16;
 constexpr uint32_t kMaxConnectionCount = kFramesPerLatency / 4;
+/// Half a commit latency, about one flush. A confirmation then wakes the owner before its timer does.
+constexpr uint32_t kPostponedIntervalCount = kFramesPerLatency / kMinConnectionCount / 2;
 
 }  // namespace
 
@@ -20,6 +22,14 @@ void Coalescer::request_dispatch(Source& source) {
   is_active_ = true;
   lock.unlock();
   options_.wake_owner();
+}
+
+bool Coalescer::end_burst(TimePoint now) {
+  if (!is_active_) return false;
+  // Bursts at the rate of `min_interval` come as often slightly early as slightly late.
+  if (now + options_.min_interval / 2 >= dispatch_time_.load()) return true;
+  if (is_postponed_.exchange(false)) options_.wake_owner();
+  return false;
 }
 
 void Coalescer::cancel_dispatch(Source& source) {
@@ -35,14 +45,29 @@ void Coalescer::record_confirmation(Duration latency, uint32_t connections_per_t
 }
 
 void Coalescer::dispatch_if_due(TimePoint now) {
-  if (!is_active_ || now < dispatch_time_) return;
+  if (!is_active_ || now < get_due_time()) return;
+  is_postponed_ = false;
+  dispatch_sources(now);
+}
+
+void Coalescer::dispatch_for_caller(TimePoint now) {
+  // Set first: `end_burst` must be able to cancel it for each commit that this dispatch misses.
+  is_postponed_ = true;
+  dispatch_sources(now);
+}
+
+TimePoint Coalescer::get_due_time() const {
+  return dispatch_time_.load() + (is_postponed_ ? kPostponedIntervalCount * get_interval() : Duration{});
+}
+
+void Coalescer::dispatch_sources(TimePoint now) {
   {
     const std::scoped_lock lock(mutex_);
     dispatched_sources_.swap(requested_sources_);
     is_active_ = !dispatched_sources_.empty();
   }
   if (dispatched_sources_.empty()) return;
-  dispatch_time_ = now + std::max(options_.min_interval, interval_);
+  dispatch_time_ = now + get_interval();
   for (Source* source : dispatched_sources_) source->dispatch_submissions();
   dispatched_sources_.clear();
 }

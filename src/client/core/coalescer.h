@@ -28,21 +28,31 @@ class Coalescer {
 
   explicit Coalescer(CoalescerOptions options) : options_(std::move(options)) {}
 
-  /// The only thread-safe method.
+  /// Thread-safe.
   void request_dispatch(Source& source);
+  /// Thread-safe. Reports the end of a burst of submissions. Returns true if the caller should have the owner
+  /// call `dispatch_for_caller`. Otherwise the commits pass at the end of the current interval.
+  bool end_burst(TimePoint now);
   void cancel_dispatch(Source& source);
   void dispatch_if_due(TimePoint now);
+  /// Also postpones the owner's own dispatch, which the next burst will probably make unnecessary.
+  void dispatch_for_caller(TimePoint now);
   /// `latency` runs from the sending of a commit to its confirmation.
   void record_confirmation(Duration latency, uint32_t connections_per_thread);
 
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const {
-    return is_active_ ? std::max(now, dispatch_time_) : TimePoint::max();
+    return is_active_ ? std::max(now, get_due_time()) : TimePoint::max();
   }
 
  private:
+  [[nodiscard]] Duration get_interval() const { return std::max(options_.min_interval, interval_); }
+  [[nodiscard]] TimePoint get_due_time() const;
+  void dispatch_sources(TimePoint now);
+
   const CoalescerOptions options_;
   Duration interval_{};
-  TimePoint dispatch_time_;
+  std::atomic<TimePoint> dispatch_time_;
+  std::atomic<bool> is_postponed_ = false;
   std::vector<Source*> dispatched_sources_;
 
   AdaptiveMutex mutex_;

@@ -209,7 +209,7 @@ void CommitQueue::report_unknown(const PendingCommit& commit, const Error& reaso
 
 void CommitQueue::report_outcome(const PendingCommit& commit, const Outcome& outcome) {
   finished_bytes_ += get_buffered_size(commit.bytes.size());
-  if (commit.callback) commit.callback(outcome);
+  if (commit.callback) outcomes_.report_outcome(commit.callback, outcome);
 }
 
 }  // namespace rwal

@@ -7,6 +7,7 @@
 
 #include "client/core/commit_chunk.h"
 #include "client/core/deadline_window.h"
+#include "client/core/outcome_dispatcher.h"
 #include "protocol/client_messages.h"
 
 namespace rwal {
@@ -16,7 +17,8 @@ namespace rwal {
 class CommitQueue {
  public:
   /// If `is_dependent`, a commit that is not confirmed prevents the sending of all later ones.
-  explicit CommitQueue(bool is_dependent) : is_dependent_(is_dependent) {}
+  CommitQueue(bool is_dependent, OutcomeDispatcher& outcomes)
+      : is_dependent_(is_dependent), outcomes_(outcomes) {}
 
   void add_commit(PendingCommit&& commit);
 
@@ -83,6 +85,7 @@ class CommitQueue {
   void report_outcome(const PendingCommit& commit, const Outcome& outcome);
 
   bool is_dependent_;
+  OutcomeDispatcher& outcomes_;
   Commits sent_;
   Commits unsent_;
   uint64_t next_submission_index_ = 1;

@@ -21,11 +21,11 @@ void TaskScheduler::advance_tasks() {
     task.timer_.reset();
     task.schedule_advance();
   }
-  while (!scheduled_tasks_.empty()) {
-    ClientTask& task = *scheduled_tasks_.front();
-    scheduled_tasks_.pop_front();
-    advance_task(task);
-  }
+  while (!scheduled_tasks_.empty()) advance_first_task();
+}
+
+void TaskScheduler::advance_senders() {
+  while (!scheduled_tasks_.empty() && scheduled_tasks_.front()->is_sender()) advance_first_task();
 }
 
 TimePoint TaskScheduler::get_next_deadline() const {
@@ -33,7 +33,9 @@ TimePoint TaskScheduler::get_next_deadline() const {
   return timers_.empty() ? kNoDeadline : timers_.begin()->first;
 }
 
-void TaskScheduler::advance_task(ClientTask& task) {
+void TaskScheduler::advance_first_task() {
+  ClientTask& task = *scheduled_tasks_.front();
+  scheduled_tasks_.pop_front();
   task.is_scheduled_ = false;
   const TimePoint deadline = task.advance();
   // A timer only moves to an earlier time, so a busy task rarely touches `timers_`.

@@ -20,12 +20,14 @@ class TaskScheduler {
   void remove_task(ClientTask& task);
   /// Advances the tasks that are scheduled, deferred or past their deadline.
   void advance_tasks();
+  /// Advances the scheduled tasks up to the first that is not `ClientTask::is_sender`.
+  void advance_senders();
 
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
-  void advance_task(ClientTask& task);
+  void advance_first_task();
 
   TimePoint now_;
   std::deque<ClientTask*> scheduled_tasks_;

@@ -12,6 +12,9 @@ constexpr RetryPolicy kWriterPolicy{.max_backoff = std::chrono::milliseconds(250
 /// Many times the primary's work for one `OpenWriter`, so that retries use a small part of its loop.
 constexpr Duration kReopenIntervalPerWriter = std::chrono::microseconds(100);
 
+/// The primary can sequence only whole frames, so a backlog travels in several.
+constexpr size_t kTargetFrameBytes = 32 * kKiB;
+
 WriterSession* find_writer(const auto& writers, uint64_t key) {
   const auto entry = writers.find(key);
   return entry == writers.end() ? nullptr : entry->second;
@@ -106,7 +109,7 @@ void WriterChannel::send_runs() {
     if (!runs.empty()) send(frame_);
     runs.clear();
   };
-  for (size_t byte_count = 0; byte_count < kMaxSubmitBytes && !sending_writers_.empty();) {
+  for (size_t byte_count = 0; byte_count < kTargetFrameBytes && !sending_writers_.empty();) {
     WriterSession* writer = sending_writers_.front();
     sending_writers_.pop_front();
     std::optional<CommitRun> run = writer->take_run();

@@ -37,6 +37,7 @@ class WriterChannel final : public Session {
   void handle_message(Message& message) override;
   void handle_connection_failure(const Error& cause) override;
   TimePoint advance() override;
+  [[nodiscard]] bool is_sender() const override { return true; }
 
   void handle_confirmed(const CommitsConfirmed& confirmed);
   void send_runs();

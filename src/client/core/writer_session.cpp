@@ -19,7 +19,7 @@ WriterSession::WriterSession(ClientCore& core, WriterChannel& channel, BufferBud
       progress_timeout_(std::min(progress_timeout, kMaxProgressTimeout)),
       open_token_(core.generate_random() | 1U),
       buffer_(budget, core.get_coalescer(), *this),
-      queue_(!name_.empty()) {
+      queue_(!name_.empty(), core.get_outcomes()) {
   channel_.add_writer(open_token_, *this);
 }
 

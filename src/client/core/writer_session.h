@@ -51,6 +51,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   };
 
   TimePoint advance() override;
+  [[nodiscard]] bool is_sender() const override { return !open_call_; }
   void dispatch_submissions() override;
 
   // Called by the channel.

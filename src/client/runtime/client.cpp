@@ -64,6 +64,10 @@ Result<Client> Client::connect(const ClientOptions& options, Timeout timeout) {
   return Client(std::move(impl));
 }
 
+void Client::send_commits() {
+  if (impl_->check_process()) impl_->send_commits();
+}
+
 Result<LogId> Client::get_log_id(Timeout timeout) { return impl_->wait_for_log_id(timeout); }
 
 Result<void> Client::check_position(Lsn lsn, LogId log_id, Timeout timeout) {

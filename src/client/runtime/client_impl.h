@@ -22,6 +22,9 @@ class Client::Impl {
 
   /// Returns the threads in rotation.
   ClientThread& select_thread() { return *threads_[next_thread_index_++ % threads_.size()]; }
+  void send_commits() {
+    for (const auto& thread : threads_) thread->send_commits();
+  }
   BufferBudget& get_budget() { return budget_; }
   InstanceCache& get_instance_cache() { return *instance_cache_; }
 

@@ -67,6 +67,17 @@ void ClientThread::run_task(const std::function<void(ClientCore&)>& task) {
   });
 }
 
+void ClientThread::send_commits() noexcept {
+  if (!core_->get_coalescer().end_burst(TimePoint::clock::now())) return;
+  const CancellationBlocker cancellation_blocker;
+  if (is_network_thread || !transport_->try_run_task([this] {
+        core_->send_submissions(TimePoint::clock::now());
+        request_wakeup();
+      })) {
+    post_task([this](ClientCore& core) { core.get_coalescer().dispatch_for_caller(now_); });
+  }
+}
+
 WriterChannel& ClientThread::select_channel() {
   const size_t index = writer_count_++ % connection_count_;
   return index < channels_.size() ? channels_[index] : channels_.emplace_back(*core_);
@@ -95,6 +106,10 @@ void ClientThread::begin_events() {
 
 void ClientThread::finish_events() {
   core_->finish_events();
+  request_wakeup();
+}
+
+void ClientThread::request_wakeup() {
   const TimePoint deadline = core_->get_next_deadline();
   if (deadline != kNoDeadline) transport_->request_wakeup(deadline);
 }

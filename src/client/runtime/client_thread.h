@@ -49,6 +49,9 @@ class ClientThread {
     });
   }
 
+  /// See `Client::send_commits`.
+  void send_commits() noexcept;
+
   /// Returns the connections for writers in rotation. Only for tasks.
   WriterChannel& select_channel();
 
@@ -58,6 +61,7 @@ class ClientThread {
   void handle_events(EventGroup& group);
   void begin_events();
   void finish_events();
+  void request_wakeup();
 
   const size_t connection_count_;
   std::unique_ptr<Transport> transport_;

@@ -67,6 +67,31 @@ TEST_F(ClientTest, DestructorWaitsForCommitsThatCallbacksSubmit) {
   EXPECT_EQ(last_lsn, Lsn{20});
 }
 
+TEST_F(ClientTest, SendCommitsRunsNoCallbackOnItsCaller) {
+  constexpr uint64_t kCommitCount = 500;
+  Client client = connect_client(kMiB);
+  const std::thread::id caller = std::this_thread::get_id();
+  uint64_t outcome_count = 0;
+  Lsn last_lsn;
+  {
+    Writer writer = client.open_writer().value();
+    for (uint64_t index = 0; index < kCommitCount; ++index) {
+      // Every second commit has expired when it is sent.
+      writer.submit_commit(kRecords, index % 2 == 0 ? Timeout(kLongTimeout) : Timeout{},
+                           [&](const Outcome& outcome) {
+                             EXPECT_NE(std::this_thread::get_id(), caller);
+                             ++outcome_count;
+                             last_lsn = std::max(last_lsn, outcome.lsn);
+                             client.send_commits();
+                           });
+      client.send_commits();
+      std::this_thread::sleep_for(std::chrono::microseconds(100));
+    }
+  }
+  EXPECT_EQ(outcome_count, kCommitCount);
+  EXPECT_GE(last_lsn, Lsn{kCommitCount / 2});
+}
+
 TEST_F(ClientTest, NamedWriterNeedsResetAfterImmediateRefusal) {
   Writer writer = connect_client(kMiB).open_writer({.name = "engine"}, kLongTimeout).value();
   EXPECT_EQ(writer.commit_records(kRecords, kLongTimeout).lsn, Lsn{1});

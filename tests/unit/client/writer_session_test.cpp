@@ -32,12 +32,16 @@ class WriterSessionTest : public SessionFixture {
   }
 
   void submit_commit(const std::string& record, Duration timeout = 3s) {
+    buffer_commit(record, timeout);
+    finish_events();
+  }
+
+  void buffer_commit(const std::string& record, Duration timeout = 3s) {
     writer.get_buffer().submit_commit(
         std::array{Record(record)}, now, now + timeout, /*may_block=*/false,
         [this, record](const Outcome& outcome) {
           outcomes.push_back(fmt::format("{:.1} {}", record, format_outcome(outcome)));
         });
-    finish_events();
   }
 
   static std::string format_outcome(const Outcome& outcome) {
@@ -115,6 +119,21 @@ TEST_F(BulkWriterSessionTest, ExpiresCommitsOnlyAfterProgressTimeoutWithoutNewCo
   advance_time(100ms);
   EXPECT_THAT(outcomes,
               ElementsAre("a lsn=1", "b lsn=2", testing::StartsWith("c outcome_unknown"), "d overloaded"));
+}
+
+TEST_F(WriterSessionTest, CallerSendsCommitsButLeavesCallbacksToNextGroup) {
+  open_and_submit("");
+  buffer_commit("a");
+  ASSERT_TRUE(core.get_coalescer().end_burst(now));
+  core.send_submissions(now);
+  EXPECT_EQ(take_sent_commits(), std::vector<std::string>{"a 1.1"});
+
+  buffer_commit("b", 1ms);
+  core.send_submissions(now += 2ms);
+  EXPECT_TRUE(outcomes.empty());
+  EXPECT_EQ(core.get_next_deadline(), now);
+  core.begin_events(now);
+  EXPECT_EQ(outcomes, std::vector<std::string>{"b overloaded"});
 }
 
 TEST_F(WriterSessionTest, SendsQueuedCommitsInOneFrame) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "support/error_code.h"
+#include "support/sample_batches.h"
 #include "unit/storage/store_model.h"
 
 namespace rwal {
@@ -15,6 +16,22 @@ class LogStoreTest : public testing::Test, protected StoreModel {
     while (store->get_state().free_bytes > 0) ASSERT_TRUE(append_batches(1));
   }
 };
+
+TEST(PostponeSnapshotTest, JoinsOnlyConsecutiveAppends) {
+  const Batch first = create_batch({}, "a", {});
+  const Batch second = create_batch(first.get_end(), "b", {});
+  const Batch third = create_batch(second.get_end(), "c", {});
+  const auto find_snapshot_index = [](std::vector<StorageCommand> commands) {
+    postpone_snapshot(commands);
+    return std::ranges::find(commands, StorageCommand(SaveSnapshot{}).index(), &StorageCommand::index) -
+           commands.begin();
+  };
+  EXPECT_EQ(
+      find_snapshot_index({AppendBatch{first}, SaveSnapshot{}, AppendBatch{second}, AppendBatch{third}}), 3);
+  EXPECT_EQ(find_snapshot_index({SaveSnapshot{}, AppendBatch{first}}), 0);
+  EXPECT_EQ(find_snapshot_index({AppendBatch{first}, SaveSnapshot{}, AppendBatch{third}}), 1);
+  EXPECT_EQ(find_snapshot_index({AppendBatch{first}, SaveSnapshot{}, TruncateLog{}, AppendBatch{second}}), 1);
+}
 
 TEST_F(LogStoreTest, WritesConsecutiveAppendsAndSegmentRollAsOneOperation) {
   prepare_segments();

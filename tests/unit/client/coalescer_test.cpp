@@ -1,0 +1,43 @@
+#include "client/core/coalescer.h"
+
+#include <gtest/gtest.h>
+
+namespace rwal {
+namespace {
+
+constexpr Duration kTestInterval = std::chrono::microseconds(100);
+
+class CoalescerTest : public testing::Test, public Coalescer::Source {
+ public:
+  /// The caller sends one burst, and starts the next.
+  CoalescerTest() {
+    coalescer.request_dispatch(*this);
+    coalescer.dispatch_for_caller(now);
+    coalescer.request_dispatch(*this);
+  }
+  void dispatch_submissions() final { ++dispatch_count; }
+
+  const TimePoint now{std::chrono::seconds(1)};
+  int dispatch_count = 0;
+  int wakeup_count = 0;
+  Coalescer coalescer{{.min_interval = kTestInterval, .wake_owner = [this] { ++wakeup_count; }}};
+};
+
+TEST_F(CoalescerTest, OwnerDispatchesBurstThatCallerDoesNotEnd) {
+  EXPECT_EQ(coalescer.get_deadline(now), now + 9 * kTestInterval);
+  coalescer.dispatch_if_due(now + 8 * kTestInterval);
+  EXPECT_EQ(dispatch_count, 1);
+  coalescer.dispatch_if_due(now + 9 * kTestInterval);
+  EXPECT_EQ(dispatch_count, 2);
+}
+
+TEST_F(CoalescerTest, EarlyEndOfBurstWaitsOnlyForTheInterval) {
+  EXPECT_TRUE(coalescer.end_burst(now + kTestInterval));
+  EXPECT_EQ(wakeup_count, 1);
+  EXPECT_FALSE(coalescer.end_burst(now + kTestInterval / 4));
+  EXPECT_EQ(wakeup_count, 2);
+  EXPECT_EQ(coalescer.get_deadline(now), now + kTestInterval);
+}
+
+}  // namespace
+}  // namespace rwal
