@@ -28,6 +28,19 @@ In S3, a DELETE without a version id adds a delete marker, whatever the lock. A 
 | Read the lock from the headers of a HEAD request | An absent header does not distinguish an unlocked object from a caller who may not read the lock. |
 | Request `?retention` and `?legal-hold` for each version before the record | Chosen. A missing permission is an error. It costs three requests for each object, and none on a bucket without Object Lock. |
 
+## The metadata at the end of the expiry
+
+A restore replays control records from the last snapshot, and there is one for up to 32 uploads. The expiry deleted the
+snapshots with their batches, so a restore to a point before the next one started from an empty state. A copy of a format 3
+log came up in format 2, without consumers, and the command exited with 0.
+
+| Option | Result |
+|---|---|
+| Keep the last earlier snapshot | The batches between it and the retained history are deleted, so it cannot be rolled forward. |
+| Roll the next snapshot back | The earlier positions of the consumers are unknown. |
+| End each expiry at a snapshot | A snapshot is not at the end of an object, and up to 32 objects would outlive their retention. |
+| Store a snapshot at the end of the expiry, before its record | Chosen. It is exact, and costs the download of the objects since the previous snapshot. |
+
 ## Other cases of the same kind
 
 | Case | Now |

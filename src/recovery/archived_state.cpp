@@ -49,4 +49,11 @@ Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchI
   return state;
 }
 
+Result<bool> has_expired_state(ArchiveReader& reader, BatchIndex last_index) {
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  if (view.extent.expired.get_index() == BatchIndex{}) return false;
+  RWAL_ASSIGN_OR_RETURN(const auto snapshot, reader.find_snapshot(last_index));
+  return !snapshot;
+}
+
 }  // namespace rwal

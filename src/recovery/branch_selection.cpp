@@ -51,7 +51,7 @@ Result<bool> is_replaced(ObjectStore& store, const ArchiveMarker& marker,
 Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text) {
   RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
   if (markers.empty())
-    return make_error(ErrorCode::kNotFound, "archive_url holds no log; check it and its mount");
+    return make_error(ErrorCode::kNotFound, "the archive holds no log; check its URL and its mount");
   std::vector<LogId> matches;
   std::string descriptions;
   for (const ArchiveMarker& marker : markers) {
@@ -71,8 +71,13 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
     }
   }
   if (matches.size() == 1) return matches.front();
-  return make_error(ErrorCode::kInvalidArgument, "{}--log-id must be one of:{}",
-                    log_id_text.empty() ? "the archived history has forked; " : "", descriptions);
+  if (!log_id_text.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--log-id or a token names log_id={:?}, but the archive holds only:{}", log_id_text,
+                      descriptions);
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the archived history has forked; --log-id must be one of:{}", descriptions);
 }
 
 }  // namespace rwal

@@ -37,6 +37,15 @@ def test_cutoff_within_the_nodes_min_archive_retention_is_refused(deployment, fi
     assert deployment.read_records(f"--archive={file_url}") == ["payout"]
 
 
+def test_read_succeeds_if_every_commit_has_expired(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
+    deployment.append_and_archive("payout")
+    assert "through lsn=1 has expired" in expire_history(deployment)
+    assert deployment.run_command("read") == ""
+    deployment.append_records(["bet"])
+    assert deployment.read_records() == ["bet"]
+
+
 def test_expiry_deletes_all_versions_and_ends_before_a_locked_object(deployment, s3_url):
     def list_versions():
         return send_s3_request(deployment, "GET", "locked?versions=")

@@ -4,6 +4,7 @@ import os
 import pty
 import re
 import runpy
+import shutil
 import subprocess
 from datetime import UTC, datetime
 
@@ -102,3 +103,32 @@ def test_documented_commands(deployment, file_url):
     for arguments in (("read", "--from=1"), ("read", "--from=1", f"--archive={file_url}"),
                       ("checkpoint", "--consumer=new", "--lsn=0")):
         assert "trimmed" in deployment.run_command(*arguments, expected_status=1)
+
+
+def test_wrong_location_wrong_token_and_incomplete_copy_get_clear_errors(deployment, file_url):
+    def get_script_error(location, token):
+        result = subprocess.run([AUDITOR_SCRIPT, location, token], capture_output=True, text=True)
+        assert result.returncode == 1 and len(result.stderr.splitlines()) == 1, result.stderr
+        return result.stderr
+
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    deployment.append_and_archive("payout")
+    token = deployment.run_command("archive", "digest")
+    deployment.kill_nodes()
+    directory = deployment.directory / "archive"
+    other_token = "0123456789abcdef" + token[16:]
+    assert file_url in deployment.run_executable("verify", str(directory), expected_status=2).stderr
+    assert 'a token names log_id="0123456789abcdef"' in deployment.run_executable(
+        "verify", file_url, f"--digest={other_token}", expected_status=2).stderr
+    assert "not an archive of log_id=0123456789abcdef" in get_script_error(directory, other_token)
+    assert "not an archive" in get_script_error(deployment.directory, token)
+
+    shutil.rmtree(directory / token[:16] / "index")
+    assert "holds no batch" in deployment.run_executable(
+        "read", f"--archive={file_url}", expected_status=1).stderr
+    paths = list(directory.glob(f"*/data/**/*.lsn-{1:020}-{1:020}.*"))
+    paths[0].write_bytes(b"")
+    assert f"{paths[0]} is damaged" in get_script_error(directory, token)
+    for path in paths:
+        path.unlink()
+    assert "no object has batch_index=" in get_script_error(directory, token)

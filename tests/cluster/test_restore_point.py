@@ -1,6 +1,7 @@
 """`rwal restore --to-lsn` and `--to-time`."""
 
 import shutil
+from datetime import UTC, datetime
 
 from deployment import NODES, parse_json_lines
 from etcd_control import delete_record
@@ -51,3 +52,25 @@ def test_restore_ends_inside_a_batch_and_at_a_time(deployment, file_url):
     replace_log(deployment, f"--to-time={original[0]['time']}")
     deployment.append_records(["last"])
     assert deployment.read_records() == ["first", "last"]
+
+
+def test_restore_shortly_after_an_expiry_keeps_the_metadata(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
+    deployment.append_records(["expired"])
+    deployment.run_command("checkpoint", "--consumer=engine", "--lsn=1")
+    deployment.wait_for_status(lambda status: status["archived_lsn"] == 1)
+    commits = append_and_read_archived(deployment, ["retained", "not restored"])
+    for _ in range(2):
+        assert "lsn=1 has expired" in deployment.run_command(
+            "archive", "expire", f"--before-time={datetime.now(UTC).isoformat()}")
+    archive_directory = deployment.directory / "archive"
+    copy_directory = shutil.copytree(archive_directory, deployment.directory / "copy",
+                                     ignore=shutil.ignore_patterns("snapshots", ".upload-*"))
+    assert "not restored: consumers" in deployment.run_command(
+        "restore", "--node=n1", "--dry-run", "--to-lsn=2", f"--source=file://{copy_directory}")
+
+    assert "not restored: consumers" not in replace_log(deployment, "--to-lsn=2")
+    assert read_commits(deployment) == commits[1:2]
+    status = deployment.get_status()
+    assert status["format_version"] == 3
+    assert [(consumer["consumer"], consumer["lsn"]) for consumer in status["consumers"]] == [("engine", 1)]

@@ -6,6 +6,7 @@
 #include "cli/live_archive_command.h"
 #include "config/units.h"
 #include "node/log/log_state.h"
+#include "recovery/archived_state.h"
 
 namespace rwal {
 namespace {
@@ -51,6 +52,11 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
                             count_expired_objects(reader.get_store(), status.log_id, end));
       return fmt::format("the history through lsn={} would expire: would delete object_count={}{}", end.lsn,
                          object_count, plan.holder);
+    }
+    if (plan.end.get_index() > status.archive.extent.expired.get_index()) {
+      // A lost or cold object must not prevent its own expiry. A restore reports the missing snapshot.
+      const Result<void> result = ignore_cold_storage(store_end_state(reader, plan.end.get_index()));
+      if (!is_damage(result)) RWAL_RETURN_IF_ERROR(result);
     }
     RWAL_RETURN_IF_ERROR(client.call_primary(ArchiveExpiryRecord{plan.end}, get_timeout()));
     RWAL_RETURN_IF_ERROR(wait_for_snapshot(client, reader, plan.end));
@@ -133,6 +139,15 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
         end.position.lsn, format_utc_time(UtcTime(end.unix_time)), end.get_index());
   }
 
+  /// A restore to a point before the next snapshot starts from this one. It must precede the expiry record,
+  /// which makes the batches through `end_index` unreadable.
+  static Result<void> store_end_state(ArchiveReader& reader, BatchIndex end_index) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_expired, has_expired_state(reader, end_index));
+    if (is_expired) return {};
+    RWAL_ASSIGN_OR_RETURN(const LogState state, load_archived_state(reader, end_index));
+    return store_expiry_snapshot(reader.get_store(), reader.get_log_id(), create_snapshot(state));
+  }
+
   /// The archive must hold the expiry record and a later snapshot before anything is deleted.
   Result<void> wait_for_snapshot(AdminClient& client, ArchiveReader& reader, const ChainPoint& end) const {
     constexpr Duration kPollInterval = std::chrono::milliseconds(100);
@@ -150,7 +165,7 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
     }
     return make_error(ErrorCode::kUnavailable,
                       "the expiry through lsn={} is recorded but not archived yet, so nothing was deleted; "
-                      "repeat the command",
+                      "check that the nodes write to this archive, and repeat the command",
                       end.position.lsn);
   }
 

@@ -108,6 +108,8 @@ Result<void> ArchiveRead::print_range(const ReadRange& range) const {
   RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
   if (!tokens.empty()) return print_proved_range(reader, range, tokens);
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  if (view.head == ChainPoint{})
+    return make_error(ErrorCode::kNotFound, "the archive holds no batch of this log");
   const Lsn end_lsn = view.head.position.lsn;
   const LsnRange lsns{Lsn{range.from_lsn.value_or(0)}, Lsn{range.to_lsn.value_or(end_lsn.value)}};
   if (const Lsn lsn = std::max(lsns.first, lsns.last); lsn > end_lsn)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "archive/store/object_store.h"
 #include "cli/command.h"
 #include "platform/posix_file_system.h"
@@ -21,6 +23,12 @@ class OfflineCommand : public Command {
     if (location_.find("://") != std::string::npos) {
       RWAL_ASSIGN_OR_RETURN(const auto store, open_object_store(location_, allows_insecure_network_));
       return run_on_archive(*store);
+    }
+    if (std::error_code error;
+        std::filesystem::is_directory(std::filesystem::path(location_) / "markers", error)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "location={:?} is an archive, so pass its URL: file://{}", location_,
+                        std::filesystem::absolute(location_, error).string());
     }
     RWAL_ASSIGN_OR_RETURN(const auto files, open_data_directory(location_, AccessMode::kReadOnly));
     RWAL_ASSIGN_OR_RETURN(const StoredLog log, read_stored_log(*files));

@@ -2,6 +2,7 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
+#include "recovery/archived_state.h"
 #include "recovery/operations/log_restore.h"
 
 namespace rwal {
@@ -93,6 +94,13 @@ class RestoreCommand : public Command {
                reader.get_log_id(), end_lsn);
     if (const Lsn gap_lsn = point.state.archive.extent.gap_end.lsn; gap_lsn != Lsn{})
       fmt::print("its last gap ends at lsn={}\n", gap_lsn);
+    RWAL_ASSIGN_OR_RETURN(const bool is_expired, has_expired_state(reader, point.state.end.batch_index));
+    if (is_expired) {
+      fmt::print(
+          "not restored: consumers, format_version and other metadata that last changed at or before lsn={}, "
+          "because no snapshot of them remains\n",
+          view.extent.expired.position.lsn);
+    }
     if (point.get_last_lsn() < end_lsn)
       fmt::print("not restored: lsn={} to lsn={}\n", point.get_last_lsn() + 1, end_lsn);
     return point;

@@ -92,6 +92,15 @@ Result<uint64_t> count_expired_objects(ObjectStore& store, LogId log_id, const L
   return visit_expiring_objects(store, log_id, expired, [](const ObjectName&) { return true; });
 }
 
+Result<void> store_expiry_snapshot(ObjectStore& store, LogId log_id, const Snapshot& snapshot) {
+  RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(store, log_id));
+  for (const ArchivedLog& log : lineage) {
+    if (log.source_store || log.end.batch_index <= snapshot.applied.batch_index) break;
+    log_id = log.log_id;
+  }
+  return store_snapshot(store, log_id, snapshot);
+}
+
 Result<uint64_t> delete_expired_objects(ObjectStore& store, LogId log_id, const LogPosition& expired) {
   const auto delete_object = [&](const ObjectName& name) -> Result<bool> {
     RWAL_RETURN_IF_ERROR(delete_object_and_index_entry(store, name));
@@ -100,8 +109,10 @@ Result<uint64_t> delete_expired_objects(ObjectStore& store, LogId log_id, const 
   RWAL_ASSIGN_OR_RETURN(const uint64_t object_count,
                         visit_expiring_objects(store, log_id, expired, delete_object));
   RWAL_ASSIGN_OR_RETURN(const auto logs, list_expiring_logs(store, log_id, expired));
-  for (const ArchivedLog& log : logs)
-    RWAL_RETURN_IF_ERROR(delete_snapshots_through(store, log.log_id, log.end.batch_index));
+  for (const ArchivedLog& log : logs) {
+    RWAL_RETURN_IF_ERROR(
+        delete_snapshots_through(store, log.log_id, std::min(log.end.batch_index, expired.batch_index - 1)));
+  }
   return object_count;
 }
 

@@ -27,8 +27,11 @@ Result<std::optional<LockedObject>> find_first_locked_object(ObjectStore& store,
 /// Returns the number of data objects that `delete_expired_objects` would delete.
 Result<uint64_t> count_expired_objects(ObjectStore& store, LogId log_id, const LogPosition& expired);
 
-/// Deletes the objects and snapshots of a log and of its ancestors in the same store that end at or before
-/// `expired`. Returns the number of data objects. Can be repeated after an interruption.
+/// Stores `snapshot`, the state at the end of an expiry, with the log that holds the next batch.
+Result<void> store_expiry_snapshot(ObjectStore& store, LogId log_id, const Snapshot& snapshot);
+
+/// Deletes the objects of a log and of its ancestors in the same store that end at or before `expired`, and
+/// the snapshots before it. Returns the number of data objects. Can be repeated after an interruption.
 Result<uint64_t> delete_expired_objects(ObjectStore& store, LogId log_id, const LogPosition& expired);
 
 }  // namespace rwal
