@@ -97,7 +97,7 @@ struct Heartbeat {
   NetworkHealth network;
   LinkTrial trial_switchover;
   std::string blocking_problem;  ///< The `kind` of a problem of the sender that prevents a failover.
-  bool supports_relay = false;   ///< The sender's release knows `StartRelay`.
+  bool supports_relay = false;   ///< The sender knows `StartRelay` and parallel connections.
   std::vector<std::string> relayed_spares;  ///< From the primary: the spares that the standby should feed.
   /// The sources of the sender's recent named writers, as a hint for the order of TLS handshakes.
   std::vector<std::string> name_holder_addresses;

@@ -38,6 +38,10 @@ void NodeProcess::send_with_priority(ConnectionId connection, const Message& mes
       stream != nullptr && !stream->batches.empty() && priority == SendPriority::kBackground) {
     world_.count_event(node_.get_role() == Role::kStandby ? "feed.relayed" : "feed.direct");
   }
+  // Only the announcement of a parallel connection has no `send_time`.
+  if (const auto* stream = std::get_if<StreamBatches>(&message);
+      stream != nullptr && stream->send_time == Duration{})
+    world_.count_event("stream.parallel_connection");
   Process::send_with_priority(connection, message, priority);
 }
 

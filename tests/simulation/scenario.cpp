@@ -22,6 +22,7 @@ Scenario draw_scenario(Random& random) {
   options.max_commit_bytes = 8 * kKiB;
   options.max_intake_bytes = random.draw_magnitude(16 * kKiB, kMiB);
   options.max_cache_bytes = random.draw_magnitude(16 * kKiB, kMiB);
+  if (options.max_cache_bytes % 2 == 0) options.parallel_stream_bytes = 0;
   options.max_generation_count = random.draw_magnitude(8, 64);
   options.archive_object_bytes = random.draw_magnitude(16 * kKiB, 128 * kKiB);
   options.archive_interval = random.draw_duration(100ms, 1s);

@@ -203,7 +203,8 @@ Duration SimulatedNetwork::apply_link_fault(ConnectionId receiver, size_t byte_c
 
 Duration SimulatedNetwork::apply_output_limit(ConnectionId receiver, size_t byte_count) {
   Host& sender = hosts_[sockets_[get_peer(receiver)].host_index];
-  if (sender.output_rate == 0) return {};
+  // A share lasts for a whole frame, so a heartbeat must not count as a backlog.
+  if (sender.output_rate == 0 || byte_count < kKiB) return {};
   std::erase_if(sender.busy_receivers,
                 [&](ConnectionId other) { return sockets_[other].transmission_end <= context_.get_time(); });
   sender.busy_receivers.insert(receiver);

@@ -115,6 +115,7 @@ std::vector<std::string> list_missing_events(const Counters& counters) {
                                  "store.reseed",
                                  "store.tail_damage",
                                  "store.truncation",
+                                 "stream.parallel_connection",
                                  "time.reset",
                                  "writer.fenced"};
   for (const Fault& fault : list_faults()) names.emplace_back(fault.event_name);

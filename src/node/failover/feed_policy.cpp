@@ -108,7 +108,9 @@ std::string_view FeedPolicy::find_relay_fault(const NodeView& primary, const Nod
   if (now_ - spare.progress_time >= options_.failure_timeout) return "has stalled";
   const bool is_falling_behind =
       !node.state.is_synchronized && primary.get_link(node.member.node).is_falling_behind;
-  if (is_falling_behind && has_slower_link(primary, standby, node)) return "falls behind";
+  // Only a stream from the primary can show which member has the slow link.
+  if (is_falling_behind && get_link_delay(primary, standby) > options_.failure_timeout / 2)
+    return "falls behind";
   // The delay of a catch-up is that of its own queue.
   const bool is_delay_meaningful = is_falling_behind || now_ - spare.unsynchronized_time > kSettlingTime;
   return is_delay_meaningful && is_relay_slow(primary, standby, node) ? "is slow" : "";

@@ -69,9 +69,8 @@ LinkHealth LinkMonitor::update_link(const Peer& peer, size_t interval_count) {
 }
 
 std::map<ConnectionId, SegmentCounts> LinkMonitor::read_segment_counts(const Peer& peer) const {
-  std::map<ConnectionId, SegmentCounts> totals{
-      {peer.control_connection, {}}, {peer.stream_connection, {}}, {peer.spare_stream_connection, {}}};
-  totals.erase(0);
+  std::map<ConnectionId, SegmentCounts> totals;
+  for (const ConnectionId connection : peer.list_connections()) totals.try_emplace(connection);
   for (const auto& [connection, hello] : peers_.get_hellos()) {
     if (hello.sender.node == peer.member.node) totals.try_emplace(connection);
   }

@@ -33,6 +33,14 @@ bool NodeView::receives_from(const std::string& node) const {
   return std::ranges::count(state.reachable_nodes, node) > 0;
 }
 
+std::vector<ConnectionId> Peer::list_connections() const {
+  std::vector<ConnectionId> connections = parallel_connections;
+  for (const ConnectionId connection : {control_connection, stream_connection, spare_stream_connection}) {
+    if (connection != 0) connections.push_back(connection);
+  }
+  return connections;
+}
+
 PeerTable::PeerTable(const NodeOptions& options, const TimePoint& now, const Membership& membership,
                      Network& network, NodeObserver& observer, const LogState& state)
     : options_(options),
@@ -75,6 +83,9 @@ void PeerTable::handle_tick() {
       if (!peer.is_connected) close_idle_connections(peer);
       peer.reconnect_time = now_ + 2 * timeout;
     }
+    if (peer.widened_connection != peer.stream_connection &&
+        peer.widened_connection != peer.spare_stream_connection)
+      close_parallel_connections(peer);
     if (peer.backoff.allows_retry(now_)) open_connections(peer);
   }
 }
@@ -152,6 +163,10 @@ bool PeerTable::handle_disconnect(ConnectionId connection) {
       mark_unreachable(peer);
     }
     if (peer.control_connection == connection) peer.backoff.record_failure(options_, now_, random_());
+    if (std::ranges::count(peer.parallel_connections, connection) > 0) {
+      close_stream_connection(node);
+      is_peer_connection = true;
+    }
     for (ConnectionId* outbound :
          {&peer.control_connection, &peer.stream_connection, &peer.spare_stream_connection}) {
       if (*outbound != connection) continue;
@@ -171,7 +186,22 @@ void PeerTable::broadcast_heartbeat(Heartbeat heartbeat) {
   }
 }
 
+const std::vector<ConnectionId>& PeerTable::open_parallel_connections(const std::string& node,
+                                                                      ConnectionId stream_connection,
+                                                                      size_t count) {
+  Peer& peer = peers_.at(node);
+  if (peer.widened_connection != stream_connection) close_parallel_connections(peer);
+  peer.widened_connection = stream_connection;
+  while (peer.parallel_connections.size() < count) {
+    peer.parallel_connections.push_back(open_connection(peer, stream_connection == peer.stream_connection
+                                                                  ? ConnectionPurpose::kStream
+                                                                  : ConnectionPurpose::kSpareStream));
+  }
+  return peer.parallel_connections;
+}
+
 void PeerTable::close_stream_connection(const std::string& node) {
+  close_parallel_connections(peers_.at(node));
   network_.close(std::exchange(peers_.at(node).stream_connection, 0));
   network_.close(std::exchange(peers_.at(node).spare_stream_connection, 0));
 }
@@ -189,7 +219,8 @@ const PeerHello* PeerTable::find_hello(ConnectionId connection) const {
 bool PeerTable::is_outbound(ConnectionId connection) const {
   return std::any_of(peers_.begin(), peers_.end(), [&](const auto& entry) {
     return entry.second.control_connection == connection || entry.second.stream_connection == connection ||
-           entry.second.spare_stream_connection == connection;
+           entry.second.spare_stream_connection == connection ||
+           std::ranges::count(entry.second.parallel_connections, connection) > 0;
   });
 }
 
@@ -243,20 +274,32 @@ void PeerTable::apply_node_records() {
 }
 
 void PeerTable::open_connections(Peer& peer) {
-  for (ConnectionId* connection :
-       {&peer.control_connection, &peer.stream_connection, &peer.spare_stream_connection}) {
-    if (*connection != 0) continue;
-    *connection = network_.connect(peer.address);
-    PeerHello hello{options_.log_id,   options_.get_self(),     own_address_, options_.rack, peer.member.node,
-                    options_.log_name, options_.shared_settings};
-    hello.max_format_version = kMaxFormatVersion;
-    if (connection == &peer.stream_connection) hello.purpose = ConnectionPurpose::kStream;
-    if (connection == &peer.spare_stream_connection) hello.purpose = ConnectionPurpose::kSpareStream;
-    network_.send(*connection, std::move(hello));
+  for (const auto& [connection, purpose] :
+       {std::pair(&peer.control_connection, ConnectionPurpose::kControl),
+        std::pair(&peer.stream_connection, ConnectionPurpose::kStream),
+        std::pair(&peer.spare_stream_connection, ConnectionPurpose::kSpareStream)}) {
+    if (*connection == 0) *connection = open_connection(peer, purpose);
   }
 }
 
+ConnectionId PeerTable::open_connection(const Peer& peer, ConnectionPurpose purpose) {
+  const ConnectionId connection = network_.connect(peer.address);
+  PeerHello hello{options_.log_id,   options_.get_self(),     own_address_, options_.rack, peer.member.node,
+                  options_.log_name, options_.shared_settings};
+  hello.max_format_version = kMaxFormatVersion;
+  hello.purpose = purpose;
+  network_.send(connection, std::move(hello));
+  return connection;
+}
+
+void PeerTable::close_parallel_connections(Peer& peer) {
+  for (const ConnectionId connection : std::exchange(peer.parallel_connections, {}))
+    network_.close(connection);
+  peer.widened_connection = 0;
+}
+
 void PeerTable::close_connections(Peer& peer) {
+  close_parallel_connections(peer);
   for (ConnectionId* connection :
        {&peer.control_connection, &peer.stream_connection, &peer.spare_stream_connection}) {
     if (*connection != 0) network_.close(std::exchange(*connection, 0));

@@ -35,6 +35,9 @@ struct Peer : NodeView {
   ConnectionId control_connection = 0;
   ConnectionId stream_connection = 0;
   ConnectionId spare_stream_connection = 0;  ///< Carries the batches while no commit waits for the peer.
+  /// Further connections for the stream on `widened_connection`, which is one of the two above or zero.
+  std::vector<ConnectionId> parallel_connections;
+  ConnectionId widened_connection = 0;
   /// The connection from the peer that delivers its heartbeats; zero while none arrive.
   ConnectionId heartbeat_connection = 0;
   bool is_connected = false;  ///< Heartbeats arrive in both directions.
@@ -46,6 +49,9 @@ struct Peer : NodeView {
   std::optional<DuplicateProcess> duplicate;
   std::string recorded_address;  ///< Of the last node record that was applied to this peer.
   ReconnectBackoff backoff;
+
+  /// Returns the open connections to the peer.
+  [[nodiscard]] std::vector<ConnectionId> list_connections() const;
 };
 
 /// The other nodes, the connections to them, and the failure detector.
@@ -68,6 +74,10 @@ class PeerTable {
   void set_name_holder_addresses(std::vector<std::string> addresses) {
     name_holder_addresses_ = std::move(addresses);
   }
+  /// Returns `count` further connections for the stream on `stream_connection`. If one of them fails, all of
+  /// the stream's connections are closed.
+  const std::vector<ConnectionId>& open_parallel_connections(const std::string& node,
+                                                             ConnectionId stream_connection, size_t count);
   /// The connection is opened again at the next tick.
   void close_stream_connection(const std::string& node);
   /// Closes both connections to `node`. They are opened again at the next tick.
@@ -89,8 +99,10 @@ class PeerTable {
  private:
   void apply_node_records();
   void open_connections(Peer& peer);
+  ConnectionId open_connection(const Peer& peer, ConnectionPurpose purpose);
   void close_connections(Peer& peer);
   void close_idle_connections(Peer& peer);
+  void close_parallel_connections(Peer& peer);
   [[nodiscard]] bool is_excluded(const std::string& node) const;
 
   const NodeOptions& options_;

@@ -44,12 +44,17 @@ Duration get_slow_threshold(const NodeView& first, const NodeView& second, Durat
   return std::max(kMinSlowLatency, 2 * flush_latency + kSlowRatio * round_trip);
 }
 
-/// Returns the delay of the primary's links at which `standby` and `spare` could be a better pair.
-Duration get_switchover_threshold(const NodeView& standby, const NodeView& spare) {
-  const auto get_threshold = [&](Duration delay) { return get_slow_threshold(standby, spare, delay); };
-  // A relay shows what delay is normal at this load. That does not excuse a queue of any length.
-  return std::max(get_threshold(standby.get_link(spare.member.node).round_trip),
-                  std::min(get_threshold(get_link_delay(standby, spare)), kRetransmissionTimeout));
+/// Returns the delay of the links of `primary` at which `standby` and `spare` could be a better pair.
+Duration get_switchover_threshold(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
+  const Duration idle_threshold =
+      get_slow_threshold(standby, spare, standby.get_link(spare.member.node).round_trip);
+  if (std::min(primary.get_link(standby.member.node).round_trip,
+               primary.get_link(spare.member.node).round_trip) > idle_threshold)
+    return idle_threshold;
+  // A relay shows what delay and loss are normal at this load. That does not excuse a queue of any length.
+  return std::max(idle_threshold,
+                  std::min(get_slow_threshold(standby, spare, estimate_delay(standby, spare, kPeak)),
+                           kRetransmissionTimeout));
 }
 
 bool do_primary_links_exceed(const NodeView& primary, const NodeView& standby, const NodeView& spare,
@@ -81,11 +86,11 @@ bool has_slower_link(const NodeView& primary, const NodeView& node, const NodeVi
 }
 
 bool is_standby_link_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
-  return get_link_delay(primary, standby) > get_switchover_threshold(standby, spare);
+  return get_link_delay(primary, standby) > get_switchover_threshold(primary, standby, spare);
 }
 
 bool are_primary_links_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
-  return do_primary_links_exceed(primary, standby, spare, get_switchover_threshold(standby, spare));
+  return do_primary_links_exceed(primary, standby, spare, get_switchover_threshold(primary, standby, spare));
 }
 
 bool is_primary_link_full(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
@@ -96,9 +101,12 @@ bool is_primary_link_full(const NodeView& primary, const NodeView& standby, cons
 
 bool is_relay_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
   // The link to the standby carries the same load, and shows what delay is normal for it.
-  const Duration other_delay =
-      std::max(estimate_delay(primary, standby, kPeak), get_link_delay(primary, spare));
-  return get_link_delay(standby, spare) > get_slow_threshold(primary, spare, other_delay);
+  const Duration standby_delay = estimate_delay(primary, standby, kPeak);
+  // If batches queue on it, the primary has no bandwidth for a second copy.
+  return standby_delay <=
+             get_slow_threshold(primary, standby, primary.get_link(standby.member.node).round_trip) &&
+         get_link_delay(standby, spare) >
+             get_slow_threshold(primary, spare, std::max(standby_delay, get_link_delay(primary, spare)));
 }
 
 }  // namespace rwal

@@ -25,7 +25,8 @@ bool is_standby_link_slow(const NodeView& primary, const NodeView& standby, cons
 bool are_primary_links_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare);
 /// Returns true if batches queue on the links from `primary` to both `standby` and `spare`.
 bool is_primary_link_full(const NodeView& primary, const NodeView& standby, const NodeView& spare);
-/// Returns true if the link from `standby` to `spare` is much slower than both links of `primary`.
+/// Returns true if the link from `standby` to `spare` is much slower than both links of `primary`, and those
+/// have no queue.
 bool is_relay_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare);
 
 }  // namespace rwal

@@ -27,6 +27,8 @@ struct NodeOptions {
 
   uint64_t max_intake_bytes = 64 * kMiB;  ///< Received commits that have no lsn yet.
   uint64_t max_cache_bytes = 96 * kMiB;   ///< Recent batches that are served from memory.
+  /// A stream that always has this much in the network uses several connections.
+  uint64_t parallel_stream_bytes = 256 * kKiB;
   uint64_t max_generation_count = 32768;  ///< Entries of the writer table.
   uint64_t max_connections = 16384;
   uint64_t archive_object_bytes = 16 * kMiB;

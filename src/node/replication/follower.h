@@ -1,6 +1,7 @@
 #pragma once
 
-#include <string>
+#include <map>
+#include <set>
 
 #include "node/log/retention.h"
 
@@ -13,19 +14,23 @@ class Follower {
  public:
   /// Sends `StreamStarted`. The log must already match that of `epoch`.
   Follower(const NodeOptions& options, Network& network, const Retention& retention, LocalLog& log,
-           ConnectionId connection, std::string sender, Epoch epoch, uint64_t stream_id);
+           ConnectionId connection, Member sender, Epoch epoch, uint64_t stream_id);
 
   Result<void> handle_snapshot(const InstallSnapshot& message);
-  Result<void> handle_batches(const StreamBatches& message, TimePoint now);
+  /// The sender may use several connections, so messages can arrive in any order. The first one on a further
+  /// `connection` only announces it.
+  Result<void> handle_batches(ConnectionId connection, const StreamBatches& message, TimePoint now);
   void send_ack_if_due(TimePoint now);
   /// Call when the durable end or the free space may have changed.
   void request_ack() { is_ack_due_ = true; }
 
-  [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   [[nodiscard]] uint64_t get_stream_id() const { return stream_id_; }
-  [[nodiscard]] const std::string& get_sender() const { return sender_; }
+  [[nodiscard]] const Member& get_sender() const { return sender_; }
 
  private:
+  Result<void> append_batches(const std::vector<Batch>& batches);
+  /// Appends the early batches that now continue the log, and commits.
+  Result<void> advance_log();
   /// Returns true if the other stream delivers the batches, so that this sender needs only the free space.
   [[nodiscard]] bool is_passive() const;
 
@@ -34,9 +39,13 @@ class Follower {
   const Retention& retention_;
   LocalLog& log_;
   ConnectionId connection_;
-  std::string sender_;
+  Member sender_;
   Epoch epoch_;
   uint64_t stream_id_;
+  std::set<ConnectionId> connections_{connection_};
+  /// Messages that have overtaken earlier ones, by first batch. The sender's window bounds them.
+  std::map<BatchIndex, std::vector<Batch>> early_batches_;
+  BatchIndex commit_index_;
   uint64_t barrier_ = 0;
   bool is_ack_due_ = true;
   std::optional<TimePoint> ack_time_;

@@ -1,5 +1,7 @@
 #include "node/replication/outbound_stream.h"
 
+#include <algorithm>
+
 namespace rwal {
 namespace {
 
@@ -44,6 +46,16 @@ Result<void> OutboundStream::handle_started(const StreamStarted& started) {
   return {};
 }
 
+void OutboundStream::add_connections(const std::vector<ConnectionId>& connections) {
+  has_parallel_connections_ = true;
+  for (const ConnectionId connection : connections)
+    network_.send(connection, StreamBatches{.stream_id = id_});
+}
+
+void OutboundStream::handle_joined(ConnectionId connection) {
+  if (std::ranges::count(connections_, connection) == 0) connections_.push_back(connection);
+}
+
 Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
   // A spare also has the batches of the other member's stream.
   const BatchIndex max_index = (is_standby_ ? sent_end_ : log_.get_end()).batch_index;
@@ -60,9 +72,13 @@ Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
     sent_end_ = ack.durable_end;
     cursor_.emplace(log_, loader_, sent_end_);
   }
-  update_rate();
   ack_time_ = now_;
-  if (ack.echoed_time) max_delay_ = std::max(max_delay_, now_.time_since_epoch() - *ack.echoed_time);
+  if (ack.echoed_time) {
+    const Duration delay = now_.time_since_epoch() - *ack.echoed_time;
+    max_delay_ = std::max(max_delay_, delay);
+    min_delay_ = std::min(min_delay_, delay);
+  }
+  update_rate();
   return {};
 }
 
@@ -79,19 +95,30 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
       sent_commit_index_ < std::min(commit_index, sent_end_.batch_index) &&
       (log_.get_uncommitted_bytes() == 0 || now_ - send_time_ >= options_.get_tick_interval());
   for (bool is_message_due = is_commit_due || barrier != sent_barrier_;; is_message_due = false) {
-    // A catch-up thus proceeds in small steps, and a stream that ends leaves little in its connection.
-    if (!is_standby_ && !network_.has_output_space(connection_)) return;
+    const ConnectionId connection = select_connection();
+    if (connection == 0) return;
     std::vector<Batch> batches =
         collect_batches(is_urgent ? ReadPriority::kCommitPath : ReadPriority::kCatchUp);
     if (batches.empty() && !is_message_due) return;
     network_.send_with_priority(
-        connection_, StreamBatches{id_, commit_index, barrier, std::move(batches), now_.time_since_epoch()},
+        connection, StreamBatches{id_, commit_index, barrier, std::move(batches), now_.time_since_epoch()},
         is_urgent ? SendPriority::kCommitPath : SendPriority::kBackground);
+    ++connection_index_;
     sent_commit_index_ = commit_index;
     sent_barrier_ = barrier;
     send_time_ = now_;
     unsent_flush_count_ = 0;
   }
+}
+
+ConnectionId OutboundStream::select_connection() {
+  const size_t connection_count = parallel_rate_ ? connections_.size() : 1;
+  for (size_t count = 0; count < connection_count; ++count, ++connection_index_) {
+    const ConnectionId connection = connections_[connection_index_ % connection_count];
+    if (network_.has_output_space(connection)) return connection;
+  }
+  // A spare's catch-up thus proceeds in small steps, and a stream that ends leaves little in its connections.
+  return is_standby_ ? connections_[connection_index_ % connection_count] : 0;
 }
 
 bool OutboundStream::should_collect_more(BatchIndex commit_index) {
@@ -119,6 +146,17 @@ void OutboundStream::update_rate() {
   const uint64_t byte_count = subtract_saturating(offset, std::exchange(rate_sample_offset_, offset));
   bytes_per_tick_ = byte_count / tick_count;
   rate_sample_time_ = now_;
+  update_parallelism();
+}
+
+void OutboundStream::update_parallelism() {
+  const Duration min_delay = std::exchange(min_delay_, Duration::max());
+  // Further connections shorten the delay, so only a lower rate shows that they are no longer needed.
+  if (parallel_rate_ && bytes_per_tick_ < *parallel_rate_ / 2) parallel_rate_.reset();
+  if (parallel_rate_ || min_delay == Duration::max()) return;
+  const double network_bytes =
+      static_cast<double>(bytes_per_tick_) * to_seconds(min_delay) / to_seconds(options_.get_tick_interval());
+  if (network_bytes >= static_cast<double>(options_.parallel_stream_bytes)) parallel_rate_ = bytes_per_tick_;
 }
 
 void OutboundStream::start_at(const LogPosition& position) {

@@ -25,6 +25,9 @@ class OutboundStream {
                  BatchLoader& loader, const StreamTarget& target);
 
   Result<void> handle_started(const StreamStarted& started);
+  /// Asks the follower to accept batches on `connections` too. Each is used after `handle_joined`.
+  void add_connections(const std::vector<ConnectionId>& connections);
+  void handle_joined(ConnectionId connection);
   Result<void> handle_ack(const StreamAck& ack);
   void set_feed(SpareFeed feed) { feed_ = feed; }
   /// Sends what the follower's window and free space allow. `needs_standby` says that commits wait until a
@@ -40,6 +43,8 @@ class OutboundStream {
   Duration take_max_delay() { return std::exchange(max_delay_, {}); }
 
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
+  /// Returns true if the stream would use more connections, and has not been given any.
+  [[nodiscard]] bool needs_connections() const { return parallel_rate_ && !has_parallel_connections_; }
   [[nodiscard]] uint64_t get_id() const { return id_; }
   [[nodiscard]] bool has_delivered_batch() const { return has_delivered_batch_; }
   [[nodiscard]] bool is_standby() const { return is_standby_; }
@@ -49,6 +54,9 @@ class OutboundStream {
 
  private:
   void update_rate();
+  void update_parallelism();
+  /// Returns the connection whose turn it is, or zero if a spare's connections are all full.
+  ConnectionId select_connection();
   /// Returns true if a spare can wait for the commits of further flushes.
   bool should_collect_more(BatchIndex commit_index);
   void start_at(const LogPosition& position);
@@ -78,6 +86,13 @@ class OutboundStream {
   uint64_t bytes_per_tick_ = 0;
   uint64_t rate_sample_offset_ = 0;
   TimePoint rate_sample_time_;
+
+  Duration min_delay_ = Duration::max();  ///< Since `rate_sample_time_`.
+  /// While the stream uses all of `connections_`: the `bytes_per_tick_` at which one was too few.
+  std::optional<uint64_t> parallel_rate_;
+  bool has_parallel_connections_ = false;
+  std::vector<ConnectionId> connections_{connection_};  ///< Those that carry batches.
+  size_t connection_index_ = 0;
 
   std::optional<PipelinedCursor> cursor_;  ///< Empty until the follower has reported its end.
   std::optional<StreamAck> ack_;

@@ -95,8 +95,7 @@ void Replica::handle_fence(ConnectionId connection, const Fence& fence) {
   network_.send(connection, Fenced{fence_, options_.get_self(), log_.get_report()});
 }
 
-void Replica::handle_start_stream(ConnectionId connection, const std::string& leader,
-                                  const StartStream& start) {
+void Replica::handle_start_stream(ConnectionId connection, const Member& leader, const StartStream& start) {
   if (!is_running() || start.epoch < fence_ || start.history.empty()) return;
   raise_fence(start.epoch);
   if (shipper_ || (follower_ && start.stream_id <= follower_->get_stream_id())) return;
@@ -105,8 +104,7 @@ void Replica::handle_start_stream(ConnectionId connection, const std::string& le
   follower_.emplace(options_, network_, retention_, log_, connection, leader, start.epoch, start.stream_id);
 }
 
-void Replica::handle_start_relay(ConnectionId connection, const std::string& sender,
-                                 const StartRelay& start) {
+void Replica::handle_start_relay(ConnectionId connection, const Member& sender, const StartRelay& start) {
   // Only the leader's stream matches the log, which must precede any commit position of its epoch.
   if (!follower_ || start.epoch != fence_) return;
   if (relay_follower_ && start.stream_id <= relay_follower_->get_stream_id()) return;
@@ -114,22 +112,23 @@ void Replica::handle_start_relay(ConnectionId connection, const std::string& sen
                           start.stream_id);
 }
 
-void Replica::handle_snapshot(ConnectionId connection, const InstallSnapshot& message) {
-  Follower* follower = find_follower(connection, message.stream_id);
+void Replica::handle_snapshot(const Member& sender, const InstallSnapshot& message) {
+  Follower* follower = find_follower(sender, message.stream_id);
   if (follower == nullptr) return;
   if (const auto result = follower->handle_snapshot(message); !result) stop_node(result.error().message);
 }
 
-void Replica::handle_batches(ConnectionId connection, const StreamBatches& message) {
-  Follower* follower = find_follower(connection, message.stream_id);
+void Replica::handle_batches(ConnectionId connection, const Member& sender, const StreamBatches& message) {
+  Follower* follower = find_follower(sender, message.stream_id);
   if (follower == nullptr) return;
-  if (const auto result = follower->handle_batches(message, now_); !result) stop_node(result.error().message);
+  if (const auto result = follower->handle_batches(connection, message, now_); !result)
+    stop_node(result.error().message);
 }
 
 void Replica::update_streams(const SpareFeeds& feeds) {
   if (shipper_) return shipper_->update_streams(/*includes_spares=*/is_primary(), feeds);
   if (!follower_ || get_role() != Role::kStandby || membership_.get_active_epoch() != fence_) return;
-  const auto primary = peers_.get_peers().find(follower_->get_sender());
+  const auto primary = peers_.get_peers().find(follower_->get_sender().node);
   if (primary == peers_.get_peers().end()) return relay_.reset();
   if (!relay_) relay_.emplace(create_stream_set(), fence_);
   // The stream's commit position waits behind its batches, and the spares must not fall behind with it.
@@ -226,7 +225,7 @@ std::optional<ActiveEpoch> Replica::find_last_stored_epoch() const {
 }
 
 const Peer* Replica::find_leader() const {
-  const Peer* peer = follower_ ? peers_.find_connected_peer(follower_->get_sender()) : nullptr;
+  const Peer* peer = follower_ ? peers_.find_connected_peer(follower_->get_sender().node) : nullptr;
   const bool is_leading = peer != nullptr && peer->state.fence_epoch == fence_ &&
                           (peer->state.role == Role::kPrimary || peer->state.role == Role::kCandidate);
   return is_leading ? peer : nullptr;
@@ -247,9 +246,9 @@ StreamSet Replica::create_stream_set() {
   return {options_, now_, network_, observer_, retention_, last_stream_id_, log_, loader_, peers_};
 }
 
-Follower* Replica::find_follower(ConnectionId connection, uint64_t stream_id) {
+Follower* Replica::find_follower(const Member& sender, uint64_t stream_id) {
   for (std::optional<Follower>* follower : {&follower_, &relay_follower_}) {
-    if (*follower && (*follower)->get_connection() == connection && (*follower)->get_stream_id() == stream_id)
+    if (*follower && (*follower)->get_sender() == sender && (*follower)->get_stream_id() == stream_id)
       return &**follower;
   }
   return nullptr;

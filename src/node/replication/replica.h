@@ -59,10 +59,10 @@ class Replica {
   void stop_node(std::string reason);
 
   void handle_fence(ConnectionId connection, const Fence& fence);
-  void handle_start_stream(ConnectionId connection, const std::string& leader, const StartStream& start);
-  void handle_start_relay(ConnectionId connection, const std::string& sender, const StartRelay& start);
-  void handle_snapshot(ConnectionId connection, const InstallSnapshot& message);
-  void handle_batches(ConnectionId connection, const StreamBatches& message);
+  void handle_start_stream(ConnectionId connection, const Member& leader, const StartStream& start);
+  void handle_start_relay(ConnectionId connection, const Member& sender, const StartRelay& start);
+  void handle_snapshot(const Member& sender, const InstallSnapshot& message);
+  void handle_batches(ConnectionId connection, const Member& sender, const StreamBatches& message);
 
   /// Starts and ends the streams that this node sends. `feeds` applies on the primary.
   void update_streams(const SpareFeeds& feeds);
@@ -96,7 +96,7 @@ class Replica {
  private:
   void stop_following();
   [[nodiscard]] StreamSet create_stream_set();
-  [[nodiscard]] Follower* find_follower(ConnectionId connection, uint64_t stream_id);
+  [[nodiscard]] Follower* find_follower(const Member& sender, uint64_t stream_id);
 
   const NodeOptions& options_;
   const TimePoint& now_;

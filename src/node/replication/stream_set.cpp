@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace rwal {
+namespace {
+
+/// Networks assign a connection to a path or a queue by a hash, so two connections often share one.
+constexpr size_t kParallelConnectionCount = 3;
+
+}  // namespace
 
 void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(const Peer&)>& select_target) {
   const Duration pause = options_.compute_pause(now_ - std::exchange(update_time_, now_));
@@ -13,6 +19,10 @@ void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(con
   });
   for (const auto& [node, peer] : peers_.get_peers()) {
     if (const auto stream = streams_.find(node); stream != streams_.end()) {
+      if (stream->second.needs_connections() && peer.state.supports_relay) {
+        stream->second.add_connections(peers_.open_parallel_connections(node, stream->second.get_connection(),
+                                                                        kParallelConnectionCount));
+      }
       unsigned& timeout_count = timeout_counts_[node];
       if (stream->second.has_delivered_batch()) timeout_count = 0;
       stream->second.extend_timeout(pause);
@@ -49,6 +59,12 @@ void StreamSet::dispatch_reply(ConnectionId connection, const Reply& reply,
 }
 
 void StreamSet::handle_started(ConnectionId connection, const StreamStarted& started) {
+  for (auto& [node, stream] : streams_) {
+    const auto peer = peers_.get_peers().find(node);
+    if (stream.get_id() == started.stream_id && peer != peers_.get_peers().end() &&
+        std::ranges::count(peer->second.parallel_connections, connection) > 0)
+      return stream.handle_joined(connection);
+  }
   dispatch_reply(connection, started, &OutboundStream::handle_started);
 }
 

@@ -11,7 +11,7 @@ constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
 
 Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello& sender, Message message) {
   if (const auto* batches = std::get_if<StreamBatches>(&message)) {
-    replica_.handle_batches(connection, *batches);
+    replica_.handle_batches(connection, sender.sender, *batches);
   } else if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     RWAL_RETURN_IF_ERROR(peers_.check_incarnation(sender));
     replica_.learn_active_epoch(heartbeat->active);
@@ -19,11 +19,11 @@ Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello&
   } else if (const auto* fence = std::get_if<Fence>(&message)) {
     replica_.handle_fence(connection, *fence);
   } else if (const auto* start = std::get_if<StartStream>(&message)) {
-    replica_.handle_start_stream(connection, sender.sender.node, *start);
+    replica_.handle_start_stream(connection, sender.sender, *start);
   } else if (const auto* relay = std::get_if<StartRelay>(&message)) {
-    replica_.handle_start_relay(connection, sender.sender.node, *relay);
+    replica_.handle_start_relay(connection, sender.sender, *relay);
   } else if (const auto* snapshot = std::get_if<InstallSnapshot>(&message)) {
-    replica_.handle_snapshot(connection, *snapshot);
+    replica_.handle_snapshot(sender.sender, *snapshot);
   } else if (const auto* fetch = std::get_if<FetchBatches>(&message)) {
     repairer_.handle_fetch(connection, *fetch);
   } else {
