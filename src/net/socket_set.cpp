@@ -11,9 +11,11 @@
 namespace rwal {
 namespace {
 
-/// Each ready socket gets one read, and further ones up to this total. After a delay, the backlog thus moves
-/// through the nodes as a pipeline, and acknowledgments pass between its parts.
-constexpr size_t kMaxRoundBytes = 64 * kKiB;
+/// Each ready socket gets one read, and further ones up to the round's budget. After a delay, the backlog
+/// thus moves through the nodes as a pipeline, and acknowledgments pass between its parts. The budget grows
+/// while the backlog persists, because larger rounds cost less for each byte.
+constexpr size_t kMinRoundBytes = 64 * kKiB;
+constexpr size_t kMaxRoundBytes = 512 * kKiB;
 constexpr size_t kMaxSocketWriteBytes = kMiB;
 /// Further outgoing TLS handshakes wait for the next round, so that they delay no timeout and no heartbeat.
 constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
@@ -129,7 +131,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
       if (time > handshake_deadline) continue;
       handshake_deadline = std::min(handshake_deadline, time + kMaxRoundHandshakeTime);
     }
-    round_input_bytes_ += read_socket(*socket, subtract_saturating(kMaxRoundBytes, round_input_bytes_));
+    round_input_bytes_ += read_socket(*socket, subtract_saturating(round_budget_bytes_, round_input_bytes_));
   }
   // Heartbeats and acknowledgments must not wait for their turn among thousands of ready clients.
   if (ready.size() + 1 >= EventLoop::kMaxReadyCount) {

@@ -126,6 +126,7 @@ class SocketSet {
   std::array<std::deque<ConnectionId>, 3> write_queues_;
   std::vector<NetworkEvent> events_;
   size_t round_input_bytes_ = 0;
+  size_t round_budget_bytes_ = 0;
   bool defers_payload_ = false;  ///< Never in two consecutive rounds.
   size_t partial_frame_bytes_ = 0;
   size_t unsent_bytes_ = 0;

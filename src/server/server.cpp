@@ -24,8 +24,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kCertificateReloadInterval = 1s;
 constexpr Duration kEtcdRetryInterval = 50ms;
-/// With up to this many connections of writers, a hand-off between threads costs more than it saves.
-constexpr size_t kHandlerConnectionCount = 64;
+/// Clients send at their shortest interval to this many connections of one thread. More would saturate it.
+constexpr size_t kHandlerConnectionCount = 4;
 constexpr uint64_t kMinThreadsForStreamLoop = 6;
 /// Descriptors that clients cannot take from segments, peers, etcd and the archive.
 constexpr uint64_t kReservedDescriptorCount = 1024;

@@ -16,7 +16,8 @@ namespace rwal {
 template <typename Item>
 class WorkerThread {
  public:
-  WorkerThread(std::string name, std::function<size_t(std::span<Item>)> process_items, Urgency urgency)
+  WorkerThread(std::string name, std::function<size_t(std::span<Item>)> process_items,
+               Urgency urgency = Urgency::kDefault)
       : thread_(start_thread(
             std::move(name),
             [this, process_items = std::move(process_items)] {

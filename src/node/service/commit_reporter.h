@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/failover/disk_monitor.h"
 #include "node/service/primary_role.h"
 #include "node/service/progress_monitor.h"
 
