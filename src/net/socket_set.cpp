@@ -105,6 +105,10 @@ void SocketSet::set_preferred_sources(const std::vector<std::string>& addresses)
 }
 
 void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion) {
+  if (!defers_payload_) {
+    const size_t grown_bytes = round_input_bytes_ < round_budget_bytes_ ? 0 : round_budget_bytes_ * 5 / 4;
+    round_budget_bytes_ = std::clamp(grown_bytes, kMinRoundBytes, kMaxRoundBytes);
+  }
   defers_payload_ =
       !defers_payload_ && (has_completion || std::ranges::any_of(ready, [this](const auto& entry) {
                              return entry.is_readable && receives_acknowledgments(find_socket(entry.key));
