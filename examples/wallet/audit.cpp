@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "database.h"
+#include "protocol.h"
 
 namespace rwal::wallet {
 namespace {
@@ -15,7 +16,8 @@ Result<Position> recompute_ledger(const Client& client, const std::string& datab
                                   Ledger& ledger) {
   RWAL_ASSIGN_OR_RETURN(Database database, Database::open_for_reading(database_path));
   RWAL_ASSIGN_OR_RETURN(const Position checkpoint, database.load_checkpoint(ledger));
-  return replay_log(client, checkpoint, {.commit_prefix = std::string(kEntryTag), .timeout = timeout},
+  return replay_log(client, checkpoint,
+                    {.name = kEngineName, .commit_prefix = std::string(kEntryTag), .timeout = timeout},
                     [&](const Position&, std::span<const Record> records) {
                       const std::optional<LedgerEntry> entry = decode_entry(records);
                       return entry ? ledger.replay_entry(*entry) : Result<void>();

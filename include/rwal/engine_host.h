@@ -190,8 +190,9 @@ class EngineHost {
 using ApplyFunction = std::function<Result<void>(const Position&, std::span<const Record>)>;
 
 /// For audits and backups. Passes the commits after `position`, through the log's current end, to `apply`,
-/// and returns the position of that end. Registers no consumer. Uses `commit_prefix` and `timeout` of
-/// `options`, and fails like `EngineHost::start`.
+/// and returns the position of that end. Registers no consumer. Uses `name`, `commit_prefix` and `timeout` of
+/// `options`, and fails like `EngineHost::start`. Pass the engine's `name`: without it, a `commit_prefix`
+/// that differs from the one that the engine committed with skips those commits, and causes no error.
 Result<Position> replay_log(const Client& client, const Position& position, const EngineOptions& options,
                             const ApplyFunction& apply);
 

@@ -69,6 +69,9 @@ TEST_F(EngineHostTest, InstanceWhosePrefixSkipsCommitsOfActiveInstanceEnds) {
   EXPECT_EQ(get_error_code(replay_log(client_, start_, options_,
                                       std::bind_front(&BlockingEngine::apply_commit, &follower_engine))),
             ErrorCode::kInvalidArgument);
+  // Programs of 0.2 pass no name, and select only by the prefix.
+  options_.name.clear();
+  EXPECT_TRUE(read_logged_values().empty());
 }
 
 TEST_F(EngineHostTest, EngineWithoutPrefixAppliesConcurrentCommitsOfOtherWriterInLogOrder) {
