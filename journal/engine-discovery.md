@@ -46,6 +46,10 @@ engine that is gone must lose them anyway, or they fill the log. So an engine ex
 removes those. The writer name and the prefix periods stay, because `replay_log` checks old commits against them. Names are never
 used to guess ownership, so in format 2 a primary remembers only the engines that it has seen active.
 
+`rwal writer remove` at first erased the periods, after which an instance with another prefix skipped the engine's commits. They now
+stay until a 1,025th engine needs the entry, so the bound on the state is unchanged. `replay_log` without a name cannot use them:
+the log cannot tell whether `counter/2` is a later prefix of the engine with `counter/1`, or the prefix of another writer.
+
 ## Thresholds
 
 A follower's lag is judged in time: it is current if it has applied what was committed 1 s ago. A count of commits would suit only

@@ -1,11 +1,24 @@
 #include "node/log/log_state.h"
 
+#include <algorithm>
+
+#include "node/log/names.h"
 #include "protocol/message.h"
 
 namespace rwal {
 namespace {
 
 constexpr size_t kMinHistoryLength = 1000;
+
+/// The periods of an engine outlive its writer name, because replays check its commits against them. If
+/// `engines` is full, this erases those of the engine without a writer name whose last period is the oldest.
+void evict_removed_engine(EngineTable& engines, const WriterTable& writers) {
+  if (engines.periods.size() < kMaxNameCount) return;
+  const auto oldest = std::ranges::min_element(engines.periods, {}, [&](const auto& entry) {
+    return std::pair(writers.names.contains(entry.first), entry.second.back().first_lsn);
+  });
+  if (!writers.names.contains(oldest->first)) engines.periods.erase(oldest);
+}
 
 }  // namespace
 
@@ -56,11 +69,11 @@ void LogState::apply_record(const ControlRecord& record, uint64_t max_generation
                    consumer_owners[assignment.consumer] = assignment.owner;
                    if (assignment.owner == ConsumerOwner{}) consumer_owners.erase(assignment.consumer);
                  },
-                 [&](const WriterRemovalRecord& removal) {
-                   writers.remove_name(removal.name);
-                   engines.periods.erase(removal.name);
+                 [&](const WriterRemovalRecord& removal) { writers.remove_name(removal.name); },
+                 [&](const EnginePrefixRecord& takeover) {
+                   if (!engines.periods.contains(takeover.engine)) evict_removed_engine(engines, writers);
+                   engines.apply_prefix(takeover);
                  },
-                 [&](const EnginePrefixRecord& takeover) { engines.apply_prefix(takeover); },
                  [&](const EngineConsumerRecord& adoption) {
                    engines.engines_by_consumer[adoption.consumer] = adoption.engine;
                  },

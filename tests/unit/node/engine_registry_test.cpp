@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "node/log/names.h"
 #include "support/error_code.h"
 
 namespace rwal {
@@ -39,7 +40,23 @@ TEST_F(EngineRegistryTest, StartsPeriodOnlyWhenPrefixChanges) {
   open_writer(5, "");
   EXPECT_EQ(read_info_from_snapshot().periods,
             (std::vector<PrefixPeriod>{{Lsn{2}, "wallet/1"}, {Lsn{4}, std::nullopt}, {Lsn{5}, ""}}));
+}
+
+TEST_F(EngineRegistryTest, KeepsPeriodsOfRemovedWriterUntilTableIsFull) {
+  const auto add_engine = [&](const std::string& engine, uint64_t first_lsn) {
+    state_.writers.names[engine] = {};
+    apply_record(EnginePrefixRecord{engine, {Lsn{first_lsn}, "1"}});
+  };
+  add_engine("running", 1);
+  add_engine("wallet", 2);
   apply_record(WriterRemovalRecord{"wallet"});
+  for (uint64_t lsn = 3; lsn <= kMaxNameCount; ++lsn) {
+    add_engine(std::to_string(lsn), lsn);
+    apply_record(WriterRemovalRecord{std::to_string(lsn)});
+  }
+  EXPECT_EQ(read_info_from_snapshot().periods, (std::vector<PrefixPeriod>{{Lsn{2}, "1"}}));
+  add_engine("last", kMaxNameCount + 1);
+  EXPECT_EQ(state_.engines.periods.size(), kMaxNameCount);
   EXPECT_TRUE(read_info_from_snapshot().periods.empty());
 }
 
