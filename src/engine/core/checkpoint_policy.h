@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "protocol/lease_messages.h"
 
@@ -20,31 +21,36 @@ class CheckpointPolicy {
     return true;
   }
 
-  /// Returns the other consumers of `info` that have stayed below `saved_lsn` for `eviction_timeout`.
+  /// Returns the other consumers of `info` that have stayed below `saved_lsn` for `eviction_timeout`,
+  /// without advancing, in consecutive calls.
   std::vector<Consumer> select_evictions(TimePoint now, const EngineInfo& info, Lsn saved_lsn,
                                          Duration eviction_timeout) {
     // An instance that was evicted itself must not remove the engine's last consumer.
     const auto own = std::ranges::find(info.consumers, consumer_, &Consumer::name);
     saved_lsn = own == info.consumers.end() ? Lsn{} : std::min(saved_lsn, own->lsn);
     std::vector<Consumer> evicted;
+    auto previous_stalls = std::exchange(stalls_, {});
     for (const Consumer& consumer : info.consumers) {
-      auto& [lsn, advance_time] = advances_.try_emplace(consumer.name, consumer.lsn, now).first->second;
-      if (std::exchange(lsn, consumer.lsn) != consumer.lsn || lsn >= saved_lsn ||
-          consumer.name == consumer_) {
-        advance_time = now;
-      } else if (now - advance_time > eviction_timeout) {
-        advance_time = now;
+      if (consumer.lsn >= saved_lsn || consumer.name == consumer_) continue;
+      const std::pair key(consumer.name, consumer.lsn);
+      const TimePoint start_time = previous_stalls.try_emplace(key, now).first->second;
+      if (now - start_time > eviction_timeout) {
         evicted.push_back(consumer);
+      } else {
+        stalls_[key] = start_time;
       }
     }
     return evicted;
   }
 
+  /// Reports that the log requests no checkpoint, so that this time does not count as a stall.
+  void clear_stalls() { stalls_.clear(); }
+
  private:
   const std::string consumer_;
   const Duration interval_;
   TimePoint checkpoint_time_;
-  std::map<std::string, std::pair<Lsn, TimePoint>> advances_;
+  std::map<std::pair<std::string, Lsn>, TimePoint> stalls_;  ///< Start times, by consumer and its lsn.
 };
 
 }  // namespace rwal

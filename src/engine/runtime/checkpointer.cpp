@@ -52,8 +52,11 @@ void Checkpointer::run_checkpoints(const std::stop_token& stop_token) {
                             std::ranges::count(client_.list_lagging_consumers(), consumer_) != 0;
     if (policy_.should_save(TimePoint::clock::now(), is_requested || is_lagging)) save_checkpoint();
     if (options_.eviction_timeout && client_.is_checkpoint_requested() && status_ &&
-        !driver_.has_apply_failed())
+        !driver_.has_apply_failed()) {
       evict_stalled_consumers(*options_.eviction_timeout);
+    } else {
+      policy_.clear_stalls();
+    }
     const Position previous_position = std::exchange(position, driver_.get_position());
     if (position == previous_position && driver_.is_active())
       driver_.observe_log_end(client_.get_commit_lsn(options_.timeout).value_or(Lsn{}));

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
+
 namespace rwal {
 namespace {
 
@@ -17,6 +19,24 @@ TEST(CheckpointPolicyTest, EvictsOnlyBelowItsOwnRecordedConsumer) {
   EXPECT_EQ(count_evictions({{"wallet-a", Lsn{9}}, {"wallet-b", Lsn{5}}}), 1);
   EXPECT_EQ(count_evictions({{"wallet-a", Lsn{5}}, {"wallet-b", Lsn{5}}}), 0);
   EXPECT_EQ(count_evictions({{"wallet-b", Lsn{5}}}), 0);
+}
+
+TEST(CheckpointPolicyTest, StallStartsWhenConsumerIsFirstSeenLaggingInCurrentRequest) {
+  const EngineInfo current{.consumers = {{"wallet-a", Lsn{5}}, {"wallet-b", Lsn{5}}}};
+  const EngineInfo lagging{.consumers = {{"wallet-a", Lsn{9}}, {"wallet-b", Lsn{5}}}};
+  const std::vector<std::function<void(CheckpointPolicy&)>> interruptions{
+      [&](CheckpointPolicy& policy) { policy.select_evictions({}, current, Lsn{9}, 1s); },
+      [](CheckpointPolicy& policy) { policy.select_evictions({}, EngineInfo{}, Lsn{9}, 1s); },
+      &CheckpointPolicy::clear_stalls};
+  for (const auto& interrupt_stall : interruptions) {
+    SCOPED_TRACE(&interrupt_stall - interruptions.data());
+    CheckpointPolicy policy("wallet-a", 1s, {});
+    EXPECT_TRUE(policy.select_evictions({}, lagging, Lsn{9}, 1s).empty());
+    interrupt_stall(policy);
+    EXPECT_TRUE(policy.select_evictions(TimePoint(60s), lagging, Lsn{9}, 1s).empty());
+    EXPECT_TRUE(policy.select_evictions(TimePoint(61s), lagging, Lsn{9}, 1s).empty());
+    EXPECT_EQ(policy.select_evictions(TimePoint(62s), lagging, Lsn{9}, 1s).size(), 1);
+  }
 }
 
 }  // namespace
