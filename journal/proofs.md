@@ -92,5 +92,7 @@ live log as evidence. The command now compares that point with its batch, unless
 ## Limits
 
 - No token proves that the time was not reset after it. A read fails if the store states such a run, but a forger can remove it.
-- Without a table, only the last time of expired history is known, and a gap may have any times.
+- Without a table, expired history and a gap may have any times, so a read from a time prints the retained commits and fails.
+  The first version took the last expired time as an upper bound, which a reset before it makes false. Headers state the earlier
+  runs, but no token covers them, and an expiry record lacks its cutoff.
 - A command without a token trusts the store. After an expiry or a gap, a restore trusts a snapshot, and says so.

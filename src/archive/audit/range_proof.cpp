@@ -170,17 +170,31 @@ class RangeProver {
                                                   std::min(first_timed_.lsn - 1, last_token_.lsn)));
   }
 
-  [[nodiscard]] Result<void> check_expired_commits(const ChainPoint& expired) const {
+  [[nodiscard]] Result<void> check_expired_commits(const ChainPoint& expired) {
     const auto candidates = find_candidates(
         query_, {.lsns = {Lsn{1}, expired.position.lsn}, .next_unix_time = expired.unix_time}, table_);
-    // Without a table, only the last time of the expired history is known.
-    if (!candidates || (!candidates->entry && query_.min_unix_time > expired.unix_time)) return {};
+    if (!candidates) return {};
+    if (!candidates->entry && query_.min_unix_time > expired.unix_time) {
+      // Without a table, only the last time of the expired history is known, and a reset may precede it.
+      // If that history has no times, it is known to precede the first time.
+      has_unbounded_expired_times_ =
+          expired.unix_time != Duration{} || *query_.min_unix_time < first_timed_.unix_time;
+      return {};
+    }
     return make_error(ErrorCode::kTrimmed,
                       "commits of the range may have expired: the archive continues at lsn={}",
                       expired.position.lsn + 1);
   }
 
   Result<void> check_completeness() {
+    if (has_unbounded_expired_times_) {
+      const Lsn lsn = view_.extent.expired.position.lsn;
+      return make_error(ErrorCode::kTrimmed,
+                        "expired commits through lsn={} may be in the range: no token covers a time table "
+                        "that bounds their times; supply a later token of a log with format 3, or start at "
+                        "lsn={}",
+                        lsn, lsn + 1);
+    }
     for (const UnreadCommits& gap : gaps_) {
       if (!find_candidates(query_, gap, table_)) continue;
       return make_error(ErrorCode::kTrimmed,
@@ -240,6 +254,7 @@ class RangeProver {
   std::vector<ProvedBatches> selected_;
   TimeRunStart first_timed_{{UINT64_MAX}, {UINT64_MAX}, Duration::max()};
   bool has_untimed_commit_ = false;
+  bool has_unbounded_expired_times_ = false;
   Duration end_unix_time_{};
 };
 

@@ -145,8 +145,28 @@ TEST_F(RangeProofTest, ExpiryIsALossUnlessATokenOfTheLiveLogCoversIt) {
     EXPECT_EQ(read_lsns(tokens, {}).value().at(0), get_position(log_, 100).lsn + 1);
     EXPECT_EQ(get_error_code(read_lsns(tokens, {Lsn{1}})), ErrorCode::kTrimmed);
     EXPECT_EQ(get_error_code(read_period(tokens, get_time(100), get_time(160))), ErrorCode::kTrimmed);
-    EXPECT_EQ(read_period(tokens, get_time(150), get_time(160)).value(),
+    EXPECT_EQ(read_lsns(tokens, {get_position(log_, 100).lsn + 1, {}, get_time(150), get_time(160)}).value(),
               list_expected_lsns(get_time(150), get_time(160)));
+  }
+}
+
+TEST_F(RangeProofTest, FailsIfExpiredHistoryMayHaveLaterTimesBeforeAReset) {
+  for (const bool has_tables : {true, false}) {
+    reset_store();
+    extent_ = {};
+    log_.clear();
+    extend_log(80, has_tables);
+    const Duration unix_time = get_time(80);
+    extend_log(300, has_tables);  // Resets the time.
+    ASSERT_LT(get_time(100), unix_time);
+    upload_range(0, 100);
+    upload_range(100, 300);
+    expire_history(101, /*is_recorded=*/true);
+    const DigestToken token = create_token();
+    EXPECT_EQ(get_error_code(read_period({token}, unix_time, unix_time)), ErrorCode::kTrimmed) << has_tables;
+    EXPECT_EQ(read_period({token}, get_time(250), get_time(251)).value_or(Lsns{}),
+              has_tables ? list_expected_lsns(get_time(250), get_time(251)) : Lsns{});
+    EXPECT_TRUE(read_lsns({token}, {get_position(log_, 100).lsn + 1, {}, {}, unix_time}));
   }
 }
 
