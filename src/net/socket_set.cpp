@@ -109,10 +109,13 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
     const size_t grown_bytes = round_input_bytes_ < round_budget_bytes_ ? 0 : round_budget_bytes_ * 5 / 4;
     round_budget_bytes_ = std::clamp(grown_bytes, kMinRoundBytes, kMaxRoundBytes);
   }
+  const auto is_acknowledgment = [this](const auto& entry) {
+    return entry.is_readable && receives_acknowledgments(find_socket(entry.key));
+  };
+  // After a full list, epoll reports other sockets first, so the same ones could be deferred each time.
+  const bool is_list_full = ready.size() + 1 >= EventLoop::kMaxReadyCount;
   defers_payload_ =
-      !defers_payload_ && (has_completion || std::ranges::any_of(ready, [this](const auto& entry) {
-                             return entry.is_readable && receives_acknowledgments(find_socket(entry.key));
-                           }));
+      !defers_payload_ && !is_list_full && (has_completion || std::ranges::any_of(ready, is_acknowledgment));
   now_ = TimePoint::clock::now();
   round_input_bytes_ = 0;
   TimePoint handshake_deadline = TimePoint::max();
@@ -138,7 +141,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
     round_input_bytes_ += read_socket(*socket, subtract_saturating(round_budget_bytes_, round_input_bytes_));
   }
   // Heartbeats and acknowledgments must not wait for their turn among thousands of ready clients.
-  if (ready.size() + 1 >= EventLoop::kMaxReadyCount) {
+  if (is_list_full) {
     for (auto id = peer_ids_.begin(); id != peer_ids_.end();) {
       if (Socket& socket = *find_socket(*id++); !socket.dialer) read_socket(socket, kMaxRoundBytes);
     }

@@ -75,7 +75,7 @@ void StorageService::report_maintenance_result(bool has_prewritten) {
 
 size_t StorageService::execute_commands(std::span<StorageCommand> commands) {
   const TimePoint start_time = Clock::now();
-  postpone_snapshot(commands);
+  store_->order_commands(commands);
   const Result<size_t> command_count = store_->execute_commands(commands);
   if (!command_count && command_count.error().code == ErrorCode::kNoSpace) {
     logger_.log_rate_limited_warning("waiting for disk space: " + command_count.error().message);

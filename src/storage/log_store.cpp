@@ -62,7 +62,7 @@ uint64_t derive_file_count(uint64_t log_budget, uint64_t segment_bytes) {
 
 }  // namespace
 
-void postpone_snapshot(std::span<StorageCommand> commands) {
+void postpone_snapshot(std::span<StorageCommand> commands, uint64_t max_bytes) {
   auto snapshot = commands.end();
   auto command = commands.begin();
   const Batch* previous = nullptr;
@@ -76,8 +76,7 @@ void postpone_snapshot(std::span<StorageCommand> commands) {
     if (append == nullptr || (previous != nullptr && !append->batch.is_successor_of(previous->get_end())))
       break;
     previous = &append->batch;
-    // A backlog of several flushes would postpone the snapshot again and again.
-    if (byte_count += previous->size(); byte_count > kMaxFlushBytes / 2) break;
+    if (byte_count += previous->size(); byte_count > max_bytes) break;
   }
   if (snapshot < command) std::rotate(snapshot, snapshot + 1, command);
 }
@@ -150,6 +149,12 @@ StorageState LogStore::get_state() const {
     if (segments_[index].is_damaged && !state.damaged_range) state.damaged_range = find_retained_range(index);
   }
   return state;
+}
+
+void LogStore::order_commands(std::span<StorageCommand> commands) const {
+  const std::lock_guard lock(mutex_);
+  // Only for what one flush certainly takes: a new segment may need the space that the snapshot releases.
+  postpone_snapshot(commands, std::min(kMaxFlushBytes, get_current_segment_space()) / 2);
 }
 
 Result<size_t> LogStore::execute_commands(std::span<const StorageCommand> commands) {

@@ -19,8 +19,8 @@ struct LogStoreOptions {
   SpaceReserve reserve;
 };
 
-/// Moves a snapshot that splits the leading appends of `commands` behind them, so that they share one flush.
-void postpone_snapshot(std::span<StorageCommand> commands);
+/// Moves a snapshot that splits the leading appends of `commands` behind those within `max_bytes`.
+void postpone_snapshot(std::span<StorageCommand> commands, uint64_t max_bytes);
 
 /// The log in one data directory. All calls block. Each of the three groups of
 /// methods may be used by one thread at a time; `get_state` by any.
@@ -35,6 +35,8 @@ class LogStore {
 
   // Flushing.
 
+  /// Reorders `commands`, so that a snapshot does not split one flush into two.
+  void order_commands(std::span<StorageCommand> commands) const;
   /// Executes a nonempty prefix of `commands` and returns its length. After kNoSpace the call may be
   /// repeated. After any other error, the process must end.
   Result<size_t> execute_commands(std::span<const StorageCommand> commands);

@@ -29,6 +29,7 @@ void StorageDriver::start_node() {
 void StorageDriver::interrupt_commands() {
   if (started_count_ > 0) {
     disk_.fail_within(3);
+    store_->order_commands(std::span(commands_).first(started_count_));
     if (!store_->execute_commands(std::span(commands_).first(started_count_))) {
       owner_.world.count_event("fault.torn_write");
     }
@@ -90,7 +91,7 @@ void StorageDriver::schedule_commands() {
 void StorageDriver::execute_commands(TimePoint start_time) {
   if (!owner_.process.is_running()) return;
   World& world = owner_.world;
-  postpone_snapshot(std::span(commands_).first(started_count_));
+  store_->order_commands(std::span(commands_).first(started_count_));
   if (std::holds_alternative<TruncateLog>(commands_.front())) {
     world.count_event("store.truncation");
     disk_.save_image();

@@ -13,7 +13,7 @@ namespace rwal {
 struct PendingCommit {
   std::shared_ptr<const void> block;  ///< Owns `bytes`.
   std::string_view bytes;             ///< Empty in the placeholder for a commit that was refused at once.
-  OutcomeCallback callback;
+  mutable OutcomeCallback callback;   ///< Reporting the outcome may consume it.
   TimePoint submit_time;
   TimePoint deadline;
   uint32_t record_bytes = 0;

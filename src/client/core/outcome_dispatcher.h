@@ -11,9 +11,10 @@ namespace rwal {
 /// because that thread may hold a lock that a callback takes.
 class OutcomeDispatcher {
  public:
-  void report_outcome(const OutcomeCallback& callback, const Outcome& outcome) {
+  /// Takes a callback that it holds, so that its captures are also destroyed on the network thread.
+  void report_outcome(OutcomeCallback& callback, const Outcome& outcome) {
     if (!is_suspended_) return callback(outcome);
-    held_outcomes_.emplace_back(callback, outcome);
+    held_outcomes_.emplace_back(std::exchange(callback, nullptr), outcome);
   }
 
   void suspend_callbacks() { is_suspended_ = true; }

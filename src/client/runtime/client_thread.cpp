@@ -71,6 +71,7 @@ void ClientThread::send_commits() noexcept {
   if (!core_->get_coalescer().end_burst(TimePoint::clock::now())) return;
   const CancellationBlocker cancellation_blocker;
   if (is_network_thread || !transport_->try_run_task([this] {
+        const SignalBlocker signal_blocker;  // A reconnection can start a thread.
         core_->send_submissions(TimePoint::clock::now());
         request_wakeup();
       })) {

@@ -22,7 +22,7 @@ TEST(PostponeSnapshotTest, JoinsOnlyConsecutiveAppends) {
   const Batch second = create_batch(first.get_end(), "b", {});
   const Batch third = create_batch(second.get_end(), "c", {});
   const auto find_snapshot_index = [](std::vector<StorageCommand> commands) {
-    postpone_snapshot(commands);
+    postpone_snapshot(commands, kMiB);
     return std::ranges::find(commands, StorageCommand(SaveSnapshot{}).index(), &StorageCommand::index) -
            commands.begin();
   };
