@@ -42,8 +42,9 @@ ArchiveJobResult ArchiveDriver::run_job(const ArchiveJob& job) {
                                 {.object_bytes = options_.archive_object_bytes, .max_object_count = 3},
                                 /*uses_threads=*/false};
   const ArchiveJobResult result = runner.run_job(job, ignore_progress);
+  if (const auto* put = std::get_if<Result<IndexJob>>(&result); put != nullptr && *put)
+    owner_.world.count_event("archive.upload");
   if (const auto* end = std::get_if<Result<PreparedObject>>(&result)) {
-    if (*end) owner_.world.count_event("archive.upload");
     if (!*end && end->error().code == ErrorCode::kTrimmed) owner_.world.count_event("archive.upload_trimmed");
   } else if (const auto* record = std::get_if<Result<ArchiveRecord>>(&result)) {
     if (is_damage(*record)) owner_.world.count_event("archive.upload_rejected");

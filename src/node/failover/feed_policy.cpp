@@ -77,7 +77,7 @@ SpareFeed FeedPolicy::select_feed(const ClusterView& view, const NodeView& stand
       !had_feed(SpareFeed::kRelayed) || !node.state.disk.is_responsive) {
     spare.progress_time = now_;
   }
-  if (!node.state.is_synchronized) spare.unsynchronized_time = now_;
+  if (!node.state.is_synchronized || !are_connected(standby, node)) spare.disturbance_time = now_;
 
   const bool is_relay_possible = can_relay(view, standby, node);
   if (is_relay_possible && now_ >= spare.relay_suspension.end_time) {
@@ -111,8 +111,8 @@ std::string_view FeedPolicy::find_relay_fault(const NodeView& primary, const Nod
   // Only a stream from the primary can show which member has the slow link.
   if (is_falling_behind && get_link_delay(primary, standby) > options_.failure_timeout / 2)
     return "falls behind";
-  // The delay of a catch-up is that of its own queue.
-  const bool is_delay_meaningful = is_falling_behind || now_ - spare.unsynchronized_time > kSettlingTime;
+  // The delay of a catch-up is that of its own queue, and the delay after a partition that of the partition.
+  const bool is_delay_meaningful = is_falling_behind || now_ - spare.disturbance_time > kSettlingTime;
   return is_delay_meaningful && is_relay_slow(primary, standby, node) ? "is slow" : "";
 }
 

@@ -46,7 +46,7 @@ class FeedPolicy {
     Backoff shedding;
     BatchIndex committed_index;
     TimePoint progress_time;
-    TimePoint unsynchronized_time;
+    TimePoint disturbance_time;
   };
 
   SpareFeed select_feed(const ClusterView& view, const NodeView& standby, const NodeView& node);
