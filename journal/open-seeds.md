@@ -26,3 +26,14 @@ The check of the third seed is replaced together with the rule of the time searc
 
 The first version ran all Python readers as threads of one process. At 40,000 commits/s on an overloaded machine it did not reach the end
 of the log in 90 s. We suspect the interpreter's lock, and did not confirm that.
+
+## Open seeds of 0.3
+
+Seeds 20100011 and 20700084 fail at d9c478a with `stop_rule`, both in the trial `stop.committed_batch_truncation`. It rolls both members' disks
+back and cuts the spares' power, and expects only a spare to stop. In the first trace a spare's delayed connection reaches the restarted primary,
+which then stops because a node knows of a later committed batch. The second logs the same reason. That is the design's rule, so the trial appears
+to be wrong. It is unchanged, because its replacement needs an independent check.
+
+A review of the tests left three findings open. `HealthyCluster` disables parallel connections, because its bandwidth limit is per connection.
+The engine simulation's final phase stops more writers than its one failure required. It also always restarts a deadlocked instance, so it
+never evicts that instance's consumer.
