@@ -37,3 +37,5 @@ to be wrong. It is unchanged, because its replacement needs an independent check
 A review of the tests left three findings open. `HealthyCluster` disables parallel connections, because its bandwidth limit is per connection.
 The engine simulation's final phase stops more writers than its one failure required. It also always restarts a deadlocked instance, so it
 never evicts that instance's consumer.
+
+With `--engines`, seed 31001880 fails with `engine_progress`: the wallet acknowledges no transaction in the final phase. Its cause is not known.

@@ -32,6 +32,10 @@ bool needs_server_handshake(const Connection& connection) {
          (!connection.has_started_tls() || !connection.has_finished_handshake());
 }
 
+bool is_list_full(std::span<const EventLoop::ReadyDescriptor> ready) {
+  return ready.size() + 1 >= EventLoop::kMaxReadyCount;
+}
+
 bool receives_acknowledgments(const Socket* socket) {
   return socket != nullptr && socket->purpose == ConnectionPurpose::kStream &&
          socket->connection.get_kind() == ConnectionKind::kOutgoing;
@@ -104,7 +108,7 @@ void SocketSet::set_preferred_sources(const std::vector<std::string>& addresses)
   handshake_queue_.set_preferred_hosts(std::move(hosts));
 }
 
-void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion) {
+void SocketSet::plan_round(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion) {
   if (!defers_payload_) {
     const size_t grown_bytes = round_input_bytes_ < round_budget_bytes_ ? 0 : round_budget_bytes_ * 5 / 4;
     round_budget_bytes_ = std::clamp(grown_bytes, kMinRoundBytes, kMaxRoundBytes);
@@ -113,9 +117,12 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
     return entry.is_readable && receives_acknowledgments(find_socket(entry.key));
   };
   // After a full list, epoll reports other sockets first, so the same ones could be deferred each time.
-  const bool is_list_full = ready.size() + 1 >= EventLoop::kMaxReadyCount;
-  defers_payload_ =
-      !defers_payload_ && !is_list_full && (has_completion || std::ranges::any_of(ready, is_acknowledgment));
+  defers_payload_ = !defers_payload_ && !is_list_full(ready) &&
+                    (has_completion || std::ranges::any_of(ready, is_acknowledgment));
+}
+
+void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion) {
+  plan_round(ready, has_completion);
   now_ = TimePoint::clock::now();
   round_input_bytes_ = 0;
   TimePoint handshake_deadline = TimePoint::max();
@@ -141,11 +148,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
     round_input_bytes_ += read_socket(*socket, subtract_saturating(round_budget_bytes_, round_input_bytes_));
   }
   // Heartbeats and acknowledgments must not wait for their turn among thousands of ready clients.
-  if (is_list_full) {
-    for (auto id = peer_ids_.begin(); id != peer_ids_.end();) {
-      if (Socket& socket = *find_socket(*id++); !socket.dialer) read_socket(socket, kMaxRoundBytes);
-    }
-  }
+  if (is_list_full(ready)) read_peer_sockets();
   run_timers();
   enforce_limit(partial_frame_bytes_, limits_.max_partial_frame_bytes, "partial_frame_bytes",
                 [](const Socket& socket) -> int64_t {
@@ -153,6 +156,12 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
                              ? 0
                              : (TimePoint::max() - socket.gauge->read_time.load()).count();
                 });
+}
+
+void SocketSet::read_peer_sockets() {
+  for (auto id = peer_ids_.begin(); id != peer_ids_.end();) {
+    if (Socket& socket = *find_socket(*id++); !socket.dialer) read_socket(socket, kMaxRoundBytes);
+  }
 }
 
 TimePoint SocketSet::write_sockets() {

@@ -90,6 +90,8 @@ class SocketSet {
   [[nodiscard]] Socket* find_socket(ConnectionId id) const;
   std::shared_ptr<Socket> remove_socket(Socket& socket);
   void set_timer(Socket& socket, TimePoint time);
+  /// Sets `round_budget_bytes_` and `defers_payload_`.
+  void plan_round(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion);
   void run_timers();
   void start_dialer(Socket& socket);
   void start_connect_attempt(Socket& socket);
@@ -104,6 +106,7 @@ class SocketSet {
   bool offload_handshake_step(Socket& socket);
   void finish_offloaded_step(Socket& socket, std::vector<NetworkEvent> events);
   void record_connect_progress(Socket& socket, bool has_finished_step);
+  void read_peer_sockets();
   size_t read_socket(Socket& socket, size_t max_bytes);
   void handle_read_error(ConnectionId id, const Error& error);
   void schedule_write(Socket& socket);

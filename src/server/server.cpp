@@ -198,11 +198,7 @@ class Server final : private NodeObserver {
     });
     transport_->request_wakeup(std::min(tick_time_, state.get_next_deadline()));
     transport_->expect_event(state.get_role() == Role::kStandby ? storage_.predict_completion() : DueEvent{});
-    if (const bool is_spare = state.get_role() == Role::kSpare;
-        std::exchange(is_spare_, is_spare) != is_spare)
-      set_urgency(is_spare                             ? Urgency::kBackground
-                  : config_.poll_duration > Duration{} ? Urgency::kDefault
-                                                       : Urgency::kHigh);
+    update_urgency(state.get_role() == Role::kSpare);
     if (loses_power) stop_transport([this] { disk_.lose_power(); });
     if (is_tick_due && state.can_exit())
       stop_transport([this] { logger_.exit_process(EXIT_SUCCESS, "stopped"); });
@@ -214,6 +210,13 @@ class Server final : private NodeObserver {
   }
   void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) override {
     metrics_.record_committed_batch(byte_count, commit_count, latency);
+  }
+
+  /// No commit waits for the handler of a spare.
+  void update_urgency(bool is_spare) {
+    if (std::exchange(is_spare_, is_spare) == is_spare) return;
+    const Urgency member_urgency = config_.poll_duration > Duration{} ? Urgency::kDefault : Urgency::kHigh;
+    set_urgency(is_spare ? Urgency::kBackground : member_urgency);
   }
 
   std::unique_ptr<ArchiveService> create_archive_service(std::unique_ptr<ObjectStore> store) {

@@ -56,6 +56,7 @@ class HostCoreTest : public testing::TestWithParam<bool> {
     std::vector<ReadQueue::Delivery> deliveries;
     core_.take_read_deliveries(now_, deliveries);
     std::vector<std::string> results;
+    results.reserve(deliveries.size());
     for (const auto& [ticket, result] : deliveries)
       results.emplace_back(result ? "confirmed" : get_error_name(result.error().code));
     return results;
