@@ -38,4 +38,5 @@ A review of the tests left three findings open. `HealthyCluster` disables parall
 The engine simulation's final phase stops more writers than its one failure required. It also always restarts a deadlocked instance, so it
 never evicts that instance's consumer.
 
-With `--engines`, seed 31001880 fails with `engine_progress`: the wallet acknowledges no transaction in the final phase. Its cause is not known.
+With `--engines`, seed 31001880 found a fault of the product. After an upgrade, a restarted instance needed a record of its consumer's owner, which a
+full log refused, and that consumer kept the log full. The record now uses the reserve of the records that release space.

@@ -141,7 +141,8 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
     ownership_.record_owner(request, sender);
     if (adoption) sequencer_.attach_record(*adoption);
   } else if (adoption) {
-    RWAL_RETURN_IF_ERROR(append_record(*adoption, SpaceClass::kRecovery));
+    // The instance cannot start, and so cannot release a full log, without this record.
+    RWAL_RETURN_IF_ERROR(append_record(*adoption, SpaceClass::kRelease));
   }
   return CheckpointAdvanced{previous_released_lsn, get_released_lsn()};
 }

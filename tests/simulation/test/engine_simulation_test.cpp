@@ -18,6 +18,10 @@ TEST(EngineSimulationTest, FixedSeedsPassAndReachEveryEvent) {
   EXPECT_GE(totals["engine.acknowledged"], 50 * kSeedCount);
 }
 
+TEST(EngineSimulationTest, InstanceAdoptsItsConsumerWhileTheLogIsFull) {
+  EXPECT_EQ(run_engine_simulation(31'001'880).violation, "");
+}
+
 class EngineCheckerTest : public testing::Test {
  protected:
   void commit_change(const BalanceChange& change) {
