@@ -64,3 +64,4 @@ One simulator test failed under GCC and passed under Clang, so replay a seed wit
 | A Python client crashed at exit, once | OpenSSL's exit handler freed its locks during a client thread's handshake | `OpenSslGuard` around handshakes and certificate loads. Key updates and `SSL_free` have no guard. |
 | A reader from a time got `trimmed`, in 1 of 5,000 seeds | A reseeded spare searched its empty log | It answers `unavailable` |
 | `recover` failed, in 2 of 5,000 seeds | A damaged archive object after the node's committed batches | A warning in the report |
+| Nine commits were `reordered`, once, 300 ms before the test's first failover | Probably the harness. The recorder derived Unix time from two clock reads at its start, and Python's readers read Unix time directly, so a preemption or a clock step offset them. An injected offset of 1.2 ms gave that rule, 2 ms also `stale_end`, and 0.8 ms nothing. The history itself was not kept. | All processes read `CLOCK_MONOTONIC`. A violation names the first answer that showed its lsn. |

@@ -8,7 +8,7 @@
 namespace rwal::promises {
 namespace {
 
-constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
+constexpr Event kNoObservation{.end_ns = std::numeric_limits<int64_t>::max()};
 
 struct CommitState {
   uint64_t lsn = 0;  ///< 0 if the commit is not in the log.
@@ -29,8 +29,12 @@ struct StreamState {
 struct LogEntry {
   uint64_t digest = 0;
   uint64_t prefix_digest = 0;
-  /// When a client first learned that this lsn or a later one was committed.
-  int64_t observed_ns = kNever;
+  /// The event by which a client first learned that this lsn or a later one was committed.
+  const Event* observation = &kNoObservation;
+
+  void add_observation(const Event& event) {
+    if (event.end_ns < observation->end_ns) observation = &event;
+  }
 };
 
 /// Each public method is one pass over the events, in the order of declaration.
@@ -71,10 +75,9 @@ class Checker {
   void index_observations() {
     for (const Event& event : events_) {
       if (is_observation(event) && check_rule(event.lsn < log_.size(), "lost", event))
-        log_[event.lsn].observed_ns = std::min(log_[event.lsn].observed_ns, event.end_ns);
+        log_[event.lsn].add_observation(event);
     }
-    for (size_t lsn = log_.size() - 1; lsn > 0; --lsn)
-      log_[lsn - 1].observed_ns = std::min(log_[lsn - 1].observed_ns, log_[lsn].observed_ns);
+    for (size_t lsn = log_.size() - 1; lsn > 0; --lsn) log_[lsn - 1].add_observation(*log_[lsn].observation);
   }
 
   CheckReport check_events() {
@@ -181,7 +184,7 @@ class Checker {
   }
 
   [[nodiscard]] bool is_observed_before(uint64_t lsn, int64_t time_ns) const {
-    return lsn < log_.size() && log_[lsn].observed_ns < time_ns;
+    return lsn < log_.size() && log_[lsn].observation->end_ns < time_ns;
   }
 
   [[nodiscard]] bool is_released(uint64_t lsn, int64_t time_ns) const {
@@ -190,8 +193,10 @@ class Checker {
   }
 
   bool check_rule(bool is_satisfied, std::string_view rule, const Event& event) {
-    if (!is_satisfied) ++report_.violations.try_emplace(rule, Violation{0, event}).first->second.count;
-    return is_satisfied;
+    if (is_satisfied) return true;
+    const Event& observation = event.lsn < log_.size() ? *log_[event.lsn].observation : kNoObservation;
+    ++report_.violations.try_emplace(rule, Violation{0, event, observation}).first->second.count;
+    return false;
   }
 
   std::span<const Event> events_;

@@ -17,6 +17,7 @@ struct CheckOptions {
 struct Violation {
   uint64_t count = 0;
   Event first_event;
+  Event first_observation;  ///< The earliest answer that showed the lsn of `first_event` to be committed.
 };
 
 struct CheckReport {

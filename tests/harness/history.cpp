@@ -10,10 +10,7 @@
 namespace rwal::promises {
 
 int64_t get_time_ns() {
-  using std::chrono::steady_clock;
-  static const auto kOffset =
-      std::chrono::system_clock::now().time_since_epoch() - steady_clock::now().time_since_epoch();
-  return std::chrono::nanoseconds(steady_clock::now().time_since_epoch() + kOffset).count();
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
 uint64_t compute_digest(std::span<const Record> records) {

@@ -48,7 +48,8 @@ struct CommitKey {
   uint64_t sequence = 0;
 };
 
-/// Returns Unix time. It is monotonic within a process.
+/// Returns CLOCK_MONOTONIC. The checker compares the times of all processes that write a history, so they
+/// must read this one clock, on one machine.
 int64_t get_time_ns();
 
 /// Uses the CRC-32 of zlib, which python_readers.py can compute, and which the product does not use.

@@ -66,7 +66,7 @@ class PythonReaders:
 
     def _record_commit_lsn(self, client: rwal.Client) -> int:
         while True:
-            start_ns = time.time_ns()
+            start_ns = time.monotonic_ns()
             with suppress(rwal.Error):
                 commit_lsn = client.get_commit_lsn()
                 self._add_event(COMMIT_LSN, commit_lsn, start_ns=start_ns)
@@ -91,7 +91,7 @@ class PythonReaders:
         return len(commits)
 
     def _add_event(self, kind: int, lsn: int, first_lsn: int = 0, digest: int = 0, start_ns: int = 0) -> None:
-        self._history.write(EVENT.pack(kind, first_lsn, lsn, digest, start_ns, time.time_ns()))
+        self._history.write(EVENT.pack(kind, first_lsn, lsn, digest, start_ns, time.monotonic_ns()))
 
 
 def record_reads(config_path: str, history_path: str, node: str) -> None:

@@ -41,10 +41,10 @@ class Recorder:
     @contextmanager
     def record_outage(self) -> Iterator[None]:
         """Records that at most one node can flush during the block."""
-        start_ns = time.time_ns()
+        start_ns = time.monotonic_ns()
         yield
         with self._history_path.open("ab") as history:
-            history.write(OUTAGE_EVENT.pack(start_ns, time.time_ns()))
+            history.write(OUTAGE_EVENT.pack(start_ns, time.monotonic_ns()))
 
     @contextmanager
     def record_python_readers(self) -> Iterator[None]:

@@ -13,10 +13,12 @@ namespace {
 
 /// Returns a JSON pair of Unix seconds and milliseconds for each interval without a confirmation.
 std::vector<std::string> format_gaps(std::span<const Event> events, Duration min_gap) {
+  const int64_t unix_offset_ns =
+      Duration(std::chrono::system_clock::now().time_since_epoch()).count() - get_time_ns();
   std::vector<int64_t> times;
   for (const Event& event : events) {
     if (event.kind == EventKind::kOutcome && event.outcome == OutcomeKind::kConfirmed)
-      times.push_back(event.end_ns);
+      times.push_back(event.end_ns + unix_offset_ns);
   }
   std::ranges::stable_sort(times);
   std::vector<std::string> gaps;
@@ -34,9 +36,12 @@ std::string format_report(const CheckReport& report, const std::vector<std::stri
   violations.reserve(report.violations.size());
   for (const auto& [rule, violation] : report.violations) {
     const Event& event = violation.first_event;
+    const Event& observation = violation.first_observation;
     violations.push_back(fmt::format(
-        R"({{"rule":"{}","count":{},"stream":{},"sequence":{},"lsn":{},"start_ns":{},"end_ns":{}}})", rule,
-        violation.count, event.stream, event.sequence, event.lsn, event.start_ns, event.end_ns));
+        R"({{"rule":"{}","count":{},"stream":{},"sequence":{},"lsn":{},"start_ns":{},"end_ns":{},)"
+        R"("first_observation":{{"kind":{},"lsn":{},"end_ns":{}}}}})",
+        rule, violation.count, event.stream, event.sequence, event.lsn, event.start_ns, event.end_ns,
+        fmt::underlying(observation.kind), observation.lsn, observation.end_ns));
   }
   return fmt::format(R"({{"violations":[{}],"counts":{},"max_timeout_overrun_ms":{},"gaps":[{}]}})"
                      "\n",
