@@ -27,12 +27,19 @@ The check of the third seed is replaced together with the rule of the time searc
 The first version ran all Python readers as threads of one process. At 40,000 commits/s on an overloaded machine it did not reach the end
 of the log in 90 s. We suspect the interpreter's lock, and did not confirm that.
 
-## Open seeds of 0.3
+## Seeds of 0.3
 
-Seeds 20100011 and 20700084 fail at d9c478a with `stop_rule`, both in the trial `stop.committed_batch_truncation`. It rolls both members' disks
-back and cuts the spares' power, and expects only a spare to stop. In the first trace a spare's delayed connection reaches the restarted primary,
-which then stops because a node knows of a later committed batch. The second logs the same reason. That is the design's rule, so the trial appears
-to be wrong. It is unchanged, because its replacement needs an independent check.
+Seeds 20100011 and 20700084 failed at d9c478a with `stop_rule`, both in the trial `stop.committed_batch_truncation`. It rolls both members' disks
+back, and expects a spare to stop after the members have activated an epoch without it. It assumed that cutting the spares' power for 2 s hides them.
+
+| Seed | How a spare reached the primary before the activation |
+|---|---|
+| 20100011 | The network delivered a connection and a heartbeat that the spare had sent before its power loss. |
+| 20700084 | The object store was still slow, so the primary took 1.8 s to start, and the spares had restarted. |
+
+The primary then stopped with all data kept, which is the design's rule and what `stop.committed_batch_missing` requires. So the trial was wrong.
+It now blocks the spares' packets, requires an activation within 2 s of the members' start, and then restarts the spares. A member's stop is still
+a violation. With the trial forced in 3,000 seeds, it applied in 2,617 and none failed. Without the product's check in `truncate_to_match`, 93 of 100 seeds failed.
 
 A review of the tests left three findings open. `HealthyCluster` disables parallel connections, because its bandwidth limit is per connection.
 The engine simulation's final phase stops more writers than its one failure required. It also always restarts a deadlocked instance, so it

@@ -58,13 +58,30 @@ Hosts roll_back_members(Cluster& cluster) {
 
 /// Without the spares, the members start an epoch that lacks commits. A spare must not truncate its copy.
 Hosts roll_back_members_without_spares(Cluster& cluster) {
-  if (roll_back_members(cluster).empty()) return {};
-  cluster.world.log_checker.accept_lost_commits();
+  World& world = cluster.world;
+  const Hosts members = roll_back_members(cluster);
+  if (members.empty()) return {};
+  const std::optional<ActiveEpoch> old_epoch = world.etcd.get_record().active;
+  world.log_checker.accept_lost_commits();
   for (WriterClient& writer : cluster.writers) writer.terminate();
   cluster.consumer.terminate();
   cluster.operator_client.terminate();
   Hosts spares = list_hosts(cluster, /*selects_members=*/false);
-  for (NodeHost* spare : spares) spare->cut_power(2s);
+  for (NodeHost* spare : spares) {
+    spare->cut_power(1h);
+    // A heartbeat in transit would stop a member instead, as in `roll_back_members`.
+    for (const NodeHost* member : members)
+      world.network.block_link(spare->get_index(), member->get_index(), 1h);
+  }
+  // A start includes a read of the archive, whose latency is random.
+  for (const NodeHost* member : members) {
+    cluster.wait_until("progress: a member does not start",
+                       [&] { return member->get_status().role != Role::kStarting; });
+  }
+  world.scheduler.run_for(2s);
+  require(world.etcd.get_record().active != old_epoch, "progress: the members activate no epoch");
+  world.network.heal();
+  for (NodeHost* spare : spares) spare->heal();
   return spares;
 }
 
