@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "archive/store/s3_checksums.h"
+#include "base/jitter.h"
 #include "net/resolve_entry.h"
 
 namespace rwal {
@@ -68,9 +69,7 @@ bool may_reject_credentials(const S3Response& response) {
 }
 
 Duration draw_backoff(unsigned attempt_count) {
-  const Duration max_backoff = kInitialBackoff * (1U << (attempt_count - 1));
-  std::random_device random_device;
-  return Duration(std::uniform_int_distribution(max_backoff.count() / 2, max_backoff.count())(random_device));
+  return apply_jitter(kInitialBackoff * (1U << (attempt_count - 1)), std::random_device()());
 }
 
 }  // namespace

@@ -14,8 +14,9 @@ constexpr Duration kSlowLinkDelay = 5 * LatencyWindow::kInterval;
 /// A probe loads the primary's link, which may be the one that is full.
 constexpr Duration kProbeInterval = 4 * LatencyWindow::kLength;
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
-/// Nothing is confirmed during this delay, so it stays short.
+/// Nothing is confirmed during these delays, so they end after 32 times `failure_timeout`.
 constexpr int kMaxAcknowledgmentDelayFactor = 8;
+constexpr int kMaxStallDelayFactor = 32;
 
 EpochPlan create_plan(std::string cause, const std::vector<const NodeView*>& partners) {
   return {std::move(cause), partners.empty() ? Member{} : partners.front()->member};
@@ -93,14 +94,18 @@ void FailoverPolicy::start_shutdown() {
 std::optional<FailoverPolicy::DiskFault> FailoverPolicy::find_disk_fault(const NodeView& member,
                                                                          const NodeView& spare,
                                                                          bool is_spare_link_slow) const {
-  if (member.state.disk.is_stalled) {
-    // A stall is reported after one `failure_timeout`.
-    return DiskFault{"has a stalled disk",
-                     (stalled_disk_backoff_.get_delay_factor() - 1) * options_.failure_timeout};
-  }
+  // The backoff is not part of the delay, because a pending proposal hides those of a lower priority.
+  // A stall is reported after one `failure_timeout`.
+  if (member.state.disk.is_stalled &&
+      stalled_disk_backoff_.get_symptom_duration(member) >=
+          (std::min(stalled_disk_backoff_.get_delay_factor(), kMaxStallDelayFactor) - 1) *
+              options_.failure_timeout)
+    return DiskFault{"has a stalled disk", {}};
   if (!member.state.disk.has_space) return DiskFault{"lacks space", {}};
-  if (has_slower_disk(member, spare) && !is_spare_link_slow)
-    return DiskFault{"has a slow disk", slow_disk_backoff_.get_delay_factor() * kSlowMemberDelay};
+  if (has_slower_disk(member, spare) && !is_spare_link_slow &&
+      slow_disk_backoff_.get_symptom_duration(member) >=
+          (slow_disk_backoff_.get_delay_factor() - 1) * kSlowMemberDelay)
+    return DiskFault{"has a slow disk", kSlowMemberDelay};
   return std::nullopt;
 }
 

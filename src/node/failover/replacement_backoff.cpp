@@ -27,12 +27,21 @@ void ReplacementBackoff::record_view(const ClusterView& view) {
   if (std::erase_if(symptom_times_, [&](const auto& entry) { return !is_member(entry.first); }) > 0)
     delay_factor_ = std::min(4 * delay_factor_, kMaxDelayFactor);
   if (now_ - last_symptom_time_ >= symptom_free_duration_) delay_factor_ = 1;
+  std::map<std::string, TimePoint> onset_times;
   for (const NodeView* member : view.get_nodes()) {
     for (const NodeView* spare : view.get_nodes()) {
-      if (is_member(member->member.node) && !is_member(spare->member.node) && has_symptom_(*member, *spare))
-        last_symptom_time_ = symptom_times_[member->member.node] = now_;
+      if (!is_member(member->member.node) || is_member(spare->member.node) || !has_symptom_(*member, *spare))
+        continue;
+      last_symptom_time_ = symptom_times_[member->member.node] = now_;
+      onset_times[member->member.node] = now_ - get_symptom_duration(*member);
     }
   }
+  onset_times_ = std::move(onset_times);
+}
+
+Duration ReplacementBackoff::get_symptom_duration(const NodeView& member) const {
+  const auto onset = onset_times_.find(member.member.node);
+  return onset == onset_times_.end() ? Duration{} : now_ - onset->second;
 }
 
 }  // namespace rwal

@@ -19,12 +19,15 @@ class ReplacementBackoff {
   void record_view(const ClusterView& view);
   /// Returns 1 if the last replacement has helped, and four times more for each consecutive one that has not.
   [[nodiscard]] int get_delay_factor() const { return delay_factor_; }
+  /// Returns how long `member` has had the symptom without interruption.
+  [[nodiscard]] Duration get_symptom_duration(const NodeView& member) const;
 
  private:
   const TimePoint& now_;
   const SymptomCheck has_symptom_;
   const Duration symptom_free_duration_;
   std::map<std::string, TimePoint> symptom_times_;  ///< By member: when it last had the symptom.
+  std::map<std::string, TimePoint> onset_times_;    ///< Of the members that had the symptom in the last view.
   TimePoint last_symptom_time_;
   int delay_factor_ = 1;
 };

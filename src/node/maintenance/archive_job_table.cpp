@@ -1,5 +1,7 @@
 #include "node/maintenance/archive_job_table.h"
 
+#include "base/jitter.h"
+
 namespace rwal {
 
 void ArchiveJobTable::submit_job(ArchiveTask& task, ArchiveJob job) {
@@ -23,8 +25,7 @@ bool ArchiveJobTable::finish_job(ArchiveTask& task, const ArchiveJobResult& resu
   }
   const Duration max_delay =
       options_.failure_timeout * (1U << std::min(task.failure_count++, kMaxBackoffExponent));
-  task.retry_time =
-      now_ + Duration(std::uniform_int_distribution(max_delay.count() / 2, max_delay.count())(random_));
+  task.retry_time = now_ + apply_jitter(max_delay, random_());
   task.job_id = 0;
   task.error = error;
   return false;

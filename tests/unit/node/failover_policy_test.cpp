@@ -83,6 +83,34 @@ TEST_F(FailoverPolicyTest, BacksOffWhileEachNewStandbyHasTheSameDiskSymptom) {
   }
 }
 
+TEST_F(FailoverPolicyTest, StalledDiskIsReplacedWithin32FailureTimeouts) {
+  for (int count = 0; count < 8; ++count)
+    EXPECT_LE(run_until_replaced({.is_stalled = true}), 32 * options_.failure_timeout);
+}
+
+/// The standby has a slow disk, whose replacement has a delay of 64 s.
+class DiskBackoffTest : public FailoverPolicyTest {
+ protected:
+  static constexpr DiskHealth kSlowDisk{.is_responsive = true, .flush_latency = 20ms};
+
+  DiskBackoffTest() {
+    own_disk_ = {.is_responsive = true};
+    for (int count = 0; count < 3; ++count) run_until_replaced(kSlowDisk);
+    run_until_replaced(kSlowDisk, 1s);
+  }
+};
+
+TEST_F(DiskBackoffTest, DoesNotDelayASwitchover) {
+  policy_.start_switchover(membership_.active->get_standby().node);
+  policy_.evaluate(create_view());
+  EXPECT_TRUE(policy_.get_handover());
+}
+
+TEST_F(DiskBackoffTest, DoesNotDelayTheReplacementOfAStandbyThatStopsAcknowledging) {
+  own_log_.end.batch_index = own_log_.end.batch_index + 1;
+  EXPECT_EQ(run_until_replaced(kSlowDisk), 1s);
+}
+
 TEST_F(FailoverPolicyTest, BacksOffWhileNoNewStandbyAcknowledges) {
   const DiskHealth healthy_disk = own_disk_ = {.is_responsive = true};
   const auto run_stalled_batch = [&] {
