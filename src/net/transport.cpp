@@ -136,7 +136,13 @@ class TcpTransport final : public Transport, private EventGroup {
     if (gauge.is_handshake_pending && !is_retransmitting(gauge.descriptor)) return {};
     const TimePoint read_time = gauge.read_time;
     return std::min(read_time == TimePoint{} ? Duration::max() : TimePoint::clock::now() - read_time,
-                    route->second.send_progress.measure_idle_time(gauge.descriptor));
+                    get_send_idle_time(id));
+  }
+
+  Duration get_send_idle_time(ConnectionId id) override {
+    const auto route = routes_.find(id);
+    if (route == routes_.end()) return Duration::max();
+    return route->second.send_progress.measure_idle_time(route->second.gauge->descriptor);
   }
 
   bool is_host_responsive(ConnectionId id, Duration duration) override {

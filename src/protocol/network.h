@@ -48,6 +48,8 @@ class Network {
   /// waits in a queue of either side, and `Duration::max()` if the connection is closed or the remote side
   /// has not responded.
   [[nodiscard]] virtual Duration get_idle_time(ConnectionId /*connection*/) { return Duration::max(); }
+  /// Returns the time since a backlog of the output of `connection` last advanced, or `Duration::max()`.
+  [[nodiscard]] virtual Duration get_send_idle_time(ConnectionId /*connection*/) { return Duration::max(); }
 
   /// Returns true if the remote host has acknowledged output of `connection` within `duration`. The host of a
   /// paused or busy process does.

@@ -16,6 +16,10 @@ SegmentCounts Process::get_segment_counts(ConnectionId connection) {
 
 Duration Process::get_idle_time(ConnectionId connection) { return network_.get_idle_time(connection); }
 
+Duration Process::get_send_idle_time(ConnectionId connection) {
+  return network_.get_send_idle_time(connection);
+}
+
 bool Process::is_host_responsive(ConnectionId connection, Duration /*duration*/) {
   return network_.is_host_responsive(connection);
 }

@@ -21,6 +21,7 @@ class Process : public Network {
   void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override;
   SegmentCounts get_segment_counts(ConnectionId connection) override;
   Duration get_idle_time(ConnectionId connection) override;
+  Duration get_send_idle_time(ConnectionId connection) override;
   bool is_host_responsive(ConnectionId connection, Duration duration) override;
   void close(ConnectionId connection) override;
 

@@ -83,21 +83,35 @@ void SimulatedNetwork::heal() {
 }
 
 void SimulatedNetwork::transmit_packet(ConnectionId receiver, PacketKind kind, SharedBytes body) {
-  const size_t host_index = sockets_[get_peer(receiver)].host_index;
-  Host& host = hosts_[host_index];
-  host.usage.sent_bytes += body.size();
-  if (host.capacity.sent_bytes_per_second == 0) return propagate_packet(receiver, kind, std::move(body));
+  hosts_[sockets_[get_peer(receiver)].host_index].usage.sent_bytes += body.size();
   std::list<Packet>& unsent = sockets_[receiver].unsent;
+  if (unsent.empty() && get_bandwidth(select_link(receiver)) == 0)
+    return propagate_packet(receiver, kind, std::move(body));
   unsent.push_back({.kind = kind, .body = std::move(body)});
-  if (unsent.size() > 1) return;
-  host.receivers.push_back(receiver);
-  if (host.receivers.size() == 1) use_link(host_index);
+  if (unsent.size() == 1) queue_receiver(receiver);
+}
+
+uint64_t SimulatedNetwork::get_bandwidth(LinkId link) const {
+  if (link.first == link.second) return hosts_[link.first].capacity.sent_bytes_per_second;
+  const auto fault = link_faults_.find(std::minmax(link.first, link.second));
+  return fault == link_faults_.end() ? 0 : fault->second.bytes_per_second;
+}
+
+SimulatedNetwork::LinkId SimulatedNetwork::select_link(ConnectionId receiver) const {
+  const LinkId link(sockets_[get_peer(receiver)].host_index, sockets_[receiver].host_index);
+  return get_bandwidth(link) != 0 ? link : LinkId(link.first, link.first);
+}
+
+void SimulatedNetwork::queue_receiver(ConnectionId receiver) {
+  const LinkId link = select_link(receiver);
+  link_queues_[link].push_back(receiver);
+  if (link_queues_[link].size() == 1) send_segment(link);
 }
 
 /// Sends one TCP segment of the first receiver.
-void SimulatedNetwork::use_link(size_t host_index) {
+void SimulatedNetwork::send_segment(LinkId link) {
   constexpr size_t kSegmentBytes = 1460;
-  const ConnectionId receiver = hosts_[host_index].receivers.front();
+  const ConnectionId receiver = link_queues_[link].front();
   size_t byte_count = 0;
   for (Packet& packet : sockets_[receiver].unsent) {
     const size_t size = std::min(packet.body.size() - packet.sent_bytes, kSegmentBytes - byte_count);
@@ -105,18 +119,20 @@ void SimulatedNetwork::use_link(size_t host_index) {
     byte_count += size;
     if (byte_count == kSegmentBytes) break;
   }
-  const Duration delay(byte_count * std::nano::den / hosts_[host_index].capacity.sent_bytes_per_second);
-  context_.scheduler.schedule(delay, [this, host_index, receiver] {
+  const uint64_t bandwidth = get_bandwidth(link);
+  const Duration delay(bandwidth == 0 ? 0 : byte_count * std::nano::den / bandwidth);
+  context_.scheduler.schedule(delay, [this, link, receiver] {
     std::list<Packet>& unsent = sockets_[receiver].unsent;
     if (is_reachable(receiver)) sockets_[receiver].read_time = context_.get_time();
     for (; !unsent.empty() && unsent.front().sent_bytes == unsent.front().body.size(); unsent.pop_front())
       propagate_packet(receiver, unsent.front().kind, std::move(unsent.front().body));
     // A reset discards what the sender's kernel has not sent.
     if (sockets_[receiver].process != nullptr && !sockets_[receiver].is_open) unsent.clear();
-    std::list<ConnectionId>& receivers = hosts_[host_index].receivers;
+    if (!unsent.empty() && is_reachable(receiver)) sockets_[receiver].backlog_time = context_.get_time();
+    std::list<ConnectionId>& receivers = link_queues_[link];
     receivers.pop_front();
-    if (!unsent.empty()) receivers.push_back(receiver);
-    if (!receivers.empty()) use_link(host_index);
+    if (!receivers.empty()) send_segment(link);
+    if (!unsent.empty()) queue_receiver(receiver);
   });
 }
 
@@ -166,6 +182,11 @@ Duration SimulatedNetwork::get_idle_time(ConnectionId connection) const {
   return socket.read_time ? context_.get_time() - *socket.read_time : Duration::max();
 }
 
+Duration SimulatedNetwork::get_send_idle_time(ConnectionId connection) const {
+  const std::optional<TimePoint> backlog_time = sockets_[get_peer(connection)].backlog_time;
+  return backlog_time && !is_progress_hidden_ ? context_.get_time() - *backlog_time : Duration::max();
+}
+
 bool SimulatedNetwork::is_host_responsive(ConnectionId connection) const {
   const ConnectionId remote = get_peer(connection);
   return !is_progress_hidden_ && sockets_[remote].is_open && is_reachable(remote) && is_reachable(connection);
@@ -179,13 +200,12 @@ void SimulatedNetwork::propagate_packet(ConnectionId receiver, PacketKind kind, 
   Socket& socket = sockets_[receiver];
   if (socket.is_silenced) return;
   Duration delay = latency_ + Duration(context_.random.draw_index(latency_.count()));
-  delay += apply_link_fault(receiver, body.size());
-  delay += apply_output_limit(receiver, body.size());
+  delay += apply_link_fault(receiver);
   if (socket.inbound.empty()) schedule_delivery(receiver, delay);
   socket.inbound.push_back({kind, context_.get_time() + delay, std::move(body)});
 }
 
-Duration SimulatedNetwork::apply_link_fault(ConnectionId receiver, size_t byte_count) {
+Duration SimulatedNetwork::apply_link_fault(ConnectionId receiver) {
   Socket& socket = sockets_[receiver];
   const auto entry =
       link_faults_.find(std::minmax(socket.host_index, sockets_[get_peer(receiver)].host_index));
@@ -197,26 +217,7 @@ Duration SimulatedNetwork::apply_link_fault(ConnectionId receiver, size_t byte_c
     ++socket.inbound_counts.lost_count;
     delay += context_.random.draw_duration(latency_, 200ms);
   }
-  if (fault.bytes_per_second != 0) delay += extend_transmission(receiver, byte_count, fault.bytes_per_second);
   return delay;
-}
-
-Duration SimulatedNetwork::apply_output_limit(ConnectionId receiver, size_t byte_count) {
-  Host& sender = hosts_[sockets_[get_peer(receiver)].host_index];
-  // A share lasts for a whole frame, so a heartbeat must not count as a backlog.
-  if (sender.output_rate == 0 || byte_count < kKiB) return {};
-  std::erase_if(sender.busy_receivers,
-                [&](ConnectionId other) { return sockets_[other].transmission_end <= context_.get_time(); });
-  sender.busy_receivers.insert(receiver);
-  return extend_transmission(receiver, byte_count, sender.output_rate / sender.busy_receivers.size());
-}
-
-Duration SimulatedNetwork::extend_transmission(ConnectionId receiver, size_t byte_count,
-                                               uint64_t bytes_per_second) {
-  TimePoint& end_time = sockets_[receiver].transmission_end;
-  end_time =
-      std::max(end_time, context_.get_time()) + Duration(byte_count * std::nano::den / bytes_per_second);
-  return end_time - context_.get_time();
 }
 
 void SimulatedNetwork::schedule_delivery(ConnectionId receiver, Duration delay) {

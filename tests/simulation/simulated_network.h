@@ -2,7 +2,7 @@
 
 #include <deque>
 #include <list>
-#include <set>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,11 +10,11 @@
 
 namespace rwal::simulation {
 
-/// Applies to each direction of each connection between two hosts.
+/// Applies to each direction between two hosts.
 struct LinkFault {
   Duration delay{};
   double loss_probability = 0;    ///< Of a frame, which then arrives up to 200 ms later.
-  uint64_t bytes_per_second = 0;  ///< Zero is unlimited.
+  uint64_t bytes_per_second = 0;  ///< Unless zero, their connections share it instead of the `HostCapacity`.
 };
 
 /// The resources that all connections of a host share. Zero is unlimited.
@@ -49,6 +49,7 @@ class SimulatedNetwork {
   }
   /// See `Network::get_idle_time`.
   [[nodiscard]] Duration get_idle_time(ConnectionId connection) const;
+  [[nodiscard]] Duration get_send_idle_time(ConnectionId connection) const;
   [[nodiscard]] bool is_host_responsive(ConnectionId connection) const;
   /// Makes every connection look idle and every host unresponsive from now on, so that processes replace
   /// those that are progressing.
@@ -68,10 +69,6 @@ class SimulatedNetwork {
   /// Lasts until the next call for the same two hosts.
   void set_link_fault(size_t first_index, size_t second_index, const LinkFault& fault) {
     link_faults_[std::minmax(first_index, second_index)] = fault;
-  }
-  /// The connections on which the host has a backlog share `bytes_per_second` equally.
-  void limit_output(size_t host_index, uint64_t bytes_per_second) {
-    hosts_[host_index].output_rate = bytes_per_second;
   }
   /// Each of these three faults affects one random open connection of the host, if it has any.
   void reset_connection(size_t host_index);
@@ -98,10 +95,10 @@ class SimulatedNetwork {
     bool is_silenced = false;
     bool is_in_handshake = false;  ///< Of the accepting end, which receives nothing meanwhile.
     std::optional<TimePoint> read_time;
-    std::list<Packet> unsent;  ///< Inbound packets that wait for the sender's link.
+    std::list<Packet> unsent;               ///< Inbound packets that wait for the sender's link.
+    std::optional<TimePoint> backlog_time;  ///< When a segment last arrived and left a rest in `unsent`.
     TimePoint delayed_until;
     SegmentCounts inbound_counts;
-    TimePoint transmission_end;  ///< Of the last inbound packet, under a bandwidth limit.
     std::list<Packet> inbound;
   };
 
@@ -109,30 +106,31 @@ class SimulatedNetwork {
     std::string name;
     Process* listener = nullptr;
     bool has_power = true;
-    uint64_t output_rate = 0;                   ///< In bytes per second. Zero is unlimited.
-    std::set<ConnectionId> busy_receivers;      ///< Under `output_rate`.
     std::map<size_t, TimePoint> blocked_until;  ///< By receiver.
     HostCapacity capacity;
     HostUsage usage;
     TimePoint cpu_idle_time;
     std::list<ConnectionId> handshakes;  ///< Its ends of connections. The first one uses the CPU.
-    std::list<ConnectionId> receivers;   ///< With unsent packets, in round-robin order.
   };
+
+  /// The indexes of the sender and the receiver. Equal indexes stand for the link of the `HostCapacity`.
+  using LinkId = std::pair<size_t, size_t>;
 
   static ConnectionId get_peer(ConnectionId connection) { return connection ^ 1U; }
   void transmit_packet(ConnectionId receiver, PacketKind kind, SharedBytes body = {});
   [[nodiscard]] bool is_reachable(ConnectionId receiver) const;
-  void use_link(size_t host_index);
+  /// Returns bytes per second. Zero is unlimited.
+  [[nodiscard]] uint64_t get_bandwidth(LinkId link) const;
+  [[nodiscard]] LinkId select_link(ConnectionId receiver) const;
+  void queue_receiver(ConnectionId receiver);
+  void send_segment(LinkId link);
   void propagate_packet(ConnectionId receiver, PacketKind kind, SharedBytes body);
   /// Returns the delay until the host has done its earlier work and `cpu_time` more.
   Duration charge_cpu(size_t host_index, Duration cpu_time);
   void queue_handshake(ConnectionId connection);
   void run_handshake(size_t host_index, int step_index);
   void finish_handshake(ConnectionId connection);
-  Duration apply_link_fault(ConnectionId receiver, size_t byte_count);
-  Duration apply_output_limit(ConnectionId receiver, size_t byte_count);
-  /// Returns the time until `byte_count` bytes have followed the backlog of `receiver`.
-  Duration extend_transmission(ConnectionId receiver, size_t byte_count, uint64_t bytes_per_second);
+  Duration apply_link_fault(ConnectionId receiver);
   void schedule_delivery(ConnectionId receiver, Duration delay);
   void deliver_packets(ConnectionId receiver);
   void deliver_packet(ConnectionId receiver, Packet packet);
@@ -145,6 +143,8 @@ class SimulatedNetwork {
   std::vector<Host> hosts_;
   std::deque<Socket> sockets_{2};  ///< By identifier. The first pair is unused, as identifiers are nonzero.
   std::map<std::pair<size_t, size_t>, LinkFault> link_faults_;
+  /// The receivers with unsent packets, in round-robin order.
+  std::map<LinkId, std::list<ConnectionId>> link_queues_;
   bool is_progress_hidden_ = false;
 };
 

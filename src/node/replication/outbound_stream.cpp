@@ -135,8 +135,14 @@ bool OutboundStream::check_timeout(bool restarts_timeout, unsigned timeout_count
   if (is_fully_acknowledged) progress_time_ = std::max(progress_time_, ack_time_);
   const bool is_handshake_pending = !ack_ && network_.get_idle_time(connection_) == Duration{};
   if (restarts_timeout || is_handshake_pending) progress_time_ = now_;
-  return now_ - progress_time_ >
-         (2U << std::min(timeout_count, kMaxTimeoutDoublings)) * options_.failure_timeout;
+  const Duration timeout = (2U << std::min(timeout_count, kMaxTimeoutDoublings)) * options_.failure_timeout;
+  if (now_ - progress_time_ <= timeout) return false;
+  // On a slow link, a message can take longer than the timeout. The window bounds how long this lasts.
+  Duration idle_time = now_ - progress_time_;
+  for (const ConnectionId connection : connections_)
+    idle_time = std::min(idle_time, network_.get_send_idle_time(connection));
+  progress_time_ = now_ - idle_time;
+  return idle_time > timeout;
 }
 
 void OutboundStream::update_rate() {

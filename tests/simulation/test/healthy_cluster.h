@@ -28,9 +28,7 @@ struct HealthyCluster {
     Scenario scenario{.node_options = {.log_id = LogId{1},
                                        .log_budget = log_budget,
                                        .max_commit_bytes = 8 * kKiB,
-                                       .max_cache_bytes = 256 * kKiB,
-                                       // Parallel connections would escape a `LinkFault`'s bandwidth limit.
-                                       .parallel_stream_bytes = UINT64_MAX},
+                                       .max_cache_bytes = 256 * kKiB},
                       .segment_bytes = log_budget / 16,
                       .network_latency = 100us,
                       .flush_latency = 300us,

@@ -133,7 +133,7 @@ TEST(SpareFeedTest, PrimaryWithAFullLinkStopsFeedingTheSpare) {
   const size_t primary_index = simulation.get_host(Role::kPrimary).get_index();
   simulation.world.network.set_link_fault(simulation.get_host(Role::kStandby).get_index(),
                                           simulation.get_host(Role::kSpare).get_index(), {.delay = 10ms});
-  simulation.world.network.limit_output(primary_index, 3 * kHalfBandwidth);
+  simulation.world.network.set_capacity(primary_index, {.sent_bytes_per_second = 3 * kHalfBandwidth});
   simulation.world.scheduler.run_for(3500ms);
   simulation.writer.take_max_latency();
   EXPECT_EQ(find_feeders(simulation, 1s), kOnlyStandby);
@@ -145,7 +145,8 @@ TEST(SpareFeedTest, PrimaryWithAFullLinkStopsFeedingTheSpare) {
 
 TEST(SpareFeedTest, PrimaryWithAFullLinkStopsFeedingASpareThatOnlyItReaches) {
   HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
-  simulation.world.network.limit_output(simulation.get_host(Role::kPrimary).get_index(), 3 * kHalfBandwidth);
+  simulation.world.network.set_capacity(simulation.get_host(Role::kPrimary).get_index(),
+                                        {.sent_bytes_per_second = 3 * kHalfBandwidth});
   block_relay(simulation, 30s);
   simulation.world.scheduler.run_for(20s);
   EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
