@@ -56,14 +56,15 @@ def measure_switchover(options: MeasurementOptions, timeout: str = "3s") -> Metr
 def measure_failover(
     options: MeasurementOptions, connection_count: int = 10_000, timeout: str = "3s"
 ) -> Metrics:
-    """The fleet offers one commit per second and connection. `gap` and `refused` are the engine's.
+    """`gap` and `refused` are the engine's. `reconnect_s` runs from the kill until all writers are open.
 
-    A writer reconnects at its next commit, so `fleet_slowest` is the longest wait for a connection.
+    A writer reconnects at its next commit, so the fleet's writers commit in turn, each once per second.
     `handshake_cpu_s` is the time of the handshake threads of both sides, which share this machine's cores.
     """
     connection_count = options.scale_value(connection_count)
     with start_reference_cluster(replace(options, uses_tls=True)) as deployment:
-        fleet = start_load(deployment, connection_count, f"--connections={connection_count}", "--timeout=60s")
+        fleet = start_load(deployment, connection_count, f"--connections={connection_count}", "--round-robin",
+                           "--timeout=60s")
         deployment.wait_for_status(lambda status: count_writers(status) >= connection_count)
         engine = start_load(deployment, options.get_rate(NORMAL_RATE), "--connections=1", "--writers=64",
                             f"--timeout={timeout}")
@@ -75,17 +76,18 @@ def measure_failover(
         deployment.kill_node(old_status["primary"])
         time.sleep(1)  # The handshakes of `rwal status` must not delay the failover.
         statuses = [deployment.wait_until_replaced(old_status["primary"])]
-        end_time = time.time() + options.get_seconds(20)
-        while time.time() < end_time:
+        while (writer_count := count_writers(statuses[-1])) < connection_count + 64:
+            assert time.time() < start_time + REPORT_TIMEOUT_SECONDS, f"only {writer_count=} have reconnected"
             time.sleep(0.5)
             statuses.append(deployment.wait_for_status(bool))
+        end_time = time.time()
         cpu_seconds = get_handshake_cpu_seconds(pids) - initial_cpu_seconds
         report = finish_load(engine)
         fleet_report = finish_load(fleet)
         return {"gap": measure_window(report, start_time, end_time)["gap"],
                 "refused": report["refused_count"], "fleet_refused": fleet_report["refused_count"],
                 "fleet_slowest": fleet_report["max_outcome_latency_ms"],
-                "reconnected": count_writers(statuses[-1]) - 64, "handshake_cpu_s": cpu_seconds,
+                "reconnect_s": end_time - start_time, "handshake_cpu_s": cpu_seconds,
                 "epochs": statuses[-1]["epoch"] - old_status["epoch"],
                 "wrong_statuses": sum(not status["writable"] for status in statuses)}
 

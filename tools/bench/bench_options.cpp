@@ -98,7 +98,8 @@ std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t
   double total_weight = 0;
   for (uint64_t rank = 1; rank <= std::max(options.writer_count, options.connection_count); ++rank) {
     GeneratorPlan& plan = *std::ranges::min_element(plans, {}, &GeneratorPlan::share);
-    const double weight = plan.writer_weights.emplace_back(1 / static_cast<double>(rank));
+    const double weight =
+        plan.writer_weights.emplace_back(options.is_round_robin ? 1 : 1 / static_cast<double>(rank));
     plan.share += weight;
     total_weight += weight;
   }

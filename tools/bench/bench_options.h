@@ -18,6 +18,7 @@ struct BenchOptions {
   uint64_t thread_count = 0;       ///< Zero derives it from the rate and the cores.
   uint64_t reader_count = 0;       ///< Likewise.
   uint64_t outstanding_count = 0;  ///< If not zero, the load is a closed loop.
+  bool is_round_robin = false;     ///< The writers take turns, instead of having Zipf weights.
   double light_writer_share = 0;
   double churn_rate = 0;
   Duration checkpoint_interval = std::chrono::seconds(2);  ///< Zero holds the checkpoint.

@@ -17,6 +17,7 @@ LoadGenerator::LoadGenerator(const BenchOptions& options, GeneratorPlan plan, Cl
     : plan_(std::move(plan)),
       timeout_(options.timeout),
       burst_interval_(options.client.coalescing_interval),
+      is_round_robin_(options.is_round_robin),
       client_(std::move(client)),
       random_(derive_seed(options.payload.seed, plan_.first_writer_index)),
       connection_distribution_(plan_.writer_weights.begin(), plan_.writer_weights.end()),
@@ -92,7 +93,8 @@ void LoadGenerator::run_closed_loop() {
 }
 
 void LoadGenerator::submit_commit(Duration arrival_time, Duration now) {
-  Connection& connection = connections_[connection_distribution_(random_)];
+  Connection& connection = connections_[is_round_robin_ ? submitted_count_ % connections_.size()
+                                                        : connection_distribution_(random_)];
   const CommitKey key{connection.writer_index, arrival_time};
   const Duration delay = now - arrival_time;
   submit_delays_.record_latency(delay);

@@ -55,6 +55,7 @@ class LoadGenerator {
   GeneratorPlan plan_;
   Duration timeout_;
   const Duration burst_interval_;
+  const bool is_round_robin_;
   Client client_;
   RunClock clock_;
 

@@ -62,6 +62,8 @@ class BenchCommand : public Command {
     options.add_option("--burst-interval", profile.burst_interval, "Period of the bursts");
     options.add_option("--closed-loop", bench_.outstanding_count,
                        "Keep this many commits outstanding, instead of --rate");
+    options.add_flag("--round-robin", bench_.is_round_robin,
+                     "Use the writers in turn, instead of with Zipf weights");
     options.add_option("--light-writer-share", bench_.light_writer_share,
                        "Fraction of the rate for one extra writer, reported separately");
     options.add_option("--churn-rate", bench_.churn_rate,
