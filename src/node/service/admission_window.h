@@ -17,9 +17,9 @@ class AdmissionWindow {
 
   /// Reports that `byte_count` uncommitted bytes took `drain_time` to be committed, by whole flushes.
   void record_drain(uint64_t byte_count, Duration drain_time) {
-    // If even a short queue drains too slowly, the cause is latency and not bandwidth.
+    // If even the smallest window drains too slowly, the cause is latency and not bandwidth.
     const bool is_latency_bound =
-        bytes_ <= 2 * min_bytes_ && byte_count <= 4 * min_bytes_ && drain_time > get_target_time();
+        bytes_ == min_bytes_ && byte_count <= 4 * min_bytes_ && drain_time > get_target_time();
     base_latency_ = std::min(drain_time, is_latency_bound ? kMaxBaseLatency : base_latency_);
     const double scale = to_seconds(get_target_time()) / to_seconds(std::max(drain_time, kMinLatency));
     const uint64_t target_bytes =

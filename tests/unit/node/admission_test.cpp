@@ -123,8 +123,16 @@ TEST(AdmissionWindowTest, DoesNotTakeOneStallForTheBaseLatency) {
   EXPECT_EQ(window.get_bytes(), 2'000'000);
 }
 
+TEST(AdmissionWindowTest, DoesNotTakeTheTransferTimeOfASmallWindowForTheBaseLatency) {
+  AdmissionWindow window(4 * kGiB);
+  window.record_drain(600'000, milliseconds(25));
+  window.record_drain(600'000, milliseconds(21));
+  EXPECT_LT(window.get_bytes(), 600'000);
+}
+
 TEST(AdmissionWindowTest, GrowsForAHighLatencyDisk) {
-  EXPECT_GT(saturate_window(milliseconds(40), 1000e6).second, 300e6);
+  for (const int latency_ms : {21, 40})
+    EXPECT_GT(saturate_window(milliseconds(latency_ms), 1000e6).second, 300e6);
 }
 
 }  // namespace
