@@ -43,8 +43,17 @@ One run each of `benchmarks/run CASE --duration=10 --set=log_budget=512MiB`, on 
 The light client's p50 beside the heavy one is 112 ms, well above the admission window's target of 20 ms. A trace of the window, in a run with a p50 of 87 ms, showed two causes:
 
 - The window had taken a drain time of 20.4 ms for the disk's base latency, which is 0.5 ms. Its target is 20 ms plus twice that, so it held 1.6 MiB instead of 0.6.
-  It does so when up to 1 MiB drains in over 20 ms, and at 30 MB/s that is transfer time. Only a shorter drain corrects it, and a saturated queue has none.
+  It did so when up to 1 MiB drained in over 20 ms, and at 30 MB/s that is transfer time. Only a shorter drain corrects it, and a saturated queue has none.
 - 1.5 to 3.4 MiB were uncommitted, and drained in 50 to 140 ms. Light writers may exceed the window by its size, and while only the heavy client waits, its less busy writers count as light.
 
-A sequenced commit waits for all earlier bytes, whatever its client's share. Neither cause refuses a commit, and neither was changed.
+A sequenced commit waits for all earlier bytes, whatever its client's share. So about 20 ms are inherent, and the rest is not.
+Two alternating runs of 8 s each, at a load average of 12 to 19:
+
+| Change | p50, ms | p99, ms | Verdict |
+|---|---|---|---|
+| None | 82, 89 | 130, 152 | |
+| Only the smallest window may raise the base latency | 28, 31 | 48, 172 | Kept. Below 13 MB/s even that window takes over 20 ms, so the error remains there. |
+| Only light clients may exceed the window, not light writers | 48, 120 | 113, 436 | Rejected: a light writer would wait for the window beside a heavy one of its process. |
+| Both | 20, 23 | 31, 126 | |
+
 Readers share their count per client, but their bandwidth per reader.

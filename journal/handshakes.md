@@ -56,6 +56,10 @@ One failure was the simulator's: a partly received message did not count as prog
 With three and with five nodes, 150 seeds of random faults each returned to their load. The check fails when the network hides progress from
 the nodes, which restores the policy of 0.2, and with 30% of the needed capacity.
 
+The simulator had three bandwidth models, and its slow-link tests gave each connection its own limit. One model remains, in which connections share a link
+segment by segment. With it and parallel connections, the stream's timeout closed a spare's stream four times in 3 s, each time during a message.
+The gaps in its measurements made a successful trial count as failed, so the next slow standby stayed and 198 commits were not confirmed. Sent bytes of a backlog now restart that timeout.
+
 ## Results
 
 `benchmarks/run CASE` on one idle machine. The first two cases ran three times, with `--set=log_budget=1GB` and a `--duration` of 6 and 15 s, and the others once.

@@ -30,6 +30,8 @@ def measure_engine(deployment: Deployment, other_client: subprocess.Popen[str], 
     for node in NODES:  # Lets its verification finish soon.
         deployment.inject_fault(node, "--bandwidth=1000MB")
     report: JsonObject = json.loads(other_client.communicate(timeout=REPORT_TIMEOUT_SECONDS)[0])
+    # It verifies the outcomes of its evicted and refused writers against the log.
+    assert other_client.returncode == 0, f"`rwal bench` has exit_status={other_client.returncode}"
     return {"refused": 0, "unknown": 0, **summarize_load(engine_report),
             "other_k/s": report["confirmed_per_second"] / 1000,
             "other_overloaded": report["refusal_counts"].get("overloaded", 0),
