@@ -36,6 +36,7 @@ Result<std::string> encode_request(RequestHeader header, std::span<const Record>
     return format_failure(ErrorCode::kTooLarge, "document_count={} exceeds {}", documents.size(),
                           kMaxDocumentCount);
   }
+  header.document_bytes = {};
   for (size_t index = 0; index < documents.size(); ++index) {
     const size_t size = documents[index].size();
     if (size == 0 || size > UINT16_MAX) {

@@ -41,6 +41,9 @@ constexpr auto kSizeUnits = std::to_array<Unit>({
 });
 
 std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Unit> units) {
+  // For a `long double`, libstdc++ 12 calls `strlen` on text that may be "nan".
+  const std::string terminated_text(text);
+  text = terminated_text;
   long double number = 0;
   const auto [number_end, error] =
       std::from_chars(text.data(), text.data() + text.size(), number, std::chars_format::fixed);

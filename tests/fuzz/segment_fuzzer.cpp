@@ -56,7 +56,17 @@ void check_input(std::string_view input) {
                 "cannot write the segment at input_offset={}", offset);
   }
   ChainChecker replayed;
-  const auto store = LogStore::open(files, options, replayed).value();
+  const auto result = LogStore::open(files, options, replayed);
+  // Every checksum is valid here, so unknown content counts as intact data of a later release.
+  if (is_unsupported(result)) {
+    for (uint64_t offset = 0; offset < input.size(); offset += kSegmentBytes) {
+      const std::string name = format_segment_name(offset / kSegmentBytes);
+      RWAL_ASSERT(files.get_bytes(name).starts_with(input.substr(offset, kSegmentBytes)),
+                  "segment={} of a later release was modified", name);
+    }
+    return;
+  }
+  const auto& store = result.value();
   // Every replayed batch must be readable.
   for (ChainChecker read; read.get_end() != replayed.get_end();) {
     const std::vector<Batch> batches = store->read_batches({read.get_end().batch_index + 1}).value();

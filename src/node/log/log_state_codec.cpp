@@ -60,8 +60,13 @@ Result<LogState> decode_versioned_state(const SharedBytes& bytes) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "snapshot state has format_version={}, expected 1 to {}", version, kMaxFormatVersion);
   }
-  const SharedBytes state = bytes.slice(sizeof version);
-  return version == 1 ? decode_format1_state(state) : decode_tagged<LogState>(state);
+  const SharedBytes content = bytes.slice(sizeof version);
+  if (version == 1) return decode_format1_state(content);
+  RWAL_ASSIGN_OR_RETURN(LogState state, decode_tagged<LogState>(content));
+  if (state.format_version == version) return state;
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "snapshot state has format_version={}, but its prefix has {}", state.format_version,
+                    version);
 }
 
 }  // namespace

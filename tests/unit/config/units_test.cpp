@@ -34,6 +34,12 @@ TEST(UnitsTest, RejectsMalformedAmbiguousAndOverflowingText) {
     EXPECT_FALSE(parse_unsigned(text)) << text;
 }
 
+// Under ASan, this fails for a read beyond the end of `bytes`.
+TEST(UnitsTest, RejectsTextWithoutNullTerminator) {
+  const std::vector<char> bytes{'n', 'o', 'n', 'e'};
+  EXPECT_FALSE(parse_duration({bytes.data(), bytes.size()}));
+}
+
 TEST(UnitsTest, FormatsWithLargestUnit) {
   EXPECT_EQ(format_duration(1500ms), "1500ms");
   EXPECT_EQ(format_duration(-3s), "-3s");

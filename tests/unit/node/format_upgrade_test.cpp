@@ -38,6 +38,13 @@ TEST(FormatUpgradeTest, StoresNoRecordOrSnapshotOfALaterVersion) {
   EXPECT_EQ(get_error_code(decode_log_state(snapshot.state)), ErrorCode::kUnsupportedVersion);
 }
 
+TEST(FormatUpgradeTest, RejectsASnapshotStateOfALaterVersionThanItsPrefix) {
+  const Snapshot snapshot = create_snapshot({.format_version = kMaxFormatVersion + 1});
+  const std::string content(snapshot.state.view().substr(sizeof(uint32_t)));
+  EXPECT_EQ(get_error_code(decode_log_state(SharedBytes(encode_value(kMaxFormatVersion) + content))),
+            ErrorCode::kUnsupportedVersion);
+}
+
 TEST(FormatUpgradeTest, ReportsAnUndecodableSnapshotStateAsUnsupported) {
   const SharedBytes state(std::string(create_snapshot({}).state.view()) + "\x08\x01");
   EXPECT_EQ(get_error_code(decode_log_state(state)), ErrorCode::kUnsupportedVersion);

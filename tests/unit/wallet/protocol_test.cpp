@@ -33,6 +33,11 @@ TEST(WalletProtocolTest, RefusesDocumentsThatHeaderCannotDescribe) {
   EXPECT_EQ(get_error_code(encode_request({}, std::vector<Record>{""})), ErrorCode::kInvalidArgument);
 }
 
+TEST(WalletProtocolTest, ReplacesDocumentSizesOfReusedHeader) {
+  const std::vector<Record> documents{"round"};
+  EXPECT_EQ(*encode_request({.document_bytes = {1, 2}}, documents), *encode_request({}, documents));
+}
+
 TEST(WalletProtocolTest, ResponseHasReceiptOrError) {
   const std::string stream = encode_response(1, make_error({ErrorCode::kExpired, "id=3"})) +
                              encode_response(2, Receipt{4, Receipt::kDeclined});
