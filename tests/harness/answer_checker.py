@@ -9,12 +9,19 @@ A commit's first record is a unique number, its value. Each event has the times 
                   which says whether it must have all "confirmed" or all "archived" commits, or an lsn.
     commit        The `outcome` and `lsn` of `value`. With a named writer, it may have a `predecessor`.
     resolution    The same from resolve_commit.
-    read          `entries` of lsn, value and time. Optional: `from_lsn`, `to_lsn`, `is_final`.
+    read          `entries` of lsn, value and time. Optional: `from_lsn`, `to_lsn`, `is_final`, and
+                  `from_time` with `to_time`.
     state         A stored state has the `digest` of the commits from `first_lsn` through `lsn`.
     log_mismatch  The stored position of `lsn` and `position_log_id` was rejected.
     end           `lsn` was the end of the log.
     trimmed       `lsn` is no longer retained.
     expiry        The history through `lsn` expired, for `before_time_ns` and with `consumer_lsns`.
+    override      An archive override may have discarded the commits from `first_lsn` through `lsn`.
+    clock         The true `unix_time` at the event's end.
+    uncertain_period  `rwal history` marks the times from `first_lsn` through `lsn` as uncertain.
+    discovery     A watch had `address` while the instance at `active_address` served requests.
+    failover      The engine's `takeover_ids` before and after a failover of the log, without other faults.
+    wallet        Of `operation_count` operations, those of `violating_players` are not linearizable.
     checkpoint    `consumer` was advanced to `lsn`.
     consumers     The listed `positions`.
     status        Fields of `rwal status`. Optional: if the log then `has_committed` or `has_failed_over`.
@@ -29,8 +36,10 @@ from itertools import pairwise
 from operator import itemgetter
 from pathlib import Path
 
-from answer_history import compute_digest
+from answer_history import compute_digest, parse_time_ns
 from deployment import JsonObject, parse_json_lines
+
+MAX_TIME_ERROR_SECONDS = 1
 
 
 @dataclass(eq=False)
@@ -42,6 +51,7 @@ class Branch:
     values: dict[int, int] = field(default_factory=dict)
     times: dict[int, int] = field(default_factory=dict)
     final_lsn: int | None = None
+    uncertain_periods: list[range] = field(default_factory=list)
     # By subject: pairs of a time and the highest lsn that was reported until then.
     reports: defaultdict[str, list[tuple[float, int]]] = field(default_factory=lambda: defaultdict(list))
 
@@ -67,7 +77,8 @@ class AnswerChecker:
         self.counts: Counter[str] = Counter()
         self._events = sorted(events, key=itemgetter("end"))
         self._activations = [event for event in self._events if event["kind"] == "branch"]
-        self._expiries = [event for event in self._events if event["kind"] == "expiry"]
+        self._expiries = [event for event in self._events if event["kind"] in ("expiry", "override")]
+        self._unix_offset: float | None = None  # Of the events' times.
         self._locations: dict[int, tuple[Branch, int]] = {}  # By value.
         self._branches: dict[str, Branch] = {}
         for event in self._activations:
@@ -137,6 +148,12 @@ class AnswerChecker:
                 self.counts[f"tested_{answer}_{str(event[answer]).lower()}"] += 1
                 self._check_rule(event[result] or not event[answer], f"false_{answer}", event)
 
+    def index_clock(self, event: JsonObject, _branch: Branch) -> None:
+        self._unix_offset = event["unix_time"] - event["end"]
+
+    def index_uncertain_period(self, event: JsonObject, branch: Branch) -> None:
+        branch.uncertain_periods.append(range(event["first_lsn"], event["lsn"] + 1))
+
     def check_branch(self, event: JsonObject, branch: Branch) -> None:
         times = [branch.find_owner(branch.fork_lsn).times.get(branch.fork_lsn, 0),
                  *(time_ns for _, time_ns in sorted(branch.times.items()))]
@@ -150,6 +167,8 @@ class AnswerChecker:
             return
         owner, lsn = location
         self._check_rule(owner.log == event["log"], "wrong_log", event)
+        if event["outcome"] == "confirmed":
+            self._check_commit_time(event, owner, lsn)
         if predecessor := event.get("predecessor"):
             if predecessor in self._locations:
                 self._check_rule(self._locations[predecessor][1] < lsn, "reordered", event)
@@ -161,6 +180,30 @@ class AnswerChecker:
     def check_resolution(self, event: JsonObject, _branch: Branch) -> None:
         self._check_rule(event["outcome"] != "refused" or event["value"] not in self._locations,
                          "refused_yet_present", event)
+
+    def check_read(self, event: JsonObject, branch: Branch) -> None:
+        """Times do not decrease, so only the neighbors of the printed commits can be missing."""
+        if "from_time" not in event:
+            return
+        self.counts["reads_by_time"] += 1
+        period = range(parse_time_ns(event["from_time"]), parse_time_ns(event["to_time"]) + 1)
+        entries = event["entries"]
+        other_lsns = ((entries[0][0] - 1, entries[-1][0] + 1) if entries
+                      else range(branch.get_reported_lsn("confirmed", event["start"]) + 1))
+        other_times = (branch.find_owner(lsn).times.get(lsn, -1) for lsn in other_lsns)
+        self._check_rule(all(time_ns in period for _, _, time_ns in entries)
+                         and not any(time_ns in period for time_ns in other_times), "wrong_period", event)
+
+    def check_discovery(self, event: JsonObject, _branch: Branch) -> None:
+        self.counts["discoveries"] += 1
+        self._check_rule(event["address"] == event["active_address"], "stale_instance", event)
+
+    def check_failover(self, event: JsonObject, _branch: Branch) -> None:
+        self._check_rule(len(set(event["takeover_ids"])) == 1, "spurious_takeover", event)
+
+    def check_wallet(self, event: JsonObject, _branch: Branch) -> None:
+        self.counts["wallet_operations"] += event["operation_count"]
+        self._check_rule(not event["violating_players"], "not_linearizable", event)
 
     def check_state(self, event: JsonObject, branch: Branch) -> None:
         if (entries := self._list_entries(branch, event["first_lsn"], event["lsn"])) is not None:
@@ -175,8 +218,8 @@ class AnswerChecker:
 
     def check_trimmed(self, event: JsonObject, _branch: Branch) -> None:
         self._check_rule(any(expiry["log"] == event["log"] and expiry["start"] <= event["end"]
-                             and event["lsn"] <= expiry["lsn"] for expiry in self._expiries),
-                         "trimmed_early", event)
+                             and expiry.get("first_lsn", 1) <= event["lsn"] <= expiry["lsn"]
+                             for expiry in self._expiries), "trimmed_early", event)
 
     def check_expiry(self, event: JsonObject, branch: Branch) -> None:
         lsn = event["lsn"]
@@ -188,6 +231,15 @@ class AnswerChecker:
         self._check_rule(event["exit_status"] in (0, 1, 2)
                          and event["must_succeed"] in (None, event["exit_status"] == 0),
                          "wrong_exit_status", event)
+
+    def _check_commit_time(self, event: JsonObject, owner: Branch, lsn: int) -> None:
+        if self._unix_offset is None or lsn not in owner.times:
+            return
+        is_uncertain = any(lsn in period for period in owner.uncertain_periods)
+        self.counts["uncertain_times" if is_uncertain else "certain_times"] += 1
+        time = owner.times[lsn] / 1e9 - self._unix_offset
+        error_seconds = max(event["start"] - time, time - event["end"])
+        self._check_rule(is_uncertain or error_seconds <= MAX_TIME_ERROR_SECONDS, "wrong_time", event)
 
     def _list_current_branches(self, event: JsonObject) -> list[Branch]:
         """Returns each branch that was the log's current one at some time during `event`."""

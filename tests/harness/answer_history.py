@@ -5,6 +5,7 @@ import subprocess
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 
 from deployment import JsonObject, parse_json_lines
@@ -15,6 +16,12 @@ STATUS_FIELDS = ("log_id", "commit_lsn", "archived_lsn", "writable", "can_fail_o
 def compute_digest(entries: Iterable[tuple[int, int]], initial_digest: int = 0) -> int:
     """Each of `entries` is an lsn and the value of its commit."""
     return (initial_digest + sum(value * (2 * lsn + 1) for lsn, value in entries)) % 2**64
+
+
+def parse_time_ns(text: str) -> int:
+    """`text` is a time that `rwal read --show-time` has printed."""
+    seconds, nanoseconds = text.removesuffix("Z").split(".")
+    return int(datetime.fromisoformat(f"{seconds}Z").timestamp()) * 10**9 + int(nanoseconds)
 
 
 @dataclass
@@ -39,7 +46,9 @@ class AnswerHistory:
 
     def add_printed_commits(self, output: str, **fields: object) -> None:
         """`output` is that of `rwal read`."""
-        entries = [(commit["lsn"], int(commit["records"][0]), None) for commit in parse_json_lines(output)]
+        entries = [(commit["lsn"], int(commit["records"][0]),
+                    commit.get("time") and parse_time_ns(commit["time"]))
+                   for commit in parse_json_lines(output)]
         self.add_event("read", entries=entries, **fields)
 
     def load_events(self) -> list[JsonObject]:

@@ -72,6 +72,7 @@ class Deployment:
         self.directory = directory
         self.config_path = directory / "cluster/cluster.toml"
         self.executable = BUILD_DIRECTORY / "bin/rwal"
+        self.node_executables: dict[str, Path] = {}  # Of the nodes that do not run `executable`.
         self.base_port = base_port
         self._command_prefix: list[str] = []
         self._exit_stack = exit_stack
@@ -105,8 +106,8 @@ class Deployment:
 
     def start_node(self, node: str, *options: str, launcher: Sequence[str] = ()) -> subprocess.Popen[str]:
         """`launcher` is a command that executes its remaining arguments."""
-        return self.start_service(node, *launcher, self.executable, "serve", f"--config={self.config_path}",
-                                  f"--node={node}", *options)
+        return self.start_service(node, *launcher, self.node_executables.get(node, self.executable), "serve",
+                                  f"--config={self.config_path}", f"--node={node}", *options)
 
     def run_program(
         self, *command: str | Path, input_text: str = "", expected_status: int | None = 0,

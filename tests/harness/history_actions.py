@@ -43,9 +43,10 @@ class HistoryActions(OperatorActions):
         self.clients = ClientGroup(deployment, history,
                                    ("python", "asyncio", "c", "engine", "command", "reference"))
         self.other_clients = ClientGroup(other_log, other_history, ("c", "reference"))
-        self.expired_lsn = 0
+        self.expired_lsn = 0  # Or the end of the last archive override.
         self.has_failed_expiry = False  # Since `token` was taken.
         self.token = ""
+        self.proof_tokens: list[str] = []
 
     def stop_recording(self) -> None:
         self.other_log.restart_until(is_redundant)

@@ -45,7 +45,7 @@ class IsolatedDeployment(Deployment):
     client_hosts: Sequence[str] = ("client", "engine")
     log_name = "default"
     waits_for_prewriting = True
-    allows_recent_expiry = False  # Releases before 0.3 refuse the setting.
+    extra_settings: Sequence[str] = ()  # Top-level lines of cluster.toml.
     data_directory_format = "/run/{node}/data"
 
     def __init__(self, directory: Path, exit_stack: ExitStack, base_port: int = BASE_PORT) -> None:
@@ -196,11 +196,9 @@ class IsolatedDeployment(Deployment):
 
     def write_config(self) -> None:
         lines = ['log_budget = "256MiB"', "allow_fault_injection = true", "allow_benchmark = true",
-                 f"etcd.endpoints = {json.dumps(self.list_etcd_endpoints())}"]
+                 f"etcd.endpoints = {json.dumps(self.list_etcd_endpoints())}", *self.extra_settings]
         if self.log_name != "default":
             lines.append(f'log_name = "{self.log_name}"')
-        if self.allows_recent_expiry:
-            lines.append('min_archive_retention = "0s"')
         if self.archive_url:
             lines.append(f'archive_url = "{self.archive_url}"')
         if self.uses_tls:

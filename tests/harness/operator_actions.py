@@ -4,17 +4,21 @@ Each follows up to three random faults. What it cannot finish during them, it ap
 """
 
 import itertools
+import re
 import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from pathlib import Path
 
 import node_faults
 from answer_history import AnswerHistory
+from certificates import issue_certificate, run_openssl
 from deployment import JsonObject, parse_json_lines
-from isolated_deployment import ETCD_MEMBERS
+from fake_clocks import FAKETIME_LIBRARY
+from isolated_deployment import ETCD_MEMBERS, build_launcher
 from random_faults import OVERLAPPING_FAULTS, Fault, FaultInjector
 from recorder import Recorder
 from supervised_deployment import SupervisedDeployment, is_redundant
@@ -27,6 +31,24 @@ REFUSED_COMMANDS = (
     "consumer remove --consumer=absent", "writer remove --writer=absent", "node purge --node=n1",
     "consumer assign --consumer=absent --writer=engine", "read --to=999999999999 --from=999999999999", "init")
 HARMLESS_COMMANDS = ("upgrade", "reinstate", "etcd rebuild", "archive init", "archive prune --timeout=1s")
+# In the syntax of libfaketime. A new certificate is valid from one hour ago.
+CLOCK_OFFSETS = ("-30m", "-3", "+3", "+100d")
+AES_256_POLICY = """openssl_conf = init
+[init]
+ssl_conf = ssl
+[ssl]
+system_default = policy
+[policy]
+Ciphersuites = TLS_AES_256_GCM_SHA384
+Groups = P-256
+"""
+# From docs/security.md.
+CERTIFICATE_RELOAD_SECONDS = 2
+
+
+def replace_file(path: Path, text: str) -> None:
+    path.with_suffix(".new").write_text(text)
+    path.with_suffix(".new").replace(path)
 
 
 class OperatorActions(FaultInjector):
@@ -34,7 +56,8 @@ class OperatorActions(FaultInjector):
         "refused_commands", "harmless_commands", "recovery_beside_running_log", "restore_beside_running_log",
         "certificate_rotation", "setting_change", "address_change", "unannounced_address", "node_removal",
         "copied_directories", "swapped_directories", "etcd_wipe", "etcd_restore", "slow_link",
-        "partial_upgrade")
+        "partial_upgrade", "wrong_clock", "tls_policy", "revoked_certificate", "authority_replacement",
+        "connection_loss")
 
     def __init__(self, deployment: SupervisedDeployment, recorder: Recorder | None, seed: int,
                  history: AnswerHistory) -> None:
@@ -42,7 +65,9 @@ class OperatorActions(FaultInjector):
         self.history = history
         self.logs = [deployment]  # All that use this etcd.
         self.indexes = itertools.count(1)
+        self.previous_release = deployment.node_executables.get(deployment.nodes[0])
         history.add_event("branch", log_id=self.status["log_id"])
+        history.add_event("clock", unix_time=time.time())
 
     def run_operator_round(self, kind: str) -> None:
         self.status = self.deployment.restart_until(is_redundant)
@@ -70,9 +95,17 @@ class OperatorActions(FaultInjector):
         """Returns an empty object if no node answers."""
         return next(iter(parse_json_lines(self.deployment.try_command("status", "--json") or "")), {})
 
-    def restart_node(self, node: str, *options: str) -> None:
+    def restart_node(self, node: str, *options: str, launcher: Sequence[str] = ()) -> None:
         self.deployment.kill_node(node)
-        self.deployment.start_node(node, *options)
+        self.deployment.start_node(node, *options, launcher=launcher)
+
+    def restart_as_primary(self, node: str, *options: str, launcher: Sequence[str] = ()) -> Fault:
+        """The node keeps `options` and `launcher` until the end of the round."""
+        self.restart_node(node, *options, launcher=launcher)
+        time.sleep(0.5)
+        self.run_command("switchover", f"--to={node}", "--timeout=2s")
+        yield True
+        self.repairs.append(lambda: self.deployment.kill_node(node, signal.SIGTERM))
 
     def inject_refused_commands(self, _node: str) -> Fault:
         for command in self.random.sample(REFUSED_COMMANDS, 3):
@@ -109,11 +142,109 @@ class OperatorActions(FaultInjector):
         yield self.deployment.uses_tls
 
     def inject_setting_change(self, node: str) -> Fault:
-        self.restart_node(node, f"--set={self.random.choice(SETTING_CHANGES)}")
-        time.sleep(0.5)
-        self.run_command("switchover", f"--to={node}", "--timeout=2s")
+        return self.restart_as_primary(node, f"--set={self.random.choice(SETTING_CHANGES)}")
+
+    def inject_wrong_clock(self, node: str) -> Fault:
+        offset = self.random.choice(CLOCK_OFFSETS)
+        self.write_log_line(f"clock_offset={offset}")
+        for is_effective in self.restart_as_primary(node, launcher=(
+                "env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME={offset}",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1")):
+            time.sleep(1)
+            yield is_effective
+
+    def inject_tls_policy(self, node: str) -> Fault:
+        (path := self.deployment.directory / "openssl.cnf").write_text(AES_256_POLICY)
+        return self.restart_as_primary(node, launcher=("env", f"OPENSSL_CONF={path}"))
+
+    def read_serial_lines(self, *names: str) -> str:
+        return run_openssl(self.deployment, *(f"x509 -noout -serial -in {name}.crt" for name in names))
+
+    def revoke_certificates(self, serial_lines: str) -> None:
+        path = self.deployment.deny_list_path
+        replace_file(path, path.read_text() + serial_lines)
+
+    def wait_for_certificate_reload(self) -> None:
+        self.deployment.restart_until(is_redundant)
+        time.sleep(CERTIFICATE_RELOAD_SECONDS)
+
+    def inject_revoked_certificate(self, _node: str) -> Fault:
+        def revoke_and_use_certificate() -> None:
+            options = issue_certificate(self.deployment, "read", "auditor",
+                                        f"--log-name={self.deployment.log_name}")
+            self.deployment.retry_until(lambda: self.run_command("consumer list", *options).returncode == 0)
+            self.revoke_certificates(self.read_serial_lines("auditor"))
+            self.wait_for_certificate_reload()
+            self.run_command("status", *options, must_succeed=False)
+
+        if self.deployment.uses_tls:
+            self.final_actions.append(revoke_and_use_certificate)
+        yield self.deployment.uses_tls
+
+    def inject_authority_replacement(self, _node: str) -> Fault:
+        """Follows docs/security.md. The revocation closes every connection of the nodes and the clients."""
+        def replace_authority() -> None:
+            deployment, directory = self.deployment, self.deployment.config_path.with_name("certs")
+            new_directory = deployment.directory / f"authority{next(self.indexes)}"
+            deployment.run_executable("certs", "init", f"--directory={new_directory}")
+            new_authority = (new_directory / "ca.crt").read_text()
+            replace_file(directory / "ca.crt", new_authority + (directory / "ca.crt").read_text())
+            self.wait_for_certificate_reload()
+            serial_lines = self.read_serial_lines("admin", *deployment.nodes)
+            (new_directory / "ca.key").replace(directory / "ca.key")
+            deployment.issue_log_certificates()
+            self.wait_for_certificate_reload()
+            replace_file(directory / "ca.crt", new_authority)
+            self.revoke_certificates(serial_lines)
+
+        if self.deployment.uses_tls:
+            self.final_actions.append(replace_authority)
+        yield self.deployment.uses_tls
+
+    def inject_connection_loss(self, node: str) -> Fault:
+        """Permanently drops one direction of about half of the node's connections, during its catch-up."""
+        with node_faults.pause_process(self.deployment, node):
+            time.sleep(self.random.choice((0, 1)))
+        output = self.deployment.run_program(*build_launcher(node), "ss", "-Htn").stdout
+        connections = [ends for line in output.splitlines()
+                       if len(ends := re.findall(r"(10[.\d]+)]?:(\d+)", line)) == 2]
+        for ends in self.random.sample(connections, len(connections) // 2):
+            (source, source_port), (destination, destination_port) = self.random.sample(ends, 2)
+            rule = f"from {source} to {destination} ipproto tcp sport {source_port} dport {destination_port}"
+            self.write_log_line(f"drop {rule}")
+            self.deployment.run_on_host("router", f"ip rule add priority 30000 {rule} blackhole")
+        yield len(connections) >= 2
+
+    def inject_release_change(self, node: str) -> Fault:
+        """Upgrades the node from `previous_release`, or rolls it back."""
+        assert self.previous_release
+        if not self.deployment.node_executables.pop(node, None):
+            self.deployment.node_executables[node] = self.previous_release
+        return self.restart_as_primary(node)
+
+    def inject_format_upgrade(self, _node: str) -> Fault:
+        self.repeat_command("upgrade")
         yield True
-        self.repairs.append(lambda: self.deployment.kill_node(node, signal.SIGTERM))
+
+    def run_rolling_upgrade(self) -> None:
+        """Runs random rounds on a mix of both releases, and then follows docs/upgrades.md."""
+        deployment = self.deployment
+        for _ in range(2 * len(deployment.nodes)):
+            self.run_operator_round("release_change")
+            self.run_faults(self.random.sample(OVERLAPPING_FAULTS, 3))
+        for node in list(deployment.node_executables):
+            deployment.restart_until(is_redundant)
+            del deployment.node_executables[node]
+            deployment.kill_node(node, signal.SIGTERM)
+        old_version = deployment.restart_until(is_redundant)["format_version"]
+        self.run_operator_round("format_upgrade")
+        deployment.restart_until(lambda status: status["format_version"] == old_version + 1)
+        deployment.enable_current_settings()
+        deployment.write_config()
+        for node in deployment.nodes:
+            deployment.restart_until(is_redundant)
+            deployment.kill_node(node, signal.SIGTERM)
+        self.status = deployment.restart_until(is_redundant)
 
     def inject_partial_upgrade(self, node: str) -> Fault:
         """Installs the test build of the next release on all other nodes, and rolls it back."""

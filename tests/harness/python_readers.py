@@ -11,13 +11,13 @@ import struct
 import sys
 import threading
 import time
-import zlib
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import rwal
 from deployment import TIMEOUT_SECONDS
+from recorder import compute_commit_digest
 
 # `Event`, `EventKind` and the digests are those of history.h.
 EVENT = struct.Struct("=B7xQQQqq")
@@ -25,13 +25,7 @@ READ, READER_ERROR, TRIMMED, COMMIT_LSN = range(7, 11)
 
 
 def compute_range_digest(commits: Sequence[rwal.Commit]) -> int:
-    range_digest = 0
-    for commit in commits:
-        digest = len(commit.records)
-        for record in commit.records:
-            digest = (digest * 0x9e3779b97f4a7c15 + zlib.crc32(record)) % 2**64
-        range_digest += digest * (2 * commit.lsn + 1)
-    return range_digest % 2**64
+    return sum(compute_commit_digest(commit.records) * (2 * commit.lsn + 1) for commit in commits) % 2**64
 
 
 class PythonReaders:

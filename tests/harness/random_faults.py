@@ -350,4 +350,5 @@ class FaultInjector:
         return self.pause_processes(self.select_etcd_members())
 
     def inject_archive_outage(self, _node: str) -> Fault:
-        return hold_faults(node_faults.unmount_archive(self.deployment))
+        return hold_faults(node_faults.unmount_archive(self.deployment),
+                           is_effective=bool(self.deployment.archive_url))

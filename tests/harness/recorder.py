@@ -1,25 +1,52 @@
 """Records what clients send and receive with rwal-promises, and checks it against docs/guarantees.md."""
 
+import base64
 import json
+import os
 import select
 import shutil
 import struct
 import subprocess
 import sys
 import time
+import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from deployment import SOURCE_DIRECTORY, TIMEOUT_SECONDS, Deployment, JsonObject, wait_until
+from deployment import SOURCE_DIRECTORY, TIMEOUT_SECONDS, Deployment, JsonObject, parse_json_lines, wait_until
 
 # The layout of `Event` in history.h: zeros, which select kOutage, and then start_ns and end_ns.
 OUTAGE_EVENT = struct.Struct("=32xqq")
+# The same layout: kind, stream, sequence, lsn, digest, start_ns and end_ns.
+STREAM_EVENT = struct.Struct("=B3xIQQQqq")
+OUTCOME, STREAM_END = 1, 3
+COMMAND_STREAM = 2**32 - 1
+
+
+def compute_commit_digest(records: Sequence[bytes]) -> int:
+    digest = len(records)
+    for record in records:
+        digest = (digest * 0x9e3779b97f4a7c15 + zlib.crc32(record)) % 2**64
+    return digest
+
+
+def append_recorded_commits(deployment: Deployment, commit_count: int, record_bytes: int) -> None:
+    """Starts the history with `rwal append`, for a release that the recorder cannot connect to."""
+    commits = [(struct.pack("=QQ", COMMAND_STREAM, sequence), os.urandom(record_bytes))
+               for sequence in range(commit_count)]
+    with (deployment.directory / "history").open("ab") as history:
+        for sequence, records in enumerate(commits):
+            line = json.dumps({"records_base64": [base64.b64encode(record).decode() for record in records]})
+            lsn = parse_json_lines(deployment.run_command("append", input_text=f"{line}\n"))[0]["lsn"]
+            history.write(STREAM_EVENT.pack(OUTCOME, COMMAND_STREAM, sequence, lsn,
+                                            compute_commit_digest(records), *[time.time_ns()] * 2))
+        history.write(STREAM_EVENT.pack(STREAM_END, COMMAND_STREAM, commit_count, 0, 0, 0, 0))
 
 
 class Recorder:
     def __init__(self, deployment: Deployment, *options: str, launcher: Sequence[str] = ()) -> None:
-        """Loads the empty log, and returns once each node's reader has received a commit.
+        """Loads the log, and returns once each node's reader has received a commit.
 
         `options` are those of `rwal-promises record`.
         """

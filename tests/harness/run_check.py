@@ -9,6 +9,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -22,15 +23,20 @@ from pathlib import Path
 
 from answer_checker import check_answers
 from answer_history import AnswerHistory
+from audit_actions import AuditActions
 from client_group import FINAL_READ_TIMEOUT_SECONDS
 from deployment import BUILD_DIRECTORY, JsonObject, parse_json_lines
-from history_actions import HistoryActions
 from isolated_deployment import build_launcher
 from operator_actions import OperatorActions
 from random_faults import SCHEDULED_FAULTS
-from recorder import Recorder
+from recorder import Recorder, append_recorded_commits
 from s3_deployment import S3Deployment
 from supervised_deployment import FLUSH_DELAYS, SupervisedDeployment, is_redundant
+from wallet_actions import WalletActions
+from wallet_faults import WalletDeployment
+
+ACTIONS_BY_WORKLOAD = {"load": OperatorActions.kinds, "clients": AuditActions.kinds,
+                       "wallet": WalletActions.kinds}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -46,51 +52,81 @@ def parse_arguments() -> argparse.Namespace:
                         help=f"extra rounds of each cluster, which start with {SCHEDULED_FAULTS} in turn")
     parser.add_argument("--operator-rounds", type=int, default=0,
                         help="extra rounds of each cluster, which end with an operator's action")
-    parser.add_argument("--operator-action", action="append", choices=HistoryActions.kinds,
+    parser.add_argument("--operator-action", action="append",
                         help="selects these actions instead of all; repeatable")
-    parser.add_argument("--workload", choices=("load", "clients"), default="load",
-                        help="C++ clients at --rate, or every kind of client on two logs that may fork")
+    parser.add_argument("--workload", choices=ACTIONS_BY_WORKLOAD, default="load",
+                        help="C++ clients, every kind of client on two logs that may fork, or the wallet")
     parser.add_argument("--nodes", type=int, choices=(3, 4, 5), default=3, help="nodes of each log")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True, help="use mutual TLS")
     parser.add_argument("--s3", action="store_true", help="archive to SeaweedFS, through a faulty proxy")
-    parser.add_argument("--previous-release", type=Path,
-                        help="absolute path of the rwal of 0.1, which creates the log of --workload clients")
+    parser.add_argument("--previous-release", type=Path, action="append", default=[],
+                        help="absolute path of the rwal of 0.1 or 0.2 to upgrade from; repeatable, in order")
+    parser.add_argument("--archive", action=argparse.BooleanOptionalAction, default=True,
+                        help="use an archive")
     parser.add_argument("--clusters", type=int, default=2, help="clusters that run in parallel")
     parser.add_argument("--rate", type=int, default=20_000, help="commits per second between bursts")
     parser.add_argument("--burst-rate", type=int, default=250_000, help="commits per second in a burst")
+    parser.add_argument("--wallet-rate", type=int, default=500, help="requests per second of the wallet")
     parser.add_argument("--timeout-tolerance", default="250ms", help="allowed delay of an outcome")
     parser.add_argument("--admin-timeout", default="300ms", help="of status, inject and switchover")
     parser.add_argument("--seed", type=int, default=1, help="seed of the first cluster")
     arguments = parser.parse_args()
-    if arguments.workload == "load" and (arguments.previous_release
-                                         or set(arguments.operator_action or ()) - {*OperatorActions.kinds}):
-        parser.error("--previous-release and this --operator-action require --workload clients")
+    if not {*(arguments.operator_action or ())} <= {*(kinds := ACTIONS_BY_WORKLOAD[arguments.workload])}:
+        parser.error(f"with --workload {arguments.workload}, --operator-action must be one of {kinds}")
+    if arguments.workload == "wallet" and (arguments.nodes != 3 or arguments.previous_release):
+        parser.error("--workload wallet requires --nodes 3 and no --previous-release")
+    if not arguments.archive and (arguments.workload != "load" or arguments.s3 or arguments.previous_release):
+        parser.error("--no-archive requires --workload load, and excludes --s3 and --previous-release")
     return arguments
 
 
+def list_releases(arguments: argparse.Namespace) -> list[Path]:
+    return [*arguments.previous_release, arguments.binary_directory.resolve() / "rwal"]
+
+
 def start_cluster(deployment: SupervisedDeployment, arguments: argparse.Namespace) -> None:
-    deployment.executable = arguments.previous_release or arguments.binary_directory.resolve() / "rwal"
-    deployment.allows_recent_expiry = not arguments.previous_release
+    deployment.executable = list_releases(arguments)[0]
     deployment.nodes = [f"n{index + 1}" for index in range(arguments.nodes)]
-    deployment.archive_url = deployment.archive_url or f"file://{deployment.directory}/archive"
+    deployment.uses_tls = arguments.tls
+    if arguments.workload == "wallet":
+        deployment.client_hosts = WalletDeployment.client_hosts
+    if arguments.archive:
+        deployment.archive_url = deployment.archive_url or f"file://{deployment.directory}/archive"
     (deployment.directory / "archive").mkdir(parents=True)
+    if not arguments.previous_release:
+        deployment.enable_current_settings()
     deployment.start_cluster(*["--tls"] * arguments.tls, "--etcd-members=3",
                              f"--set=disk_model.flush_delay={deployment.flush_delay}")
     deployment.restart_until(is_redundant)
 
 
-def upgrade_cluster(deployment: SupervisedDeployment, executable: Path, history: AnswerHistory) -> None:
-    """Records commits of the previous release, and then follows the steps of CHANGELOG.md."""
+def append_answered_commits(deployment: SupervisedDeployment, history: AnswerHistory) -> None:
     history.add_event("branch", log_id=deployment.get_status()["log_id"])
     values, start = range(1, 1001), time.monotonic()
     for value, outcome in zip(values, parse_json_lines(deployment.append_records(list(map(str, values))))):
         history.add_event("commit", value=value, start=start, **outcome)
-    deployment.restart_until(lambda status: status["archived_lsn"] == len(values))
-    for node in deployment.nodes:
-        deployment.kill_node(node, signal.SIGTERM)
-    deployment.executable = executable
-    deployment.allows_recent_expiry = True
-    deployment.write_config()
+
+
+def prepare_upgrade(deployment: SupervisedDeployment, arguments: argparse.Namespace,
+                    history: AnswerHistory) -> None:
+    """Follows CHANGELOG.md, until the nodes run a release that accepts current clients."""
+    releases = list_releases(arguments)
+    if subprocess.check_output([releases[0], "--version"], text=True).startswith("rwal 0.1."):
+        if arguments.workload == "load":
+            # This exceeds log_budget, so some of the commits remain only in the archive.
+            append_recorded_commits(deployment, commit_count=400, record_bytes=800_000)
+        else:
+            append_answered_commits(deployment, history)
+        deployment.restart_until(lambda status: status["archived_lsn"] == status["commit_lsn"] > 0)
+        for node in deployment.nodes:
+            deployment.kill_node(node, signal.SIGTERM)
+        del releases[0]
+    deployment.executable = releases.pop()
+    if releases:
+        deployment.node_executables = dict.fromkeys(deployment.nodes, releases[0])
+    else:
+        deployment.enable_current_settings()
+        deployment.write_config()
 
 
 def run_random_rounds(injector: OperatorActions, arguments: argparse.Namespace) -> None:
@@ -103,7 +139,7 @@ def run_random_rounds(injector: OperatorActions, arguments: argparse.Namespace) 
 def run_operator_rounds(injector: OperatorActions, arguments: argparse.Namespace) -> None:
     kinds = arguments.operator_action or injector.random.sample(injector.kinds, len(injector.kinds))
     for kind in islice(cycle(kinds), arguments.operator_rounds):
-        injector.deployment.restart_until(lambda status: status["archived_lsn"] > 0)
+        injector.deployment.restart_until(lambda status: not arguments.archive or status["archived_lsn"] > 0)
         injector.run_operator_round(kind)
 
 
@@ -112,10 +148,13 @@ def check_load(deployment: SupervisedDeployment, arguments: argparse.Namespace, 
     recorder = Recorder(deployment, f"--rate={arguments.rate}", f"--burst-rate={arguments.burst_rate}",
                         f"--seed={seed}", launcher=build_launcher("engine"))
     injector = OperatorActions(deployment, recorder, seed, history)
+    if injector.previous_release:
+        injector.run_rolling_upgrade()
     run_random_rounds(injector, arguments)
     while injector.damaged_node:
         injector.run_faults([])
-    for kind in islice(cycle(SCHEDULED_FAULTS), arguments.scheduled_rounds):
+    kinds = [kind for kind in SCHEDULED_FAULTS if arguments.archive or kind != "full_log"]
+    for kind in islice(cycle(kinds), arguments.scheduled_rounds):
         injector.run_scheduled_round(kind)
     if arguments.operator_rounds:
         run_operator_rounds(injector, arguments)
@@ -123,18 +162,18 @@ def check_load(deployment: SupervisedDeployment, arguments: argparse.Namespace, 
     injector.run_faults(["total_power_loss"])
     status = deployment.restart_until(is_redundant)
     recorder.stop_recording(FINAL_READ_TIMEOUT_SECONDS)
-    report = recorder.check_history(has_archive=True, timeout_tolerance=arguments.timeout_tolerance)
+    report = recorder.check_history(arguments.archive, arguments.timeout_tolerance)
     report["counts"]["epochs"] = status["epoch"]
     return {**report, "faults": injector.counts}
 
 
 def check_clients(deployment: SupervisedDeployment, arguments: argparse.Namespace, seed: int,
                   history: AnswerHistory) -> JsonObject:
-    if arguments.previous_release:
-        upgrade_cluster(deployment, arguments.binary_directory.resolve() / "rwal", history)
     with deployment.create_side_log("bonus", has_own_archive=True) as other_log:
         other_log.run_command("init")
-        injector = HistoryActions(deployment, other_log, seed, history)
+        injector = AuditActions(deployment, other_log, seed, history)
+        if injector.previous_release:
+            injector.run_rolling_upgrade()
         # These come first, because they require intact disks, and this load recycles damage slowly.
         run_operator_rounds(injector, arguments)
         run_random_rounds(injector, arguments)
@@ -143,10 +182,23 @@ def check_clients(deployment: SupervisedDeployment, arguments: argparse.Namespac
     return {"violations": [], "counts": {}, "faults": injector.counts, "max_timeout_overrun_ms": 0}
 
 
+def check_wallet(deployment: SupervisedDeployment, arguments: argparse.Namespace, seed: int,
+                 history: AnswerHistory) -> JsonObject:
+    injector = WalletActions(deployment, seed, history, arguments.wallet_rate)
+    run_operator_rounds(injector, arguments)
+    run_random_rounds(injector, arguments)
+    deployment.restart_until(is_redundant)
+    injector.stop_recording()
+    return {"violations": [], "counts": {}, "faults": injector.counts, "max_timeout_overrun_ms": 0}
+
+
 def check_cluster(deployment: SupervisedDeployment, arguments: argparse.Namespace, seed: int) -> JsonObject:
     start_cluster(deployment, arguments)
     history = AnswerHistory(deployment.directory / "answers", "main", "operator")
-    check_workload = check_load if arguments.workload == "load" else check_clients
+    if arguments.previous_release:
+        prepare_upgrade(deployment, arguments, history)
+    check_workload = {"load": check_load, "clients": check_clients,
+                      "wallet": check_wallet}[arguments.workload]
     report = check_workload(deployment, arguments, seed, history)
     for node in deployment.nodes:
         deployment.check_exit_status(node)

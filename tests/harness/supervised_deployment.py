@@ -42,6 +42,7 @@ class SupervisedDeployment(IsolatedDeployment):
         self.failing_nodes: set[str] = set()  # Their current processes may exit with status 1.
         self.refusing_nodes: set[str] = set()  # All their processes may.
         self.stopped_nodes: set[str] = set()  # These are not restarted.
+        self.deny_list_path = directory / "denied.txt"
         self._owns_etcd = True
 
     def is_running(self, name: str) -> bool:
@@ -105,6 +106,12 @@ class SupervisedDeployment(IsolatedDeployment):
 
         wait_until(restart_and_try_step)
 
+    def enable_current_settings(self) -> None:
+        """Earlier releases refuse these. They apply from the next `write_config` on."""
+        self.deny_list_path.touch()
+        self.extra_settings = ('min_archive_retention = "0s"',
+                               *[f'deny_list_file = "{self.deny_list_path}"'] * self.uses_tls)
+
     def assign_port(self, node: str) -> None:
         self.ports[node] = next(UNUSED_PORTS)
 
@@ -118,7 +125,7 @@ class SupervisedDeployment(IsolatedDeployment):
     def create_side_log(self, name: str, log_name: str = "", has_own_archive: bool = False) -> Iterator[Self]:
         """Configures nodes with other ports and data directories, on these hosts and with this etcd."""
         side_log = copy.copy(self)
-        side_log._owns_etcd = False
+        side_log._owns_etcd, side_log.node_executables = False, {}
         side_log.processes, side_log.ports = {}, dict.fromkeys(self.nodes, next(UNUSED_PORTS))
         side_log.failing_nodes, side_log.refusing_nodes, side_log.stopped_nodes = set(), set(), set()
         side_log.data_directory_format = f"/run/{name}-{{node}}"

@@ -26,45 +26,46 @@ class WalletDeployment(IsolatedDeployment):
 
     client_hosts = ("client", *WALLET_HOSTS)
 
-    def start_wallet(self, host: str, *options: str) -> WalletServer:
-        return WalletServer(self, host, *options, address=f"{ADDRESSES[host]}:{NODE_PORT}",
-                            launcher=build_launcher(host))
+
+def start_wallet_server(deployment: IsolatedDeployment, host: str, *options: str) -> WalletServer:
+    return WalletServer(deployment, host, *options, address=f"{ADDRESSES[host]}:{NODE_PORT}",
+                        launcher=build_launcher(host))
 
 
 Fault = AbstractContextManager[None]
-WalletFault = Callable[[WalletDeployment, WalletServer], Fault]
+WalletFault = Callable[[IsolatedDeployment, WalletServer], Fault]
 
 
 @contextmanager
-def kill_wallet(_deployment: WalletDeployment, server: WalletServer) -> Iterator[None]:
+def kill_wallet(_deployment: IsolatedDeployment, server: WalletServer) -> Iterator[None]:
     server.process.kill()
     yield
 
 
 @contextmanager
-def terminate_wallet(_deployment: WalletDeployment, server: WalletServer) -> Iterator[None]:
+def terminate_wallet(_deployment: IsolatedDeployment, server: WalletServer) -> Iterator[None]:
     server.process.terminate()
     yield
 
 
 @contextmanager
-def pause_wallet(_deployment: WalletDeployment, server: WalletServer) -> Iterator[None]:
+def pause_wallet(_deployment: IsolatedDeployment, server: WalletServer) -> Iterator[None]:
     server.process.send_signal(signal.SIGSTOP)
     yield
     server.process.send_signal(signal.SIGCONT)
 
 
-def isolate_wallet(deployment: WalletDeployment, server: WalletServer) -> Fault:
+def isolate_wallet(deployment: IsolatedDeployment, server: WalletServer) -> Fault:
     return node_faults.isolate_node(deployment, server.name)
 
 
-def drop_packets_from_log(deployment: WalletDeployment, server: WalletServer) -> Fault:
+def drop_packets_from_log(deployment: IsolatedDeployment, server: WalletServer) -> Fault:
     """Game servers still reach the instance, which learns neither outcomes nor its fencing."""
     return deployment.drop_packets((node, server.name) for node in NODES)
 
 
 @contextmanager
-def drop_responses(deployment: WalletDeployment, server: WalletServer) -> Iterator[None]:
+def drop_responses(deployment: IsolatedDeployment, server: WalletServer) -> Iterator[None]:
     """The instance executes requests, and is then killed, so only a retry can give their results."""
     with deployment.drop_packets([(server.name, "client")]):
         yield
@@ -72,7 +73,7 @@ def drop_responses(deployment: WalletDeployment, server: WalletServer) -> Iterat
 
 
 @contextmanager
-def pause_all_nodes(deployment: WalletDeployment, _node: str) -> Iterator[None]:
+def pause_all_nodes(deployment: IsolatedDeployment, _node: str) -> Iterator[None]:
     deployment.signal_nodes(signal.SIGSTOP, *NODES)
     time.sleep(COMMIT_TIMEOUT_SECONDS)
     yield
@@ -81,7 +82,7 @@ def pause_all_nodes(deployment: WalletDeployment, _node: str) -> Iterator[None]:
 
 WALLET_FAULTS: tuple[WalletFault, ...] = (
     kill_wallet, terminate_wallet, pause_wallet, isolate_wallet, drop_packets_from_log, drop_responses)
-NODE_FAULTS: tuple[Callable[[WalletDeployment, str], Fault], ...] = (
+NODE_FAULTS: tuple[Callable[[IsolatedDeployment, str], Fault], ...] = (
     node_faults.kill_process, node_faults.pause_process, node_faults.cut_power, node_faults.isolate_node,
     pause_all_nodes)
 
@@ -89,10 +90,10 @@ NODE_FAULTS: tuple[Callable[[WalletDeployment, str], Fault], ...] = (
 class WalletFaultRun:
     """Three instances, `rwal-wallet bench`, and for each instance a game server that reads only from it."""
 
-    def __init__(self, deployment: WalletDeployment, seed: int, rate: int) -> None:
+    def __init__(self, deployment: IsolatedDeployment, seed: int, rate: int) -> None:
         self.fault_count = 0
-        self.servers = [deployment.start_wallet(host, f"--timeout={COMMIT_TIMEOUT_SECONDS}s",
-                                                "--checkpoint-interval=500ms") for host in WALLET_HOSTS]
+        self.servers = [start_wallet_server(deployment, host, f"--timeout={COMMIT_TIMEOUT_SECONDS}s",
+                                            "--checkpoint-interval=500ms") for host in WALLET_HOSTS]
         self._deployment = deployment
         self._generator = random.Random(seed)
         self._remaining_faults: list[WalletFault] = []
@@ -111,7 +112,7 @@ class WalletFaultRun:
         instance occurs once before any repeats."""
         generator = self._generator
         nodes_by_role = self._deployment.wait_until_synchronized()
-        server = self._wait_for_results()
+        server = self.wait_for_results()
         self._remaining_faults = self._remaining_faults or generator.sample(WALLET_FAULTS, len(WALLET_FAULTS))
         with ExitStack() as faults:
             if generator.random() < 2 / 3:
@@ -125,7 +126,7 @@ class WalletFaultRun:
 
     def finish_run(self) -> tuple[JsonObject, list[str]]:
         """Requires that no request has failed, and audits the databases. Returns report and history."""
-        self._wait_for_results()
+        self.wait_for_results()
         self._bench.process.terminate()
         self._wait_until(lambda: self._bench.process.poll() is not None)
         report = self._bench.stop_load()
@@ -146,7 +147,7 @@ class WalletFaultRun:
 
         wait_until(supervise_and_check, 0.05)
 
-    def _wait_for_results(self) -> WalletServer:
+    def wait_for_results(self) -> WalletServer:
         """Waits for new payouts, and until each fenced instance has exited. Returns the active one."""
         def has_progress() -> bool:
             active[:] = [server for server in self.servers if server.is_active()]

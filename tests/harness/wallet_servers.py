@@ -16,6 +16,7 @@ class WalletServer:
     def __init__(self, deployment: Deployment, name: str, *options: str, address: str = "127.0.0.1:0",
                  launcher: Sequence[str] = ()) -> None:
         self.name = name
+        self.address = address
         self.start_count = 0
         self._deployment = deployment
         self._log_path = deployment.directory / f"{name}.log"

@@ -1,4 +1,5 @@
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
 #include "cli/cluster_options.h"
@@ -53,8 +54,10 @@ class RecordCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(ClientOptions options, connection_.get_client_options());
     RWAL_ASSIGN_OR_RETURN(Client read_client, Client::connect(options, connection_.get_timeout()));
     RWAL_ASSIGN_OR_RETURN(const Lsn commit_lsn, read_client.get_commit_lsn(connection_.get_timeout()));
-    if (commit_lsn != Lsn{})
-      return make_error(ErrorCode::kInvalidArgument, "the log must be empty, but commit_lsn={}", commit_lsn);
+    if (commit_lsn != Lsn{} && !std::filesystem::exists(history_path_)) {
+      return make_error(ErrorCode::kInvalidArgument, "a new history needs an empty log, but commit_lsn={}",
+                        commit_lsn);
+    }
     RWAL_ASSIGN_OR_RETURN(Client heavy_client, Client::connect(options, connection_.get_timeout()));
     ClientOptions burst_options = options;
     burst_options.connections_per_thread = std::max<size_t>(burst_writer_count_, 1);
