@@ -48,7 +48,8 @@ class ClientGroup:
             self.assert_running()
             with self._history.path.open() as file:
                 file.seek(offset)
-                events = parse_json_lines(file.read().rpartition("\n")[0])
+                # `offset` can be inside a line that a client was appending.
+                events = parse_json_lines(file.read().rpartition("\n")[0].partition("\n")[2])
             return {*self.processes} - {"reference"} <= {
                 event["client"] for event in events if event["kind"] == "commit"
                 and event["outcome"] == "confirmed" and event["log"] == self._history.log}

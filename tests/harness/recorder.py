@@ -40,7 +40,7 @@ def append_recorded_commits(deployment: Deployment, commit_count: int, record_by
             line = json.dumps({"records_base64": [base64.b64encode(record).decode() for record in records]})
             lsn = parse_json_lines(deployment.run_command("append", input_text=f"{line}\n"))[0]["lsn"]
             history.write(STREAM_EVENT.pack(OUTCOME, COMMAND_STREAM, sequence, lsn,
-                                            compute_commit_digest(records), *[time.time_ns()] * 2))
+                                            compute_commit_digest(records), *[time.monotonic_ns()] * 2))
         history.write(STREAM_EVENT.pack(STREAM_END, COMMAND_STREAM, commit_count, 0, 0, 0, 0))
 
 

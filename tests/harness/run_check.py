@@ -127,6 +127,7 @@ def prepare_upgrade(deployment: SupervisedDeployment, arguments: argparse.Namesp
     else:
         deployment.enable_current_settings()
         deployment.write_config()
+    deployment.restart_until(is_redundant)
 
 
 def run_random_rounds(injector: OperatorActions, arguments: argparse.Namespace) -> None:

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "format/fixed_codec.h"
 #include "support/error_code.h"
 #include "support/sample_batches.h"
 
