@@ -13,6 +13,14 @@ constexpr int kRecordFormatVersion = 1;
 std::string encode_identifier(uint64_t identifier) { return fmt::format("{:016x}", identifier); }
 uint64_t decode_identifier(const json& value) { return std::stoull(value.get<std::string>(), nullptr, 16); }
 
+/// `json::get` would convert a negative, fractional or too large number without an error.
+template <typename Unsigned = uint64_t>
+Unsigned decode_unsigned(const json& value) {
+  constexpr Unsigned kMaxValue = std::numeric_limits<Unsigned>::max();
+  if (value.is_number_unsigned() && value.get<uint64_t>() <= kMaxValue) return value.get<Unsigned>();
+  throw std::out_of_range(fmt::format("{} is not an integer from 0 to {}", value.dump(), kMaxValue));
+}
+
 json encode_member(const Member& member) {
   return {{"node", member.node}, {"incarnation", encode_identifier(member.incarnation)}};
 }
@@ -31,8 +39,8 @@ json encode_active_epoch(const ActiveEpoch& active) {
 }
 
 ActiveEpoch decode_active_epoch(const json& value) {
-  ActiveEpoch active{.epoch = {value.at("epoch").get<uint64_t>()},
-                     .start_batch_index = {value.at("start_batch_index").get<uint64_t>()},
+  ActiveEpoch active{.epoch = {decode_unsigned(value.at("epoch"))},
+                     .start_batch_index = {decode_unsigned(value.at("start_batch_index"))},
                      .primary = decode_member(value.at("primary"))};
   for (const json& standby : value.at("standbys")) active.standbys.push_back(decode_member(standby));
   if (active.standbys.size() > 1) {
@@ -72,14 +80,15 @@ json encode_record(const EpochRecord& record) {
 /// A record of release 0.1 ends with `active`.
 EpochRecord decode_record(const json& value) {
   EpochRecord record{.log_id = {decode_identifier(value.at("log_id"))},
-                     .reserved_epoch = {value.at("reserved_epoch").get<uint64_t>()},
+                     .reserved_epoch = {decode_unsigned(value.at("reserved_epoch"))},
                      .member_addresses = value.value("member_addresses", AddressMap{}),
                      .assigned_addresses = value.value("assigned_addresses", AddressMap{}),
-                     .initial_format_version = value.value("initial_format_version", kMinFormatVersion)};
+                     .initial_format_version = decode_unsigned<uint32_t>(
+                         value.value("initial_format_version", json(kMinFormatVersion)))};
   if (!value.at("active").is_null()) record.active = decode_active_epoch(value.at("active"));
   for (const json& entry : value.value("boundaries", json::array())) {
     record.boundaries.push_back(
-        {{entry.at("epoch").get<uint64_t>()}, {entry.at("start_batch_index").get<uint64_t>()}});
+        {{decode_unsigned(entry.at("epoch"))}, {decode_unsigned(entry.at("start_batch_index"))}});
   }
   for (const json& entry : value.value("supersessions", json::array())) {
     record.supersessions.push_back({{decode_identifier(entry.at("log_id"))},
@@ -89,7 +98,7 @@ EpochRecord decode_record(const json& value) {
   record.removed_nodes = value.value("removed_nodes", record.removed_nodes);
   for (const json& entry : value.value("related_branches", json::array())) {
     record.related_branches.push_back(
-        {{decode_identifier(entry.at("log_id"))}, {entry.at("shared_lsn").get<uint64_t>()}});
+        {{decode_identifier(entry.at("log_id"))}, {decode_unsigned(entry.at("shared_lsn"))}});
   }
   return record;
 }

@@ -37,5 +37,14 @@ TEST(RecordCodecTest, OpensRecordOfFirstReleaseAndKeepsUnknownFields) {
   EXPECT_THAT(encode_stored_record({record}), AllOf(HasSubstr(R"("later":[1])"), Not(HasSubstr("nested"))));
 }
 
+TEST(RecordCodecTest, RejectsAnEpochThatIsNotAnUnsignedInteger) {
+  const auto decode_epoch = [](const std::string& epoch) {
+    return decode_stored_record(
+        R"({"version": 1, "write_id": "1", "log_id": "7", "active": null, "reserved_epoch": )" + epoch + "}");
+  };
+  EXPECT_TRUE(decode_epoch("3"));
+  for (const char* epoch : {"-1", "1.5", "3e20"}) EXPECT_FALSE(decode_epoch(epoch)) << epoch;
+}
+
 }  // namespace
 }  // namespace rwal
