@@ -30,3 +30,8 @@ def test_every_client_gets_right_answers_across_a_recovery_and_a_restore(tmp_pat
                                *(f"--operator-action={action}" for action in actions))["counts"]
     for client in "python", "asyncio", "c", "engine", "command":
         assert counts[f"{client}_commit_confirmed"] > 0
+
+
+def test_wallet_is_linearizable_and_discovered_under_overlapping_faults(tmp_path):
+    counts = run_promise_check(tmp_path, "--workload=wallet", "--faults=8", "--wallet-rate=200")["counts"]
+    assert counts["wallet_operations"] > 0 and counts["discoveries"] > 0

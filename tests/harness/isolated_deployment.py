@@ -53,6 +53,7 @@ class IsolatedDeployment(Deployment):
         self.processes: dict[str, subprocess.Popen[str]] = {}  # The latest of each node and etcd member.
         self.ports: dict[str, int] = {}  # Of the nodes that do not use NODE_PORT.
         self.archive_url = ""
+        self.source_url = ""  # Of `rwal restore --source`.
 
     def start_cluster(self, *options: str) -> subprocess.Popen[str]:
         """Accepts --set, --tls and --etcd-members=3. Returns the process that holds the namespaces."""
@@ -204,7 +205,7 @@ class IsolatedDeployment(Deployment):
         if self.uses_tls:
             lines += ["etcd." + format_tls_setting("certs/etcd", "client"),
                       "client." + format_tls_setting("certs", "admin")]
-        if not self.uses_tls or "http://" in self.archive_url:
+        if not self.uses_tls or "http://" in self.archive_url + self.source_url:
             lines.append("allow_insecure_network = true")
         for node in self.nodes:
             lines += [f"[nodes.{node}]", f'rack = "{node}"', f'address = "{self.get_address(node)}"',

@@ -18,7 +18,7 @@ from answer_history import AnswerHistory
 from certificates import issue_certificate, run_openssl
 from deployment import JsonObject, parse_json_lines
 from fake_clocks import FAKETIME_LIBRARY
-from isolated_deployment import ETCD_MEMBERS, build_launcher
+from isolated_deployment import ETCD_MEMBERS, RULE_PRIORITIES, build_launcher
 from random_faults import OVERLAPPING_FAULTS, Fault, FaultInjector
 from recorder import Recorder
 from supervised_deployment import SupervisedDeployment, is_redundant
@@ -208,11 +208,12 @@ class OperatorActions(FaultInjector):
         output = self.deployment.run_program(*build_launcher(node), "ss", "-Htn").stdout
         connections = [ends for line in output.splitlines()
                        if len(ends := re.findall(r"(10[.\d]+)]?:(\d+)", line)) == 2]
+        priority = next(RULE_PRIORITIES)
         for ends in self.random.sample(connections, len(connections) // 2):
             (source, source_port), (destination, destination_port) = self.random.sample(ends, 2)
             rule = f"from {source} to {destination} ipproto tcp sport {source_port} dport {destination_port}"
             self.write_log_line(f"drop {rule}")
-            self.deployment.run_on_host("router", f"ip rule add priority 30000 {rule} blackhole")
+            self.deployment.run_on_host("router", f"ip rule add priority {priority} {rule} blackhole")
         yield len(connections) >= 2
 
     def inject_release_change(self, node: str) -> Fault:

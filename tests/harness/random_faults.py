@@ -247,9 +247,11 @@ class FaultInjector:
 
     def inject_faulty_client(self, node: str) -> Fault:
         """Sends an invalid frame, an incomplete frame and a Subscribe frame, and soon stops reading."""
+        # Without an archive, first_lsn can be recycled before the subscription starts.
+        from_lsn = self.status["first_lsn" if self.deployment.archive_url else "commit_lsn"]
         with ExitStack() as connections:
             for data in (encode_frame(b"\xff" * 100), encode_frame(bytes(1 << 20))[:104],
-                         encode_subscription(self.status["first_lsn"])):
+                         encode_subscription(from_lsn)):
                 connection = connections.enter_context(open_connection(self.deployment, node, data))
             connection.settimeout(60)
             # A node that rejects the subscription sends only a short error.

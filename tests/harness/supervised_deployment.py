@@ -133,7 +133,7 @@ class SupervisedDeployment(IsolatedDeployment):
         archive_directory = side_log.config_path.with_name("archive")
         archive_directory.mkdir(parents=True)
         if has_own_archive:
-            side_log.archive_url = f"file://{archive_directory}"
+            side_log.source_url, side_log.archive_url = self.archive_url, f"file://{archive_directory}"
         if self.uses_tls:
             shutil.copytree(self.config_path.with_name("certs"), side_log.config_path.with_name("certs"))
         side_log.rename_log(log_name or name)
