@@ -30,7 +30,7 @@ def run_checked_load(deployment):
         has_archive = any("archive_url" in option for option in cluster_options)
         # The tolerance allows for a machine that runs other tests.
         report = recorder.check_history(has_archive, timeout_tolerance="5s")
-        assert report["violations"] == []
+        assert report["violations"] == [], str(report["violations"])
         assert report["counts"]["confirmed"] > 0
 
     return run_load
