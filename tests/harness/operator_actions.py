@@ -147,6 +147,10 @@ class OperatorActions(FaultInjector):
     def inject_wrong_clock(self, node: str) -> Fault:
         offset = self.random.choice(CLOCK_OFFSETS)
         self.write_log_line(f"clock_offset={offset}")
+        # libfaketime aborts during the initialization of AddressSanitizer.
+        if b"__asan_init" in self.deployment.executable.read_bytes():
+            yield False
+            return
         for is_effective in self.restart_as_primary(node, launcher=(
                 "env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME={offset}",
                 "FAKETIME_DONT_FAKE_MONOTONIC=1")):
