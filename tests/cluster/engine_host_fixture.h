@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -67,6 +68,16 @@ struct DiscardingEngine : ListEngine<PipelinedEngine> {
   bool has_discarded = false;
 };
 
+/// `kill` returns before a thread takes SIGSTOP, and the other threads run until then.
+inline bool is_process_stopped(pid_t process_id) {
+  const std::filesystem::directory_iterator tasks("/proc/" + std::to_string(process_id) + "/task");
+  return std::all_of(begin(tasks), end(tasks), [](const std::filesystem::path& task) {
+    std::string line;
+    std::getline(std::ifstream(task / "stat"), line);
+    return line.find(") T ") != std::string::npos;
+  });
+}
+
 class EngineHostTest : public testing::Test {
  protected:
   void TearDown() override {
@@ -112,12 +123,16 @@ class EngineHostTest : public testing::Test {
   Lsn get_consumer_lsn() { return client_.list_consumers(kTimeout).value().at(0).lsn; }
 
   void signal_nodes(int signal_number) const {
+    std::vector<pid_t> process_ids;
     for (const char* file_name : {"n1.pid", "n2.pid", "n3.pid"}) {
       pid_t process_id = 0;
       std::ifstream(config_path_.parent_path() / file_name) >> process_id;
       ASSERT_GT(process_id, 1);
       kill(process_id, signal_number);
+      process_ids.push_back(process_id);
     }
+    if (signal_number != SIGSTOP) return;
+    ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(process_ids, is_process_stopped); }));
   }
 
   const std::filesystem::path config_path_ = secure_getenv("RWAL_CONFIG") ?: "RWAL_CONFIG is not set";
