@@ -16,8 +16,12 @@ def start_s3_store(options: MeasurementOptions) -> Iterator[S3Store]:
     """The store has TLS, and the latency and bandwidth of AMAZON_PROFILE."""
     os.environ.update(CLIENT_ENVIRONMENT)
     with create_deployment(options.base_port) as deployment:
-        yield S3Store(deployment, data_directory=options.archive_parent_directory.resolve(), uses_tls=True,
-                      settings=AMAZON_PROFILE)
+        store = S3Store(deployment, data_directory=options.archive_parent_directory.resolve(), uses_tls=True,
+                        settings=AMAZON_PROFILE)
+        if options.store_cpus:
+            run_program("taskset", "--all-tasks", "--cpu-list", "--pid", options.store_cpus,
+                        str(store.process.pid))
+        yield store
 
 
 def verify_archive(store: S3Store, token: str, last_lsn: int) -> float:

@@ -41,6 +41,7 @@ class MeasurementOptions:
     settings: list[str] = field(default_factory=list)
     base_port: int = BASE_PORT
     archive_parent_directory: Path = Path("/var/tmp")
+    store_cpus: str | None = None
     peer_directory: Path = SOURCE_DIRECTORY / "benchmarks/peers"
     peer_install_directory: Path = Path("/tmp/peers")
 

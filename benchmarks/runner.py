@@ -55,6 +55,7 @@ def parse_arguments(case_names: list[str]) -> argparse.Namespace:
     add_argument("--json-output", type=Path, metavar="FILE", help="gets {case: {label: metrics}}")
     add_argument("--archive-parent-directory", type=Path, metavar="DIRECTORY",
                  help="needs 20 GB per archive (%(default)s)")
+    add_argument("--store-cpus", metavar="LIST", help="runs the S3 store on these CPUs, as for `taskset -c`")
     add_argument("--peers", type=Path, dest="peer_directory", help="contains the peers' run.sh")
     add_argument("--peer-install-directory", type=Path, metavar="DIRECTORY",
                  help="run.sh installs the peers there (%(default)s)")
