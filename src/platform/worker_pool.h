@@ -15,8 +15,8 @@ namespace rwal {
 /// never waits behind a disk or an upload. With one thread, tasks run in order.
 class WorkerPool {
  public:
-  explicit WorkerPool(std::string name, size_t max_thread_count = 1)
-      : name_(std::move(name)), max_thread_count_(max_thread_count) {}
+  explicit WorkerPool(std::string name, size_t max_thread_count = 1, Urgency urgency = Urgency::kDefault)
+      : name_(std::move(name)), max_thread_count_(max_thread_count), urgency_(urgency) {}
 
   /// Waits for the running tasks, and discards the others.
   ~WorkerPool() {
@@ -34,7 +34,7 @@ class WorkerPool {
       const std::lock_guard lock(mutex_);
       tasks_.push_back(std::move(task));
       if (!is_stopped_ && threads_.size() < std::min(max_thread_count_, running_count_ + tasks_.size()))
-        threads_.push_back(start_thread(name_, [this] { run_tasks(); }));
+        threads_.push_back(start_thread(name_, [this] { run_tasks(); }, urgency_));
     }
     condition_.notify_one();
   }
@@ -66,6 +66,7 @@ class WorkerPool {
 
   const std::string name_;
   const size_t max_thread_count_;
+  const Urgency urgency_;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<std::function<void()>> tasks_;

@@ -30,8 +30,8 @@ class ArchiveService final : public ArchivePort {
   /// By job id. Only the node's loop changes the map, and each job's thread updates its value.
   std::map<uint64_t, std::atomic<uint64_t>> transferred_bytes_;
   /// The node bounds the number of jobs.
-  WorkerPool job_threads_{"rwal-archive", SIZE_MAX};
-  WorkerPool download_thread_{"rwal-download"};
+  WorkerPool job_threads_{"rwal-archive", SIZE_MAX, Urgency::kBackground};
+  WorkerPool download_thread_{"rwal-download", 1, Urgency::kBackground};
 };
 
 }  // namespace rwal

@@ -2,13 +2,20 @@
 
 #include <openssl/evp.h>
 
+#include "archive/store/part_reader.h"
+
 namespace rwal {
 
 Digest compute_digest(std::string_view bytes) {
   // Without an explicit fetch, OpenSSL looks the algorithm up under a global lock in each call.
   static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   Digest digest{};
-  const int status = EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, kAlgorithm, nullptr);
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  int status = EVP_DigestInit_ex(context.get(), kAlgorithm, nullptr);
+  visit_in_steps({&bytes, 1}, [&](std::string_view step) {
+    if (status == 1) status = EVP_DigestUpdate(context.get(), step.data(), step.size());
+  });
+  if (status == 1) status = EVP_DigestFinal_ex(context.get(), digest.data(), nullptr);
   RWAL_ASSERT(status == 1, "SHA-256 of {} bytes failed with status={}", bytes.size(), status);
   return digest;
 }

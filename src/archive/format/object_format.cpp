@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "archive/format/compression.h"
-#include "archive/store/object_store.h"
+#include "archive/store/part_reader.h"
 #include "format/archive_chain_schema.h"
 #include "format/fixed_codec.h"
 #include "format/verified_content.h"
@@ -61,12 +61,11 @@ void encode_chunk(ChunkDescriptor& chunk, ChunkParts& parts) {
     if (std::string frame = compress_parts(views); frame.size() < get_total_size(views)) {
       chunk.compression = Compression::kZstd;
       parts = {SharedBytes(std::move(frame))};
+      views = {parts.front().view()};
     }
   }
-  for (const SharedBytes& part : parts) {
-    chunk.stored_bytes += part.size();
-    chunk.stored_checksum = compute_crc32c(part.view(), chunk.stored_checksum);
-  }
+  chunk.stored_bytes = get_total_size(views);
+  chunk.stored_checksum = compute_parts_crc32c(views);
 }
 
 }  // namespace

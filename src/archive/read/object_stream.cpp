@@ -1,5 +1,7 @@
 #include "archive/read/object_stream.h"
 
+#include "platform/core_yield.h"
+
 namespace rwal {
 namespace {
 
@@ -68,6 +70,7 @@ Result<StoredObject> stream_chunks(ObjectStore& store, const ObjectName& name,
   ObjectDecoder decoder(store, name, visit);
   uint64_t byte_count = 0;
   const Result<void> streamed = store.stream_object(key, [&](std::string_view bytes) {
+    yield_core_if_due();
     report_progress(byte_count += bytes.size());
     return decoder.add_bytes(bytes);
   });

@@ -6,7 +6,7 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "base/bytes.h"
+#include "archive/store/part_reader.h"
 #include "net/base64.h"
 
 namespace rwal {
@@ -21,7 +21,7 @@ std::vector<unsigned char> hash_body(ObjectParts body, const char* algorithm_nam
     ERR_clear_error();
     return {};
   }
-  for (const std::string_view part : body) EVP_DigestUpdate(context.get(), part.data(), part.size());
+  visit_in_steps(body, [&](std::string_view bytes) { EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()); });
   std::vector<unsigned char> digest(EVP_MD_get_size(algorithm.get()));
   EVP_DigestFinal_ex(context.get(), digest.data(), nullptr);
   return digest;
@@ -38,8 +38,7 @@ std::string format_sha256_header(ObjectParts body) {
 }
 
 std::string format_crc32c_header(ObjectParts body) {
-  uint32_t checksum = 0;
-  for (const std::string_view part : body) checksum = compute_crc32c(part, checksum);
+  const uint32_t checksum = compute_parts_crc32c(body);
   std::vector<unsigned char> value(sizeof checksum);
   boost::endian::store_big_u32(value.data(), checksum);
   return format_base64_header("x-amz-checksum-crc32c", value);

@@ -41,7 +41,7 @@ class InheritedHistoryCopy {
         job_(job),
         progress_(progress),
         locator_(store, copy_id),
-        workers_("rwal-copy", thread_count) {
+        workers_("rwal-copy", thread_count, Urgency::kBackground) {
     locator_.set_epoch_history(job.epochs);
   }
 

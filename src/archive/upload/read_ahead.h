@@ -23,7 +23,7 @@ class ReadAhead {
   const BatchSource source_;
   std::vector<Batch> batches_;  ///< The last result. An object can end within it.
   std::future<Result<std::vector<Batch>>> next_batches_;
-  WorkerPool thread_{"rwal-archive"};
+  WorkerPool thread_{"rwal-archive", 1, Urgency::kBackground};
 };
 
 }  // namespace rwal
