@@ -35,6 +35,7 @@ struct PreparedObject {
   ChainPoint end;
   std::shared_ptr<const ObjectHeader> header;
   std::shared_ptr<ObjectContent> content;
+  Duration core_wait_time{};  ///< How long the thread of the job was runnable without a core.
 };
 
 /// Compresses and stores a prepared object, and the snapshot of its `UploadJob`.

@@ -42,4 +42,13 @@ inline void yield_core_if_due() {
   budget.record_yield(now, TimePoint::clock::now());
 }
 
+/// Returns how long the calling thread has been runnable without a core, or 0 if the kernel does not report
+/// it.
+inline Duration read_core_wait_time() {
+  int64_t run_ns = 0;
+  int64_t wait_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
+  return Duration(wait_ns);
+}
+
 }  // namespace rwal

@@ -34,7 +34,8 @@ class WorkerPool {
       const std::lock_guard lock(mutex_);
       tasks_.push_back(std::move(task));
       if (!is_stopped_ && threads_.size() < std::min(max_thread_count_, running_count_ + tasks_.size()))
-        threads_.push_back(start_thread(name_, [this] { run_tasks(); }, urgency_));
+        threads_.push_back(start_thread(
+            name_, [this] { run_tasks(); }, urgency_));
     }
     condition_.notify_one();
   }

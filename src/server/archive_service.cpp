@@ -1,6 +1,7 @@
 #include "server/archive_service.h"
 
 #include "format/batch_compaction.h"
+#include "platform/core_yield.h"
 
 namespace rwal {
 
@@ -18,8 +19,11 @@ ArchiveService::ArchiveService(std::unique_ptr<ObjectStore> store, const NodeOpt
 void ArchiveService::submit_job(uint64_t job_id, ArchiveJob job) {
   job_threads_.submit_task(
       [this, job_id, job = std::move(job), &transferred_bytes = transferred_bytes_[job_id]] {
-        const ArchiveJobResult result =
+        const Duration initial_wait_time = read_core_wait_time();
+        ArchiveJobResult result =
             runner_.run_job(job, [&](uint64_t byte_count) { transferred_bytes = byte_count; });
+        if (auto* object = std::get_if<Result<PreparedObject>>(&result); object != nullptr && *object)
+          (*object)->core_wait_time = read_core_wait_time() - initial_wait_time;
         driver_.post_event([=, this](Node& node) {
           transferred_bytes_.erase(job_id);
           node.handle_archive_result(job_id, result);

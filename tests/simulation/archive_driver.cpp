@@ -41,10 +41,11 @@ ArchiveJobResult ArchiveDriver::run_job(const ArchiveJob& job) {
                                 [this](const ReadRequest& request) { return storage_.read_store(request); },
                                 {.object_bytes = options_.archive_object_bytes, .max_object_count = 3},
                                 /*uses_threads=*/false};
-  const ArchiveJobResult result = runner.run_job(job, ignore_progress);
+  ArchiveJobResult result = runner.run_job(job, ignore_progress);
   if (const auto* put = std::get_if<Result<IndexJob>>(&result); put != nullptr && *put)
     owner_.world.count_event("archive.upload");
-  if (const auto* end = std::get_if<Result<PreparedObject>>(&result)) {
+  if (auto* end = std::get_if<Result<PreparedObject>>(&result)) {
+    if (*end) (*end)->core_wait_time = owner_.world.object_store.core_wait_time;
     if (!*end && end->error().code == ErrorCode::kTrimmed) owner_.world.count_event("archive.upload_trimmed");
   } else if (const auto* record = std::get_if<Result<ArchiveRecord>>(&result)) {
     if (is_damage(*record)) owner_.world.count_event("archive.upload_rejected");

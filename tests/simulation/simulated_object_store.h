@@ -57,6 +57,8 @@ class SimulatedObjectStore final : public MemoryObjectStore {
     return link_idle_time_ - context_.get_time();
   }
 
+  /// What the preparation of each object reports.
+  Duration core_wait_time{};
   /// Selects the jobs that never end, as on a mount that hangs.
   std::function<bool(size_t host_index, const ArchiveJob&)> drops_job = [](size_t, const ArchiveJob&) {
     return false;

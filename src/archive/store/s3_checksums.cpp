@@ -21,7 +21,8 @@ std::vector<unsigned char> hash_body(ObjectParts body, const char* algorithm_nam
     ERR_clear_error();
     return {};
   }
-  visit_in_steps(body, [&](std::string_view bytes) { EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()); });
+  visit_in_steps(
+      body, [&](std::string_view bytes) { EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()); });
   std::vector<unsigned char> digest(EVP_MD_get_size(algorithm.get()));
   EVP_DigestFinal_ex(context.get(), digest.data(), nullptr);
   return digest;

@@ -69,7 +69,7 @@ void UploadPipeline::prepare_next_object() {
 void UploadPipeline::handle_job_result(uint64_t job_id, const ArchiveJobResult& result) {
   if (job_id == preparation_.job_id && jobs_.finish_job(preparation_, result)) {
     objects_.push_back({*std::get<Result<PreparedObject>>(result)});
-    planner_.record_success(objects_.back().prepared.end.position);
+    planner_.record_success(objects_.back().prepared);
     requires_snapshot_ = false;
   }
   for (Object& object : objects_) {

@@ -1,5 +1,6 @@
 #include "node/maintenance/upload_planner.h"
 
+#include <algorithm>
 #include <span>
 
 #include "node/log/retention.h"
@@ -10,6 +11,13 @@ namespace {
 // A restore downloads the objects after the last snapshot.
 constexpr uint64_t kFullObjectsPerSnapshot = 16;
 constexpr uint64_t kUploadsPerSnapshot = 32;
+
+/// Returns true if the segments with batches after `start` take over two thirds of the capacity.
+bool is_nearly_full(const StorageState& storage, const LogPosition& start) {
+  const auto first = std::ranges::upper_bound(storage.segment_ends, start.offset, {}, &LogPosition::offset);
+  const uint64_t segment_count = storage.segment_ends.end() - first + 1;
+  return segment_count * storage.segment_bytes > storage.capacity_bytes / 3 * 2;
+}
 
 }  // namespace
 
@@ -33,8 +41,9 @@ std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, 
   return job;
 }
 
-void UploadPlanner::record_success(const LogPosition& end) {
-  const uint64_t object_bytes = end.offset - planned_start_.offset;
+void UploadPlanner::record_success(const PreparedObject& object) {
+  const uint64_t object_bytes = object.end.position.offset - planned_start_.offset;
+  pacer_.record_object(now_, planned_log_offset_, object_bytes, object.core_wait_time);
   // If no commit waits for this disk, the scheduler derives larger reads from their rate.
   if (reads_disk_) scheduler_.record_transfer(object_bytes, planned_time_);
   // A disk alternates between one read and one flush, so the size of a read sets the archive's share. It
@@ -60,6 +69,8 @@ bool UploadPlanner::is_upload_due(const LogPosition& start, const LogPosition& e
     partial_upload_time_ = now_ + options_.archive_interval;
     return false;
   }
+  // A full log is worse than slow commits.
+  if (pacer_.is_delayed(now_, state.end.offset) && !is_nearly_full(log_.get_storage(), start)) return false;
   return end.offset >= get_object_end_offset(start, options_.archive_object_bytes) ||
          now_ >= partial_upload_time_ || state.archive.expiry_index > start.batch_index;
 }

@@ -2,6 +2,7 @@
 
 #include "node/log/local_log.h"
 #include "node/maintenance/storage_scheduler.h"
+#include "node/maintenance/upload_pacer.h"
 
 namespace rwal {
 
@@ -14,8 +15,8 @@ class UploadPlanner {
 
   /// Returns the upload of the object that is due after `previous`, the end of the chain so far.
   std::optional<UploadJob> plan_upload(const ChainPoint& previous, bool requires_snapshot);
-  /// The planned object ends at `end`, and is prepared.
-  void record_success(const LogPosition& end);
+  /// `object` is the result of the last planned upload.
+  void record_success(const PreparedObject& object);
   /// The next upload does not wait for `archive_interval`.
   void skip_interval() { partial_upload_time_ = now_; }
 
@@ -28,6 +29,7 @@ class UploadPlanner {
   const TimePoint& now_;
   const LocalLog& log_;
   StorageScheduler& scheduler_;
+  UploadPacer pacer_{options_.failure_timeout};
   TimePoint partial_upload_time_;
   LogPosition snapshot_position_;
   std::optional<LogPosition> pending_snapshot_position_;

@@ -12,13 +12,14 @@ class ArchivingCluster {
   /// The primary replaces a node after three intervals without progress.
   static constexpr Duration kArchiveInterval = 100ms;
 
-  ArchivingCluster(uint64_t seed, uint32_t format_version, uint64_t log_budget = 32 * kMiB)
+  ArchivingCluster(uint64_t seed, uint32_t format_version, uint64_t log_budget = 32 * kMiB,
+                   uint64_t object_bytes = 64 * kKiB)
       : world_(
             seed,
             [this](std::string_view line) {
               replacement_count_ += line.find("archived nothing") != std::string_view::npos ? 1 : 0;
             },
-            create_scenario(log_budget)) {
+            create_scenario(log_budget, object_bytes)) {
     const LogId log_id = world_.scenario.node_options.log_id;
     world_.etcd.overwrite_record({.log_id = log_id, .initial_format_version = format_version});
     EXPECT_TRUE(write_archive_marker(store_, {log_id}));
@@ -26,10 +27,10 @@ class ArchivingCluster {
     world_.scheduler.run_for(3s);
   }
 
-  static Scenario create_scenario(uint64_t log_budget) {
+  static Scenario create_scenario(uint64_t log_budget, uint64_t object_bytes) {
     Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, log_budget);
     scenario.has_archive = true;
-    scenario.node_options.archive_object_bytes = 64 * kKiB;
+    scenario.node_options.archive_object_bytes = object_bytes;
     scenario.node_options.archive_interval = kArchiveInterval;
     return scenario;
   }
@@ -63,9 +64,11 @@ class ArchivingCluster {
 class ArchiveCatchUpTest : public testing::TestWithParam<uint64_t>, protected ArchivingCluster {
  protected:
   ArchiveCatchUpTest() : ArchivingCluster(GetParam(), 2 + GetParam() % 2) {}
+
+  void expect_catch_up_after_outages();
 };
 
-TEST_P(ArchiveCatchUpTest, CatchesUpAfterEachOutageIfTheStoreIsFasterThanTheLog) {
+void ArchiveCatchUpTest::expect_catch_up_after_outages() {
   const uint64_t spare_percent = world_.random.draw_magnitude(10, 1000);
   store_.set_bandwidth(measure_required_bandwidth() * (100 + spare_percent) / 100);
   for (size_t count = 0; count < 3; ++count) {
@@ -78,6 +81,15 @@ TEST_P(ArchiveCatchUpTest, CatchesUpAfterEachOutageIfTheStoreIsFasterThanTheLog)
         << "outage_seconds=" << to_seconds(outage) << " spare_percent=" << spare_percent;
   }
   EXPECT_EQ(writer_.get_unconfirmed_count(), 0);
+}
+
+TEST_P(ArchiveCatchUpTest, CatchesUpAfterEachOutageIfTheStoreIsFasterThanTheLog) {
+  expect_catch_up_after_outages();
+}
+
+TEST_P(ArchiveCatchUpTest, CatchesUpOnSaturatedCores) {
+  store_.core_wait_time = 1s;
+  expect_catch_up_after_outages();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ArchiveCatchUpTest, testing::Range<uint64_t>(1, 13));
@@ -96,6 +108,42 @@ TEST_F(ArchiveOfSmallLogTest, CatchesUpAfterAnOutageThatHasFilledTheLog) {
   const uint64_t unconfirmed_count = writer_.get_unconfirmed_count();
   world_.scheduler.run_for(4s);
   EXPECT_EQ(writer_.get_unconfirmed_count(), unconfirmed_count);
+}
+
+class ArchivePacingTest : public testing::Test, protected ArchivingCluster {
+ protected:
+  /// The log grows by one object within the longest delay.
+  ArchivePacingTest()
+      : ArchivingCluster(/*seed=*/1, /*format_version=*/3, /*log_budget=*/16 * kMiB,
+                         /*object_bytes=*/16 * kKiB) {}
+
+  /// Returns the archive's rate after `outage`, as a multiple of the offered load.
+  double measure_catch_up_ratio(Duration outage) {
+    store_.set_outage(outage, /*success_probability=*/0);
+    world_.scheduler.run_for(outage);
+    const Lsn outage_lsn = get_archived_lsn();
+    for (size_t count = 0; count < 100 && get_archived_lsn() == outage_lsn; ++count)
+      world_.scheduler.run_for(50ms);
+    const Lsn start_lsn = get_archived_lsn();
+    world_.scheduler.run_for(4s);
+    return static_cast<double>(get_archived_lsn() - start_lsn) * to_seconds(10ms) / 4;
+  }
+
+ private:
+  Lsn get_archived_lsn() { return get_status().archive.head.position.lsn; }
+};
+
+TEST_F(ArchivePacingTest, DoesNotDelayACatchUpOnIdleCores) { EXPECT_GT(measure_catch_up_ratio(8s), 2); }
+
+TEST_F(ArchivePacingTest, CatchesUpAThirdFasterThanTheLogOnSaturatedCores) {
+  store_.core_wait_time = 1s;
+  EXPECT_NEAR(measure_catch_up_ratio(8s), 4.0 / 3, 0.15);
+}
+
+TEST_F(ArchivePacingTest, DoesNotDelayACatchUpOfANearlyFullLog) {
+  store_.core_wait_time = 1s;
+  world_.scheduler.run_for(10s);
+  EXPECT_GT(measure_catch_up_ratio(35s), 2);
 }
 
 /// The parameter is the log's format version.
