@@ -51,11 +51,22 @@ bool is_compressible(ObjectParts parts) {
 
 Result<std::string> decompress_bytes(std::string_view frame, size_t expected_size) {
   std::string bytes(expected_size, '\0');
-  const size_t size = ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size());
-  if (size == expected_size) return bytes;
-  return make_error(ErrorCode::kCorruption,
-                    "compressed data does not expand to its stated size of {} bytes: {}", expected_size,
-                    ZSTD_isError(size) != 0 ? ZSTD_getErrorName(size) : fmt::format("actual_bytes={}", size));
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  ZSTD_inBuffer input{frame.data(), frame.size()};
+  ZSTD_outBuffer output{bytes.data()};
+  for (;; yield_core_if_due()) {
+    const size_t earlier_progress = input.pos + output.pos;
+    output.size = std::min(output.pos + kTransferStepBytes, expected_size);
+    const size_t status = ZSTD_decompressStream(context.get(), &output, &input);
+    const bool has_ended = status == 0 && input.pos == input.size;
+    if (has_ended && output.pos == expected_size) return bytes;
+    if (!has_ended && ZSTD_isError(status) == 0 && input.pos + output.pos != earlier_progress) continue;
+    return make_error(ErrorCode::kCorruption,
+                      "compressed data does not expand to its stated size of {} bytes: {}", expected_size,
+                      ZSTD_isError(status) != 0
+                          ? ZSTD_getErrorName(status)
+                          : fmt::format("actual_bytes={} has_ended={}", output.pos, has_ended));
+  }
 }
 
 }  // namespace rwal
