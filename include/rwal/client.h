@@ -235,7 +235,8 @@ class Client {
   Result<std::optional<ActiveInstance>> get_active_instance(const std::string& engine,
                                                             Timeout timeout = kDefaultTimeout);
   /// Returns the result of `get_active_instance` as soon as it differs from `previous`, or `previous` after
-  /// `timeout`. Continues through failovers and outages of the log.
+  /// `timeout`. Continues through failovers and outages of the log. Fails with kPermissionDenied or
+  /// kLogMismatch once nodes have rejected this client for 3 s and none has accepted it.
   Result<std::optional<ActiveInstance>> wait_for_instance_change(
       const std::string& engine, const std::optional<ActiveInstance>& previous,
       Timeout timeout = kDefaultTimeout);

@@ -11,7 +11,7 @@ import pytest
 
 import rwal
 from balance_engine import BalanceInstance
-from certificates import CERTIFICATES, assert_denied, issue_certificate, run_client
+from certificates import CERTIFICATES, assert_denied, issue_certificate, run_client, run_openssl
 from deployment import BASE_PORT, NODES, TIMEOUT_SECONDS, wait_until
 
 ENGINE = "balances"
@@ -122,6 +122,29 @@ def test_get_fails_and_wait_continues_while_log_is_down(deployment, config_path)
         for node in NODES:
             deployment.start_node(node)
         assert wait_for_instance(client, "a") == active
+
+
+def test_wait_fails_from_the_revocation_of_a_certificate_until_its_renewal(deployment):
+    deny_list_path = deployment.directory / "denied.txt"
+    deny_list_path.touch()
+    deployment.start_cluster("--tls", f"--set=deny_list_file={deny_list_path}")
+    issue_certificate(deployment, "read", "slots")
+    config_path = deployment.config_path.with_name("slots.toml")
+    config_path.write_text(deployment.config_path.read_text().replace("certs/admin.", "certs/slots."))
+    with rwal.Client.connect(rwal.ClientOptions(config_path=config_path), TIMEOUT_SECONDS) as client:
+        assert client.get_active_instance(ENGINE, TIMEOUT_SECONDS) is None
+        deny_list_path.write_text(run_openssl(deployment, "x509 -noout -serial -in slots.crt"))
+        with pytest.raises(rwal.Error, match="permission_denied.*revoked"):
+            client.wait_for_instance_change(ENGINE, None, TIMEOUT_SECONDS)
+
+        def is_watch_current():
+            try:
+                return client.wait_for_instance_change(ENGINE, rwal.ActiveInstance("a", "", 1), 0.1) is None
+            except rwal.Error:
+                return False
+
+        issue_certificate(deployment, "read", "slots")
+        wait_until(is_watch_current)
 
 
 def test_dead_engine_is_reported_after_restart_of_all_nodes_until_it_is_retired(deployment):

@@ -9,6 +9,8 @@ constexpr RetryPolicy kDiscoveryPolicy{.max_backoff = std::chrono::milliseconds(
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(500);
 /// A primary of release 0.2 rejects each attempt. The next epoch ends the interval.
 constexpr Duration kErrorRetryInterval = std::chrono::seconds(5);
+/// A client whose previous certificate is revoked reconnects with its renewed one within this time.
+constexpr Duration kRejectionTimeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -18,6 +20,11 @@ void DiscoverySession::watch_engine(const std::string& engine) {
   watches_.try_emplace(engine);
   if (!error_) request_time_ = {};
   schedule_advance();
+}
+
+std::optional<Error> DiscoverySession::get_error() const {
+  if (error_ || !rejection_time_ || get_time() < *rejection_time_ + kRejectionTimeout) return error_;
+  return get_primary_error();
 }
 
 void DiscoverySession::handle_message(Message& message) {
@@ -34,7 +41,9 @@ void DiscoverySession::handle_message(Message& message) {
 void DiscoverySession::handle_connection_failure(const Error& cause) {
   is_reply_pending_ = false;
   for (auto& [engine, watch] : watches_) watch.is_current = false;
-  error_ = is_permanent_error(cause) ? std::optional(cause) : std::nullopt;
+  // The watcher's connections show whether a denial persists.
+  error_ = is_permanent_error(cause) && cause.code != ErrorCode::kPermissionDenied ? std::optional(cause)
+                                                                                   : std::nullopt;
   request_time_ = get_time() + (error_ ? kErrorRetryInterval : Duration{});
 }
 
@@ -53,7 +62,11 @@ TimePoint DiscoverySession::advance() {
     is_reply_pending_ = true;
   }
   set_message_expected(is_reply_pending_);
-  return std::min(get_connection_deadline(), request_time_ > get_time() ? request_time_ : kNoDeadline);
+  const bool is_rejected = !is_connected() && is_permanent_error(get_primary_error());
+  rejection_time_ = is_rejected ? std::optional(rejection_time_.value_or(get_time())) : std::nullopt;
+  // The watcher does not report that one error has replaced another, so the session polls without a primary.
+  return std::min(get_connection_deadline(),
+                  request_time_ > get_time() ? request_time_ : get_time() + kRepeatInterval);
 }
 
 }  // namespace rwal

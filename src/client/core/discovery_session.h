@@ -19,8 +19,9 @@ class DiscoverySession final : public Session {
   void watch_engine(const std::string& engine);
 
   [[nodiscard]] const std::map<std::string, Watch>& get_watches() const { return watches_; }
-  /// Returns the error, such as kUnsupportedVersion, for which the session waits before its next attempt.
-  [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
+  /// Returns the error, such as kUnsupportedVersion, for which the session waits before its next attempt, or
+  /// the one with which the nodes keep rejecting this client.
+  [[nodiscard]] std::optional<Error> get_error() const;
   using Session::get_primary_error;
 
  private:
@@ -30,7 +31,8 @@ class DiscoverySession final : public Session {
 
   std::map<std::string, Watch> watches_;
   Epoch epoch_;
-  TimePoint request_time_;  ///< When the session next sends its watches.
+  TimePoint request_time_;                   ///< When the session next sends its watches.
+  std::optional<TimePoint> rejection_time_;  ///< Since when `get_primary_error` has been permanent.
   bool is_reply_pending_ = false;
   std::optional<Error> error_;
 };
