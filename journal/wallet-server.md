@@ -85,3 +85,17 @@ one balance for each of the 200 players, with 2 s for each player's history, or 
 No request failed in the two long runs. Porcupine times out on the busiest players, whose requests overlap during each outage; with 20 s it used
 20 GB. For a second check, each operation's interval was narrowed to the instant that the own checker's order gives it, within the recorded
 interval. That history is stricter, and Porcupine accepts it for all 200 players of both runs.
+
+## Revocation
+
+A game server with a revoked certificate lost its connection to the log, but kept the wallet's address, and could still change balances.
+
+| Option | Result |
+|---|---|
+| Ask the primary about each certificate | Needs no file on the engine's machine, but a new message, and a round trip in each handshake after a takeover. Not built. |
+| Parse the deny list in the example | A second parser could disagree with that of the nodes. Not built. |
+| Export the nodes' parser as `load_deny_list` | Chosen. |
+
+A thread reloads the list and the certificates every second. Without the second part, the documented renewal, which revokes the old
+serial number, would lock out a game server until its restart. A connection compares one counter for each read from its socket, and repeats
+its authorization after a reload, so the network layer needs no list of connections.

@@ -13,8 +13,8 @@ find_package(SQLite3 REQUIRED)
 add_library(rwal_wallet STATIC audit.cpp database.cpp engine.cpp ledger.cpp log_entries.cpp protocol.cpp)
 target_link_libraries(rwal_wallet PUBLIC ${rwal_libraries} fmt::fmt PRIVATE SQLite::SQLite3)
 
-add_executable(rwal_wallet_cli bench.cpp client.cpp instance.cpp load_driver.cpp main.cpp network.cpp server.cpp
-                               tls.cpp workload.cpp)
+add_executable(rwal_wallet_cli bench.cpp client.cpp credentials.cpp instance.cpp load_driver.cpp main.cpp
+                               network.cpp server.cpp tls.cpp workload.cpp)
 set_target_properties(rwal_wallet_cli PROPERTIES OUTPUT_NAME rwal-wallet)
 target_compile_definitions(rwal_wallet_cli PRIVATE RWAL_VERSION="${rwal_VERSION}")
 target_link_libraries(rwal_wallet_cli PRIVATE rwal_wallet Boost::headers OpenSSL::SSL)

@@ -1,3 +1,5 @@
+#include <rwal/revocation.h>
+
 #include <CLI/CLI.hpp>
 #include <fstream>
 
@@ -121,6 +123,8 @@ CLI::App& add_serve_command(CLI::App& program, Arguments& arguments) {
       .add_option("--allow-client", arguments.network.allowed_names,
                   "Also accept the `read` certificate with this name; repeatable")
       ->type_name("NAME");
+  add_file_option(command, "--deny-list", arguments.network.deny_list_file,
+                  "Revoked certificates; the default is deny_list_file of --config");
   add_network_options(command, arguments.network);
   return command;
 }
@@ -214,13 +218,18 @@ Result<NetworkOptions> build_network_options(const Arguments& arguments) {
   RWAL_ASSIGN_OR_RETURN(const ClientOptions client_options, build_client_options(arguments));
   if (!client_options.tls && !arguments.network.allowed_names.empty())
     return format_failure(ErrorCode::kInvalidArgument, "--allow-client requires TLS");
+  if (!client_options.tls && !arguments.network.deny_list_file.empty())
+    return format_failure(ErrorCode::kInvalidArgument, "--deny-list requires TLS");
   NetworkOptions options = arguments.network;
   options.tls = client_options.tls;
   return options;
 }
 
 Result<void> run_serve_command(const Arguments& arguments) {
-  RWAL_ASSIGN_OR_RETURN(const NetworkOptions network, build_network_options(arguments));
+  RWAL_ASSIGN_OR_RETURN(NetworkOptions network, build_network_options(arguments));
+  if (network.deny_list_file.empty() && !arguments.config_path.empty()) {
+    RWAL_ASSIGN_OR_RETURN(network.deny_list_file, load_deny_list_path(arguments.config_path));
+  }
   RWAL_ASSIGN_OR_RETURN(const Client client, connect_client(arguments));
   return run_server(client, arguments.instance, network, arguments.listen_address);
 }

@@ -92,6 +92,7 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
       if (tls_) {
         const bool was_established = tls_->is_established();
         const Result<void> decrypted = tls_->decrypt_bytes({buffer->data(), size}, received_bytes);
+        if (!decrypted && !was_established) send_alert();
         if (!decrypted) co_return decrypted.error();
         if (!was_established || tls_->has_output()) send_bytes({});
       } else {
@@ -101,6 +102,14 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
       if (!bytes.empty()) handlers_.on_data(self, bytes);
       received_bytes.erase(0, received_bytes.size() - bytes.size());
     }
+  }
+
+  /// Tells the peer why the handshake has failed, unless that would block.
+  void send_alert() {
+    std::string alert;
+    boost::system::error_code error;
+    socket_.non_blocking(true, error);
+    if (!error && tls_ && tls_->encrypt_bytes(alert)) socket_.write_some(asio::buffer(alert), error);
   }
 
   void write_queued_bytes() {
@@ -156,7 +165,7 @@ struct Network::Impl {
   std::shared_ptr<Connection> start_connection(Socket socket, const Address& address, bool is_client,
                                                const ConnectionHandlers& handlers) {
     std::optional<TlsSession> tls;
-    if (tls_context) tls.emplace(*tls_context, is_client, allowed_names);
+    if (credentials) tls.emplace(credentials, is_client);
     auto connection = std::make_shared<AsioConnection>(std::move(socket), std::move(tls), handlers);
     connection->start(address, is_client);
     return connection;
@@ -179,8 +188,7 @@ struct Network::Impl {
     }
   }
 
-  std::vector<std::string> allowed_names;
-  std::shared_ptr<SSL_CTX> tls_context;
+  std::shared_ptr<TlsCredentials> credentials;
   std::atomic<size_t> connection_count = 0;
   std::deque<asio::io_context> contexts;  ///< One for each thread, so a connection needs no strand.
   std::vector<std::jthread> threads;
@@ -191,9 +199,9 @@ Result<Network> Network::start(const NetworkOptions& options) {
     return format_failure(ErrorCode::kInvalidArgument, "thread_count=0 must be above 0");
   Network network;
   Impl& impl = *(network.impl_ = std::make_shared<Impl>());
-  impl.allowed_names = options.allowed_names;
   if (options.tls) {
-    RWAL_ASSIGN_OR_RETURN(impl.tls_context, create_tls_context(*options.tls));
+    RWAL_ASSIGN_OR_RETURN(impl.credentials, TlsCredentials::open({*options.tls, options.allowed_names,
+                                                                  options.deny_list_file}));
   }
   for (size_t index = 0; index < options.thread_count; ++index) {
     impl.threads.emplace_back(run_network_thread, std::ref(impl.contexts.emplace_back(1)),

@@ -56,8 +56,8 @@ struct ClusterConfig {
 Result<ClusterConfig> load_config(const std::filesystem::path& path,
                                   const std::vector<std::string>& overrides = {});
 
-/// Like `load_config`, but reads only `log_name`, `client.*` and the address of each node. Other keys may be
-/// missing, invalid, or from a later release.
+/// Like `load_config`, but reads only `log_name`, `deny_list_file`, `client.*` and the address of each node.
+/// Other keys may be missing, invalid, or from a later release.
 Result<ClusterConfig> load_client_config(const std::filesystem::path& path);
 
 Result<std::string> read_config_text(const std::filesystem::path& path);

@@ -203,7 +203,8 @@ bool is_client_key(std::string_view key) {
     const size_t separator = key.find('.', kNodesPrefix.size());
     return separator == std::string_view::npos || key.substr(separator) == ".address";
   }
-  return key == "log_name" || key == "nodes" || key == "client" || key.starts_with("client.");
+  return key == "log_name" || key == "deny_list_file" || key == "nodes" || key == "client" ||
+         key.starts_with("client.");
 }
 
 Result<void> finalize_config(ClusterConfig& config, ConfigScope scope) {

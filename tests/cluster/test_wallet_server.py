@@ -5,7 +5,9 @@ import signal
 import socket
 from contextlib import contextmanager
 
-from certificates import issue_certificate
+import pytest
+
+from certificates import CERTIFICATES, issue_certificate, run_openssl
 from deployment import TIMEOUT_SECONDS, wait_until
 from engine_instances import WALLET, check_wallet, run_engine_command
 from wallet_protocol import (BET, DEPOSIT, PAYOUT, READ_BALANCE, RESPONSE_HEADER, TRANSACTION,
@@ -37,6 +39,24 @@ def send_requests(address, *requests):
         stream.write(b"".join(encode_request(index, *request) for index, request in enumerate(requests)))
         stream.flush()
         return [result for _, result in sorted(receive_response(stream) for _ in requests)]
+
+
+def is_read_answered(stream):
+    try:
+        stream.write(encode_request(0, READ_BALANCE, 7))
+        stream.flush()
+        return bool(stream.peek(1) and receive_response(stream))
+    except OSError:
+        return False
+
+
+def is_served(deployment, address, certificate_name):
+    context = certificate_name and create_tls_context(deployment.directory / CERTIFICATES, certificate_name)
+    try:
+        with connect_wallet(address, context) as stream:
+            return is_read_answered(stream)
+    except OSError:
+        return False
 
 
 def run_bench(deployment, *options):
@@ -122,19 +142,41 @@ def test_tls_admits_only_writers_and_allowed_names(deployment):
     report = json.loads(run_bench(deployment, "--timeout=60s", *options["slots"]).stdout)
     assert report["confirmed_count"] == report["offered_count"] > 0
 
-    def is_served(name):
-        context = name and create_tls_context(deployment.directory / "cluster/certs", name)
-        try:
-            with connect_wallet(address, context) as stream:
-                stream.write(encode_request(0, READ_BALANCE, 7))
-                stream.flush()
-                return len(stream.read(RESPONSE_HEADER.size)) == RESPONSE_HEADER.size
-        except OSError:
-            return False
-
     names = "prometheus", "foreign", None, "slots", "admin"
-    assert list(filter(is_served, names)) == ["slots", "admin"]
-    assert 'name="prometheus" has role="read"' in server.read_log()
+    assert [name for name in names if is_served(deployment, address, name)] == ["slots", "admin"]
+    wait_until(lambda: 'name="prometheus" has role="read"' in server.read_log())
+    context = create_tls_context(deployment.directory / CERTIFICATES, "prometheus")
+    with connect_wallet(address, context) as stream, pytest.raises(OSError, match="alert bad certificate"):
+        stream.read(1)
+
+
+def test_server_applies_deny_list_and_renewed_certificate_without_a_restart(deployment):
+    deny_list_path = deployment.directory / "denied.txt"
+    deny_list_path.write_text("name=poker\n")
+    deployment.start_cluster("--tls", f"--set=deny_list_file={deny_list_path}")
+    options = {name: issue_certificate(deployment, "write", name) for name in ("engine", "poker", "slots")}
+    server = WalletServer(deployment, "a", "--timeout=30s", *options["engine"])
+    address = server.wait_for_state("active")
+    assert not is_served(deployment, address, "poker")
+    wait_until(lambda: 'revoked the certificate with name="poker"' in server.read_log())
+
+    context = create_tls_context(deployment.directory / CERTIFICATES, "slots")
+    with connect_wallet(address, context) as stream, deny_list_path.open("a", buffering=1) as deny_list:
+        assert is_read_answered(stream)
+        deny_list.write(run_openssl(deployment, "x509 -noout -serial -in slots.crt"))
+        wait_until(lambda: not is_served(deployment, address, "slots"))
+        assert not is_read_answered(stream)
+        deny_list.write("invalid\n")
+    issue_certificate(deployment, "write", "engine")
+    wait_until(lambda: "line 3" in server.read_log())
+    assert not is_served(deployment, address, "slots") and is_served(deployment, address, "admin")
+
+    def get_server_serial_number():
+        with context.wrap_socket(socket.create_connection(address.split(":"), TIMEOUT_SECONDS)) as connection:
+            return connection.getpeercert()["serialNumber"]
+
+    expected_line = run_openssl(deployment, "x509 -noout -serial -in engine.crt")
+    wait_until(lambda: f"serial={get_server_serial_number()}\n" == expected_line)
 
 
 def test_serve_rejects_bad_options_before_it_registers_a_consumer(deployment):
@@ -145,6 +187,7 @@ def test_serve_rejects_bad_options_before_it_registers_a_consumer(deployment):
         ("--listen=0.0.0.0:0", 2, "needs --advertise"),
         ("--listen=127.0.0.1:0 --advertise=wallet", 2, "not HOST:PORT"),
         ("--listen=127.0.0.1:0 --allow-client=slots", 2, "requires TLS"),
+        ("--listen=127.0.0.1:0 --deny-list=denied.txt", 2, "requires TLS"),
         (f"--listen=127.0.0.1:{deployment.base_port}", 1, "Address already in use"),
     ):
         result = run_engine_command(deployment, WALLET, "serve", "--database=a.db", "--timeout=60s",
