@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 #include <list>
+#include <nlohmann/json.hpp>
 
 #include "config/units.h"
 #include "net/resolve_entry.h"
@@ -34,6 +35,30 @@ ErrorCode classify_response(long status, std::string_view response) {
                          contains("authentication failed") || contains("revision of auth store is old") ||
                          contains("CommonName");
   return is_denied ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable;
+}
+
+/// Appends the setting to check, if the text of etcd or libcurl in `error` indicates one.
+std::string append_setting_hint(std::string_view error) {
+  constexpr auto kHints = std::to_array<std::pair<std::string_view, std::string_view>>({
+      {"user name is empty", "authentication requires etcd.user and etcd.password_file"},
+      {"authentication failed", "check etcd.user and the first line of etcd.password_file"},
+      {"etcdserver: permission denied", "etcd.user needs readwrite on the prefix /rwal/logs/"},
+      {"CommonName", "etcd.tls.certificate_file must have no common name"},
+      {"page not found", "etcd.endpoints must name client ports with enable-grpc-gateway"},
+      {"alert bad certificate", "etcd rejects etcd.tls.certificate_file"},
+      {"local issuer certificate", "check etcd.tls.ca_file"},
+  });
+  for (const auto& [text, hint] : kHints) {
+    if (error.find(text) != std::string_view::npos) return fmt::format("{} ({})", error, hint);
+  }
+  return std::string(error);
+}
+
+/// Returns all of `response` unless it is an error object of the gateway.
+std::string extract_error_message(const std::string& response) {
+  const auto document = nlohmann::json::parse(response, nullptr, /*allow_exceptions=*/false);
+  const auto message = document.find("message");
+  return message != document.end() && message->is_string() ? message->get<std::string>() : response;
 }
 
 /// Returns the last known addresses of `endpoint` for CURLOPT_RESOLVE, so that a failover waits for no name
@@ -123,12 +148,14 @@ class Attempt {
   /// Returns a state without an error if the request that completed with `code` succeeded.
   [[nodiscard]] EndpointState classify_completion(CURLcode code) const {
     if (code != CURLE_OK)
-      return {error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code), true};
+      return {append_setting_hint(error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code)),
+              true};
     long status = 0;
     curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
     if (status == 200) return {};
+    const std::string message = extract_error_message(response_).substr(0, 200);
     const bool is_transient = status >= 500 || status == 408 || status == 429;
-    return {fmt::format("HTTP status {} {:?}", status, response_.substr(0, 200)), !is_transient,
+    return {append_setting_hint(fmt::format("HTTP status {} {:?}", status, message)), !is_transient,
             classify_response(status, response_)};
   }
 

@@ -33,25 +33,29 @@ uint64_t generate_serial_number() {
   return std::uniform_int_distribution<uint64_t>(1)(device);
 }
 
+bool is_ip_address(const std::string& host) {
+  return OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free>(a2i_IPADDRESS(host.c_str())) != nullptr;
+}
+
 /// OpenSSL would parse a comma as the start of another name.
 Result<void> validate_host(const std::string& host) {
   constexpr size_t kMaxHostLength = 253;
+  if (host.find_first_not_of("0123456789abcdefABCDEF.:") == std::string::npos && is_ip_address(host))
+    return {};
   const bool has_valid_characters = std::ranges::all_of(host, [](char character) {
     return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
-           std::string_view("-_.:*").find(character) != std::string_view::npos;
+           std::string_view("-_.*").find(character) != std::string_view::npos;
   });
   if (has_valid_characters && !host.empty() && host.size() <= kMaxHostLength) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "host={:?} is not a DNS name of at most {} characters or an IP address", host,
-                    kMaxHostLength);
+                    "host={:?} is not a DNS name of at most {} characters or an IP address, without a port",
+                    host, kMaxHostLength);
 }
 
 std::string format_alternative_names(const std::vector<std::string>& hosts) {
   std::vector<std::string> names;
-  for (const std::string& host : hosts) {
-    const OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
-    names.push_back((address ? "IP:" : "DNS:") + host);
-  }
+  names.reserve(hosts.size());
+  for (const std::string& host : hosts) names.push_back((is_ip_address(host) ? "IP:" : "DNS:") + host);
   return fmt::format("{}", fmt::join(names, ","));
 }
 

@@ -21,9 +21,11 @@ std::string read_subject_field(const X509* certificate, int field_id) {
   return {bytes, bytes + ASN1_STRING_length(value)};
 }
 
-Result<void> check_loaded(int status, std::string_view key, const std::string& path) {
+Result<void> check_loaded(int status, std::string_view key, const std::string& path,
+                          std::string_view expected_content) {
   if (status == 1) return {};
-  return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", key, path, take_openssl_error());
+  return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}; expected {}", key, path,
+                    take_openssl_error(), expected_content);
 }
 
 /// OpenSSL otherwise fills this cache during the first handshakes, and publishes it with atomic operations
@@ -111,13 +113,15 @@ Result<std::shared_ptr<SSL_CTX>> create_handle(const TlsOptions& options) {
 
   const auto& [ca_file, certificate_file, key_file] = options;
   ERR_clear_error();
-  RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_load_verify_file(context, ca_file.c_str()), "ca_file", ca_file));
+  RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_load_verify_file(context, ca_file.c_str()), "ca_file", ca_file,
+                                    "PEM certificates"));
   cache_authority_extensions(context);
   RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()),
-                                    "certificate_file", certificate_file));
+                                    "certificate_file", certificate_file, "a PEM certificate"));
+  const std::string expected_key = "the unencrypted PEM key of certificate_file=" + certificate_file;
   RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM),
-                                    "key_file", key_file));
-  RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_check_private_key(context), "key_file", key_file));
+                                    "key_file", key_file, expected_key));
+  RWAL_RETURN_IF_ERROR(check_loaded(SSL_CTX_check_private_key(context), "key_file", key_file, expected_key));
   return handle;
 }
 

@@ -2,6 +2,8 @@
 
 #include <strings.h>
 
+#include <algorithm>
+
 #include "archive/audit/archive_branches.h"
 #include "archive/format/archive_marker.h"
 #include "archive/format/supersession_mark.h"
@@ -76,8 +78,11 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
                       "--log-id or a token names log_id={:?}, but the archive holds only:{}", log_id_text,
                       descriptions);
   }
+  const bool has_branches =
+      std::ranges::any_of(markers, [](const ArchiveMarker& marker) { return marker.parent.has_value(); });
   return make_error(ErrorCode::kInvalidArgument,
-                    "the archived history has forked; --log-id must be one of:{}", descriptions);
+                    "the archive holds several logs{}; --log-id must be one of:{}",
+                    has_branches ? ", or its history has forked" : "", descriptions);
 }
 
 }  // namespace rwal

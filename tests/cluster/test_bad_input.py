@@ -84,7 +84,8 @@ def test_long_archive_url_is_rejected_before_anything_is_created(deployment):
     assert list(deployment.directory.iterdir()) == []
 
 
-@pytest.mark.parametrize("host", ["", "a.example,DNS:b.example", "a example", "a" * 254])
+@pytest.mark.parametrize("host", ["", "a.example,DNS:b.example", "a example", "a" * 254,
+                                  "10.0.1.5:2379", "a.example:2379"])
 def test_certificate_host_is_one_name_or_address(deployment, host):
     deployment.run_executable("certs", "init", "--directory=certs")
     result = deployment.run_executable("certs", "issue", "--directory=certs", "--role=node", "--name=n1",

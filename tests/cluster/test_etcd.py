@@ -48,6 +48,8 @@ def test_authentication_can_be_enabled_and_its_password_corrected_without_a_rest
     deployment.start_cluster("--tls", "--set=etcd.user=rwal", f"--set=etcd.password_file={password_path}")
     enable_authentication(deployment)
     wait_for_problem(deployment, "invalid user ID or password", "etcd.password_file")
+    assert ('status 400 "etcdserver: authentication failed, invalid user ID or password" (check etcd.user'
+            in deployment.run_command("init", "--set=log_name=bonus", expected_status=1))
     deployment.append_records(["before"])
     password_path.write_bytes("\ufeffsecret\r\n".encode())
     fail_over_after_repair(deployment)

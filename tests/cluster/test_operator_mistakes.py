@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from certificates import CERTIFICATES, issue_certificate, run_client
 from deployment import NODES, parse_json_lines, wait_until
 from engine_instances import WALLET
 from etcd_control import delete_record
@@ -78,3 +79,32 @@ def test_node_add_of_a_removed_node_fails_without_a_primary(deployment):
     assert "added" in deployment.run_command(*add_node, "--timeout=60s")
     deployment.kill_nodes(members)
     assert "etcd now records" in deployment.run_command(*add_node, "--timeout=300ms")
+
+
+def test_authority_of_etcd_signs_no_certificate_of_a_log(deployment):
+    deployment.run_executable("certs", "init", "--directory=certs")
+    for role in "write", "etcd":
+        result = deployment.run_executable("certs", "issue", "--directory=certs/etcd/", f"--role={role}",
+                                           "--name=engine", expected_status=2)
+        assert "pass its parent directory" in result.stderr
+    assert not list(deployment.directory.rglob("engine.*"))
+
+
+def test_error_for_a_wrong_pem_file_names_the_expected_content(deployment):
+    deployment.run_executable("certs", "init", f"--directory={CERTIFICATES}")
+    issue_certificate(deployment, "read", "a")
+    for files, expected_content in (
+        (("a.key", "a.crt", "a.key"), "PEM certificates"),
+        (("ca.crt", "a.key", "a.crt"), "a PEM certificate"),
+        (("ca.crt", "a.crt", "ca.key"), f"the unencrypted PEM key of certificate_file={CERTIFICATES}/a.crt"),
+    ):
+        options = [f"--tls-{option}={CERTIFICATES}/{file}"
+                   for option, file in zip(("ca", "certificate", "key"), files)]
+        assert f"expected {expected_content}" in run_client(deployment, "read", options, expected_status=2)
+
+
+def test_unrelated_logs_in_one_store_are_not_reported_as_a_fork(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    deployment.run_command("init", "--set=log_name=bonus")
+    message = deployment.run_executable("verify", file_url, expected_status=2).stderr
+    assert "several logs; --log-id" in message and 'log_name="bonus"' in message

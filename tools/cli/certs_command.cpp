@@ -32,6 +32,13 @@ class CreateAuthoritiesCommand : public Command {
   std::string directory_;
 };
 
+/// A client certificate of etcd's authority could change the epoch record.
+bool is_etcd_authority_directory(const std::filesystem::path& directory) {
+  std::error_code ignored_error;
+  return std::filesystem::equivalent(directory, directory / ".." / kEtcdRole, ignored_error) &&
+         std::filesystem::exists(get_certificate_paths(directory / "..", {}).ca_file, ignored_error);
+}
+
 class IssueCertificateCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
@@ -63,6 +70,12 @@ class IssueCertificateCommand : public Command {
     }
     request_.validity = std::chrono::days(validity_days_);
     std::filesystem::path directory = directory_;
+    if (is_etcd_authority_directory(directory)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "--directory {:?} holds etcd's authority; pass its parent directory, also for --role etcd",
+          directory_);
+    }
     if (request_.role == kEtcdRole) {
       directory /= kEtcdRole;
     } else if (const auto role = parse_access_role(request_.role); !role) {

@@ -79,7 +79,8 @@ Result<void> validate_s3_options(const S3Options& options, bool allow_insecure_n
   }
   if (options.endpoint.starts_with("http://") && !allow_insecure_network) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "S3 endpoint={} does not use TLS, which requires allow_insecure_network=true",
+                      "S3 endpoint={} does not use TLS, which requires allow_insecure_network=true, or "
+                      "--allow-insecure-network where a command has it",
                       options.endpoint);
   }
   if (options.credentials_file.empty() && !options.credentials.is_valid()) {
