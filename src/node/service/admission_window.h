@@ -18,8 +18,10 @@ class AdmissionWindow {
   /// Reports that `byte_count` uncommitted bytes took `drain_time` to be committed, by whole flushes.
   void record_drain(uint64_t byte_count, Duration drain_time) {
     // If even the smallest window drains too slowly, the cause is latency and not bandwidth.
-    const bool is_latency_bound =
+    const bool is_slow =
         bytes_ == min_bytes_ && byte_count <= 4 * min_bytes_ && drain_time > get_target_time();
+    slow_drain_count_ = is_slow ? slow_drain_count_ + 1 : 0;
+    const bool is_latency_bound = slow_drain_count_ >= kMinSlowDrainCount;
     base_latency_ = std::min(drain_time, is_latency_bound ? kMaxBaseLatency : base_latency_);
     const double scale = to_seconds(get_target_time()) / to_seconds(std::max(drain_time, kMinLatency));
     const uint64_t target_bytes =
@@ -44,6 +46,8 @@ class AdmissionWindow {
   static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(20);
   static constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(100);
   static constexpr Duration kMinLatency = std::chrono::microseconds(1);
+  /// After a stall, the first drains still have the bytes that a larger window admitted.
+  static constexpr uint64_t kMinSlowDrainCount = 4;
 
   [[nodiscard]] Duration get_target_time() const { return kTargetQueueTime + 2 * base_latency_; }
 
@@ -52,7 +56,8 @@ class AdmissionWindow {
   uint64_t bytes_;
   /// The latency without queueing. A disk or network with a long latency needs a larger window.
   Duration base_latency_{};
-  double drain_rate_ = 0;  ///< Bytes per second.
+  uint64_t slow_drain_count_ = 0;  ///< Consecutive ones at `min_bytes_`.
+  double drain_rate_ = 0;          ///< Bytes per second.
 };
 
 }  // namespace rwal

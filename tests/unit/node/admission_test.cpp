@@ -128,6 +128,9 @@ TEST(AdmissionWindowTest, DoesNotTakeTheTransferTimeOfASmallWindowForTheBaseLate
   window.record_drain(600'000, milliseconds(25));
   window.record_drain(600'000, milliseconds(21));
   EXPECT_LT(window.get_bytes(), 600'000);
+  window.record_drain(600'000, milliseconds(300));
+  window.record_drain(900'000, milliseconds(31));
+  EXPECT_LT(window.get_bytes(), 600'000);
 }
 
 TEST(AdmissionWindowTest, GrowsForAHighLatencyDisk) {
