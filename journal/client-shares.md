@@ -56,4 +56,10 @@ Two alternating runs of 8 s each, at a load average of 12 to 19:
 | Only light clients may exceed the window, not light writers | 48, 120 | 113, 436 | Rejected: a light writer would wait for the window beside a heavy one of its process. |
 | Both | 20, 23 | 31, 126 | |
 
+The kept change alone still had a p50 of 101 ms in a run of 20 s: one stall shrinks the window, and the next drain has the bytes of the larger one.
+The diagnosis now needs four consecutive slow drains. Four runs of 20 s then had a p50 of 28 to 30 ms, and a p99 of 52 to 73 ms.
+
+With flushes of 25 ms and 64 writers at 40,000 commits/s, the p50 is 93 ms, against 95 ms in 0.2. With flushes of 40 ms both refuse commits: 1,039 in a run of 6 s, and 67,131 in 0.2.
+The probable cause is that light writers keep the window above its minimum, so that the latency is never diagnosed. That is not fixed.
+
 Readers share their count per client, but their bandwidth per reader.
