@@ -1,14 +1,18 @@
 """`rwal-wallet serve` and its client, on loopback."""
 
 import json
+import os
 import signal
 import socket
-from contextlib import contextmanager
+import struct
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 
+import rwal
 from certificates import CERTIFICATES, issue_certificate, run_openssl
-from deployment import TIMEOUT_SECONDS, wait_until
+from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from engine_instances import WALLET, check_wallet, run_engine_command
 from wallet_protocol import (BET, DEPOSIT, PAYOUT, READ_BALANCE, RESPONSE_HEADER, TRANSACTION,
                              create_tls_context, encode_request)
@@ -85,6 +89,35 @@ def test_repeated_ids_apply_once_across_takeover_and_restart(deployment):
     second.stop_process()
     second.start_process()
     assert send_requests(second.wait_for_state("active"), *requests) == expected_results
+
+
+@pytest.mark.parametrize("node_build_directory", [
+    BUILD_DIRECTORY, os.environ.get("RWAL_PREVIOUS_BUILD_DIRECTORY")], ids=["current", "previous"])
+def test_read_writes_nothing_and_fails_after_takeover_during_lease(deployment, node_build_directory):
+    if not node_build_directory:
+        pytest.skip("RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
+    deployment.executable = Path(node_build_directory).resolve() / "bin/rwal"
+    deployment.start_cluster()
+    predecessor = WalletServer(deployment, "predecessor", "--timeout=30s")
+    predecessor.wait_for_state("active")
+    # With these intervals, no renewal or checkpoint reveals the takeover before the read does.
+    server = WalletServer(deployment, "a", "--timeout=30s", "--lease-timeout=1h", "--checkpoint-interval=1h")
+    server.wait_for_state("following")
+    predecessor.process.kill()
+    address = server.wait_for_state("active")
+    assert send_requests(address, (TRANSACTION, 7, 1, DEPOSIT, 100), (READ_BALANCE, 7)) == [100, 100]
+    deployment.append_records(["record of another writer"])
+    assert send_requests(address, *[(READ_BALANCE, 7)] * 100) == [100] * 100
+    assert deployment.get_status()["commit_lsn"] == 2
+
+    # The takeover has no lsn, so only the holder of the name shows it.
+    with rwal.Client.connect(rwal.ClientOptions(config_path=deployment.config_path), 60) as client:
+        client.open_writer("wallet", timeout=TIMEOUT_SECONDS).close()
+    # The fenced instance may exit before it sends the error.
+    with suppress(OSError, struct.error):
+        assert send_requests(address, (READ_BALANCE, 7)) != [100]
+    assert server.process.wait(TIMEOUT_SECONDS) == 1
+    assert "writer_fenced" in server.read_log()
 
 
 def test_invalid_requests_get_errors_and_change_nothing(deployment):
