@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "platform/adaptive_mutex.h"
+
 namespace rwal {
 
 /// Passes events from any threads to one consumer, which polls.
@@ -26,7 +28,7 @@ class EventQueue {
   }
 
  private:
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   std::vector<Event> pushed_;
   std::vector<Event> taken_;
 };

@@ -10,12 +10,19 @@ namespace {
 constexpr Timeout kMaxTimeout = std::chrono::years(1);
 
 thread_local bool is_network_thread = false;
+thread_local std::vector<std::function<void()>> deferred_tasks;
+
+void run_deferred_tasks() {
+  for (const auto& task : std::exchange(deferred_tasks, {})) task();
+}
 
 }  // namespace
 
 TimePoint make_deadline(Timeout timeout, TimePoint now) { return now + std::clamp(timeout, {}, kMaxTimeout); }
 
 bool is_on_network_thread() { return is_network_thread; }
+
+void run_after_callbacks(std::function<void()> task) { deferred_tasks.push_back(std::move(task)); }
 
 void assert_blocking_allowed() {
   RWAL_ASSERT(!is_network_thread, "an outcome callback called a blocking function of the client");
@@ -106,7 +113,9 @@ void ClientThread::begin_events() {
 }
 
 void ClientThread::finish_events() {
+  run_deferred_tasks();
   core_->finish_events();
+  run_deferred_tasks();
   request_wakeup();
 }
 

@@ -17,6 +17,8 @@ TimePoint make_deadline(Timeout timeout, TimePoint now = TimePoint::clock::now()
 /// Aborts if an outcome callback calls it, because a wait would deadlock there.
 void assert_blocking_allowed();
 bool is_on_network_thread();
+/// For a callback on a network thread. Runs `task` on that thread after the other callbacks that are due.
+void run_after_callbacks(std::function<void()> task);
 
 /// Calls `start` with a completion callback, and returns the value that the callback receives.
 template <typename Value, typename Start>

@@ -91,13 +91,9 @@ CommitCall::Action HostDriver::advance_commit(Lock& lock, PendingCommit& commit)
   const CommitCall::Action action = commit.call.advance(core_, commit.records, now);
   if (action == CommitCall::Action::kSubmit) {
     lock.unlock();
-    writer_->get_writer().submit_commit(commit.records, commit.call.get_deadline() - now,
-                                        [this, &commit](const Outcome& outcome) {
-                                          commit.call.handle_outcome(outcome);
-                                          const Lock outcome_lock(mutex_);
-                                          core_.handle_outcome(&commit, outcome, Clock::now());
-                                          publish_state();
-                                        });
+    writer_->get_writer().submit_commit(
+        commit.records, commit.call.get_deadline() - now,
+        [this, &commit](const Outcome& outcome) { handle_outcome(&commit, outcome); });
   } else if (action == CommitCall::Action::kResolve) {
     lock.unlock();
     AdminClient(client_).post_to_primary(
@@ -114,7 +110,7 @@ CommitCall::Action HostDriver::advance_commit(Lock& lock, PendingCommit& commit)
 }
 
 void HostDriver::resume_commit(PendingCommit& commit) {
-  if (!commit.callback) return commit.wakeup.send_signal();
+  if (!commit.callback) return mutex_.defer_signal(commit.wakeup);
   resumed_commits_.push_back(&commit);
   host_work_added_.notify_one();
 }
@@ -137,15 +133,55 @@ void HostDriver::submit_pipelined_commit(std::span<const Record> records, Commit
   if (!admitted) return callback(make_error(admitted.error()));
   // `report_pipelined_results` deletes the ticket.
   void* const ticket = new CommitCallback(std::move(callback));
-  writer_->get_writer().submit_commit(records, options_.timeout, [this, ticket](const Outcome& outcome) {
-    Lock outcome_lock(mutex_);
-    core_.handle_outcome(ticket, outcome, {});
-    if (core_.find_step({}, /*may_call_engine=*/false) == HostCore::Step::kDeliver) {
-      core_.start_step({}, /*may_call_engine=*/false);
-      deliver_results(outcome_lock);
+  writer_->get_writer().submit_commit(
+      records, options_.timeout, [this, ticket](const Outcome& outcome) { handle_outcome(ticket, outcome); });
+}
+
+void HostDriver::handle_outcome(void* ticket, const Outcome& outcome) {
+  if (outcome.is_confirmed()) {
+    if (confirmations_.empty()) {
+      confirming_thread_ = std::this_thread::get_id();
+      run_after_callbacks([this] {
+        Lock lock = lock_and_report_confirmations();
+        deliver_outcomes(lock);
+      });
     }
-    publish_state();
-  });
+    return confirmations_.push_back({ticket, outcome.lsn});
+  }
+  // An immediate refusal is reported on the submitting thread.
+  Lock lock =
+      confirming_thread_ == std::this_thread::get_id() ? lock_and_report_confirmations() : Lock(mutex_);
+  if (pipelined_engine_ == nullptr) static_cast<PendingCommit*>(ticket)->call.handle_outcome(outcome);
+  core_.handle_outcome(ticket, outcome, Clock::now());
+  deliver_outcomes(lock);
+}
+
+HostDriver::Lock HostDriver::lock_and_report_confirmations() {
+  Outcome outcome{.kind = OutcomeKind::kConfirmed};
+  if (pipelined_engine_ == nullptr) {
+    // Each of these writes misses the cache, so they precede the lock.
+    for (const auto& [ticket, lsn] : confirmations_) {
+      outcome.lsn = lsn;
+      static_cast<PendingCommit*>(ticket)->call.handle_outcome(outcome);
+    }
+  }
+  const TimePoint now = Clock::now();
+  Lock lock(mutex_);
+  for (const auto& [ticket, lsn] : confirmations_) {
+    outcome.lsn = lsn;
+    core_.handle_outcome(ticket, outcome, now);
+  }
+  confirmations_.clear();
+  return lock;
+}
+
+void HostDriver::deliver_outcomes(Lock& lock) {
+  if (pipelined_engine_ != nullptr &&
+      core_.find_step({}, /*may_call_engine=*/false) == HostCore::Step::kDeliver) {
+    core_.start_step({}, /*may_call_engine=*/false);
+    deliver_results(lock);
+  }
+  publish_state();
 }
 
 void HostDriver::send_barrier(TimePoint now) {

@@ -14,7 +14,7 @@ using Step = HostCore::Step;
 /// Bounds one `apply_commits` of a replay, which must return well within the lease timeout.
 constexpr size_t kMaxGroupSize = 1024;
 
-auto call_unlocked(std::unique_lock<std::mutex>& lock, const auto& function) {
+auto call_unlocked(std::unique_lock<SignalingMutex>& lock, const auto& function) {
   lock.unlock();
   auto result = function();
   lock.lock();
@@ -202,7 +202,8 @@ void HostDriver::deliver_results(Lock& lock) {
   for (const HostCore::Delivery& delivery : deliveries_)
     resume_commit(*static_cast<PendingCommit*>(delivery.ticket));
   deliveries_.clear();
-  Wakeup::signal_group(wakeups_);
+  Wakeup::link_group(wakeups_);
+  if (!wakeups_.empty()) mutex_.defer_signal(*wakeups_.front());
   wakeups_.clear();
 }
 
@@ -277,7 +278,7 @@ void HostDriver::publish_state() {
   if (auto* commit = static_cast<PendingCommit*>(core_.get_next_ticket()); is_step_due && commit != nullptr) {
     if (!is_host_step && !std::exchange(has_leader_, true)) {
       commit->is_leader = true;
-      commit->wakeup.send_signal();
+      mutex_.defer_signal(commit->wakeup);
     }
   } else if (is_step_due || !core_.is_open() || !std::exchange(was_open_, true)) {
     changed_.notify_all();

@@ -47,13 +47,15 @@ class HostDriver {
   [[nodiscard]] bool has_apply_failed() const { return has_apply_failed_; }
 
  private:
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = std::unique_lock<SignalingMutex>;
   using Clock = TimePoint::clock;
 
   /// The longest wait for the end of the lease, or for a step that is to be repeated.
   static constexpr Timeout kStepInterval = std::chrono::milliseconds(5);
   /// How often a thread of the host checks a condition within that condition's timeout.
   static constexpr int kTimeoutCheckCount = 16;
+  /// Separates members that different threads write for each commit.
+  static constexpr size_t kCacheLineBytes = 64;
 
   /// A commit of an engine that is not pipelined. Without `callback` it is on the stack of a waiting thread.
   struct PendingCommit {
@@ -67,6 +69,11 @@ class HostDriver {
     std::vector<Record> copied_records;
     Wakeup wakeup;
     std::atomic<bool> is_leader = false;  ///< The next signal asks the thread to run a step.
+  };
+
+  struct Confirmation {
+    void* ticket;
+    Lsn lsn;
   };
 
   /// Spans a call of the host, and counts it if the engine's loop makes it.
@@ -104,6 +111,11 @@ class HostDriver {
   void resume_commit(PendingCommit& commit);
   void wait_for_resumption(PendingCommit& commit);
   void submit_pipelined_commit(std::span<const Record> records, CommitCallback callback);
+  /// Collects the confirmations of one group of the client's events, so that they share one lock and one
+  /// step.
+  void handle_outcome(void* ticket, const Outcome& outcome);
+  Lock lock_and_report_confirmations();
+  void deliver_outcomes(Lock& lock);
   /// Requires `mutex_`.
   void send_barrier(TimePoint now);
   /// Runs the callbacks, and the steps for which no thread waits. For a pipelined engine those are the reads
@@ -123,6 +135,10 @@ class HostDriver {
   const LogId log_id_;
   std::optional<LeasedWriter> writer_;  ///< Empty after `stop`.
 
+  // Used by the writer's network thread.
+  alignas(kCacheLineBytes) std::vector<Confirmation> confirmations_;
+  std::atomic<std::thread::id> confirming_thread_;
+
   // Used by the thread that runs a step.
   CommitCursor cursor_;
   std::vector<HostCore::Delivery> deliveries_;
@@ -134,18 +150,21 @@ class HostDriver {
   TimePoint check_time_;
 
   std::atomic<Lsn> applied_lsn_;
-  std::atomic<bool> is_active_ = false;
+  // See `LeasePolicy`. They count the calls of the engine, the loop's calls of the host, and the callbacks on
+  // the host thread.
+  std::atomic<uint64_t> engine_call_count_ = 0;
+  alignas(kCacheLineBytes) std::atomic<uint64_t> loop_call_count_ = 0;
+  std::atomic<uint64_t> host_callback_count_ = 0;
+
+  alignas(kCacheLineBytes) std::atomic<bool> is_active_ = false;
   std::atomic<bool> is_saving_ = false;
   std::atomic<bool> has_apply_failed_ = false;
-  std::atomic<uint64_t> engine_call_count_ = 0;    ///< See `LeasePolicy`.
-  std::atomic<uint64_t> loop_call_count_ = 0;      ///< Likewise, of the loop's calls of the host.
-  std::atomic<uint64_t> host_callback_count_ = 0;  ///< Likewise, of the callbacks on the host thread.
   std::atomic<uint64_t> writer_id_ = 0;
   std::atomic<std::thread::id> loop_thread_;
 
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::condition_variable host_work_added_;
+  alignas(kCacheLineBytes) SignalingMutex mutex_;
+  std::condition_variable_any changed_;
+  std::condition_variable_any host_work_added_;
 
   // Guarded by `mutex_`.
   HostCore core_;
