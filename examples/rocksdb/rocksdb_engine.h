@@ -4,7 +4,8 @@
 #include <rwal/engine_host.h>
 
 #include <array>
-#include <cstring>
+
+#include "batch_merger.h"
 
 /// A RocksDB database with one column family and the default comparator, whose write-ahead log is rwal.
 /// Read from the database directly.
@@ -18,7 +19,8 @@ class RocksDbEngine : public rwal::Engine {
   /// Replaces `DB::Write`. Returns once `batch` is durable in the log and visible in the database. A thread
   /// must see `host.is_active()` before it reads the values on which `batch` depends.
   static rwal::Result<rwal::Lsn> write_batch(rwal::EngineHost& host, const rocksdb::WriteBatch& batch) {
-    RWAL_RETURN_IF_ERROR(validate_batch(batch));
+    BatchMerger validator;
+    RWAL_RETURN_IF_ERROR(add_batch(validator, batch.Data()));
     return host.commit_records(std::array<rwal::Record, 2>{kCommitPrefix, batch.Data()});
   }
 
@@ -40,16 +42,10 @@ class RocksDbEngine : public rwal::Engine {
   /// Writes all `commits` as one batch. The position is part of it, so each flush, RocksDB's own included,
   /// stores the matching one.
   rwal::Result<size_t> apply_commits(std::span<const rwal::EngineCommit> commits) override {
-    std::string bytes(kHeaderBytes, '\0');
-    uint32_t operation_count = 0;
-    for (const rwal::EngineCommit& commit : commits) {
-      const rocksdb::WriteBatch batch(std::string(commit.records.back()));
-      RWAL_RETURN_IF_ERROR(validate_batch(batch));
-      bytes.append(batch.Data(), kHeaderBytes);
-      operation_count += batch.Count();
-    }
-    std::memcpy(&bytes[kHeaderBytes - sizeof(operation_count)], &operation_count, sizeof(operation_count));
-    rocksdb::WriteBatch group(std::move(bytes));
+    BatchMerger merger;
+    for (const rwal::EngineCommit& commit : commits)
+      RWAL_RETURN_IF_ERROR(add_batch(merger, commit.records.back()));
+    rocksdb::WriteBatch group = merger.merge_batches();
     const rwal::Position& position = commits.back().position;
     group.Put(kPositionKey, rocksdb::Slice(reinterpret_cast<const char*>(&position), sizeof(position)));
     RWAL_RETURN_IF_ERROR(convert_status(database_.Write(write_options_, &group)));
@@ -66,23 +62,9 @@ class RocksDbEngine : public rwal::Engine {
   }
 
  private:
-  /// A serialized `WriteBatch` has a sequence number, a little-endian count, and then its operations.
-  static constexpr size_t kHeaderBytes = 12;
-
-  /// The base class accepts the other operations of the default column family.
-  struct BatchValidator : rocksdb::WriteBatch::Handler {
-    rocksdb::Status DeleteRangeCF(uint32_t column_family_id, const rocksdb::Slice& begin_key,
-                                  const rocksdb::Slice& end_key) override {
-      if (begin_key.compare(end_key) > 0)
-        return rocksdb::Status::InvalidArgument("begin_key is above end_key");
-      return DeleteCF(column_family_id, begin_key);
-    }
-  };
-
   /// `DB::Write` leaves the operations before an invalid one in the memtable, where a flush can store them.
-  static rwal::Result<void> validate_batch(const rocksdb::WriteBatch& batch) {
-    BatchValidator validator;
-    const rocksdb::Status status = batch.Iterate(&validator);
+  static rwal::Result<void> add_batch(BatchMerger& merger, std::string_view bytes) {
+    const rocksdb::Status status = merger.add_batch(bytes);
     if (status.ok()) return {};
     return rwal::make_error({rwal::ErrorCode::kInvalidArgument, "invalid WriteBatch: " + status.ToString()});
   }
