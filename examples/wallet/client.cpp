@@ -3,6 +3,8 @@
 #include <deque>
 #include <mutex>
 
+#include "spinning_mutex.h"
+
 namespace rwal::wallet {
 namespace {
 
@@ -119,6 +121,7 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
 
   void handle_data(const std::shared_ptr<Connection>& connection, std::string_view& bytes) {
     std::vector<std::pair<ReceiptCallback, Result<Receipt>>> results;
+    results.reserve(bytes.size() / sizeof(ResponseHeader));
     std::unique_lock lock(mutex_);
     while (std::optional<Response> response = take_response(bytes)) {
       if (!is_final_result(response->receipt)) {
@@ -156,7 +159,7 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
   Network& network_;
   const Timeout timeout_;
 
-  std::mutex mutex_;                     ///< Guards the members below it.
+  SpinningMutex mutex_;                  ///< Guards the members below it.
   std::deque<PendingRequest> requests_;  ///< Their ids are consecutive, from `first_id_`.
   uint64_t first_id_ = 0;
   std::shared_ptr<Connection> connection_;

@@ -3,10 +3,16 @@
 #include <algorithm>
 
 namespace rwal::wallet {
+namespace {
+
+/// In requests. Each removal takes a cache line from the thread that confirms them.
+constexpr size_t kRemovalInterval = 128;
+
+}  // namespace
 
 void WalletEngine::submit_transaction(EngineHost& host, const Transaction& transaction,
                                       std::span<const Record> documents, ReceiptCallback callback) {
-  remove_confirmed_requests();
+  if (pending_requests_.size() % kRemovalInterval == 0) remove_confirmed_requests();
   EntryRecord record;
   if (const auto receipt = ledger_.find_receipt(transaction.id)) {
     // The first execution may be unconfirmed. The confirmation of any later commit implies its own.

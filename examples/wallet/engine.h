@@ -6,6 +6,7 @@
 
 #include "database.h"
 #include "log_entries.h"
+#include "spinning_mutex.h"
 
 namespace rwal::wallet {
 
@@ -46,10 +47,10 @@ class WalletEngine final : public PipelinedEngine {
   Ledger ledger_;
   std::vector<Record> records_;
   std::deque<PendingRequest> pending_requests_;
-  std::atomic<size_t> confirmed_count_ = 0;  ///< Of the first elements of `pending_requests_`.
+  alignas(64) std::atomic<size_t> confirmed_count_ = 0;  ///< Of the first elements of `pending_requests_`.
 
   // A checkpoint takes the confirmed entries from here and never reads `ledger_`, so transactions continue.
-  std::mutex unsaved_mutex_;
+  SpinningMutex unsaved_mutex_;
   std::deque<LedgerEntry> unsaved_entries_;  ///< A growing vector would delay confirmations while it copies.
   Lsn last_entry_lsn_;
 };

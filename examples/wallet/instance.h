@@ -4,6 +4,10 @@
 
 namespace rwal::wallet {
 
+/// The engine's loop sends its commits at this interval, which saves a wake-up of the client's network
+/// thread.
+inline const Timeout kSendInterval = ClientOptions().coalescing_interval;
+
 struct InstanceOptions {
   std::string database_path;
   EngineOptions engine;  ///< Without the names and the prefix.

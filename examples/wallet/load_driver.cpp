@@ -24,23 +24,25 @@ Result<Timeout> activate_instance(EngineHost& host, bool follows) {
   return Clock::now() - last_commit_time;
 }
 
-Result<void> offer_transactions(EngineHost& host, WalletEngine& engine, Workload& workload) {
+Result<void> offer_transactions(Client client, EngineHost& host, WalletEngine& engine, Workload& workload) {
   workload.start_ids(engine.get_ledger().get_highest_id());
   const load::Run& run = workload.get_run();
   std::optional<Timeout> now = Timeout{};
-  for (auto arrival = workload.draw_arrival(/*read_percent=*/0); arrival;) {
+  for (auto arrival = workload.draw_arrival(/*read_percent=*/0); arrival; client.send_commits()) {
     RWAL_RETURN_IF_ERROR(host.keep_active());
-    now = run.wait_until(std::min(arrival->time, *now + kMaxIdleTime));
+    now = run.wait_until(std::clamp(arrival->time, *now + kSendInterval, *now + kMaxIdleTime));
     while (now && is_stalled) now = run.wait_until(*now + kMaxIdleTime);
     if (!now) break;
-    if (*now < arrival->time) continue;
-    if (*now - arrival->time >= workload.get_timeout()) {
-      workload.record_result(*arrival, make_error({ErrorCode::kOverloaded, {}}));
-    } else {
-      engine.submit_transaction(host, arrival->transaction, workload.generate_documents(),
-                                std::bind_front(&Workload::record_result, &workload, *arrival));
+    for (; arrival && arrival->time <= *now && !load::is_interrupted();
+         arrival = workload.draw_arrival(/*read_percent=*/0)) {
+      RWAL_RETURN_IF_ERROR(host.keep_active());
+      if (run.get_time() - arrival->time >= workload.get_timeout()) {
+        workload.record_result(*arrival, make_error({ErrorCode::kOverloaded, {}}));
+      } else {
+        engine.submit_transaction(host, arrival->transaction, workload.generate_documents(),
+                                  std::bind_front(&Workload::record_result, &workload, *arrival));
+      }
     }
-    arrival = workload.draw_arrival(/*read_percent=*/0);
   }
   return {};
 }
@@ -56,7 +58,7 @@ Result<void> run_loaded_instance(const Client& client, const InstanceOptions& in
   RWAL_ASSIGN_OR_RETURN(const Timeout takeover_duration, activate_instance(host, options.follows));
   fmt::print(stderr, "active with consumer={}\n", derive_consumer_name(instance));
   const auto offer_load = [&] {
-    const Result<void> status = offer_transactions(host, engine, workload);
+    const Result<void> status = offer_transactions(client, host, engine, workload);
     const Result<void> stopped = host.stop();
     return status ? stopped : status;
   };

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "poller.h"
+#include "spinning_mutex.h"
 #include "tls.h"
 
 namespace rwal::wallet {
@@ -29,10 +30,32 @@ constexpr size_t kMaxReadBytes = size_t{256} << 10U;
 /// A connection closes if its peer leaves this much unread.
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20U;
 
+class AsioConnection;
+
+/// The event loop of one network thread, so a connection needs no strand.
+class NetworkLoop {
+ public:
+  asio::io_context& get_context() { return context_; }
+  void run_loop(std::chrono::nanoseconds poll_duration);
+  /// Thread-safe. Unlike `asio::post` it makes no system call while the thread polls.
+  void request_write(std::shared_ptr<AsioConnection> connection);
+
+ private:
+  /// Returns false if no write was requested.
+  bool start_writes();
+
+  asio::io_context context_{1};
+  std::atomic<bool> needs_wakeup_ = false;
+  std::atomic<bool> has_requests_ = false;
+  std::vector<std::shared_ptr<AsioConnection>> writing_connections_;
+  SpinningMutex mutex_;
+  std::vector<std::shared_ptr<AsioConnection>> requesting_connections_;  ///< Guarded by `mutex_`.
+};
+
 class AsioConnection final : public Connection, public std::enable_shared_from_this<AsioConnection> {
  public:
-  AsioConnection(Socket socket, std::optional<TlsSession> tls, ConnectionHandlers handlers)
-      : socket_(std::move(socket)), tls_(std::move(tls)), handlers_(std::move(handlers)) {}
+  AsioConnection(NetworkLoop& loop, Socket socket, std::optional<TlsSession> tls, ConnectionHandlers handlers)
+      : loop_(loop), socket_(std::move(socket)), tls_(std::move(tls)), handlers_(std::move(handlers)) {}
 
   /// A client's connection first connects to `address`. For an accepted one, `address` only names the peer.
   void start(Address address, bool is_client) {
@@ -46,7 +69,7 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
     queued_bytes_ += bytes;
     if (std::exchange(is_writing_, true)) return;
     lock.unlock();
-    asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write_queued_bytes(); });
+    loop_.request_write(shared_from_this());
   }
 
   void close() override {
@@ -54,6 +77,8 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
   }
 
  private:
+  friend class NetworkLoop;
+
   asio::awaitable<void> run_connection(std::shared_ptr<Connection> self, Address address, bool is_client) {
     Error reason{ErrorCode::kUnavailable, {}};
     try {
@@ -134,39 +159,67 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
     socket_.close(ignored_error);
   }
 
+  NetworkLoop& loop_;
   Socket socket_;
   std::optional<TlsSession> tls_;
   const ConnectionHandlers handlers_;
   std::string written_bytes_;
   bool is_closed_ = false;
 
-  std::mutex mutex_;  ///< Guards the members below it. Only the network thread uses those above it.
+  SpinningMutex mutex_;  ///< Guards the members below it. Only the network thread uses those above it.
   std::string queued_bytes_;
   bool is_writing_ = true;  ///< Also true until the socket is connected.
 };
 
-void run_network_thread(asio::io_context& context, std::chrono::nanoseconds poll_duration) {
+void NetworkLoop::run_loop(std::chrono::nanoseconds poll_duration) {
   pthread_setname_np(pthread_self(), "wallet-network");
-  const auto work_guard = asio::make_work_guard(context);
-  for (Poller poller(poll_duration); context.run_one() != 0;)
-    poller.poll_until_idle([&] { return context.poll() != 0; });
+  const auto work_guard = asio::make_work_guard(context_);
+  for (Poller poller(poll_duration); !context_.stopped();) {
+    needs_wakeup_ = true;
+    start_writes();
+    context_.run_one();
+    needs_wakeup_ = false;
+    poller.poll_until_idle([this] {
+      const bool has_written = start_writes();
+      return context_.poll_one() != 0 || has_written;
+    });
+  }
+}
+
+void NetworkLoop::request_write(std::shared_ptr<AsioConnection> connection) {
+  std::unique_lock lock(mutex_);
+  requesting_connections_.push_back(std::move(connection));
+  has_requests_ = true;
+  lock.unlock();
+  if (needs_wakeup_.exchange(false)) asio::post(context_, [] {});
+}
+
+bool NetworkLoop::start_writes() {
+  if (!has_requests_) return false;
+  std::unique_lock lock(mutex_);
+  writing_connections_.swap(requesting_connections_);
+  has_requests_ = false;
+  lock.unlock();
+  for (const auto& connection : writing_connections_) connection->write_queued_bytes();
+  writing_connections_.clear();
+  return true;
 }
 
 }  // namespace
 
 struct Network::Impl {
   ~Impl() {
-    for (asio::io_context& context : contexts) context.stop();
+    for (NetworkLoop& loop : loops) loop.get_context().stop();
     threads.clear();
   }
 
-  asio::io_context& select_context() { return contexts[connection_count++ % contexts.size()]; }
+  NetworkLoop& select_loop() { return loops[connection_count++ % loops.size()]; }
 
-  std::shared_ptr<Connection> start_connection(Socket socket, const Address& address, bool is_client,
-                                               const ConnectionHandlers& handlers) {
+  std::shared_ptr<Connection> start_connection(NetworkLoop& loop, Socket socket, const Address& address,
+                                               bool is_client, const ConnectionHandlers& handlers) {
     std::optional<TlsSession> tls;
     if (credentials) tls.emplace(credentials, is_client);
-    auto connection = std::make_shared<AsioConnection>(std::move(socket), std::move(tls), handlers);
+    auto connection = std::make_shared<AsioConnection>(loop, std::move(socket), std::move(tls), handlers);
     connection->start(address, is_client);
     return connection;
   }
@@ -183,14 +236,15 @@ struct Network::Impl {
         co_await timer.async_wait(use_awaitable);
         continue;
       }
-      start_connection(Socket(select_context(), peer.protocol(), accepted.release()),
+      NetworkLoop& loop = select_loop();
+      start_connection(loop, Socket(loop.get_context(), peer.protocol(), accepted.release()),
                        {peer.address().to_string(), peer.port()}, /*is_client=*/false, handlers);
     }
   }
 
   std::shared_ptr<TlsCredentials> credentials;
   std::atomic<size_t> connection_count = 0;
-  std::deque<asio::io_context> contexts;  ///< One for each thread, so a connection needs no strand.
+  std::deque<NetworkLoop> loops;
   std::vector<std::jthread> threads;
 };
 
@@ -204,14 +258,13 @@ Result<Network> Network::start(const NetworkOptions& options) {
                                                                   options.deny_list_file}));
   }
   for (size_t index = 0; index < options.thread_count; ++index) {
-    impl.threads.emplace_back(run_network_thread, std::ref(impl.contexts.emplace_back(1)),
-                              options.poll_duration);
+    impl.threads.emplace_back(&NetworkLoop::run_loop, &impl.loops.emplace_back(), options.poll_duration);
   }
   return network;
 }
 
 Result<uint16_t> Network::listen(const Address& address, const ConnectionHandlers& handlers) try {
-  asio::io_context& context = impl_->contexts.front();
+  asio::io_context& context = impl_->loops.front().get_context();
   tcp::acceptor acceptor(context,
                          *tcp::resolver(context).resolve(address.host, std::to_string(address.port)).begin());
   const uint16_t port = acceptor.local_endpoint().port();
@@ -223,7 +276,8 @@ Result<uint16_t> Network::listen(const Address& address, const ConnectionHandler
 }
 
 std::shared_ptr<Connection> Network::connect(const Address& address, const ConnectionHandlers& handlers) {
-  return impl_->start_connection(Socket(impl_->select_context()), address, /*is_client=*/true, handlers);
+  NetworkLoop& loop = impl_->select_loop();
+  return impl_->start_connection(loop, Socket(loop.get_context()), address, /*is_client=*/true, handlers);
 }
 
 }  // namespace rwal::wallet

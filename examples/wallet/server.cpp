@@ -39,7 +39,7 @@ class Server {
     RWAL_RETURN_IF_ERROR(follow_log(host));
     if (host.is_active()) {
       fmt::print(stderr, "active {}\n", description);
-      RWAL_RETURN_IF_ERROR(serve_requests(host));
+      RWAL_RETURN_IF_ERROR(serve_requests(client, host));
     }
     return host.stop();
   }
@@ -76,8 +76,9 @@ class Server {
   }
 
   /// Returns after a signal, or when this instance cannot continue.
-  Result<void> serve_requests(EngineHost& host) {
+  Result<void> serve_requests(Client client, EngineHost& host) {
     Result<void> status;
+    Clock::time_point send_time;
     const auto execute_batches = [&](Timeout timeout) {
       if (!status || load::is_interrupted()) return false;
       const std::vector<RequestQueue::Batch> batches = queue_.take_batches(timeout);
@@ -86,11 +87,16 @@ class Server {
           execute_request(host, *request, make_responder(batch->connection, *request));
         status = host.keep_active();
       }
+      if (const Clock::time_point now = Clock::now(); now >= send_time) {
+        send_time = now + kSendInterval;
+        client.send_commits();
+      }
       return !batches.empty();
     };
     while (status && !load::is_interrupted()) {
       status = host.keep_active();
       if (execute_batches(kIdleInterval)) poller_.poll_until_idle([&] { return execute_batches({}); });
+      client.send_commits();
     }
     return status;
   }
