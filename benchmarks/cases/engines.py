@@ -27,6 +27,7 @@ from wallet_servers import WalletServer
 
 # Each instance is active for this long before its fault, which covers one checkpoint.
 ACTIVE_SECONDS = 3
+ROCKSDB_THREAD_COUNTS = 32, 128, 512, 2048
 
 EngineFault = Callable[[Deployment, Instance], AbstractContextManager[None]]
 
@@ -152,8 +153,8 @@ def measure_wallet_latency(options: MeasurementOptions) -> Metrics:
             "excess": (statistics.median(excesses), max(excesses))}
 
 
-def measure_rocksdb(uses_native_wal: bool, options: MeasurementOptions) -> Metrics:
-    """The database and the three nodes share the disk of /var/tmp."""
+def measure_rocksdb_rate(options: MeasurementOptions, thread_count: int, uses_native_wal: bool) -> float:
+    """Returns thousands of commits per second. The database and the nodes share the disk of /var/tmp."""
     with tempfile.TemporaryDirectory(prefix="rwal-", dir="/var/tmp") as directory, ExitStack() as exit_stack:
         deployment = Deployment(Path(directory), exit_stack, options.base_port)
         if not uses_native_wal:
@@ -162,9 +163,18 @@ def measure_rocksdb(uses_native_wal: bool, options: MeasurementOptions) -> Metri
                 lambda status: not any(node.get("unprepared_bytes") for node in status["nodes"]))
         output = run_program(
             ROCKSDB, "load", "--native-wal" if uses_native_wal else f"--config={deployment.config_path}",
-            f"--directory={directory}/rocksdb", "--instance=a", f"--threads={options.scale_value(256)}",
+            f"--directory={directory}/rocksdb", "--instance=a", f"--threads={thread_count}",
             f"--duration={options.get_seconds(20)}s", "--json")
-    return summarize_load(json.loads(output))
+    return float(json.loads(output)["confirmed_per_second"]) / 1000
+
+
+def measure_rocksdb(options: MeasurementOptions) -> Metrics:
+    """Alternates rwal and RocksDB's own WAL. `ratio` compares each at its best thread count."""
+    rwal_rates, native_rates = [], []
+    for thread_count in map(options.scale_value, ROCKSDB_THREAD_COUNTS):
+        rwal_rates.append(measure_rocksdb_rate(options, thread_count, uses_native_wal=False))
+        native_rates.append(measure_rocksdb_rate(options, thread_count, uses_native_wal=True))
+    return {"rwal_k/s": rwal_rates, "native_k/s": native_rates, "ratio": max(rwal_rates) / max(native_rates)}
 
 
 def measure_random_faults(options: MeasurementOptions) -> Metrics:
@@ -190,6 +200,6 @@ CASES: dict[str, Case] = {
     "engine-and-primary-paused": partial(measure_takeover, pause_engine_and_primary),
     "engine-lost": measure_lost_engine,
     "engine-latency": measure_wallet_latency,
-    "engine-rocksdb": {"rwal": partial(measure_rocksdb, False), "native-wal": partial(measure_rocksdb, True)},
+    "engine-rocksdb": measure_rocksdb,
     "engine-faults": measure_random_faults,
 }

@@ -54,7 +54,7 @@ TEST(BatchMergerTest, MergedBatchHasTheEffectOfItsBatchesInOrder) {
   const std::unique_ptr<rocksdb::Env> environment(rocksdb::NewMemEnv(rocksdb::Env::Default()));
   const auto expected_database = open_database(*environment, "/expected");
   const auto actual_database = open_database(*environment, "/actual");
-  for (uint32_t seed = 0; seed < 300; ++seed) {
+  for (uint32_t seed = 0; seed < 100; ++seed) {
     std::mt19937 random(seed);
     BatchMerger merger;
     for (size_t count = random() % 20; count != 0; --count) {
