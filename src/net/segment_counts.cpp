@@ -3,6 +3,7 @@
 // The tcp_info of <netinet/tcp.h> lacks the newer fields.
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <utility>
@@ -28,6 +29,12 @@ Duration get_send_idle_time(const tcp_info& info) {
 bool has_recent_acknowledgment(int descriptor, Duration duration) {
   const tcp_info info = read_tcp_info(descriptor);
   return info.tcpi_data_segs_out > 0 && get_send_idle_time(info) <= duration;
+}
+
+uint64_t read_send_queue_bytes(int descriptor) {
+  int byte_count = 0;
+  ioctl(descriptor, TIOCOUTQ, &byte_count);
+  return byte_count;
 }
 
 bool is_retransmitting(int descriptor) { return read_tcp_info(descriptor).tcpi_retransmits > 0; }

@@ -6,6 +6,8 @@ namespace rwal {
 
 /// Returns the counters of the TCP socket `descriptor`, or zeros if it is not one.
 SegmentCounts read_segment_counts(int descriptor);
+/// Returns the unsent and unacknowledged bytes of the TCP socket `descriptor`, or zero if it is not one.
+uint64_t read_send_queue_bytes(int descriptor);
 /// Returns true if the retransmission timer of the TCP socket `descriptor` has expired since its last
 /// acknowledgment.
 bool is_retransmitting(int descriptor);

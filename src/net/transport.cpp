@@ -124,6 +124,13 @@ class TcpTransport final : public Transport, private EventGroup {
     return gauge.unsent_bytes < limit;
   }
 
+  uint64_t get_unacknowledged_bytes(ConnectionId id) override {
+    const auto route = routes_.find(id);
+    if (route == routes_.end()) return 0;
+    const ConnectionGauge& gauge = *route->second.gauge;
+    return std::max<int64_t>(gauge.unsent_bytes, 0) + read_send_queue_bytes(gauge.descriptor);
+  }
+
   SegmentCounts get_segment_counts(ConnectionId id) override {
     const auto route = routes_.find(id);
     return route == routes_.end() ? SegmentCounts{} : read_segment_counts(route->second.gauge->descriptor);

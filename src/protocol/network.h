@@ -40,6 +40,9 @@ class Network {
   /// The owner runs a group of events when that has changed.
   [[nodiscard]] virtual bool has_output_space(ConnectionId /*connection*/) { return true; }
 
+  /// Returns the output of `connection` that the remote host has not acknowledged, whether sent or not.
+  [[nodiscard]] virtual uint64_t get_unacknowledged_bytes(ConnectionId /*connection*/) { return 0; }
+
   /// Returns zeros if `connection` is closed.
   [[nodiscard]] virtual SegmentCounts get_segment_counts(ConnectionId /*connection*/) { return {}; }
 

@@ -113,12 +113,18 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
 
 ConnectionId OutboundStream::select_connection() {
   const size_t connection_count = parallel_rate_ ? connections_.size() : 1;
-  for (size_t count = 0; count < connection_count; ++count, ++connection_index_) {
-    const ConnectionId connection = connections_[connection_index_ % connection_count];
-    if (network_.has_output_space(connection)) return connection;
+  ConnectionId selected = connection_;
+  uint64_t min_bytes = UINT64_MAX;
+  // With equal turns, the path that carries the most connections would limit the stream.
+  for (size_t offset = 0; connection_count > 1 && offset < connection_count && min_bytes > 0; ++offset) {
+    const ConnectionId connection = connections_[(connection_index_ + offset) % connection_count];
+    if (const uint64_t byte_count = network_.get_unacknowledged_bytes(connection); byte_count < min_bytes) {
+      min_bytes = byte_count;
+      selected = connection;
+    }
   }
   // A spare's catch-up thus proceeds in small steps, and a stream that ends leaves little in its connections.
-  return is_standby_ ? connections_[connection_index_ % connection_count] : 0;
+  return is_standby_ || network_.has_output_space(selected) ? selected : 0;
 }
 
 bool OutboundStream::should_collect_more(BatchIndex commit_index) {

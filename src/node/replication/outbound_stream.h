@@ -55,7 +55,7 @@ class OutboundStream {
  private:
   void update_rate();
   void update_parallelism();
-  /// Returns the connection whose turn it is, or zero if a spare's connections are all full.
+  /// Returns the connection with the fewest unacknowledged bytes, or zero if that is a spare's and is full.
   ConnectionId select_connection();
   /// Returns true if a spare can wait for the commits of further flushes.
   bool should_collect_more(BatchIndex commit_index);

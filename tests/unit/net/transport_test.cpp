@@ -8,6 +8,7 @@
 #include <list>
 
 #include "net/frame_reader.h"
+#include "net/socket.h"
 #include "pki/certificate_store.h"
 #include "pki/certificates.h"
 #include "support/temporary_directory.h"
@@ -72,6 +73,24 @@ TEST(TransportTest, ResolvesHostNames) {
   TestEndpoint client;
   client.send_message(client.connect(fmt::format("localhost:{}", server.get_port())), Fence{Epoch{7}});
   EXPECT_EQ(server.take_message<Fence>().epoch, Epoch{7});
+}
+
+TEST(TransportTest, CountsUnacknowledgedBytesInItsQueueAndInTheSocket) {
+  constexpr size_t kPayloadBytes = 8 * kMiB;
+  constexpr int kReceiveBufferBytes = 4096;
+  const ListeningSocket listener =
+      open_listener("127.0.0.1:0", [](const std::string& host) { return HostAddresses{host}; }).value();
+  setsockopt(listener.descriptor.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferBytes,
+             sizeof kReceiveBufferBytes);
+  TestEndpoint client;
+  const ConnectionId connection = client.connect(fmt::format("127.0.0.1:{}", listener.port));
+  client.send_message(connection, make_payload(0, kPayloadBytes));
+  Transport& transport = client.get_transport();
+  while (client.run_task([&] { return transport.get_segment_counts(connection).sent_count; }) == 0) {
+  }
+  // The listener never reads, so it acknowledges at most its buffer, whose size the kernel doubles.
+  EXPECT_GE(client.run_task([&] { return transport.get_unacknowledged_bytes(connection); }),
+            kPayloadBytes - 4 * size_t{kReceiveBufferBytes});
 }
 
 TEST(TransportTest, ReportsFailedConnects) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "node/node_components.h"
 #include "unit/node/null_environment.h"
 
@@ -42,6 +44,36 @@ TEST_F(OutboundStreamTest, TimesOutWithoutAcknowledgmentsEvenIfNothingIsInFlight
   node.now += 2 * node.options.failure_timeout;
   EXPECT_TRUE(stream.check_timeout(/*restarts_timeout=*/false));
   EXPECT_FALSE(stream.check_timeout(/*restarts_timeout=*/true));
+}
+
+/// Each message adds one unacknowledged byte to its connection.
+struct QueueingNetwork : NullEnvironment {
+  void send_with_priority(ConnectionId connection, const Message& /*message*/,
+                          SendPriority /*priority*/) override {
+    ++unacknowledged_bytes[connection];
+  }
+  uint64_t get_unacknowledged_bytes(ConnectionId connection) override {
+    return unacknowledged_bytes[connection];
+  }
+
+  std::map<ConnectionId, uint64_t> unacknowledged_bytes;
+};
+
+TEST(OutboundStreamTest, SendsOnTheConnectionWithTheFewestUnacknowledgedBytes) {
+  QueueingNetwork network;
+  NodeComponents node({.node = "n1", .parallel_stream_bytes = 0}, {network, network, network, network});
+  uint64_t last_stream_id = 0;
+  OutboundStream stream(node.options, node.now, node.network, node.observer, node.retention, last_stream_id,
+                        node.log, node.loader, {.connection = 1, .standby_incarnation = 1});
+  ASSERT_TRUE(stream.handle_started({.incarnation = 1}));
+  node.now += node.options.get_tick_interval();
+  ASSERT_TRUE(stream.handle_ack({.echoed_time = Duration{}}));
+  ASSERT_TRUE(stream.needs_connections());
+  stream.handle_joined(2);
+  stream.handle_joined(3);
+  network.unacknowledged_bytes = {{1, 100}, {2, 4}, {3, 0}};
+  for (uint64_t barrier = 1; barrier <= 10; ++barrier) stream.send_batches(barrier, /*needs_standby=*/false);
+  EXPECT_EQ(network.unacknowledged_bytes, (std::map<ConnectionId, uint64_t>{{1, 100}, {2, 7}, {3, 7}}));
 }
 
 }  // namespace
