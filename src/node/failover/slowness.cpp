@@ -37,20 +37,28 @@ Duration estimate_delay(const NodeView& primary, const NodeView& node, const Evi
   return delay;
 }
 
-/// Returns the link delay at which the pair of `first` and `second` would commit at least twice as fast. A
-/// commit waits for up to two flushes.
+/// A commit waits for up to two flushes.
+Duration get_disk_delay(const NodeView& first, const NodeView& second) {
+  return 2 * std::max(first.state.disk.flush_latency, second.state.disk.flush_latency);
+}
+
+/// Returns the link delay at which the pair of `first` and `second` would commit at least twice as fast.
 Duration get_slow_threshold(const NodeView& first, const NodeView& second, Duration round_trip) {
-  const Duration flush_latency = std::max(first.state.disk.flush_latency, second.state.disk.flush_latency);
-  return std::max(kMinSlowLatency, 2 * flush_latency + kSlowRatio * round_trip);
+  return std::max(kMinSlowLatency, get_disk_delay(first, second) + kSlowRatio * round_trip);
+}
+
+/// Like `get_slow_threshold`, for minimum round trips. They vary little, so a long one needs no margin.
+Duration get_round_trip_threshold(const NodeView& first, const NodeView& second) {
+  const Duration round_trip = first.get_link(second.member.node).round_trip;
+  return std::min(get_slow_threshold(first, second, round_trip),
+                  round_trip + std::max(2 * kMinSlowLatency, get_disk_delay(first, second) + round_trip));
 }
 
 /// Returns the delay of the links of `primary` at which `standby` and `spare` could be a better pair.
 Duration get_switchover_threshold(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
+  if (has_long_round_trips(primary, standby, spare)) return get_round_trip_threshold(standby, spare);
   const Duration idle_threshold =
       get_slow_threshold(standby, spare, standby.get_link(spare.member.node).round_trip);
-  if (std::min(primary.get_link(standby.member.node).round_trip,
-               primary.get_link(spare.member.node).round_trip) > idle_threshold)
-    return idle_threshold;
   // A relay shows what delay and loss are normal at this load. That does not excuse a queue of any length.
   return std::max(idle_threshold,
                   std::min(get_slow_threshold(standby, spare, estimate_delay(standby, spare, kPeak)),
@@ -60,7 +68,7 @@ Duration get_switchover_threshold(const NodeView& primary, const NodeView& stand
 bool do_primary_links_exceed(const NodeView& primary, const NodeView& standby, const NodeView& spare,
                              Duration threshold) {
   return std::min(get_link_delay(primary, standby), estimate_delay(primary, spare, kPeak)) > threshold &&
-         !has_slower_link(primary, standby, spare);
+         !has_slower_link(primary, standby, spare) && !has_long_round_trips(standby, primary, spare);
 }
 
 }  // namespace
@@ -78,7 +86,16 @@ Duration get_link_delay(const NodeView& primary, const NodeView& node) {
   return estimate_delay(primary, node, kSustained);
 }
 
+bool has_long_round_trips(const NodeView& node, const NodeView& first, const NodeView& second) {
+  // Zero means that the round trip is unknown.
+  return first.get_link(second.member.node).round_trip > Duration{} &&
+         std::min(first.get_link(node.member.node).round_trip, second.get_link(node.member.node).round_trip) >
+             get_round_trip_threshold(first, second);
+}
+
 bool has_slower_link(const NodeView& primary, const NodeView& node, const NodeView& other) {
+  if (has_long_round_trips(node, primary, other))
+    return get_link_delay(primary, other) < std::min(get_link_delay(primary, node), kRetransmissionTimeout);
   // Comparing with the peak keeps two links that both lose packets from replacing each other.
   const Duration other_delay = estimate_delay(primary, other, kPeak);
   return other_delay < kRetransmissionTimeout &&

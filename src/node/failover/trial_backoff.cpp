@@ -8,8 +8,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// By the number of trials so far. Any four trials span more than `kResetDelay`.
-constexpr auto kDelays = std::to_array<Duration>({0s, 20s, 100s, 500s, 2500s});
+/// By the number of trials so far. Any four trials span more than `kResetDelay`. The second follows soon,
+/// because the first may have given the role to the node with the slow link.
+constexpr auto kDelays = std::to_array<Duration>({0s, 5s, 100s, 500s, 2500s});
 /// Trials are forgotten when another one has been allowed, but not needed, for this long.
 constexpr Duration kResetDelay = 10min;
 

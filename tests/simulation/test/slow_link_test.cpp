@@ -61,6 +61,21 @@ TEST(SlowNetworkTest, LongRoundTripEverywhereChangesNoEpoch) {
   EXPECT_EQ(count_epoch_changes_with_fault_everywhere({.delay = 10ms}, 10s), 0);
 }
 
+TEST(SlowNetworkTest, MemberWithExtraDelayIsReplacedAlthoughAllRoundTripsAreLong) {
+  for (const Role role : {Role::kPrimary, Role::kStandby}) {
+    HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
+    for (const NodeHost& host : simulation.cluster.hosts) set_link_fault(simulation, host, {.delay = 4ms});
+    const NodeHost& host = simulation.get_host(role);
+    set_link_fault(simulation, host, {.delay = 7ms});
+    simulation.world.scheduler.run_for(3s);
+    EXPECT_EQ(host.get_status().role, role);
+    set_link_fault(simulation, host, {.delay = 14ms});
+    simulation.world.scheduler.run_for(2s);
+    EXPECT_EQ(host.get_status().role, Role::kSpare);
+    EXPECT_EQ(simulation.world.counters["epoch.changed"], 1);
+  }
+}
+
 TEST(SlowNetworkTest, EachPrimaryContinuesTheBackoffUnderCongestionEverywhere) {
   EXPECT_EQ(count_epoch_changes_with_fault_everywhere({.bytes_per_second = kHalfBandwidth}, 30s), 2);
 }
