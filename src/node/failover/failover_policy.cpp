@@ -240,7 +240,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const
     if (!is_shedding && has_slower_link(self, standby, *spare) && spare->state.is_synchronized &&
         standby_backoff_.allows_trial(epoch) && allows_probe(describe_cause(standby))) {
       const Duration probe_duration =
-          has_long_round_trips(standby, self, *spare)
+          has_two_slow_links(self, standby, *spare)
               ? Duration{}
               : std::min(get_link_delay(self, standby) + LatencyWindow::kInterval, options_.failure_timeout);
       return Proposal{.plan = {describe_cause(standby), spare->member},

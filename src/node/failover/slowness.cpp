@@ -12,6 +12,8 @@ constexpr Duration kMinSlowLatency = std::chrono::milliseconds(5);
 constexpr int kSlowRatio = 4;
 /// On a connection with little traffic, such as a client's, a lost segment waits at least this long.
 constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
+/// A delay above this is a standing queue or a retransmission timeout, and not jitter.
+constexpr Duration kLongDelay = kRetransmissionTimeout / 2;
 
 /// How much evidence makes a link count as slow.
 struct Evidence {
@@ -54,6 +56,15 @@ Duration get_round_trip_threshold(const NodeView& first, const NodeView& second)
                   round_trip + std::max(2 * kMinSlowLatency, get_disk_delay(first, second) + round_trip));
 }
 
+/// Returns true if the minimum round trips of `node` to `first` and `second` are both much longer than that
+/// between those two.
+bool has_long_round_trips(const NodeView& node, const NodeView& first, const NodeView& second) {
+  // Zero means that the round trip is unknown.
+  return first.get_link(second.member.node).round_trip > Duration{} &&
+         std::min(first.get_link(node.member.node).round_trip, second.get_link(node.member.node).round_trip) >
+             get_round_trip_threshold(first, second);
+}
+
 /// Returns the delay of the links of `primary` at which `standby` and `spare` could be a better pair.
 Duration get_switchover_threshold(const NodeView& primary, const NodeView& standby, const NodeView& spare) {
   if (has_long_round_trips(primary, standby, spare)) return get_round_trip_threshold(standby, spare);
@@ -68,7 +79,7 @@ Duration get_switchover_threshold(const NodeView& primary, const NodeView& stand
 bool do_primary_links_exceed(const NodeView& primary, const NodeView& standby, const NodeView& spare,
                              Duration threshold) {
   return std::min(get_link_delay(primary, standby), estimate_delay(primary, spare, kPeak)) > threshold &&
-         !has_slower_link(primary, standby, spare) && !has_long_round_trips(standby, primary, spare);
+         !has_slower_link(primary, standby, spare);
 }
 
 }  // namespace
@@ -86,20 +97,25 @@ Duration get_link_delay(const NodeView& primary, const NodeView& node) {
   return estimate_delay(primary, node, kSustained);
 }
 
-bool has_long_round_trips(const NodeView& node, const NodeView& first, const NodeView& second) {
-  // Zero means that the round trip is unknown.
-  return first.get_link(second.member.node).round_trip > Duration{} &&
-         std::min(first.get_link(node.member.node).round_trip, second.get_link(node.member.node).round_trip) >
-             get_round_trip_threshold(first, second);
+bool has_two_slow_links(const NodeView& primary, const NodeView& node, const NodeView& other) {
+  const Duration delay = get_link_delay(primary, node);
+  const Duration other_delay = get_link_delay(primary, other);
+  if (other_delay >= std::min(delay, kRetransmissionTimeout)) return false;
+  // A relay carries only what `node` has received, so `primary` cannot cause its queue.
+  return has_long_round_trips(node, primary, other) ||
+         (delay > std::max(kLongDelay, get_slow_threshold(primary, other, other_delay)) &&
+          estimate_delay(node, other, kPeak) > std::max(kLongDelay, delay / 2));
 }
 
 bool has_slower_link(const NodeView& primary, const NodeView& node, const NodeView& other) {
-  if (has_long_round_trips(node, primary, other))
-    return get_link_delay(primary, other) < std::min(get_link_delay(primary, node), kRetransmissionTimeout);
+  if (has_two_slow_links(primary, node, other)) return true;
   // Comparing with the peak keeps two links that both lose packets from replacing each other.
-  const Duration other_delay = estimate_delay(primary, other, kPeak);
-  return other_delay < kRetransmissionTimeout &&
-         get_link_delay(primary, node) > get_slow_threshold(primary, other, other_delay);
+  const Duration peak_delay = estimate_delay(primary, other, kPeak);
+  const Duration delay = get_link_delay(primary, node);
+  // A probe sends the batches of about `delay` at once. They queue for half as long on a link twice as fast.
+  const bool is_burst = delay > kLongDelay && peak_delay < delay / 2;
+  return peak_delay < kRetransmissionTimeout &&
+         delay > get_slow_threshold(primary, other, is_burst ? get_link_delay(primary, other) : peak_delay);
 }
 
 bool is_standby_link_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare) {

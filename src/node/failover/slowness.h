@@ -14,9 +14,9 @@ bool has_slower_disk(const NodeView& node, const NodeView& other);
 
 /// Returns the lasting round trip from `primary` to `node`, with queueing and retransmissions.
 Duration get_link_delay(const NodeView& primary, const NodeView& node);
-/// Returns true if the minimum round trips of `node` to `first` and `second` are both much longer than that
-/// between those two. A burst of batches does not affect them.
-bool has_long_round_trips(const NodeView& node, const NodeView& first, const NodeView& second);
+/// Returns true if the links of `node` to `primary` and `other` are both slow, and the third link is not.
+/// That identifies `node` without a probe.
+bool has_two_slow_links(const NodeView& primary, const NodeView& node, const NodeView& other);
 /// Returns true if the link from `primary` to `node` is so much slower than that to `other` that `other`
 /// should replace it.
 bool has_slower_link(const NodeView& primary, const NodeView& node, const NodeView& other);

@@ -46,5 +46,45 @@ TEST(PacketLossTest, IgnoresRetransmissionsThatTurnOutToBeNeedless) {
   EXPECT_FALSE(is_standby_slower({0, 20, 0, 20, 0, 20, 0, 20, 0, 20}));
 }
 
+/// The values are from separate machines, on whose links a burst of batches queues or is partly lost.
+class SlownessTest : public testing::Test {
+ protected:
+  SlownessTest() {
+    primary_.state.network.links["standby"] = create_link(200ms, 400ms);
+    spare_link_ = create_link({}, 88ms);
+    relay_link_ = create_link(10ms, 15ms);
+  }
+
+  static LinkHealth create_link(Duration stream_delay, Duration peak_stream_delay) {
+    return {.round_trip = 5ms, .stream_delay = stream_delay, .peak_stream_delay = peak_stream_delay};
+  }
+  [[nodiscard]] std::string_view find_suspect() const {
+    if (are_primary_links_slow(primary_, standby_, spare_)) return "primary";
+    return has_slower_link(primary_, standby_, spare_) ? "standby" : "";
+  }
+
+  NodeView primary_{.member = {"primary"}};
+  NodeView standby_{.member = {"standby"}};
+  NodeView spare_{.member = {"spare"}};
+  LinkHealth& spare_link_ = primary_.state.network.links["spare"];
+  LinkHealth& relay_link_ = standby_.state.network.links["spare"];
+};
+
+TEST_F(SlownessTest, ProbeSelectsThePrimaryOnlyIfItsBurstDrainsSlowly) {
+  EXPECT_EQ(find_suspect(), "standby");
+  spare_link_.peak_stream_delay = 150ms;
+  EXPECT_EQ(find_suspect(), "primary");
+}
+
+TEST_F(SlownessTest, SlowRelaySelectsTheStandbyUnlessTheThirdLinkStaysSlow) {
+  relay_link_.peak_stream_delay = 318ms;
+  spare_link_.peak_stream_delay = 152ms;
+  spare_link_.loss = {0.06, 100ms};
+  EXPECT_EQ(find_suspect(), "standby");
+  EXPECT_FALSE(is_primary_link_full(primary_, standby_, spare_));
+  spare_link_.stream_delay = spare_link_.peak_stream_delay = 200ms;
+  EXPECT_NE(find_suspect(), "standby");
+}
+
 }  // namespace
 }  // namespace rwal
