@@ -53,6 +53,10 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
     probe_time_ = now_;
     spare_feeds_[proposal->plan.standby.node] =
         now_ - cause_time_ < proposal->probe_duration ? SpareFeed::kWithheld : SpareFeed::kDirect;
+    // A burst that is still in transit has no measured delay. An idle log has no burst, so the wait is
+    // bounded.
+    if (view.get_self().get_link(proposal->plan.standby.node).peak_stream_delay == Duration{})
+      proposal->delay += LatencyWindow::kLength;
   }
   if (now_ - cause_time_ < proposal->delay) return;
   if (!proposal->suspect.empty()) {

@@ -76,6 +76,18 @@ TEST(SlowNetworkTest, MemberWithExtraDelayIsReplacedAlthoughAllRoundTripsAreLong
   }
 }
 
+TEST(SlowNetworkTest, StandbyStaysWhileTheSpareHasNotReceivedTheProbe) {
+  HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
+  const size_t primary_index = simulation.get_host(Role::kPrimary).get_index();
+  const NodeHost& standby = simulation.get_host(Role::kStandby);
+  simulation.world.network.set_link_fault(primary_index, standby.get_index(), {.delay = 10ms});
+  simulation.world.network.set_link_fault(primary_index, simulation.get_host(Role::kSpare).get_index(),
+                                          {.bytes_per_second = kHalfBandwidth / 4});
+  simulation.world.scheduler.run_for(4s);
+  EXPECT_EQ(standby.get_status().role, Role::kPrimary);
+  EXPECT_LT(simulation.writer.take_max_latency(), 250ms);
+}
+
 TEST(SlowNetworkTest, EachPrimaryContinuesTheBackoffUnderCongestionEverywhere) {
   EXPECT_EQ(count_epoch_changes_with_fault_everywhere({.bytes_per_second = kHalfBandwidth}, 30s), 2);
 }

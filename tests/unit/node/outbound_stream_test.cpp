@@ -59,7 +59,7 @@ struct QueueingNetwork : NullEnvironment {
   std::map<ConnectionId, uint64_t> unacknowledged_bytes;
 };
 
-TEST(OutboundStreamTest, SendsOnTheConnectionWithTheFewestUnacknowledgedBytes) {
+TEST(ParallelStreamTest, SendsOnTheConnectionWithTheFewestUnacknowledgedBytes) {
   QueueingNetwork network;
   NodeComponents node({.node = "n1", .parallel_stream_bytes = 0}, {network, network, network, network});
   uint64_t last_stream_id = 0;
