@@ -6,6 +6,12 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 # A unity build compiles all sources of a target as one translation unit (journal/ci-time.md), so the names in their
 # anonymous namespaces must differ.
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+# FetchContent and pip need no incremental build.
+if(NOT PROJECT_IS_TOP_LEVEL AND NOT DEFINED CMAKE_UNITY_BUILD)
+  set(CMAKE_UNITY_BUILD ON)
+endif()
+# In a unity build GCC treats each source as a header, where a member's type must not be in an anonymous namespace.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
 # GCC 12 reports -Wmaybe-uninitialized for correct uses of std::variant and std::optional.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)

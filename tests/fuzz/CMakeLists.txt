@@ -1,4 +1,7 @@
 # Every build compiles the targets. Only the `fuzz` preset links them.
+if(NOT RWAL_BUILD_FUZZERS)
+  add_compile_options(-O0)
+endif()
 add_library(fuzz_driver OBJECT fuzz_driver.cpp)
 add_custom_target(fuzzers)
 

@@ -136,7 +136,9 @@ class Deployment:
     def get_status(self) -> JsonObject:
         return parse_json_lines(self.run_command("status", "--json", "--timeout=30s"))[0]
 
-    def wait_for_status(self, predicate: Callable[[JsonObject], object]) -> JsonObject:
+    def wait_for_status(
+        self, predicate: Callable[[JsonObject], object], interval_seconds: float = 0.05
+    ) -> JsonObject:
         """Returns the first status that `predicate` accepts. Does not wait for silent nodes."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while True:
@@ -144,7 +146,7 @@ class Deployment:
             for status in filter(predicate, parse_json_lines(output)):
                 return status
             assert time.monotonic() < deadline, f"unexpected status after {TIMEOUT_SECONDS} s: {output}"
-            time.sleep(0.05)
+            time.sleep(interval_seconds)
 
     def wait_until_synchronized(self) -> dict[str, str]:
         """Waits until the log is writable and all nodes are synchronized. Returns the node of each role."""
@@ -211,7 +213,8 @@ class Deployment:
 
     def append_and_archive(self, *records: str) -> None:
         last_lsn = parse_json_lines(self.append_records(list(records)))[-1]["lsn"]
-        self.wait_for_status(lambda status: status["archived_lsn"] == last_lsn)
+        # An upload starts after seconds, and each poll starts a process.
+        self.wait_for_status(lambda status: status["archived_lsn"] == last_lsn, interval_seconds=0.25)
 
     def read_records(self, *options: str) -> list[str]:
         result = self.run_executable("read", "--timeout=60s", *options, f"--config={self.config_path}")
