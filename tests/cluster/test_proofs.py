@@ -111,6 +111,23 @@ def test_time_run_that_only_a_header_states_is_detected(deployment, file_url, pa
         assert result.returncode == 1 and "run" in result.stderr
 
 
+def test_files_of_other_programs_are_ignored(deployment, file_url, payout):
+    def get_answers():
+        results = [run_auditor_script(deployment, payout.tokens)] + [
+            run_with_tokens(deployment, tokens, *arguments) for tokens in ([], payout.tokens)
+            for arguments in (("verify", file_url), ("read", f"--archive={file_url}"))]
+        assert all(result.returncode == 0 for result in results), results
+        return [result.stdout for result in results]
+
+    directory = deployment.directory / "archive"
+    copy_archive(payout.directory / "expired", directory)
+    expected = get_answers()
+    (directory / payout.tokens[0][:16] / "forks").mkdir()
+    for path in list(directory.rglob("*")):
+        (path / "Thumbs.db" if path.is_dir() else path.with_name(f"{path.name}.bak")).write_text("other")
+    assert get_answers() == expected
+
+
 def test_read_by_time_needs_no_earlier_history(deployment, file_url, payout):
     directory = deployment.directory / "archive"
     read = ("read", f"--archive={file_url}", f"--digest={payout.tokens[0]}", "--show-time")

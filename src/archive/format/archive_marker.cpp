@@ -1,8 +1,7 @@
 #include "archive/format/archive_marker.h"
 
-#include <limits>
-
 #include "archive/format/envelope.h"
+#include "archive/format/key_listing.h"
 #include "format/archive_chain_schema.h"
 #include "format/fixed_codec.h"
 #include "format/verified_content.h"
@@ -64,8 +63,7 @@ Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id) {
 }
 
 Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store) {
-  RWAL_ASSIGN_OR_RETURN(const auto keys,
-                        store.list_keys(kMarkerPrefix, "", std::numeric_limits<size_t>::max()));
+  RWAL_ASSIGN_OR_RETURN(const auto keys, list_matching_keys(store, kMarkerPrefix, {std::string(16, '#')}));
   std::vector<ArchiveMarker> markers;
   for (const std::string& key : keys) {
     RWAL_ASSIGN_OR_RETURN(ArchiveMarker marker, read_marker_object(store, key));

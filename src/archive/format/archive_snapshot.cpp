@@ -1,6 +1,7 @@
 #include "archive/format/archive_snapshot.h"
 
 #include "archive/format/compression.h"
+#include "archive/format/key_listing.h"
 #include "archive/format/object_catalog.h"
 #include "format/tagged_codec.h"
 #include "format/verified_content.h"
@@ -18,6 +19,7 @@ RWAL_DEFINE_FIELDS(ArchivedSnapshot, (1, applied), (2, trimmed), (3, state_bytes
 namespace {
 
 constexpr std::string_view kSnapshotMagic = "RWALMETA";
+constexpr std::string_view kSnapshotKeyPattern = "##############/######.################";
 constexpr uint64_t kMaxStateBytes = 64 * kMiB;
 
 std::string format_snapshot_prefix(LogId log_id) { return fmt::format("{:016x}/snapshots/", log_id); }
@@ -32,7 +34,8 @@ std::string format_snapshot_stem(LogId log_id, BatchIndex index) {
 
 Result<std::vector<std::string>> list_snapshot_keys(ObjectStore& store, LogId log_id, BatchIndex max_index,
                                                     size_t max_count) {
-  return store.list_keys(format_snapshot_prefix(log_id), format_snapshot_stem(log_id, max_index), max_count);
+  return list_matching_keys(store, format_snapshot_prefix(log_id), {kSnapshotKeyPattern},
+                            format_snapshot_stem(log_id, max_index), max_count);
 }
 
 }  // namespace
@@ -82,7 +85,8 @@ Result<void> copy_snapshots(ObjectStore& source, ObjectStore& target, LogId log_
   const std::string end_stem = format_snapshot_stem(log_id, first_index - 1);
   for (std::string start_after = format_snapshot_stem(log_id, last_index);;) {
     RWAL_ASSIGN_OR_RETURN(const auto keys,
-                          source.list_keys(format_snapshot_prefix(log_id), start_after, kObjectsPerListing));
+                          list_matching_keys(source, format_snapshot_prefix(log_id), {kSnapshotKeyPattern},
+                                             start_after, kObjectsPerListing));
     for (const std::string& key : keys) {
       if (key > end_stem) return {};
       RWAL_ASSIGN_OR_RETURN(const std::string bytes, source.read_object(key, 0, kMaxStateBytes));

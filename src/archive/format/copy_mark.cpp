@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "archive/format/key_listing.h"
+
 namespace rwal {
 namespace {
 
@@ -17,7 +19,8 @@ std::string format_copy_key(LogId log_id, const CopyMark& mark) {
 
 Result<CopyMark> read_copy_mark(ObjectStore& store, LogId log_id) {
   const std::string prefix = format_copy_prefix(log_id);
-  RWAL_ASSIGN_OR_RETURN(const auto keys, store.list_keys(prefix, "", 1));
+  RWAL_ASSIGN_OR_RETURN(const auto keys,
+                        list_matching_keys(store, prefix, {std::string(20, '#') + ".lsn-#*"}, "", 1));
   CopyMark mark;
   if (keys.empty()) return mark;
   const std::string_view key = keys.front();

@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "archive/format/key_listing.h"
+
 namespace rwal {
 namespace {
 
@@ -154,10 +156,14 @@ Result<std::vector<ObjectName>> list_objects(ObjectStore& store, LogId log_id, c
 Result<void> visit_objects(ObjectStore& store, LogId log_id, const ReadStart& target,
                            const std::function<Result<bool>(const ObjectName&)>& visit) {
   constexpr size_t kLaterPageSize = 1000;
+  static const std::string kFormat1Pattern =
+      fmt::format("########/###/###/###/###.lsn-{0:#<20}-{0:#<20}.batch-{0:#<20}-{0:#<20}", "");
+  static const std::string kPattern = fmt::format("{0}.{1:#<16}.{1:#<8}", kFormat1Pattern, "");
   std::string start_after = format_key_stem(log_id, target);
   for (size_t page_size = kObjectsPerListing;; page_size = kLaterPageSize) {
     RWAL_ASSIGN_OR_RETURN(const auto keys,
-                          store.list_keys(format_key_prefix(log_id, target), start_after, page_size));
+                          list_matching_keys(store, format_key_prefix(log_id, target),
+                                             {kPattern, kFormat1Pattern}, start_after, page_size));
     for (const std::string& key : keys) {
       RWAL_ASSIGN_OR_RETURN(const ObjectName name, parse_key(log_id, key));
       RWAL_ASSIGN_OR_RETURN(const bool should_continue, visit(name));

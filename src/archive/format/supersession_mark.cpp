@@ -1,6 +1,7 @@
 #include "archive/format/supersession_mark.h"
 
 #include "archive/format/archive_marker.h"
+#include "archive/format/key_listing.h"
 #include "format/tagged_codec.h"
 
 namespace rwal {
@@ -15,7 +16,7 @@ constexpr uint64_t kMaxMarkBytes = 64 * kKiB;
 std::string format_mark_prefix(LogId log_id) { return fmt::format("supersessions/{:016x}/", log_id); }
 
 Result<std::vector<std::string>> list_mark_keys(ObjectStore& store, LogId log_id) {
-  return store.list_keys(format_mark_prefix(log_id), "", SIZE_MAX);
+  return list_matching_keys(store, format_mark_prefix(log_id), {std::string(10, '#')});
 }
 
 }  // namespace
