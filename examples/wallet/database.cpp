@@ -103,7 +103,17 @@ Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, co
 }
 
 Result<void> Database::copy_checkpoint(const std::string& path) {
-  return execute_sql("VACUUM INTO ?", {get_file_name(path)});
+  Ledger ledger;
+  const Result<Position> position = load_checkpoint(ledger);
+  if (!position) {
+    return format_failure(position.error().code, "{:?} is not a valid wallet database: {}", path_,
+                          position.error().message);
+  }
+  if (position->lsn == Lsn{})
+    return format_failure(ErrorCode::kNotFound, "database={:?} has no checkpoint yet", path_);
+  if (execute_sql("VACUUM INTO ?", {get_file_name(path)})) return {};
+  return format_failure(ErrorCode::kIoError, "cannot create database={:?}: {}", path,
+                        sqlite3_errmsg(connection_.get()));
 }
 
 Result<int64_t> Database::load_balances(Ledger& ledger) {

@@ -30,7 +30,8 @@ class Database {
   /// Atomically adds `entries`, which are all entries after the stored position through `position`, and syncs
   /// the file.
   Result<void> write_checkpoint(std::span<const LedgerEntry> entries, const Position& position);
-  /// Writes a consistent copy to `path`, which must not exist.
+  /// Writes a consistent copy to `path`, which must not exist. Fails like `load_checkpoint`, and with
+  /// kNotFound if no checkpoint has been written.
   Result<void> copy_checkpoint(const std::string& path);
 
  private:

@@ -4,6 +4,7 @@
 #include <sqlite3.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "wallet/engine.h"
 #include "wallet/log_entries.h"
@@ -98,7 +99,22 @@ TEST_F(DatabaseTest, RefusesSecondWriterButAllowsCopy) {
   const std::string copy_path = directory_ + "/it's a copy.db";
   ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(copy_path));
   EXPECT_EQ(load_ledger(copy_path).value(), (Position{kLogId, Lsn{5}}));
-  EXPECT_FALSE(Database::open_for_reading(copy_path).value().copy_checkpoint(path_));
+  const Result<void> copied = Database::open_for_reading(copy_path).value().copy_checkpoint(path_);
+  ASSERT_FALSE(copied);
+  EXPECT_NE(copied.error().message.find(path_), std::string::npos);
+}
+
+TEST_F(DatabaseTest, RefusesToCopyDatabaseWithoutCheckpoint) {
+  const std::string empty_path = directory_ + "/empty.db";
+  const std::string copy_path = directory_ + "/copy.db";
+  ASSERT_TRUE(std::ofstream(empty_path));
+  for (const bool has_schema : {false, true}) {
+    ASSERT_TRUE(!has_schema || Database::open_for_writing(empty_path));
+    const Result<void> copied = Database::open_for_reading(empty_path).value().copy_checkpoint(copy_path);
+    ASSERT_FALSE(copied) << "has_schema=" << has_schema;
+    EXPECT_NE(copied.error().message.find(empty_path), std::string::npos);
+    EXPECT_FALSE(std::filesystem::exists(copy_path));
+  }
 }
 
 class DamagedDatabaseTest : public DatabaseTest, public testing::WithParamInterface<std::string> {};
@@ -108,6 +124,7 @@ TEST_P(DamagedDatabaseTest, ReportsCorruption) {
   const auto lsn = load_ledger(path_);
   ASSERT_FALSE(lsn);
   EXPECT_EQ(lsn.error().code, ErrorCode::kCorruption);
+  EXPECT_FALSE(Database::open_for_reading(path_).value().copy_checkpoint(directory_ + "/copy.db"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Modifications, DamagedDatabaseTest,
