@@ -61,7 +61,7 @@ def test_read_certificate_follows_takeovers_across_failovers_of_the_log(deployme
     paths = (deployment.directory / CERTIFICATES / name for name in ("ca.crt", "game.crt", "game.key"))
     options = rwal.ClientOptions(config_path=deployment.config_path, tls=rwal.TlsOptions(*paths))
     command = f"engine active --engine={ENGINE}"
-    assert run_client(deployment, command, read_options, expected_status=1) == "No active instance.\n"
+    assert "does not exist" in run_client(deployment, command, read_options, expected_status=1)
     watch = deployment.start_command(*command.split(), "--watch", "--json", "--timeout=60s")
     assert not json.loads(watch.stdout.readline())["active"]
 
@@ -161,6 +161,9 @@ def test_dead_engine_is_reported_after_restart_of_all_nodes_until_it_is_retired(
         deployment.start_node(node)
     wait_for_problems(deployment, "engine_inactive")
     assert wait_for_states(deployment, "a stopped")["active_instance"] is None
+    for engine, expected in (ENGINE, "No active instance."), ("balance", 'engine="balance" does not exist'):
+        assert expected in deployment.run_command("engine", "active", f"--engine={engine}", "--timeout=60s",
+                                                  expected_status=1)
 
     assert_denied(deployment, f"engine retire --engine={ENGINE}",
                   issue_certificate(deployment, "write", "engine"), "requires role=admin")

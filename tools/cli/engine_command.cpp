@@ -1,6 +1,9 @@
+#include <algorithm>
+
 #include "cli/admin_calls.h"
 #include "cli/command.h"
 #include "cli/engine_output.h"
+#include "client/runtime/engine_requests.h"
 
 namespace rwal {
 namespace {
@@ -49,6 +52,11 @@ class ActiveInstanceCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(Client client,
                           is_watching_ ? connect_client(connection_) : connect_operator_client(connection_));
     RWAL_ASSIGN_OR_RETURN(auto active, client.get_active_instance(engine_, connection_.get_timeout()));
+    if (const Result<void> checked = active ? Result<void>() : check_engine_exists(client); !checked) {
+      if (!is_watching_) return make_error(checked.error());
+      // A watch may start before the engine does.
+      fmt::print(stderr, "warning: {}\n", checked.error().message);
+    }
     while (true) {
       RWAL_RETURN_IF_ERROR(write_output(format_instance(active)));
       if (!is_watching_) return active ? ExitStatus::kSuccess : ExitStatus::kFailure;
@@ -60,6 +68,17 @@ class ActiveInstanceCommand : public Command {
   }
 
  private:
+  Result<void> check_engine_exists(Client& client) const {
+    RWAL_ASSIGN_OR_RETURN(const EngineInfo info,
+                          get_engine_info(client, {engine_}, connection_.get_timeout()));
+    if (info.holder_id != 0 || !info.consumers.empty()) return {};
+    // Below format 3, the log has no record of an engine before its first takeover.
+    RWAL_ASSIGN_OR_RETURN(const NodeStatus status,
+                          AdminClient(client).get_primary_status(connection_.get_timeout()));
+    if (std::ranges::count(status.engines, engine_, &EngineStatus::engine) != 0) return {};
+    return make_error(ErrorCode::kNotFound, "engine={:?} does not exist; see `rwal engine list`", engine_);
+  }
+
   [[nodiscard]] std::string format_instance(const std::optional<ActiveInstance>& active) const {
     const auto [instance, address, takeover_id] = active.value_or(ActiveInstance{});
     if (!prints_json_)
