@@ -193,7 +193,8 @@ void BalanceEngine::deliver_reads() {
 void BalanceEngine::run_checkpointer() {
   if (get_time() < checkpointer_time_ || is_advance_pending_) return;
   checkpointer_time_ = get_time() + 50ms;
-  if (checkpoint_policy_.should_save(get_time(), /*is_requested=*/!has_consumer_)) {
+  // Like `Checkpointer`, it does not advance the consumer again, which would undo an eviction.
+  if (!has_final_checkpoint_ && checkpoint_policy_.should_save(get_time(), /*is_requested=*/!has_consumer_)) {
     checkpoint_ = {state_lsn_, state_};
     advance_consumer(state_lsn_);
   }
@@ -211,7 +212,8 @@ void BalanceEngine::advance_consumer(Lsn lsn) {
   const AdvanceCheckpoint request{.checkpoint = {get_options().consumer, lsn},
                                   .position_log_id = get_world().scenario.node_options.log_id,
                                   .engine = context_.name};
-  send_request(request, [this](const Result<ResponseBody>& response) {
+  send_request(request, [this, is_final = is_in_deadlock()](const Result<ResponseBody>& response) {
+    has_final_checkpoint_ = is_final && response.has_value();
     is_advance_pending_ = false;
     has_consumer_ |= response.has_value();
     if (!has_consumer_ && !is_transient_error(response.error())) get_host_core().end_host(response.error());

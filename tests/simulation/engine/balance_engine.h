@@ -28,9 +28,10 @@ struct EngineContext {
   EngineChecker checker;
   std::map<std::string, EngineCheckpoint> checkpoints;  ///< By consumer.
   bool is_load_enabled = false;
-  bool is_other_writer_enabled = true;
-  TimePoint takeover_start_time;  ///< The latest of the takeovers that have succeeded.
-  TimePoint progress_time;        ///< When the last acknowledged transaction started.
+  bool are_other_tagged_commits_enabled = true;   ///< Those of `OtherWriter` that have `tag`.
+  bool are_other_similar_commits_enabled = true;  ///< Its remaining ones.
+  TimePoint takeover_start_time;                  ///< The latest of the takeovers that have succeeded.
+  TimePoint progress_time;                        ///< When the last acknowledged transaction started.
 };
 
 /// One run of an instance, whose transactions read, modify and write balances. Unless the engine is
@@ -40,6 +41,9 @@ class BalanceEngine final : public HostProcess {
   BalanceEngine(World& world, EngineContext& context, const Options& options);
 
   [[nodiscard]] bool has_consumer() const { return has_consumer_; }
+  [[nodiscard]] const std::string& get_consumer() const { return get_options().consumer; }
+  /// Returns true once the consumer has the position at which the engine is deadlocked.
+  [[nodiscard]] bool has_final_checkpoint() const { return has_final_checkpoint_; }
 
  private:
   struct Transaction {
@@ -87,6 +91,7 @@ class BalanceEngine final : public HostProcess {
   TimePoint checkpointer_time_;
   bool is_advance_pending_ = false;
   bool has_consumer_ = false;
+  bool has_final_checkpoint_ = false;
 };
 
 }  // namespace rwal::simulation

@@ -42,6 +42,7 @@ class HostProcess : public ClientProcess {
   [[nodiscard]] bool is_engine_blocked() const {
     return options_.core.is_pipelined && is_loop_step_ && host_core_.has_step();
   }
+  [[nodiscard]] bool is_in_deadlock() const { return is_deadlocked_ && engine_call_count_ % 2 == 1; }
   [[nodiscard]] const Options& get_options() const { return options_; }
   [[nodiscard]] TimePoint get_time() const { return get_world().get_time(); }
   [[nodiscard]] WriterSession& get_writer() { return *writer_; }

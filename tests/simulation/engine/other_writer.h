@@ -28,9 +28,12 @@ class OtherWriter final : public ClientProcess {
       send_request(AdvanceCheckpoint{.checkpoint = {engine_.name + "-export", world.history.get_commit_lsn()},
                                      .position_log_id = world.scenario.node_options.log_id});
     }
-    if (!engine_.is_load_enabled || !engine_.is_other_writer_enabled) return max_interval_;
+    if (!engine_.is_load_enabled) return max_interval_;
+    const bool has_tag = world.random.draw_bool(0.5);
+    if (!(has_tag ? engine_.are_other_tagged_commits_enabled : engine_.are_other_similar_commits_enabled))
+      return max_interval_;
     const CommitKey key = world.history.record_submission(writer_index_);
-    if (world.random.draw_bool(0.5)) {
+    if (has_tag) {
       engine_.submit_change(writer_, key, {}, now, {});
     } else {
       writer_.get_buffer().submit_commit(
