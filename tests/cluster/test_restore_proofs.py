@@ -14,7 +14,7 @@ from test_restore_point import delete_record, replace_log
 
 ALTERATION_COUNT = 40
 # The numbers of the fields of `LogState`, except the lineage, which also describes other branches.
-PROVED_STATE_FIELDS = [number for number in range(1, 15) if number != 9]
+PROVED_STATE_FIELDS = [number for number in (*range(1, 15), 40) if number != 9]
 
 
 @pytest.fixture
@@ -80,7 +80,8 @@ def test_restore_inherits_no_forged_snapshot_or_expiry(deployment, file_url, bra
     assert state | {8: []} == expected[1] | {8: []}
 
     edit_snapshots(directory, lambda state: state + forgery.encode_message(
-        {6: [forgery.encode_message({1: [b"forged"], 2: [1]})]}))
+        {6: [forgery.encode_message({1: [b"forged"], 2: [1]})],
+         40: [forgery.encode_message({2: [forgery.encode_message({1: [b"wallet"], 2: [b"forged"]})]})]}))
     assert restore_copy(deployment, file_url, token) == expected
     output, state = restore_copy(deployment, file_url, token, "--verify-from=2")
     assert "forged" in str(state) and "not covered by the token: consumers" in output
