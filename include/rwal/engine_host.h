@@ -191,8 +191,8 @@ using ApplyFunction = std::function<Result<void>(const Position&, std::span<cons
 
 /// For audits and backups. Passes the commits after `position`, through the log's current end, to `apply`,
 /// and returns the position of that end. Registers no consumer. Uses `name`, `commit_prefix` and `timeout` of
-/// `options`, and fails like `EngineHost::start`. Pass the engine's `name`: without it, a `commit_prefix`
-/// that differs from the one that the engine committed with skips those commits, and causes no error.
+/// `options`, and fails like `EngineHost::start`. Without `name` it replays the engine that has been
+/// active with `commit_prefix`, and fails with kInvalidArgument if the log's engines include none or several.
 Result<Position> replay_log(const Client& client, const Position& position, const EngineOptions& options,
                             const ApplyFunction& apply);
 

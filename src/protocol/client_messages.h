@@ -165,6 +165,8 @@ struct Subscribe {
 /// Precedes the batches of a subscription. A node that lags may also send batches before `from_unix_time`.
 struct SubscriptionStarted {
   Lsn from_lsn;  ///< The requested one, or the one that `from_unix_time` selects.
+  /// For `from_lsn` 0, the first retained lsn, which may not be committed yet. 0 if it is in the archive.
+  Lsn first_lsn;
 };
 
 struct GrantReadCredit {

@@ -74,6 +74,8 @@ struct RetireEngine {
 /// A request for the primary. Returns `EngineInfo`.
 struct GetEngineInfo {
   std::string engine;
+  /// The `commit_prefix` of a `replay_log`. If it is not empty, it selects the engine when `engine` is empty.
+  std::string replay_prefix{};
 };
 
 /// What the log records about one engine.

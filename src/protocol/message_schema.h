@@ -71,14 +71,14 @@ RWAL_DEFINE_FIELDS(WriterEnded, (1, reason), (2, open_token));
 RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_closed));
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
                    (5, from_unix_time), (10, min_run_lsn), (11, to_lsn));
-RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn));
+RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn), (2, first_lsn));
 RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout), (5, report));
 RWAL_DEFINE_FIELDS(WatchEngine, (1, log_id), (2, engine));
 RWAL_DEFINE_FIELDS(EngineState, (1, engine), (2, is_known), (3, active));
 RWAL_DEFINE_FIELDS(RetireEngine, (1, engine));
 RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time));
 RWAL_DEFINE_FIELDS(LeaseRefused, (1, reason));
-RWAL_DEFINE_FIELDS(GetEngineInfo, (1, engine));
+RWAL_DEFINE_FIELDS(GetEngineInfo, (1, engine), (2, replay_prefix));
 RWAL_DEFINE_FIELDS(EngineInfo, (1, commit_lsn), (2, periods), (3, consumers), (5, holder_id));
 RWAL_DEFINE_FIELDS(GrantReadCredit, (1, credit_bytes));
 RWAL_DEFINE_FIELDS(SubscriptionEnded, (1, reason));

@@ -69,9 +69,28 @@ TEST_F(EngineHostTest, InstanceWhosePrefixSkipsCommitsOfActiveInstanceEnds) {
   EXPECT_EQ(get_error_code(replay_log(client_, start_, options_,
                                       std::bind_front(&BlockingEngine::apply_commit, &follower_engine))),
             ErrorCode::kInvalidArgument);
-  // Programs of 0.2 pass no name, and select only by the prefix.
+}
+
+TEST_F(EngineHostTest, ReplayWithoutCorrectNameSkipsNoCommitOfEngine) {
+  const auto replay_with_options = [&](const std::string& name, const std::string& commit_prefix) {
+    return replay_log(client_, start_, {.name = name, .commit_prefix = commit_prefix, .timeout = kTimeout},
+                      [](const Position&, std::span<const Record>) { return Result<void>(); });
+  };
+  BlockingEngine engine;
+  const std::string first_prefix = options_.commit_prefix = name_ + "/1";
+  ASSERT_TRUE(start_active_host(engine).commit_records(std::array<Record, 2>{first_prefix, "payout"}));
+  // Programs of 0.2 pass no name.
   options_.name.clear();
-  EXPECT_TRUE(read_logged_values().empty());
+  EXPECT_THAT(read_logged_values(), ElementsAre("payout"));
+  EXPECT_EQ(get_error_code(replay_with_options("", name_ + "/2")), ErrorCode::kInvalidArgument);
+  EXPECT_TRUE(replay_with_options("exporter", "export/1"));
+
+  options_.name = options_.commit_prefix = name_;
+  EngineHost host = start_active_host(engine);
+  ASSERT_TRUE(commit_value(host, "bet"));
+  for (const char* name : {"", "mistyped"})
+    EXPECT_EQ(get_error_code(replay_with_options(name, first_prefix)), ErrorCode::kInvalidArgument) << name;
+  EXPECT_TRUE(replay_with_options("", ""));
 }
 
 TEST_F(EngineHostTest, EngineWithoutPrefixAppliesConcurrentCommitsOfOtherWriterInLogOrder) {
@@ -89,10 +108,10 @@ TEST_F(EngineHostTest, EngineWithoutPrefixAppliesConcurrentCommitsOfOtherWriterI
   EXPECT_EQ(engine.get_values(), read_logged_values());
 }
 
-TEST_F(EngineHostTest, ExceptionFromApplyDuringSaveStartsNoFurtherSave) {
+TEST_F(EngineHostTest, ExceptionFromApplyDuringSaveStopsSavesAndConsumer) {
   BlockingEngine engine;
   EngineHost host = start_active_host(engine);
-  const Lsn saved_lsn = commit_value(host, "saved").value();
+  ASSERT_TRUE(commit_value(host, "saved"));
   std::atomic<int> save_count = 0;
   std::latch resumed(1);
   engine.on_save = [&] {
@@ -108,7 +127,8 @@ TEST_F(EngineHostTest, ExceptionFromApplyDuringSaveStartsNoFurtherSave) {
   EXPECT_EQ(get_error_code(host.keep_active()), ErrorCode::kIoError);
   std::ignore = host.stop();
   EXPECT_EQ(save_count, 1);
-  EXPECT_LE(get_consumer_lsn(), saved_lsn);
+  // That save may have stored a partial update, so the log must retain the commits after the previous one.
+  EXPECT_EQ(get_consumer_lsn(), start_.lsn);
 
   BlockingEngine restarted_engine;
   restarted_engine.checkpoint = engine.checkpoint;

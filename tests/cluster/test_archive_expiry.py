@@ -6,6 +6,8 @@ import os
 import re
 from datetime import UTC, datetime, timedelta
 
+import rwal
+from deployment import TIMEOUT_SECONDS
 from seaweedfs import CREDENTIALS
 
 
@@ -41,9 +43,40 @@ def test_read_succeeds_if_every_commit_has_expired(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
     deployment.append_and_archive("payout")
     assert "through lsn=1 has expired" in expire_history(deployment)
-    assert deployment.run_command("read") == ""
-    deployment.append_records(["bet"])
+    for source in ([], [f"--archive={file_url}"]):
+        assert deployment.read_records(*source) == []
+        for end in ("--to=1", "--to-time=2200-01-01T00:00:00Z"):
+            assert "trimmed" in deployment.run_command("read", *source, end, "--timeout=60s",
+                                                       expected_status=1)
+    options = rwal.ClientOptions(config_path=deployment.config_path)
+    with rwal.Client.connect(options, TIMEOUT_SECONDS) as client, client.open_reader() as reader:
+        assert not reader.read_commits(timeout=3)
+        deployment.append_records(["bet"])
+        assert [commit.lsn for commit in reader.read_commits(timeout=TIMEOUT_SECONDS)] == [2]
     assert deployment.read_records() == ["bet"]
+
+
+def test_proof_from_a_time_after_an_expiry_needs_a_token_of_format_3(deployment, file_url):
+    def read_with_new_token(start, expected_status):
+        token = deployment.run_command("archive", "digest").strip()
+        result = deployment.run_executable("read", f"--archive={file_url}", f"--digest={token}", start,
+                                           expected_status=expected_status)
+        assert "payout" in result.stdout
+        return result.stderr
+
+    deployment.start_cluster("--format-version=2", f"--set=archive_url={file_url}",
+                             "--set=min_archive_retention=0s")
+    deployment.append_and_archive("bet")
+    assert "through lsn=1 has expired" in expire_history(deployment)
+    from_time = f"--from-time={datetime.now(UTC).isoformat()}"
+    deployment.append_and_archive("payout")
+    assert "or start at lsn=2" in read_with_new_token(from_time, expected_status=1)
+    read_with_new_token("--from=2", expected_status=0)
+    deployment.run_command("upgrade", "--timeout=60s")
+    # The record of the first upload has the time table, and the second upload archives that record.
+    for record in ("deposit", "bet"):
+        deployment.append_and_archive(record)
+    read_with_new_token(from_time, expected_status=0)
 
 
 def test_expiry_deletes_all_versions_and_ends_before_a_locked_object(deployment, s3_url):

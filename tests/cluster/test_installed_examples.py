@@ -11,6 +11,31 @@ import pytest
 
 from deployment import BUILD_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, format_commit_line
 
+# Prints the result of a withdrawal that is too high only for the stale total of a fenced instance.
+FENCED_WITHDRAWAL_SOURCE = """
+#define main run_tutorial
+#include "counter.cpp"
+#undef main
+
+int main() {
+  const auto timeout = std::chrono::minutes(1);
+  const auto options = rwal::load_client_options("cluster/cluster.toml").value();
+  const auto client = rwal::Client::connect(options, timeout);
+  const auto start_active_host = [&](Counter& counter, const char* instance) {
+    auto host = rwal::EngineHost::start(
+        client.value(), counter, {"counter", instance, "counter/1", timeout, timeout}).value();
+    if (!host.take_over()) std::abort();
+    return host;
+  };
+  Counter stale("a.checkpoint"), current("b.checkpoint");
+  auto fenced = start_active_host(stale, "a");
+  auto active = start_active_host(current, "b");
+  withdraw_amount(active, current, -1).value();
+  const auto result = withdraw_amount(fenced, stale, current.get_total());
+  std::cout << (result ? "answered" : rwal::get_error_name(result.error().code));
+}
+"""
+
 
 @pytest.fixture
 def run_script(deployment, tmp_path, monkeypatch):
@@ -57,9 +82,21 @@ def check_counter_with_other_writer(deployment, tmp_path, run_script, initial_to
     assert run_script("build/counter b 0").endswith(expected_line)
 
 
+def check_damaged_checkpoint_is_refused(tmp_path, run_script):
+    checkpoint = (tmp_path / "a.checkpoint").read_text()
+    log_id, lsn, total, checksum = checkpoint.split()
+    for content in ("", f"{log_id} {lsn} {total[:-1]}", checkpoint[:-1], f"{log_id} 1 {total} {checksum}",
+                    f"{log_id} {lsn} 9{total} {checksum}"):
+        (tmp_path / "damaged.checkpoint").write_text(content)
+        assert run_script("! build/counter damaged 0 2>&1").startswith("corruption: damaged.checkpoint")
+
+
 def test_tutorial_prints_what_it_shows(deployment, tmp_path, run_script):
     (tmp_path / "counter.cpp").write_text("".join(read_tutorial_blocks("cpp")))
-    (tmp_path / "CMakeLists.txt").write_text("".join(read_tutorial_blocks("cmake")))
+    (tmp_path / "CMakeLists.txt").write_text("".join(read_tutorial_blocks("cmake")) + """
+        add_executable(fenced-withdrawal fenced_withdrawal.cpp)
+        target_link_libraries(fenced-withdrawal rwal::rwal)""")
+    (tmp_path / "fenced_withdrawal.cpp").write_text(FENCED_WITHDRAWAL_SOURCE)
     restart, failover, backup, rejection, repair = map(split_session, read_tutorial_blocks("console"))
 
     def run_session(commands, expected_output):
@@ -81,6 +118,8 @@ def test_tutorial_prints_what_it_shows(deployment, tmp_path, run_script):
     assert run_session(*rejection) == [deployment.get_status()["commit_lsn"]]
     assert (tmp_path / "a.checkpoint").read_text() == expected_checkpoint
     assert run_session(*repair) == [total + 1]
+    check_damaged_checkpoint_is_refused(tmp_path, run_script)
+    assert run_script("build/fenced-withdrawal") == "writer_fenced"
 
 
 @pytest.mark.parametrize("example, options", [("wallet", "--database=a.db --rate=1000"),

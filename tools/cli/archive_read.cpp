@@ -114,6 +114,8 @@ Result<void> ArchiveRead::print_range(const ReadRange& range) const {
   const LsnRange lsns{Lsn{range.from_lsn.value_or(0)}, Lsn{range.to_lsn.value_or(end_lsn.value)}};
   if (const Lsn lsn = std::max(lsns.first, lsns.last); lsn > end_lsn)
     return make_error(ErrorCode::kNotFound, "the archive ends at lsn={}, before lsn={}", end_lsn, lsn);
+  const bool has_bound = range.from_lsn || range.to_lsn || range.from_time || range.to_time;
+  if (!has_bound && view.extent.expired.position.lsn == end_lsn) return {};
   RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(*store, reader.get_log_id()));
   // As in a cluster, an lsn above a fork is ambiguous.
   if (const Lsn fork_lsn = lineage.back().end.lsn;

@@ -54,18 +54,19 @@ class ReadCommand : public Command {
       // Without --to-time, one reader passes through all later runs.
       if (range_.to_time) RWAL_RETURN_IF_ERROR(status);
     }
-    if (is_default_range() && end.certainty && has_expired(client, end.lsn)) return {};
+    if (!range_.from_lsn && !range_.from_time && end.certainty && is_discarded(client, end.lsn)) {
+      if (!range_.to_lsn && !range_.to_time) return {};
+      return make_error(ErrorCode::kTrimmed, "every commit through lsn={} is trimmed", end.lsn);
+    }
     return read_consecutive_commits(client, end);
   }
 
-  [[nodiscard]] bool is_default_range() const {
-    return !is_following_ && !range_.from_lsn && !range_.from_time && !range_.to_lsn && !range_.to_time;
-  }
-
-  /// A reader learns the first retained lsn from a batch, so it times out if every commit has expired.
-  bool has_expired(Client& client, Lsn lsn) const {
+  /// Returns true if neither the log nor its archive retains a commit through `lsn`.
+  bool is_discarded(Client& client, Lsn lsn) const {
     const auto status = AdminClient(client).get_primary_status(connection_.get_timeout());
-    return status && lsn != Lsn{} && status->archive.extent.expired.position.lsn >= lsn;
+    if (!status || lsn == Lsn{}) return false;
+    const Lsn expired_lsn = status->archive.extent.expired.position.lsn;
+    return expired_lsn >= lsn || (status->first_lsn > lsn && status->archived_lsn <= expired_lsn);
   }
 
   Result<void> read_time_runs(Client& client, const NodeStatus& status, Lsn end_lsn) const {

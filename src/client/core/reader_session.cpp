@@ -89,6 +89,7 @@ TimePoint ReaderSession::advance() {
 
 void ReaderSession::handle_started(const SubscriptionStarted& started) {
   if (!start_lsn_ || from_unix_time_) start_lsn_ = next_lsn_ = started.from_lsn;
+  first_retained_lsn_ = started.first_lsn;
   position_log_id_ = get_branch().get_log_id();
 }
 
@@ -115,7 +116,7 @@ void ReaderSession::handle_batches(ReadBatches& message) {
     batches_.push_back(std::move(batch));
     reset_backoff();
   }
-  const Lsn awaited_lsn = std::max(next_lsn_, Lsn{1});
+  const Lsn awaited_lsn = next_lsn_ != Lsn{} ? next_lsn_ : std::max(first_retained_lsn_, Lsn{1});
   is_at_tail_ =
       (message.is_synchronized && message.commit_lsn < awaited_lsn) || (to_lsn_ && *to_lsn_ < awaited_lsn);
 }

@@ -51,6 +51,7 @@ class ReaderSession final : public Session {
   std::optional<Duration> from_unix_time_;  ///< Until the first batch that is late enough.
   Lsn trimmed_lsn_;                         ///< The last `next_lsn_` that was trimmed before that batch.
   std::optional<Lsn> start_lsn_;
+  Lsn first_retained_lsn_;  ///< On the current node, or zero if it is unknown.
   std::vector<Batch> batches_;
   uint64_t buffered_bytes_ = 0;
   int64_t credit_bytes_ = 0;  ///< Granted on this connection and not used. A node may overdraw it.

@@ -7,8 +7,8 @@
 
 namespace rwal {
 
-Result<EngineInfo> get_engine_info(Client& client, const std::string& engine, Timeout timeout) {
-  Result<ResponseBody> response = AdminClient(client).call_primary(GetEngineInfo{engine}, timeout);
+Result<EngineInfo> get_engine_info(Client& client, const GetEngineInfo& request, Timeout timeout) {
+  Result<ResponseBody> response = AdminClient(client).call_primary(request, timeout);
   if (!response && response.error().code == ErrorCode::kUnsupportedVersion) {
     RWAL_ASSIGN_OR_RETURN(const Lsn commit_lsn, client.get_commit_lsn(timeout));
     return EngineInfo{commit_lsn};

@@ -8,7 +8,7 @@
 namespace rwal {
 
 /// Linearizable.
-Result<EngineInfo> get_engine_info(Client& client, const std::string& engine, Timeout timeout);
+Result<EngineInfo> get_engine_info(Client& client, const GetEngineInfo& request, Timeout timeout);
 
 /// Linearizable. Passes an `EngineInfo` with at least `commit_lsn` and `holder_id` to `callback`, on a
 /// network thread. `client` must exist until then.

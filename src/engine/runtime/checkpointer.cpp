@@ -86,7 +86,7 @@ void Checkpointer::save_checkpoint() {
 }
 
 void Checkpointer::evict_stalled_consumers(Timeout eviction_timeout) {
-  const EngineInfo info = get_engine_info(client_, options_.name, options_.timeout).value_or(EngineInfo{});
+  const EngineInfo info = get_engine_info(client_, {options_.name}, options_.timeout).value_or(EngineInfo{});
   for (const auto& [name, lsn] :
        policy_.select_evictions(TimePoint::clock::now(), info, saved_position_.lsn, eviction_timeout)) {
     const auto removed = client_.remove_consumer(name, options_.timeout);

@@ -137,7 +137,7 @@ std::optional<Result<void>> HostDriver::run_step(Lock& lock, bool may_call_engin
       return std::nullopt;
     case Step::kFetchInfo:
       execute_request(&HostCore::handle_info,
-                      [&] { return get_engine_info(client_, options_.name, options_.timeout); });
+                      [&] { return get_engine_info(client_, {options_.name}, options_.timeout); });
       break;
     case Step::kRead:
       result = read_commits(lock);

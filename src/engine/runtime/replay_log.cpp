@@ -8,7 +8,8 @@ Result<Position> replay_log(const Client& client, const Position& position, cons
                             const ApplyFunction& apply) {
   Client handle = client;
   RWAL_ASSIGN_OR_RETURN(Position end, verify_position(handle, position, options.timeout));
-  RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(handle, options.name, options.timeout));
+  RWAL_ASSIGN_OR_RETURN(const EngineInfo info,
+                        get_engine_info(handle, {options.name, options.commit_prefix}, options.timeout));
   CommitSelector selector(options.commit_prefix);
   selector.update_info(info);
   for (CommitCursor cursor(client, end.log_id); end.lsn < info.commit_lsn;) {

@@ -1,5 +1,7 @@
 #include "node/service/engine_registry.h"
 
+#include <algorithm>
+
 #include "base/names.h"
 
 namespace rwal {
@@ -14,6 +16,33 @@ EngineInfo create_engine_info(const LogState& state, const std::string& engine, 
     if (owner == engine) info.consumers.push_back({consumer, state.consumers.at(consumer)});
   }
   return info;
+}
+
+Result<std::string> select_engine(const LogState& state, const GetEngineInfo& request) {
+  const auto& periods_by_engine = state.engines.periods;
+  if (request.replay_prefix.empty() || periods_by_engine.empty() ||
+      periods_by_engine.contains(request.engine) || state.writers.names.contains(request.engine))
+    return request.engine;
+  RWAL_RETURN_IF_ERROR(validate_name_size("commit_prefix", request.replay_prefix));
+  const auto is_covered = [&](const PrefixPeriod& period) {
+    return period.commit_prefix && period.commit_prefix->starts_with(request.replay_prefix);
+  };
+  std::vector<std::string> engines;
+  for (const auto& [engine, periods] : periods_by_engine) {
+    if (std::ranges::any_of(periods, is_covered)) engines.push_back(engine);
+  }
+  if (request.engine.empty()) {
+    if (engines.size() == 1) return engines.front();
+    return make_error(ErrorCode::kInvalidArgument,
+                      "commit_prefix={:?} matches engine_count={} of this log, expected 1; correct it, or "
+                      "pass the name of its writer",
+                      request.replay_prefix, engines.size());
+  }
+  if (engines.empty()) return request.engine;
+  RWAL_RETURN_IF_ERROR(validate_name_size("name", request.engine));
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the log has no name={:?}; commit_prefix={:?} belongs to engine={:?}", request.engine,
+                    request.replay_prefix, engines.front());
 }
 
 std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const OpenWriter& open,

@@ -8,6 +8,10 @@ namespace rwal {
 
 EngineInfo create_engine_info(const LogState& state, const std::string& engine, Lsn commit_lsn);
 
+/// Returns the engine that `request` refers to. Fails with kInvalidArgument if a replay could skip commits
+/// of an engine undetected, because its name is absent or unknown.
+Result<std::string> select_engine(const LogState& state, const GetEngineInfo& request);
+
 /// Returns the record that starts a period at `first_lsn`, unless the last period describes `open`.
 std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const OpenWriter& open,
                                                      Lsn first_lsn);

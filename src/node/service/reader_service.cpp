@@ -50,7 +50,7 @@ Result<void> ReaderService::handle_subscribe(ConnectionId connection, const Subs
     subscription.search.emplace(log_, loader_, run, *subscribe.from_unix_time);
   }
   RWAL_RETURN_IF_ERROR(admit_reader(connection));
-  if (!subscription.search) network_.send(connection, SubscriptionStarted{subscribe.from_lsn});
+  if (!subscription.search) network_.send(connection, SubscriptionStarted{subscribe.from_lsn, from_lsn});
   mark_ready(subscriptions_.emplace(connection, std::move(subscription)).first->second);
   return {};
 }

@@ -46,8 +46,9 @@ Result<ResponseBody> RequestService::execute_request(const RequestBody& body, co
                         [&](const ConsumerOwnerRecord& record) { return ownership_.assign_owner(record); },
                         [&](const ListWriters&) { return list_writers(); },
                         [&](const GetEngineInfo& request) -> Result<ResponseBody> {
-                          return create_engine_info(sequencer_.get_tail_state(), request.engine,
-                                                    sequencer_.get_end_lsn());
+                          const LogState& tail = sequencer_.get_tail_state();
+                          RWAL_ASSIGN_OR_RETURN(const std::string engine, select_engine(tail, request));
+                          return create_engine_info(tail, engine, sequencer_.get_end_lsn());
                         },
                         [&](const WriterRemovalRecord& record) { return remove_writer(record); },
                         [&](const NodePurgeRecord& record) { return purge_node(record); },
