@@ -213,7 +213,7 @@ void BalanceEngine::advance_consumer(Lsn lsn) {
                                   .position_log_id = get_world().scenario.node_options.log_id,
                                   .engine = context_.name};
   send_request(request, [this, is_final = is_in_deadlock()](const Result<ResponseBody>& response) {
-    has_final_checkpoint_ = is_final && response.has_value();
+    has_final_checkpoint_ = is_final && (response || response.error().code == ErrorCode::kTrimmed);
     is_advance_pending_ = false;
     has_consumer_ |= response.has_value();
     if (!has_consumer_ && !is_transient_error(response.error())) get_host_core().end_host(response.error());

@@ -42,7 +42,7 @@ class BalanceEngine final : public HostProcess {
 
   [[nodiscard]] bool has_consumer() const { return has_consumer_; }
   [[nodiscard]] const std::string& get_consumer() const { return get_options().consumer; }
-  /// Returns true once the consumer has the position at which the engine is deadlocked.
+  /// Returns true once the log has accepted, or has trimmed, the position at which the engine is deadlocked.
   [[nodiscard]] bool has_final_checkpoint() const { return has_final_checkpoint_; }
 
  private:
