@@ -46,8 +46,7 @@ def test_read_succeeds_if_every_commit_has_expired(deployment, file_url):
     for source in ([], [f"--archive={file_url}"]):
         assert deployment.read_records(*source) == []
         for end in ("--to=1", "--to-time=2200-01-01T00:00:00Z"):
-            assert "trimmed" in deployment.run_command("read", *source, end, "--timeout=60s",
-                                                       expected_status=1)
+            assert "trimmed" in deployment.run_command("read", *source, end, expected_status=1)
     options = rwal.ClientOptions(config_path=deployment.config_path)
     with rwal.Client.connect(options, TIMEOUT_SECONDS) as client, client.open_reader() as reader:
         assert not reader.read_commits(timeout=3)

@@ -54,15 +54,22 @@ class ReadCommand : public Command {
       // Without --to-time, one reader passes through all later runs.
       if (range_.to_time) RWAL_RETURN_IF_ERROR(status);
     }
-    if (!range_.from_lsn && !range_.from_time && end.certainty && is_discarded(client, end.lsn)) {
-      if (!range_.to_lsn && !range_.to_time) return {};
-      return make_error(ErrorCode::kTrimmed, "every commit through lsn={} is trimmed", end.lsn);
-    }
-    return read_consecutive_commits(client, end);
+    // Otherwise no primary has answered yet, and the read must not wait for one.
+    if (!range_.to_lsn && !is_following_ && end.certainty && is_range_discarded(client, end.lsn))
+      return range_.to_time ? make_discarded_range_error(end.lsn) : Result<void>();
+    Result<void> result = read_consecutive_commits(client, end);
+    if (!result && result.error().code == ErrorCode::kNotFound && is_range_discarded(client, end.lsn))
+      return make_discarded_range_error(end.lsn);
+    return result;
   }
 
-  /// Returns true if neither the log nor its archive retains a commit through `lsn`.
-  bool is_discarded(Client& client, Lsn lsn) const {
+  static Result<void> make_discarded_range_error(Lsn last_lsn) {
+    return make_error(ErrorCode::kTrimmed, "every commit through lsn={} is trimmed", last_lsn);
+  }
+
+  /// Returns true if the range has no start, and neither the log nor its archive has a commit through `lsn`.
+  bool is_range_discarded(Client& client, Lsn lsn) const {
+    if (range_.from_lsn || range_.from_time) return false;
     const auto status = AdminClient(client).get_primary_status(connection_.get_timeout());
     if (!status || lsn == Lsn{}) return false;
     const Lsn expired_lsn = status->archive.extent.expired.position.lsn;
