@@ -47,8 +47,9 @@ removes those. The writer name and the prefix periods stay, because `replay_log`
 used to guess ownership, so in format 2 a primary remembers only the engines that it has seen active.
 
 `rwal writer remove` at first erased the periods, after which an instance with another prefix skipped the engine's commits. They now
-stay until a 1,025th engine needs the entry, so the bound on the state is unchanged. `replay_log` without a name cannot use them:
-the log cannot tell whether `counter/2` is a later prefix of the engine with `counter/1`, or the prefix of another writer.
+stay until a 1,025th engine needs the entry, so the bound on the state is unchanged. `replay_log` without a name at first ignored them.
+Requiring the name would break the audit of 0.2, so the primary now selects the only engine that has recorded the prefix. It cannot tell
+whether an unrecorded `counter/2` is a mistake or the prefix of another writer, so that call must pass a name if the log has any engine.
 
 ## Thresholds
 

@@ -41,9 +41,16 @@ The primary then stopped with all data kept, which is the design's rule and what
 It now blocks the spares' packets, requires an activation within 2 s of the members' start, and then restarts the spares. A member's stop is still
 a violation. With the trial forced in 3,000 seeds, it applied in 2,617 and none failed. Without the product's check in `truncate_to_match`, 93 of 100 seeds failed.
 
-A review of the tests left three findings open. `HealthyCluster` disables parallel connections, because its bandwidth limit is per connection.
-The engine simulation's final phase stops more writers than its one failure required. It also always restarts a deadlocked instance, so it
-never evicts that instance's consumer.
+A review of the tests left one finding open: `HealthyCluster` disables parallel connections, because its bandwidth limit is per connection.
+It also found two exemptions in the final phase of the engine simulation that were too wide:
+
+| Before | Now |
+|---|---|
+| The writers of the log and the other engine stopped. | Only the commits that a pipelined engine applies stop, because each one resets it. |
+| A deadlocked instance was always restarted. | With `eviction_timeout` in format 3 it keeps running, and its consumer must be evicted. Without eviction in the product, 4 of 10 seeds failed. |
+
+The first version of that check waited for the deadlocked instance's last checkpoint, which the log of seed 40004027 had already trimmed.
+After 30 s of that wait, a snapshot of 82 KB exceeded the 5% margin of the simulated budget of 1 MiB.
 
 With `--engines`, seed 31001880 found a fault of the product. After an upgrade, a restarted instance needed a record of its consumer's owner, which a
 full log refused, and that consumer kept the log full. The record now uses the reserve of the records that release space.

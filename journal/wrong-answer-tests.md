@@ -14,7 +14,7 @@ Each test was read against its expected result. The last column is a run on a bu
 | A deadlock in `apply_commit` | `BlockedApplyEndsLeaseWhileLoopCommits`, `BlockedApplyEndsLeaseWhileLoopStops` | Fail |
 | A checkpoint blocks `apply_commit` | `CheckpointThatBlocksApplyKeepsLease` | Fails |
 | The rate beside another writer | Benchmark `engine-other-writer` | 20 commits/s |
-| A partial update | `ExceptionFromApplyDuringSaveStartsNoFurtherSave`, `CheckpointHasNoPartOfCommitThatFailedToApply`, `test_rocksdb_stores_no_part_of_invalid_batch`, the tutorial's test | No failure is known |
+| A partial update | `ExceptionFromApplyDuringSaveStopsSavesAndConsumer`, `CheckpointHasNoPartOfCommitThatFailedToApply`, `test_rocksdb_stores_no_part_of_invalid_batch`, the tutorial's test | The first fails |
 | A restore under another name | `test_commit_in_flight_during_restore_under_another_name_has_unknown_outcome` | No result |
 | A forged expiry | `test_expiry_record_after_the_token_is_a_loss` | Exit status 0 |
 | A forged time run | `test_time_run_that_only_a_header_states_is_detected` | `intact` |
@@ -38,3 +38,30 @@ Each test was read against its expected result. The last column is a run on a bu
 | Data of 0.2 | `test_release_data.py` |
 | A rolling upgrade and a rollback | `test_previous_release.py`, which needs a build of 0.2 |
 | The checks themselves | open-seeds.md, seeded-bugs.md |
+
+## The partial update
+
+The first test of that row passed on 0.2, because it let the consumer advance to the position of the overlapping save. That save may hold
+a partial update, so the test now requires that the log releases nothing for it. Built against the library of 0.2, it fails.
+
+No test can show the double application with the programs of 0.2. It needs an engine that only the contract of 0.2 allowed:
+
+| Program of 0.2 | Why it stores no partial update |
+|---|---|
+| Tutorial | Its only call that throws, `std::stol`, precedes both assignments. |
+| Wallet | A failed entry changes the ledger in memory, but a checkpoint reads only the entries that succeeded. |
+| RocksDB | A failed write makes each later flush fail. With four kinds of invalid batch beside a loop of flushes, 0 of 100 trials stored a part. |
+
+## Other cases of these kinds, from a second review
+
+| Case | Result |
+|---|---|
+| Another program's file among the markers, objects, snapshots, or fork, copy or supersession marks | Now ignored. An empty file decoded as the cancellation of a supersession. |
+| A reader without a start, when no commit is retained | The node now sends its first retained lsn. The reader does not fix its start there, because the next node may have trimmed more. |
+| `rwal read` with only an end, or with `--archive`, on such a log | Now `trimmed`, and an empty success |
+| A mistyped name in `engine active` | Now `not_found`. A watch only warns, and the libraries report no instance, because they may start before the engine. |
+| A mistyped name in `engine retire`, `consumer remove`, `consumer assign`, `writer remove` or `node purge` | Already `not_found` |
+| `rwal-wallet seed` from an empty file, a database at lsn 0 or one with wrong balances | Now refused |
+| The tutorial's refusal of a withdrawal on a fenced instance | It used a stale total, and now calls `confirm_read`. |
+| A forged engine table in a snapshot | A proved restore already rebuilt it. The tests did not compare it, and now do. |
+| A proof from a time after an expiry, in format 2 | It stays `trimmed`: without a time table, nothing bounds the expired times before a reset. |
