@@ -1,5 +1,6 @@
 #include "net/transport.h"
 
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -141,6 +142,9 @@ class TcpTransport final : public Transport, private EventGroup {
     if (route == routes_.end()) return Duration::max();
     const ConnectionGauge& gauge = *route->second.gauge;
     if (gauge.is_handshake_pending && !is_retransmitting(gauge.descriptor)) return {};
+    // The delay of a busy loop is not the remote side's, and a new connection would add a handshake to it.
+    if (int unread_bytes = 0; ioctl(gauge.descriptor, FIONREAD, &unread_bytes) == 0 && unread_bytes > 0)
+      return {};
     const TimePoint read_time = gauge.read_time;
     return std::min(read_time == TimePoint{} ? Duration::max() : TimePoint::clock::now() - read_time,
                     get_send_idle_time(id));

@@ -247,6 +247,19 @@ TEST(TransportTest, HostIsResponsiveOnlyWhileItAcknowledgesOutput) {
   EXPECT_FALSE(is_responsive(10ms));
 }
 
+TEST(TransportTest, ConnectionWithUnreadBytesIsNotIdle) {
+  TestEndpoint server;
+  TestEndpoint client;
+  const ConnectionId id = client.connect_and_send(server, WatchTopology{});
+  const ConnectionId accepted_id = server.take_event().connection;
+  EXPECT_TRUE(client.run_task([&] {
+    server.send_message(accepted_id, Topology{});
+    const auto is_idle = [&] { return client.get_transport().get_idle_time(id) > Duration{}; };
+    for (int count = 0; count < 5000 && is_idle(); ++count) std::this_thread::sleep_for(1ms);
+    return !is_idle();
+  }));
+}
+
 TEST(TransportTest, AcceptsAgainAfterDescriptorsWereExhausted) {
   rlimit original_limit{};
   getrlimit(RLIMIT_NOFILE, &original_limit);
