@@ -90,3 +90,21 @@ Three more runs of `etcd-restarts` gave 750, 325 and 299 ms without authenticati
 
 The changed order of events exposed a reader's fault in a simulator test. It counted a healthy standby that it had left for the spare as failed.
 When the spare fell behind, it read from the primary for 5 s and filled that link. It now returns to the standby.
+
+## All connections at once
+
+The fleet of `tls-failover` now uses `--round-robin`, so every writer needs its connection within a second, and the case waits for all of them.
+Compilers shared the machine in these runs. The limit is twice the handshakes' CPU time, divided by 8 cores.
+
+| Build | Load average | Gap alone, ms | Gap beside the fleet, ms | Handshakes, CPU s | All reconnected, s | Limit, s |
+|---|---|---|---|---|---|---|
+| Before | 20 | 34 | 65 | 55 | 26.4 | 13.6 |
+| Before | 18 | 43 | 108 | 82 | 43.6 | 20.6 |
+| Before | 20 | 51 | 103 | 107 | 51.7 | 26.8 |
+| Before | 37 | | | Over 190 | Not in 300 | |
+| Unread bytes count as progress | 14 | 27 | 52 | 77 | 18.8 | 19.2 |
+| Unread bytes count as progress | 15 | 36 | 82 | 89 | 22.2 | 22.2 |
+
+The third run also refused 4,259 commits of the engine. In the fourth, the client kept closing connections, and had 389 after 210 s.
+Its receive timeout ignored answers that its loop had not read yet. That is fixed, but the later runs had less load, so they do not prove that it was the only cause.
+A primary that needs over 1 s to answer also loses its connections, and pays a handshake for each.

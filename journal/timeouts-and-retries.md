@@ -82,7 +82,7 @@ ignored switchovers, its own shutdown and a standby that did not acknowledge. Th
 |---|---|---|
 | Commit, request | The caller's timeout | Absolute by design |
 | Reconnection | Exponential, with jitter | Conforms |
-| Receive timeout of writers, requests and the topology | 1 s to 4 s | Counted whole messages. Fixed: any received byte restarts it, and so does a backlog that is being sent. |
+| Receive timeout of writers, requests and the topology | 1 s to 4 s | Counted whole messages. Fixed: any received byte restarts it, even unread, and so does a backlog that is being sent. Still replaces the connection to a primary that needs longer to answer. |
 | Receive timeout of a reader | 300 ms to 1.2 s | A message of 512 KiB takes 420 ms at 10 Mbit/s. Fixed: any byte restarts it, and it grows with the time spent on the message. |
 | `read_commits`, and iteration in Python | The caller's timeout | Can expire during a message, which the next call still returns |
 | Avoidance of a node that failed a reader | 5 s | Also applied to a healthy standby. Fixed. |
