@@ -157,8 +157,9 @@ std::optional<Result<void>> HostDriver::run_step(Lock& lock, bool may_call_engin
       ++engine_call_count_;
       break;
     case Step::kWatchLease:
-      execute_request(&HostCore::handle_lease_state,
-                      [&] { return writer_->wait_for_lease_end(kStepInterval); });
+      execute_request(&HostCore::handle_lease_state, [&] {
+        return writer_->wait_for_lease_end(may_have_backlog_ ? Timeout{} : kStepInterval);
+      });
       break;
     case Step::kTakeOver:
     case Step::kForceTakeover:
@@ -178,6 +179,7 @@ Result<void> HostDriver::read_commits(Lock& lock) {
                           return end_lsn ? cursor_.wait_for_commits(lsn, options_.timeout, uses_primary)
                                          : cursor_.poll_commits(lsn);
                         }));
+  may_have_backlog_ = !commits.empty();
   Lsn selected_lsn = core_.get_applied_lsn();
   for (const Commit& commit : commits) {
     if ((end_lsn && commit.lsn > *end_lsn) || commits_.size() == kMaxGroupSize) break;

@@ -141,6 +141,7 @@ class HostDriver {
 
   // Used by the thread that runs a step.
   CommitCursor cursor_;
+  bool may_have_backlog_ = false;  ///< The last read returned commits, so a follower must not wait.
   std::vector<HostCore::Delivery> deliveries_;
   std::vector<EngineCommit> commits_;
   std::vector<Wakeup*> wakeups_;
