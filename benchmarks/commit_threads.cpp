@@ -20,7 +20,8 @@ class EmptyEngine : public rwal::Engine {
 };
 
 rwal::Result<void> run_threads(const std::string& config_path, size_t thread_count, rwal::Timeout duration) {
-  RWAL_ASSIGN_OR_RETURN(const auto options, rwal::load_client_options(config_path));
+  RWAL_ASSIGN_OR_RETURN(auto options, rwal::load_client_options(config_path));
+  options.poll_duration = std::chrono::microseconds(200);  // The engine has its own cores.
   RWAL_ASSIGN_OR_RETURN(const auto client, rwal::Client::connect(options));
   EmptyEngine engine;
   RWAL_ASSIGN_OR_RETURN(auto host,

@@ -35,7 +35,7 @@ def summarize_trials(values: list[float]) -> tuple[float, float]:
 
 
 def measure_latency(thread_count: int, read_percent: int, options: MeasurementOptions) -> Metrics:
-    """Alternates three runs of `bench` and `load`, without a follower. `excess` compares their p99."""
+    """Alternates up to three runs of `bench` and `load`, without a follower. `excess` compares their p99."""
     load = [f"--rate={options.get_rate()}", f"--duration={options.get_seconds(TOURNAMENT_SECONDS)}s"]
 
     def run_load(uses_network: bool) -> JsonObject:
@@ -48,7 +48,8 @@ def measure_latency(thread_count: int, read_percent: int, options: MeasurementOp
             output = run_program(WALLET, *command, *load, "--json", f"--config={deployment.config_path}")
         return dict(json.loads(output))
 
-    runs = [(run_load(uses_network=True), run_load(uses_network=False)) for _ in range(3)]
+    runs = [(run_load(uses_network=True), run_load(uses_network=False))
+            for _ in range(min(3, options.trial_count))]
     bench_p99, load_p99 = ([get_latency_ms(report, "p99") for report in reports] for reports in zip(*runs))
     excesses = [bench - load for bench, load in zip(bench_p99, load_p99)]
     p50 = [get_latency_ms(bench, "p50") - get_latency_ms(load, "p50") for bench, load in runs]
