@@ -101,7 +101,7 @@ Compilers shared the machine in these runs. The limit is twice the handshakes' C
 | Before | 20 | 34 | 65 | 55 | 26.4 | 13.6 |
 | Before | 18 | 43 | 108 | 82 | 43.6 | 20.6 |
 | Before | 20 | 51 | 103 | 107 | 51.7 | 26.8 |
-| Before | 37 | | | Over 190 | Not in 300 | |
+| Before | 37 | | | 115 on the node alone | Not in 300 | |
 | Unread bytes count as progress | 14 | 27 | 52 | 77 | 18.8 | 19.2 |
 | Unread bytes count as progress | 15 | 36 | 82 | 89 | 22.2 | 22.2 |
 
