@@ -65,3 +65,4 @@ No test can show the double application with the programs of 0.2. It needs an en
 | The tutorial's refusal of a withdrawal on a fenced instance | It used a stale total, and now calls `confirm_read`. |
 | A forged engine table in a snapshot | A proved restore already rebuilt it. The tests did not compare it, and now do. |
 | A proof from a time after an expiry, in format 2 | It stays `trimmed`: without a time table, nothing bounds the expired times before a reset. |
+| `rwal verify` while a log of 0.1 is partly archived again | It reported the link of a new object within the legacy history as corruption. That link must now name its predecessor. |

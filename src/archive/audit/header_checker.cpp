@@ -77,7 +77,9 @@ Result<void> HeaderChecker::check_previous_link(const StoredObject& object,
                                                 const ChainPoint& previous) const {
   const ChainPoint& link = object.header.get_previous();
   // The chain starts at the end of the legacy history, which can be the end of a gap.
-  const bool starts_chain = previous.get_index() <= extent_.legacy_end.batch_index;
+  // An object within that history belongs to an unfinished second upload of the live log.
+  const bool starts_chain = previous.get_index() <= extent_.legacy_end.batch_index &&
+                            object.name.first_batch_index > extent_.legacy_end.batch_index;
   const ChainPoint expected = starts_chain ? ChainPoint{extent_.legacy_end} : previous;
   if (object.name.is_format1() ||
       (link.position == expected.position && link.unix_time == expected.unix_time))

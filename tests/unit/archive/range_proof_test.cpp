@@ -253,6 +253,17 @@ TEST_F(RangeProofTest, ProvesTheBatchThatARestoreCuts) {
             ErrorCode::kCorruption);
 }
 
+TEST_F(RangeProofTest, AcceptsHistoryOfFormat1ThatIsPartlyArchivedAgain) {
+  log_.clear();
+  while (log_.size() < 50) log_.push_back(create_batch(get_position(log_, log_.size()), "record"));
+  store_format1_object(0, 50);
+  const DigestToken token = create_token();
+  extent_.legacy_end = get_position(log_, 10);
+  upload_range(10, 20);
+  EXPECT_TRUE(run_audit());
+  EXPECT_TRUE(run_audit(token));
+}
+
 TEST_F(RangeProofTest, ProvesTheHistoryOfFormat1) {
   log_.clear();
   while (log_.size() < 50) log_.push_back(create_batch(get_position(log_, log_.size()), "record"));
