@@ -105,14 +105,14 @@ def test_documented_drill_runs_twice_with_tls(deployment, file_url):
     end_time = datetime.now(UTC).isoformat()
     deployment.append_and_archive("after")
     section = (SOURCE_DIRECTORY / "docs/disputes.md").read_text().partition("## Run a restore drill")[2]
-    tls_settings, script = re.findall("```(?:toml|sh)\n(.*?)```", section, re.S)[:2]
+    settings, script = re.findall("```(?:toml|sh)\n(.*?)```", section, re.S)[:2]
     etcd_files = {"ca": "ca.crt", "certificate": "client.crt", "key": "client.key"}
+    for port, node in enumerate(NODES, 7601):
+        settings = settings.replace(f"127.0.0.1:{port}", get_other_address(deployment, node))
     (deployment.directory / "drill.toml").write_text("\n".join([
-        tls_settings, 'log_budget = "256MiB"', f"etcd.endpoints = {deployment.list_etcd_endpoints()}",
-        *(f'etcd.tls.{key}_file = "{deployment.config_path.parent}/certs/etcd/{name}"'
-          for key, name in etcd_files.items()),
-        *(f'nodes.{node}.rack = "{node}"\nnodes.{node}.address = "{get_other_address(deployment, node)}"'
-          for node in NODES)]))
+        settings, "[etcd]", f"endpoints = {deployment.list_etcd_endpoints()}",
+        *(f'tls.{key}_file = "{deployment.config_path.parent}/certs/etcd/{name}"'
+          for key, name in etcd_files.items())]))
     for _ in range(2):
         output = deployment.run_program(
             "env", f"PATH={deployment.executable.parent}:{os.environ['PATH']}", f"ARCHIVE={file_url}",
