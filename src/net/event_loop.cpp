@@ -57,8 +57,7 @@ EventLoop::EventLoop(Duration poll_duration)
 
 void EventLoop::start(std::string name, RoundHandler handler, Urgency urgency) {
   thread_ = start_thread(
-      std::move(name), [this, handler = std::move(handler)] { run_rounds(handler); },
-      may_poll_ ? Urgency::kDefault : urgency);
+      std::move(name), [this, handler = std::move(handler)] { run_rounds(handler); }, urgency);
 }
 
 void EventLoop::stop() {
@@ -77,6 +76,8 @@ void EventLoop::post_task(std::function<void()> task) {
 }
 
 bool EventLoop::try_run_task(const std::function<TimePoint()>& task) {
+  // A loop that has woken up may be waiting for the mutex, which is not fair.
+  if (!is_blocked_) return false;
   std::unique_lock lock(round_mutex_, std::try_to_lock);
   if (!lock || !wait_deadline_ || has_posted_tasks_) return false;
   const bool needs_round = task() < *wait_deadline_;
@@ -103,10 +104,10 @@ void EventLoop::remove_descriptor(const FileDescriptor& descriptor) const {
 void EventLoop::run_rounds(const RoundHandler& handler) {
   const std::lock_guard lock(round_mutex_);
   for (TimePoint deadline = TimePoint::max(); !is_stopped_;) {
-    const bool is_polling = wait_for_work(deadline);
+    const bool should_yield = wait_for_work(deadline);
     const TimePoint start_time = TimePoint::clock::now();
     if (ready_.empty() && !has_posted_tasks_ && start_time < deadline) {
-      if (is_polling) poll_policy_.yield_core();
+      if (should_yield) poll_policy_.yield_core();
       continue;
     }
     run_tasks();
@@ -124,13 +125,14 @@ void EventLoop::expect_event(const DueEvent& event) {
 }
 
 bool EventLoop::wait_for_work(TimePoint deadline) {
-  bool should_poll = may_poll_ && poll_policy_.should_poll();
+  const bool should_poll = may_poll_ && poll_policy_.should_poll();
+  bool is_event_imminent = false;
   bool defers_input = false;
   if (const TimePoint now = TimePoint::clock::now();
       !should_poll && now < due_event_.time + due_event_.tolerance) {
     const TimePoint poll_time =
         due_event_.time - mean_wakeup_delay_ - (due_event_.defers_input ? mean_work_time_ : Duration{});
-    should_poll = now >= poll_time && poll_policy_.has_idle_core();
+    is_event_imminent = now >= poll_time && has_core_for_polling_;
     defers_input = now < poll_time && due_event_.defers_input;
     if (now < poll_time) deadline = std::min(deadline, poll_time);
     // One earlier read leaves less for the last moment, and limits what misses a flush after a late wake-up.
@@ -142,7 +144,8 @@ bool EventLoop::wait_for_work(TimePoint deadline) {
     }
   }
   if (!should_poll) poll_policy_.record_block();
-  wait_for_descriptors(defers_input ? task_epoll_ : epoll_, should_poll ? TimePoint{} : deadline);
+  wait_for_descriptors(defers_input ? task_epoll_ : epoll_,
+                       should_poll || is_event_imminent ? TimePoint{} : deadline);
   return should_poll;
 }
 

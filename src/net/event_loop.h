@@ -56,7 +56,8 @@ class EventLoop {
 
  private:
   void run_rounds(const RoundHandler& handler);
-  /// Returns true if it has only polled.
+  /// Returns true if it has polled for `poll_duration`. A poll for a due event must not yield, because
+  /// another thread would then keep the core for a whole time slice.
   bool wait_for_work(TimePoint deadline);
   void wait_for_descriptors(const FileDescriptor& epoll, TimePoint deadline);
   void run_tasks();
@@ -65,6 +66,8 @@ class EventLoop {
   const FileDescriptor task_epoll_;  ///< Has only `wakeup_event_`.
   const FileDescriptor wakeup_event_;
   const bool may_poll_;
+  /// The thread that causes a due event needs a core, and so does the thread that receives the result.
+  const bool has_core_for_polling_ = get_core_count() > 2;
   PollPolicy poll_policy_;
   std::vector<ReadyDescriptor> ready_;
   std::vector<std::function<void()>> running_tasks_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "net/transport_options.h"
@@ -27,6 +28,11 @@ class LoopSelector {
 
   void remove_connection(size_t index, ConnectionPurpose purpose) { count_connection(index, purpose, -1); }
 
+  /// A saturated handler serves no writer's connection. Returns true if that changes.
+  bool set_handler_saturated(bool is_saturated) {
+    return std::exchange(is_handler_saturated_, is_saturated) != is_saturated;
+  }
+
   [[nodiscard]] size_t get_loop_count() const { return counts_.size(); }
   [[nodiscard]] bool is_background(size_t index) const { return index >= first_background_index_; }
   [[nodiscard]] size_t get_reader_count() const { return reader_count_; }
@@ -35,7 +41,7 @@ class LoopSelector {
   [[nodiscard]] size_t select_loop(ConnectionPurpose purpose) const {
     switch (purpose) {
       case ConnectionPurpose::kCommits:
-        return counts_.front() < handler_connection_count_
+        return !is_handler_saturated_ && counts_.front() < handler_connection_count_
                    ? 0
                    : find_least_loaded(stream_index_ + 1, first_background_index_);
       case ConnectionPurpose::kReads:
@@ -65,6 +71,7 @@ class LoopSelector {
   const size_t stream_index_;
   std::vector<size_t> counts_;  ///< The connections of writers and readers in each loop.
   size_t reader_count_ = 0;
+  bool is_handler_saturated_ = false;
 };
 
 }  // namespace rwal

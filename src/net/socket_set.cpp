@@ -70,6 +70,11 @@ void SocketSet::add_socket(const std::shared_ptr<Socket>& socket) {
     reject_socket(id, added.error());
 }
 
+std::shared_ptr<Socket> SocketSet::take_socket(ConnectionId id) {
+  Socket* socket = find_socket(id);
+  return socket == nullptr ? nullptr : remove_socket(*socket);
+}
+
 Encoder* SocketSet::start_output(ConnectionId id, SendPriority priority) {
   Socket* socket = find_socket(id);
   if (socket == nullptr) return nullptr;
@@ -110,7 +115,8 @@ void SocketSet::set_preferred_sources(const std::vector<std::string>& addresses)
 
 void SocketSet::plan_round(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion) {
   if (!defers_payload_) {
-    const size_t grown_bytes = round_input_bytes_ < round_budget_bytes_ ? 0 : round_budget_bytes_ * 5 / 4;
+    const bool has_backlog = round_input_bytes_ >= round_budget_bytes_ || is_list_full(ready);
+    const size_t grown_bytes = has_backlog ? round_budget_bytes_ * 5 / 4 : 0;
     round_budget_bytes_ = std::clamp(grown_bytes, kMinRoundBytes, kMaxRoundBytes);
   }
   const auto is_acknowledgment = [this](const auto& entry) {
@@ -147,6 +153,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
     }
     round_input_bytes_ += read_socket(*socket, subtract_saturating(round_budget_bytes_, round_input_bytes_));
   }
+  input_bytes_.fetch_add(round_input_bytes_, std::memory_order_relaxed);
   // Heartbeats and acknowledgments must not wait for their turn among thousands of ready clients.
   if (is_list_full(ready)) read_peer_sockets();
   run_timers();
@@ -156,6 +163,11 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
                              ? 0
                              : (TimePoint::max() - socket.gauge->read_time.load()).count();
                 });
+}
+
+InputBacklog SocketSet::get_input_backlog() const {
+  if (round_budget_bytes_ == kMaxRoundBytes) return InputBacklog::kPersistent;
+  return round_budget_bytes_ > kMinRoundBytes ? InputBacklog::kRecent : InputBacklog::kNone;
 }
 
 void SocketSet::read_peer_sockets() {

@@ -9,6 +9,7 @@
 #include "net/connection.h"
 #include "net/event_loop.h"
 #include "net/handshake_queue.h"
+#include "net/saturation_detector.h"
 #include "net/transport_options.h"
 #include "platform/worker_pool.h"
 
@@ -62,6 +63,8 @@ class SocketSet {
 
   /// Takes a new or an identified connection.
   void add_socket(const std::shared_ptr<Socket>& socket);
+  /// Removes an established connection, for `add_socket` of another set. Returns null if it is closed.
+  std::shared_ptr<Socket> take_socket(ConnectionId id);
   /// Returns the encoder for the next frames of `id`, or null if it is closed.
   Encoder* start_output(ConnectionId id, SendPriority priority);
   /// Makes one attempt to send what is queued, closes the socket and reports `reason` as the last event.
@@ -77,6 +80,10 @@ class SocketSet {
   std::vector<NetworkEvent>& get_events() { return events_; }
   /// Writes what commits wait for first, and a bounded part of the rest. Returns when to run the next round.
   TimePoint write_sockets();
+
+  [[nodiscard]] InputBacklog get_input_backlog() const;
+  /// Returns the bytes read in all rounds. Thread-safe.
+  [[nodiscard]] uint64_t get_input_bytes() const { return input_bytes_.load(std::memory_order_relaxed); }
 
   /// Writes until each socket's buffer is full.
   void write_remaining_output();
@@ -128,6 +135,7 @@ class SocketSet {
   /// For nodes, for clients, and with `SendPriority::kBackground`.
   std::array<std::deque<ConnectionId>, 3> write_queues_;
   std::vector<NetworkEvent> events_;
+  std::atomic<uint64_t> input_bytes_ = 0;
   size_t round_input_bytes_ = 0;
   size_t round_budget_bytes_ = 0;
   bool defers_payload_ = false;  ///< Never in two consecutive rounds.

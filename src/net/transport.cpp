@@ -85,9 +85,10 @@ class TcpTransport final : public Transport, private EventGroup {
       loops_.emplace_back(selector_.is_background(index) ? Duration{} : options_.poll_duration, options_,
                           limits, callbacks);
     for (size_t index = 0; index < loop_count; ++index)
-      loops_[index].thread.start(
-          fmt::format("rwal-loop-{}", index), std::bind_front(&TcpTransport::run_round, this, index),
-          selector_.is_background(index) || is_background_thread() ? Urgency::kBackground : Urgency::kHigh);
+      loops_[index].thread.start(fmt::format("rwal-loop-{}", index),
+                                 std::bind_front(&TcpTransport::run_round, this, index),
+                                 select_loop_urgency(selector_.is_background(index) || is_background_thread(),
+                                                     options_.poll_duration));
   }
 
   ConnectionId connect(const std::string& address) override {
@@ -233,6 +234,49 @@ class TcpTransport final : public Transport, private EventGroup {
       next_event_index_ = 0;
     }
     route_output();
+    if (options_.handler_connection_count > 0 && options_.socket_loop_count > 0) balance_loops();
+  }
+
+  /// Moves the writers' connections of a saturated handler to the socket loops, and later back.
+  void balance_loops() {
+    uint64_t input_bytes = 0;
+    for (size_t index = 0; index <= options_.socket_loop_count; ++index)
+      input_bytes += loops_[index].sockets.get_input_bytes();
+    const bool is_saturated = options_.detect_saturation(
+        TimePoint::clock::now(), loops_.front().sockets.get_input_backlog(), input_bytes);
+    const bool has_changed = selector_.set_handler_saturated(is_saturated);
+    if (!is_saturated) {
+      std::erase_if(moved_ids_, std::bind_front(&TcpTransport::try_reassign_socket, this));
+    } else if (has_changed) {
+      for (const auto& [id, route] : routes_) {
+        if (route.loop_index == 0 && route.purpose == ConnectionPurpose::kCommits && try_reassign_socket(id))
+          moved_ids_.push_back(id);
+      }
+    }
+  }
+
+  /// Returns false while the connection's loop is running, or a message is between it and the handler.
+  bool try_reassign_socket(ConnectionId id) {
+    if (!routes_.contains(id)) return true;
+    Route& route = routes_.at(id);
+    Loop& loop = loops_[route.loop_index];
+    std::optional<std::shared_ptr<Socket>> socket;
+    const auto take_socket = [&] {
+      if (loop.forwarded_round_count == 0 && loop.sockets.get_events().empty())
+        socket = loop.sockets.take_socket(id);
+      return TimePoint::max();
+    };
+    if (route.loop_index == 0) {
+      socket = loop.sockets.take_socket(id);
+    } else {
+      loop.thread.try_run_task(take_socket);
+    }
+    if (socket && *socket) {
+      selector_.remove_connection(route.loop_index, route.purpose);
+      route.loop_index = selector_.add_connection(route.purpose);
+      run_on_loop(route.loop_index, [socket = *socket](SocketSet& sockets) { sockets.add_socket(socket); });
+    }
+    return socket.has_value();
   }
 
   void route_output() {
@@ -361,6 +405,7 @@ class TcpTransport final : public Transport, private EventGroup {
 
   // Used only on the handler's loop.
   LoopSelector selector_;
+  std::vector<ConnectionId> moved_ids_;  ///< They return to the handler when it is no longer saturated.
   std::unordered_map<ConnectionId, Route> routes_;
   std::map<ConnectionId, std::shared_ptr<Socket>> new_sockets_;  ///< Outgoing, and without a message so far.
   std::vector<NetworkEvent> group_;

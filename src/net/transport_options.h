@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "net/resolver.h"
+#include "net/saturation_detector.h"
 #include "platform/thread.h"
 
 namespace rwal {
@@ -18,10 +19,19 @@ struct ClientLimits {
   uint64_t max_unsent_bytes = 128 * kMiB;
 };
 
+/// A loop that polls is rarely woken, so it gains nothing from a short time slice.
+inline Urgency select_loop_urgency(bool is_background, Duration poll_duration) {
+  if (is_background) return Urgency::kBackground;
+  return poll_duration > Duration{} ? Urgency::kDefault : Urgency::kHigh;
+}
+
 struct TransportOptions {
   /// Event loops for the writers' connections beyond the first `handler_connection_count`.
   size_t socket_loop_count = 0;
   size_t handler_connection_count = 0;
+  /// Called after each round of the handler. While it returns true, the socket loops serve all writers.
+  std::function<bool(TimePoint, InputBacklog, uint64_t)> detect_saturation =
+      std::bind_front(&SaturationDetector::record_round, SaturationDetector());
   bool has_stream_loop = false;  ///< The first socket loop serves the replication stream instead.
   /// Event loops that accept connections and serve readers. They never poll.
   size_t background_loop_count = 0;

@@ -24,8 +24,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kCertificateReloadInterval = 1s;
 constexpr Duration kEtcdRetryInterval = 50ms;
-/// Clients send at their shortest interval to this many connections of one thread. More would saturate it.
-constexpr size_t kHandlerConnectionCount = 4;
+/// Each flush can need a confirmation for each connection. For more, those take longer than a flush.
+constexpr size_t kHandlerConnectionCount = 64;
 constexpr uint64_t kMinThreadsForStreamLoop = 6;
 /// Descriptors that clients cannot take from segments, peers, etcd and the archive.
 constexpr uint64_t kReservedDescriptorCount = 1024;
@@ -215,8 +215,7 @@ class Server final : private NodeObserver {
   /// No commit waits for the handler of a spare.
   void update_urgency(bool is_spare) {
     if (std::exchange(is_spare_, is_spare) == is_spare) return;
-    const Urgency member_urgency = config_.poll_duration > Duration{} ? Urgency::kDefault : Urgency::kHigh;
-    set_urgency(is_spare ? Urgency::kBackground : member_urgency);
+    set_urgency(select_loop_urgency(/*is_background=*/is_spare, config_.poll_duration));
   }
 
   std::unique_ptr<ArchiveService> create_archive_service(std::unique_ptr<ObjectStore> store) {

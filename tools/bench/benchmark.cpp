@@ -141,6 +141,7 @@ Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
   prefault_heap(192 * kMiB);          // Includes the backlog of a failover at 250,000 commits/s.
   set_urgency(Urgency::kBackground);  // For the threads of the reader.
   ClientOptions reader_options = options.client;
+  reader_options.poll_duration = {};
   reader_options.thread_count = select_reader_count(options, core_count);
   RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(reader_options, options.get_request_timeout()));
   TailReader reader(options, client);

@@ -79,6 +79,8 @@ class BenchCommand : public Command {
     options.add_option("--readers", bench_.reader_count, "Verifying readers; 0 derives them likewise");
     options.add_option("--coalescing-interval", bench_.client.coalescing_interval,
                        "How long a busy client collects commits");
+    options.add_option("--poll-duration", bench_.client.poll_duration,
+                       "How long a busy client polls before it blocks");
   }
 
   Result<ExitStatus> run() override {

@@ -8,6 +8,8 @@ namespace rwal {
 namespace {
 
 constexpr Timeout kMaxTimeout = std::chrono::years(1);
+/// More sends take the caller longer than the hand-off that they save.
+constexpr size_t kMaxCallerConnectionCount = 4;
 
 thread_local bool is_network_thread = false;
 thread_local std::vector<std::function<void()>> deferred_tasks;
@@ -33,6 +35,8 @@ Result<std::unique_ptr<ClientThread>> ClientThread::start(const ClientOptions& o
                                                           std::shared_ptr<BranchTracker> branch) {
   const SignalBlocker signal_blocker;
   std::unique_ptr<ClientThread> thread(new ClientThread(options.connections_per_thread));
+  thread->can_caller_send_ =
+      options.thread_count * options.connections_per_thread <= kMaxCallerConnectionCount;
   RWAL_ASSIGN_OR_RETURN(thread->transport_,
                         Transport::create({.tls = options.tls, .poll_duration = options.poll_duration},
                                           std::bind_front(&ClientThread::handle_events, thread.get())));
@@ -75,7 +79,7 @@ void ClientThread::run_task(const std::function<void(ClientCore&)>& task) {
 }
 
 void ClientThread::send_commits() noexcept {
-  if (!core_->get_coalescer().end_burst(TimePoint::clock::now())) return;
+  if (!can_caller_send_ || !core_->get_coalescer().end_burst(TimePoint::clock::now())) return;
   const CancellationBlocker cancellation_blocker;
   if (is_network_thread || !transport_->try_run_task([this] {
         const SignalBlocker signal_blocker;  // A reconnection can start a thread.

@@ -66,6 +66,7 @@ class ClientThread {
   void request_wakeup();
 
   const size_t connection_count_;
+  bool can_caller_send_ = false;
   std::unique_ptr<Transport> transport_;
 
   // Used only on the network thread.

@@ -98,6 +98,64 @@ TEST_P(SocketLoopTest, StopSendsQueuedMessages) {
   for (const uint64_t number : {1, 2}) EXPECT_EQ(client_.take_message<Fence>().epoch, Epoch{number});
 }
 
+class SaturatedHandlerTest : public SocketLoopTest {
+ protected:
+  SaturatedHandlerTest() {
+    TransportOptions options{
+        .socket_loop_count = 2, .handler_connection_count = 64, .background_loop_count = 1};
+    options.detect_saturation = [this](TimePoint /*now*/, InputBacklog /*backlog*/,
+                                       uint64_t /*input_bytes*/) {
+      if (is_alternating_ && ++round_count_ % 7 == 0) is_saturated_ = !is_saturated_;
+      return is_saturated_.load();
+    };
+    options.log_warning = [this](std::string_view /*text*/) { owner_ = std::this_thread::get_id(); };
+    server_.emplace(options);
+  }
+
+  void TearDown() override { server_->get_transport().stop(); }
+
+  /// Opens a connection, applies each of `states`, and ends the connection with a frame that its loop
+  /// rejects.
+  bool is_owned_by_handler_after(std::initializer_list<bool> states) {
+    const ConnectionId connection = open_connection();
+    server_->take_event();
+    for (const bool is_saturated : states) {
+      is_saturated_ = is_saturated;
+      for (int round = 0; round < 20; ++round)
+        server_->run_task([] { std::this_thread::sleep_for(std::chrono::milliseconds(1)); });
+    }
+    client_.send_message(connection, make_payload(0, kMaxClientFrameBytes + 1));
+    EXPECT_FALSE(server_->take_event().message);
+    return owner_.load() == server_->run_task([] { return std::this_thread::get_id(); });
+  }
+
+  std::atomic<bool> is_alternating_ = false;
+
+ private:
+  uint64_t round_count_ = 0;
+  std::atomic<bool> is_saturated_ = false;
+  std::atomic<std::thread::id> owner_;
+};
+
+TEST_P(SaturatedHandlerTest, MovesConnectionToSocketLoop) {
+  EXPECT_TRUE(is_owned_by_handler_after({false}));
+  EXPECT_FALSE(is_owned_by_handler_after({true}));
+}
+
+TEST_P(SaturatedHandlerTest, ReturnsConnectionToHandler) {
+  // A connection returns only in a round in which its socket loop is blocked.
+  for (int attempt_count = 1; !is_owned_by_handler_after({true, false}); ++attempt_count)
+    ASSERT_LT(attempt_count, 100);
+}
+
+TEST_P(SaturatedHandlerTest, KeepsOrderWhileConnectionsMove) {
+  is_alternating_ = true;
+  for (const size_t client_count : {15, 17, 15, 16, 31, 33, 31, 32, 49, 17, 14, 0})
+    ASSERT_NO_FATAL_FAILURE(run_round(client_count));
+}
+
+INSTANTIATE_TEST_SUITE_P(Writer, SaturatedHandlerTest, testing::Values(ConnectionPurpose::kCommits));
+
 INSTANTIATE_TEST_SUITE_P(EachKindOfLoop, SocketLoopTest,
                          testing::Values(ConnectionPurpose::kControl, ConnectionPurpose::kCommits,
                                          ConnectionPurpose::kReads));
