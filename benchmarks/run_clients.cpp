@@ -103,8 +103,10 @@ int main(int argument_count, char** argument_values) try {
     if (number < 1) throw std::runtime_error("argument=" + arguments[index] + " is below 1");
     return static_cast<uint64_t>(number);
   };
-  rwal::Client client =
-      get_value(rwal::Client::connect(get_value(rwal::load_client_options(arguments[0])), kTimeout));
+  rwal::ClientOptions options = get_value(rwal::load_client_options(arguments[0]));
+  // One thread cannot decrypt ten copies of a log at its peak.
+  if (!commits) options.thread_count = std::min<uint64_t>(parse_number(2), 5);
+  rwal::Client client = get_value(rwal::Client::connect(options, kTimeout));
   if (commits) {
     run_commits(client, parse_number(2), parse_number(3), parse_number(4));
   } else {
