@@ -212,11 +212,24 @@ void BalanceEngine::advance_consumer(Lsn lsn) {
   const AdvanceCheckpoint request{.checkpoint = {get_options().consumer, lsn},
                                   .position_log_id = get_world().scenario.node_options.log_id,
                                   .engine = context_.name};
-  send_request(request, [this, is_final = is_in_deadlock()](const Result<ResponseBody>& response) {
+  send_request(request, [this, lsn, is_final = is_in_deadlock()](const Result<ResponseBody>& response) {
     has_final_checkpoint_ = is_final && (response || response.error().code == ErrorCode::kTrimmed);
     is_advance_pending_ = false;
     has_consumer_ |= response.has_value();
     if (!has_consumer_ && !is_transient_error(response.error())) get_host_core().end_host(response.error());
+    if (!has_consumer_ && response.error().code == ErrorCode::kLogFull) register_existing_consumer(lsn);
+  });
+}
+
+// `EngineHost::start` does not advance an existing consumer, so it needs no space for a checkpoint record.
+void BalanceEngine::register_existing_consumer(Lsn refused_lsn) {
+  is_advance_pending_ = true;
+  send_request(ListConsumers{}, [this, refused_lsn](const Result<ResponseBody>& response) {
+    is_advance_pending_ = false;
+    if (!response) return;
+    for (const auto& [name, lsn] : std::get<std::vector<Consumer>>(*response)) {
+      if (name == get_options().consumer && lsn < refused_lsn) advance_consumer(lsn);
+    }
   });
 }
 

@@ -74,6 +74,7 @@ class BalanceEngine final : public HostProcess {
   void deliver_reads();
   void run_checkpointer();
   void advance_consumer(Lsn lsn);
+  void register_existing_consumer(Lsn refused_lsn);
   void evict_consumers(const EngineInfo& info);
 
   EngineContext& context_;

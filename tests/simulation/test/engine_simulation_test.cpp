@@ -22,6 +22,10 @@ TEST(EngineSimulationTest, InstanceAdoptsItsConsumerWhileTheLogIsFull) {
   EXPECT_EQ(run_engine_simulation(31'001'880).violation, "");
 }
 
+TEST(EngineSimulationTest, InstanceStartsAboveItsConsumerWhileTheLogIsFull) {
+  EXPECT_EQ(run_engine_simulation(44'010'030).violation, "");
+}
+
 class EngineCheckerTest : public testing::Test {
  protected:
   void commit_change(const BalanceChange& change) {
