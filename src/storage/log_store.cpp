@@ -117,6 +117,7 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   RWAL_RETURN_IF_ERROR(write_padded(*store->probe_file_, 0, {}, kBlockBytes));
   RWAL_RETURN_IF_ERROR(store->snapshot_files_.open(files, stored.save_count));
   RWAL_RETURN_IF_ERROR(store->pool_.add_unused_files(log));
+  RWAL_RETURN_IF_ERROR(files.remove_file(kRepairName));
   store->snapshot_ = stored.snapshot;
   store->segments_ = std::move(log.segments);
   store->trimmed_ = stored.snapshot.value_or(Snapshot{}).trimmed;

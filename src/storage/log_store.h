@@ -56,6 +56,8 @@ class LogStore {
   Result<void> repair_range(const DamagedRange& range, std::span<const Batch> batches);
 
  private:
+  static constexpr const char* kRepairName = "segment.repair";
+
   struct SegmentRead {
     std::vector<Batch> batches;
     uint64_t file_bytes = 0;

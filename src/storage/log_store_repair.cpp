@@ -6,8 +6,6 @@
 namespace rwal {
 namespace {
 
-constexpr const char* kRepairName = "segment.repair";
-
 /// Writes a whole segment in pieces that are small enough for flushes to run between them.
 Result<void> write_segment(File& file, std::span<const SegmentFrame> flush, uint64_t segment_bytes) {
   const uint64_t flush_size = get_flush_size(flush);

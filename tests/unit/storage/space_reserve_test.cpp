@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "unit/storage/store_model.h"
 
 namespace rwal {
@@ -37,6 +39,13 @@ TEST_F(SpaceReserveTest, KeepsMinimumBeyondTheBudgetAndRemovesExtraFilesAfterRec
   EXPECT_EQ(get_prepared_state().extra_free_bytes, 0);
   EXPECT_EQ(files.get_total_bytes(), budget_bytes);
   expect_recovery();
+}
+
+TEST_F(SpaceReserveTest, OpenRemovesTheFileOfAnInterruptedRepair) {
+  ASSERT_TRUE(open_store() && append_through(1));
+  ASSERT_TRUE(files.open_file("segment.repair"));
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(std::ranges::count(files.list_files().value(), "segment.repair"), 0);
 }
 
 TEST_F(SpaceReserveTest, InitialReserveOfLoweredBudgetShrinksToTheMinimum) {
