@@ -55,8 +55,11 @@ bool SimulatedDisk::is_extra_segment(const std::string& name) const {
 }
 
 void SimulatedDisk::check_budget(const std::string& node, bool is_reserve_exhausted) {
-  const bool has_extra_segment = std::ranges::any_of(
-      list_files("segment-"), [&](const std::string& name) { return is_extra_segment(name); });
+  const auto names = list_files("segment-");
+  const bool has_extra_segment =
+      std::ranges::any_of(names, [&](const std::string& name) { return is_extra_segment(name); });
+  // A deleted segment is still in the log, so its allowance returns when a repair recreates its file.
+  for (const std::string& name : names) was_reserve_exhausted_ |= deleted_extra_names_.erase(name) > 0;
   was_reserve_exhausted_ = is_reserve_exhausted || (was_reserve_exhausted_ && has_extra_segment);
   // The figures are those of docs/operations.md and docs/reference.md, and independent of the node's code.
   // The documented 20 MiB would exceed a simulated budget. They stand for the reserve in whole segments.
@@ -67,13 +70,18 @@ void SimulatedDisk::check_budget(const std::string& node, bool is_reserve_exhaus
   if (has_extra_segment && was_reserve_exhausted_)
     max_bytes += std::min(20 * kMiB, (reserve_bytes + segment_bytes - 1) / segment_bytes * segment_bytes);
   const uint64_t total_bytes = files_.get_total_bytes();
-  require(total_bytes <= max_bytes, "budget: node={} uses total_bytes={}, expected at most {}", node,
-          total_bytes, max_bytes);
+  if (total_bytes <= max_bytes) return;
+  std::string sizes;
+  for (const std::string& name : list_files(""))
+    sizes += fmt::format(" {}={}", name, files_.get_bytes(name).size());
+  throw Violation(fmt::format("budget: node={} uses total_bytes={}, expected at most {}:{}", node,
+                              total_bytes, max_bytes, sizes));
 }
 
 void SimulatedDisk::delete_file(const std::string& name) {
   files_.delete_file(name);
   if (!is_extra_segment(name)) deleted_names_.insert(name);  // A node does not recreate the others.
+  if (is_extra_segment(name) && was_reserve_exhausted_) deleted_extra_names_.insert(name);
   world_.trace("deleted file={}", name);
   condition_ = Condition::kDamaged;
 }

@@ -67,6 +67,7 @@ class SimulatedDisk {
   MemoryFileSystem files_;
   Image image_;
   std::set<std::string> deleted_names_;
+  std::set<std::string> deleted_extra_names_;
   uint64_t bandwidth_ = UINT64_MAX;
   TimePoint stall_end_;
   TimePoint slowdown_end_;
