@@ -67,7 +67,7 @@ the commits, because the archive lagged by 19 s. SeaweedFS, the Python proxy and
 ## Promise check at 741f53e
 
 These runs of a release build of `741f53e` had no violation. They shared one virtual 8-core machine with each other and with other work.
-*Faults* includes the operator's actions. The [journal](promise-check.md) has their options, the earlier runs and the violations that were fixed.
+*Faults* includes the operator's actions. The [journal](promise-check-0.2.md) has their options, the earlier runs and the violations that were fixed.
 
 | Workload | Nodes | Disks | Variant | Faults | Confirmed | Refused | Unknown | Worst timeout overrun |
 |---|---|---|---|---|---|---|---|---|
