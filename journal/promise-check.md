@@ -33,6 +33,7 @@ The last bug passed runs of 8 and 20 faults, and failed one of 50: it needs a la
 | `metadata` fuzzer | A snapshot's state could name a later format than its prefix. The node would then write a snapshot that it cannot read. | Fixed |
 | `wallet` fuzzer | `encode_request` kept the document sizes of a reused header. | Fixed |
 | Engine seed 45911714 | A crash during a repair left `segment.repair` beyond the budget. | Fixed |
+| Seed 4031495 | The archive had a fork mark and no readable branch that matched the node, so the plan of `rwal recover` failed on an intact directory. It now warns. | Fixed |
 | Engine seed 44058878 | Three restarts while the log was full each provided a reserve, and control records used it. The directory exceeded its bound. | Open |
 | Seed 4005231 | An unverified upload of batches 104 to 173 was damaged, and a second uploader stored 104 to 172 and 173. A fault deleted the last object. The store check accepted the damaged one by its header, so the log was recycled, and no link led to batches 104 to 172. | Open |
 

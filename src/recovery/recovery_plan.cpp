@@ -1,6 +1,7 @@
 #include "recovery/recovery_plan.h"
 
 #include "archive/audit/archive_branches.h"
+#include "archive/format/fork_mark.h"
 #include "node/log/epoch_history.h"
 #include "node/log/record_check.h"
 #include "recovery/forced_recovery.h"
@@ -12,7 +13,7 @@ namespace {
 struct ArchivedSuffix {
   std::vector<EpochBoundary> boundaries;
   LogPosition end;
-  std::string warning;  ///< Empty unless damage ends the suffix.
+  std::string warning;  ///< Empty unless the suffix may be incomplete.
 };
 
 Result<ArchivedSuffix> read_archived_suffix(ObjectStore* archive, const StoredLog& log) {
@@ -28,6 +29,13 @@ Result<ArchivedSuffix> read_archived_suffix(ObjectStore* archive, const StoredLo
   Result<void> scan = select_branch_through(reader, log.state.archived);
   if (scan) scan = reader.scan_batches(log.committed_end.batch_index + 1, add_batch);
   if (scan) return suffix;
+  if (scan.error().code == ErrorCode::kLogMismatch) {
+    RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(*archive, log.identity.log_id));
+    // The objects of the node's own branch have expired or are damaged.
+    suffix.warning =
+        "warning: a copied cluster has written to the archive, and no readable branch matches this node\n";
+    if (fork_index) return suffix;
+  }
   // Damage is permanent, and must not prevent the recovery of an intact node.
   if (scan.error().code != ErrorCode::kCorruption) return make_error(scan.error());
   suffix.warning =

@@ -174,7 +174,10 @@ bool plan_recoveries(Cluster& cluster) {
     FileSystem& files = host.get_disk().get_files();
     const StoredLog log = read_stored_log(files).value();
     ObjectStore* archive = world.scenario.has_archive ? &world.object_store : nullptr;
-    const LogPosition end = plan_recovery(files, log, {world.etcd.get_record(), archive}).value().state.end;
+    const auto plan = plan_recovery(files, log, {world.etcd.get_record(), archive});
+    require(plan.has_value(), "recover: node={} has no plan: {}", host.get_node(),
+            plan ? "" : plan.error().message);
+    const LogPosition end = plan->state.end;
     const LogPosition end_without_record = plan_recovery(files, log, {{}, archive}).value().state.end;
     require(world.log_checker.agrees_with_committed_log(end) &&
                 world.log_checker.agrees_with_committed_log(end_without_record),
