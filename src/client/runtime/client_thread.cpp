@@ -81,8 +81,8 @@ void ClientThread::run_task(const std::function<void(ClientCore&)>& task) {
 void ClientThread::send_commits() noexcept {
   if (!can_caller_send_ || !core_->get_coalescer().end_burst(TimePoint::clock::now())) return;
   const CancellationBlocker cancellation_blocker;
+  const SignalBlocker signal_blocker;  // A reconnection can start a thread, also after the task returns.
   if (is_network_thread || !transport_->try_run_task([this] {
-        const SignalBlocker signal_blocker;  // A reconnection can start a thread.
         core_->send_submissions(TimePoint::clock::now());
         request_wakeup();
       })) {
