@@ -33,6 +33,12 @@ class Session : public ClientTask {
   Session(ClientCore& core, RetryPolicy policy);
   ~Session() override;
 
+  [[nodiscard]] bool is_connected() const { return connection_ != 0; }
+  void receive_message(Message& message);
+  /// Disconnects, starts a backoff and calls `handle_connection_failure`.
+  void fail_connection(const Error& cause);
+  void delay_retry(Duration delay) { retry_time_ = get_time() + delay; }
+
  protected:
   virtual void handle_message(Message& message) = 0;
   /// The connection is closed already.
@@ -40,7 +46,6 @@ class Session : public ClientTask {
 
   [[nodiscard]] const TopologyWatcher& get_watcher() const;
 
-  [[nodiscard]] bool is_connected() const { return connection_ != 0; }
   [[nodiscard]] const NodeAddress& get_peer() const { return peer_; }
   void connect(NodeAddress peer);
   /// Connects unless connected, in backoff, or the primary is unreachable or suspected.
@@ -51,8 +56,6 @@ class Session : public ClientTask {
   /// See `Network::get_idle_time`.
   [[nodiscard]] Duration get_idle_time() const { return network_.get_idle_time(connection_); }
   void disconnect();
-  /// Disconnects, starts a backoff and calls `handle_connection_failure`.
-  void fail_connection(const Error& cause);
   void fail_if_primary_changed();
   void fail_on_receive_timeout();
   void fail_on_unexpected_message(const Message& message);
@@ -60,7 +63,6 @@ class Session : public ClientTask {
   /// Starts or stops the receive timeout, which each received message restarts.
   void set_message_expected(bool is_expected);
   [[nodiscard]] bool is_in_backoff() const { return get_time() < retry_time_; }
-  void delay_retry(Duration delay) { retry_time_ = get_time() + delay; }
   void reset_backoff();
   /// Returns the end of the backoff or of the receive timeout.
   [[nodiscard]] TimePoint get_connection_deadline() const;
@@ -71,10 +73,6 @@ class Session : public ClientTask {
   [[nodiscard]] Error get_primary_error() const;
 
  private:
-  friend class ClientCore;
-
-  void receive_message(Message& message);
-
   RetryPolicy policy_;
   Network& network_;
   Registration registration_;

@@ -35,9 +35,16 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   /// Returns true if every commit and every `open` has its result.
   [[nodiscard]] bool is_idle() const { return queue_.empty() && !open_call_ && buffer_.empty(); }
 
- private:
-  friend class WriterChannel;
+  // Called by the channel.
+  void handle_connection_failure(const Error& cause);
+  void handle_opened(const WriterOpened& opened);
+  /// Returns the latency of the run's first commit.
+  Duration handle_confirmed(const SequenceRun& run, uint64_t window_bytes);
+  void handle_refused(const CommitsRefused& refused);
+  void handle_ended(const Error& reason);
+  std::optional<CommitRun> take_run();
 
+ private:
   enum class State : uint8_t {
     kClosed,   ///< No generation accepts commits. Sent commits may still be confirmed.
     kOpening,  ///< `OpenWriter` is unanswered.
@@ -53,15 +60,6 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   TimePoint advance() override;
   [[nodiscard]] bool is_sender() const override { return !open_call_; }
   void dispatch_submissions() override;
-
-  // Called by the channel.
-  void handle_connection_failure(const Error& cause);
-  void handle_opened(const WriterOpened& opened);
-  /// Returns the latency of the run's first commit.
-  Duration handle_confirmed(const SequenceRun& run, uint64_t window_bytes);
-  void handle_refused(const CommitsRefused& refused);
-  void handle_ended(const Error& reason);
-  std::optional<CommitRun> take_run();
 
   void set_waiting(bool is_waiting);
   void confirm_commits(std::span<const SequenceRun> runs);
