@@ -1,19 +1,14 @@
 #include "cli/admin_calls.h"
 #include "cli/command.h"
 #include "cli/json_output.h"
+#include "cli/list_command.h"
 #include "cli/text_output.h"
 
 namespace rwal {
 namespace {
 
-class ListConsumersCommand : public Command {
+class ListConsumersCommand : public ListCommand {
  public:
-  void declare_options(OptionList& options) override {
-    options.add_example("--config cluster.toml --json");
-    connection_.declare_options(options);
-    options.add_flag("--json", prints_json_, "Print one JSON array");
-  }
-
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(Client client, connect_operator_client(connection_));
     const Duration timeout = connection_.get_timeout();
@@ -25,10 +20,6 @@ class ListConsumersCommand : public Command {
                                   : format_consumers_table(status.consumers, status.consumer_owners));
     return ExitStatus::kSuccess;
   }
-
- private:
-  ConnectionOptions connection_;
-  bool prints_json_ = false;
 };
 
 class RemoveConsumerCommand : public Command {

@@ -3,19 +3,14 @@
 #include "cli/admin_calls.h"
 #include "cli/command.h"
 #include "cli/engine_output.h"
+#include "cli/list_command.h"
 #include "client/runtime/engine_requests.h"
 
 namespace rwal {
 namespace {
 
-class ListEnginesCommand : public Command {
+class ListEnginesCommand : public ListCommand {
  public:
-  void declare_options(OptionList& options) override {
-    options.add_example("--config cluster.toml");
-    connection_.declare_options(options);
-    options.add_flag("--json", prints_json_, "Print one JSON array");
-  }
-
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
     RWAL_ASSIGN_OR_RETURN(const NodeStatus status, admin.get_primary_status(connection_.get_timeout()));
@@ -31,10 +26,6 @@ class ListEnginesCommand : public Command {
                                   : format_engines_table(status.engines));
     return ExitStatus::kSuccess;
   }
-
- private:
-  ConnectionOptions connection_;
-  bool prints_json_ = false;
 };
 
 class ActiveInstanceCommand : public Command {

@@ -1,18 +1,13 @@
 #include "cli/admin_calls.h"
 #include "cli/command.h"
+#include "cli/list_command.h"
 #include "cli/listing.h"
 
 namespace rwal {
 namespace {
 
-class ListNodesCommand : public Command {
+class ListNodesCommand : public ListCommand {
  public:
-  void declare_options(OptionList& options) override {
-    options.add_example("--config cluster.toml");
-    connection_.declare_options(options);
-    options.add_flag("--json", prints_json_, "Print one JSON array");
-  }
-
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
     RWAL_ASSIGN_OR_RETURN(const auto status, admin.get_primary_status(connection_.get_timeout()));
@@ -26,10 +21,6 @@ class ListNodesCommand : public Command {
     fmt::print("{}", format_listing(rows, prints_json_, ""));
     return ExitStatus::kSuccess;
   }
-
- private:
-  ConnectionOptions connection_;
-  bool prints_json_ = false;
 };
 
 class PurgeNodeCommand : public Command {

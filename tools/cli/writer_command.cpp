@@ -1,5 +1,6 @@
 #include "cli/admin_calls.h"
 #include "cli/command.h"
+#include "cli/list_command.h"
 #include "cli/listing.h"
 
 namespace rwal {
@@ -18,14 +19,8 @@ nlohmann::ordered_json encode_writer(const WriterName& writer, const std::vector
           {"certificate_name", encode_optional_text(holder.identity.value_or(Identity{}).name)}};
 }
 
-class ListWritersCommand : public Command {
+class ListWritersCommand : public ListCommand {
  public:
-  void declare_options(OptionList& options) override {
-    options.add_example("--config cluster.toml");
-    connection_.declare_options(options);
-    options.add_flag("--json", prints_json_, "Print one JSON array");
-  }
-
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
     const Duration timeout = connection_.get_timeout();
@@ -38,10 +33,6 @@ class ListWritersCommand : public Command {
     fmt::print("{}", format_listing(rows, prints_json_, "No writer names.\n"));
     return ExitStatus::kSuccess;
   }
-
- private:
-  ConnectionOptions connection_;
-  bool prints_json_ = false;
 };
 
 class RemoveWriterCommand : public Command {
