@@ -33,6 +33,7 @@ class LoopSelector {
     return std::exchange(is_handler_saturated_, is_saturated) != is_saturated;
   }
 
+  [[nodiscard]] bool is_handler_saturated() const { return is_handler_saturated_; }
   [[nodiscard]] size_t get_loop_count() const { return counts_.size(); }
   [[nodiscard]] bool is_background(size_t index) const { return index >= first_background_index_; }
   [[nodiscard]] size_t get_reader_count() const { return reader_count_; }

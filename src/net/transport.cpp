@@ -257,7 +257,6 @@ class TcpTransport final : public Transport, private EventGroup {
 
   /// Returns false while the connection's loop is running, or a message is between it and the handler.
   bool try_reassign_socket(ConnectionId id) {
-    if (!routes_.contains(id)) return true;
     Route& route = routes_.at(id);
     Loop& loop = loops_[route.loop_index];
     std::optional<std::shared_ptr<Socket>> socket;
@@ -376,6 +375,9 @@ class TcpTransport final : public Transport, private EventGroup {
       purpose = ConnectionPurpose::kStream;
     const bool is_client = socket->connection.get_kind() == ConnectionKind::kClient;
     const size_t loop_index = selector_.add_connection(purpose);
+    if (purpose == ConnectionPurpose::kCommits && selector_.is_handler_saturated() &&
+        moved_ids_.size() < options_.handler_connection_count)
+      moved_ids_.push_back(socket->connection.get_id());
     client_count_ += is_client ? 1 : 0;
     socket->purpose = purpose;
     socket->is_between_nodes = std::holds_alternative<PeerHello>(first_message);
@@ -390,6 +392,7 @@ class TcpTransport final : public Transport, private EventGroup {
     const auto entry = routes_.extract(id);
     if (!entry) return std::nullopt;
     const Route& route = entry.mapped();
+    std::erase(moved_ids_, id);
     client_count_ -= route.is_client ? 1 : 0;
     selector_.remove_connection(route.loop_index, route.purpose);
     return route.loop_index;

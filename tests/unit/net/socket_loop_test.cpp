@@ -148,6 +148,14 @@ TEST_P(SaturatedHandlerTest, ReturnsConnectionToHandler) {
     ASSERT_LT(attempt_count, 100);
 }
 
+TEST_P(SaturatedHandlerTest, TakesConnectionThatOpenedDuringSaturation) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    ASSERT_FALSE(is_owned_by_handler_after({true}));
+    if (is_owned_by_handler_after({false})) return;
+    ASSERT_LT(attempt_count, 100);
+  }
+}
+
 TEST_P(SaturatedHandlerTest, KeepsOrderWhileConnectionsMove) {
   is_alternating_ = true;
   for (const size_t client_count : {15, 17, 15, 16, 31, 33, 31, 32, 49, 17, 14, 0})
