@@ -29,9 +29,9 @@ NODE_CONDITIONS: list[NodeFault] = [conditions.run_duplicate_process, stall_disk
 def build_link_fault(fault: str, role: str, rate: int) -> NodeFault:
     if fault != "limit":
         return SlowLinkDeployment.delay_link if fault == "delay" else SlowLinkDeployment.lose_packets
-    # The primary sends the log to two nodes, and each node receives it once.
+    # Each member sends the log once, and each node receives it once.
     log_rate = rate * BYTES_PER_COMMIT
-    return partial(SlowLinkDeployment.limit_link, send_rate=log_rate,
+    return partial(SlowLinkDeployment.limit_link, send_rate=log_rate // 2,
                    receive_rate=log_rate // 2 if role == "standby" else log_rate)
 
 
