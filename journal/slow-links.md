@@ -21,7 +21,7 @@ A starved or paused process delays batches too. Each node reports the worst late
 subtracted from a stream's delay. The minimum round trip needs no such correction.
 
 The threshold is two flushes plus four times the alternative's delay. Its floor of 5 ms is the one of slow disks, and is a constant:
-without it, a cluster on tmpfs would switch over for 1 ms of queueing. The backoff of 20, 100 and 500 s puts the fourth trial at 620 s.
+without it, a cluster on tmpfs would switch over for 1 ms of queueing. The backoff of 5, 100 and 500 s puts the fourth trial at 605 s.
 
 ## Wrong guesses
 
@@ -55,3 +55,30 @@ In 25 s, a 20 ms round trip everywhere changed no epoch, and half the bandwidth 
 
 A limit on only what the primary sends does not show once it is a spare. That trial is never confirmed, so the backoff applies
 although it helped. A fault between the clients and the primary alone is not measured.
+
+## On separate machines
+
+The [links](separate-machines.md) had round trips of 3-8 ms, and carried two to three times the load of 40,000/s. With half the bandwidth, the standby was
+replaced in only two of eight trials. In the others the primary handed over to it, and over 110,000 commits were refused. A trace of the primary's
+measurements showed why.
+
+| Wrong guess | What happened | Change |
+|---|---|---|
+| A healthy link absorbs the probe. | The burst queued for 78-152 ms, more than a quarter of the standby's delay. The primary blamed its own link, stopped feeding the spare and waited 3 s. | A burst that drains in half the standby's delay does not count. |
+| Only a probe can tell the members apart. | The relay's peak was 176-513 ms with a slow standby, and 12-19 ms with a slow primary. | A standby with two slow links leaves without a probe. |
+| The minimum round trips show a full link. | They did so after 1.4 s or later, and one of six trials succeeded with that rule alone. | The rule stays for delay: in the simulator, 20 ms on top of 8 ms was below the ratio of four. |
+| A link without a measured delay is fast. | The burst of a slow primary was still in transit at the decision, and the standby left first. | The decision waits for the measurement. |
+| 20 s between the first two trials cost little. | After a wrong handover, commits were refused until the run ended. | 5 s. |
+| A minimum retransmission timeout of 20 ms helps. | With 3% loss the standby was not replaced in its one trial. | Not kept. |
+
+The first two changes were measured only together. These are all trials afterwards, in seconds until the new epoch. Each took one epoch and refused nothing.
+Loss and the bandwidth limit applied to both directions.
+
+| Fault | Primary | Standby |
+|---|---|---|
+| 20 ms of delay | 1.12, 1.06, and 1.08 on an idle log | 0.89, 1.01, 0.95 |
+| 3% loss | 0.89, 0.85, 1.03 | 1.00, 0.84, 0.89 |
+| Half the bandwidth | 1.48, 1.36, 1.41 | 0.83, 0.61, 0.63 |
+
+After a delay, p99 returned to its earlier value. After the other faults it was mostly 25-70 ms, against 15-40 ms before. The replaced primary was the machine
+nearest to the client, but that does not explain the rise after a standby's replacement. The backlog of a lack of bandwidth took up to 1.5 s more to drain.

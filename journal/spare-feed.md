@@ -22,6 +22,8 @@ The simulator checks that a relay sends only committed batches. With that limit 
 
 ## The network
 
+[A later investigation](separate-machines.md) found the limit of these links.
+
 8-core virtual machines, shared with other load. Plain TCP in MB/s, single runs of 0.8-1.5 s:
 
 | Case | 1 connection | 2 | 4 | 8 |

@@ -48,16 +48,7 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
     cause_ = proposal->plan.cause;
     cause_time_ = now_;
   }
-  if (proposal->probe_duration > Duration{}) {
-    probe_epoch_ = membership_.get_active_epoch();
-    probe_time_ = now_;
-    spare_feeds_[proposal->plan.standby.node] =
-        now_ - cause_time_ < proposal->probe_duration ? SpareFeed::kWithheld : SpareFeed::kDirect;
-    // A burst that is still in transit has no measured delay. An idle log has no burst, so the wait is
-    // bounded.
-    if (view.get_self().get_link(proposal->plan.standby.node).peak_stream_delay == Duration{})
-      proposal->delay += LatencyWindow::kLength;
-  }
+  if (proposal->probe_duration > Duration{}) advance_probe(view, *proposal);
   if (now_ - cause_time_ < proposal->delay) return;
   if (!proposal->suspect.empty()) {
     (proposal->successor.empty() ? standby_backoff_ : switchover_backoff_)
@@ -139,6 +130,17 @@ void FailoverPolicy::update_backoffs(const ClusterView& view) {
   for (const NodeView* node : view.get_nodes()) {
     if (node->state.role == Role::kPrimary) switchover_backoff_.adopt_trial(node->state.trial_switchover);
   }
+}
+
+void FailoverPolicy::advance_probe(const ClusterView& view, Proposal& proposal) {
+  probe_epoch_ = membership_.get_active_epoch();
+  probe_time_ = now_;
+  spare_feeds_[proposal.plan.standby.node] =
+      now_ - cause_time_ < proposal.probe_duration ? SpareFeed::kWithheld : SpareFeed::kDirect;
+  // A burst that is still in transit has no measured delay. An idle log has no burst, so the wait is
+  // bounded.
+  if (view.get_self().get_link(proposal.plan.standby.node).peak_stream_delay == Duration{})
+    proposal.delay += LatencyWindow::kLength;
 }
 
 bool FailoverPolicy::allows_probe(const std::string& cause) const {

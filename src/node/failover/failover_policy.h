@@ -62,6 +62,9 @@ class FailoverPolicy {
   void update_backoffs(const ClusterView& view);
   /// Returns true if a probe of a spare's link is in progress or may start.
   [[nodiscard]] bool allows_probe(const std::string& cause) const;
+  /// Withholds the batches of the proposed standby and then sends them. Extends `proposal.delay` until they
+  /// arrive.
+  void advance_probe(const ClusterView& view, Proposal& proposal);
   [[nodiscard]] Duration get_acknowledgment_timeout() const { return 4 * options_.failure_timeout; }
   [[nodiscard]] bool is_acknowledgment_overdue(const NodeView& member) const;
   /// Returns why `spare` would be a better member than `member`.
