@@ -1,6 +1,7 @@
 #include "storage/frame.h"
 
 #include "format/fixed_codec.h"
+#include "platform/core_yield.h"
 #include "storage/file_access.h"
 
 namespace rwal {
@@ -109,6 +110,7 @@ Result<SegmentFrame> parse_frame(const SharedBytes& bytes, const SegmentId& segm
   if (bytes.size() < kFrameHeaderSize + header.payload_bytes) return make_frame_error(segment, file_offset);
   SegmentFrame frame{header};
   for (SharedBytes payload = bytes.slice(kFrameHeaderSize, header.payload_bytes); !payload.empty();) {
+    yield_core_if_due();
     RWAL_ASSIGN_OR_RETURN(Batch batch, Batch::consume(payload));
     if (!batch.is_successor_of(frame.get_end())) return make_frame_error(segment, file_offset);
     frame.batches.push_back(std::move(batch));
