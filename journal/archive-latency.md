@@ -56,3 +56,48 @@ the commit path's threads wait behind each other doubles. Waits behind the archi
 as the load of the whole machine rises (`SIS_UTIL`). The machine does not permit a change of scheduler features, so that is untested.
 
 The archive's threads use 0.8 cores there: 50% SHA-256, 32% kernel, 8% CRCs and 2% zstd samples. No single change would remove much of that.
+
+## The product
+
+Three alternating series of 4 s at 980a360, on cores 0-7 of another 32-core Zen 3 machine; p99 in ms. The host withheld 3.6 CPU seconds during them.
+
+| System | Series 1 | Series 2 | Series 3 |
+|---|---|---|---|
+| `minimal` | 1.59 | 1.62 | 1.74 |
+| PostgreSQL | 3.75 | 3.52 | 3.67 |
+| No archive | 2.74 | 4.75 | 2.69 |
+| `file://` archive | 2.77 | 6.92 | 3.52 |
+
+The required 0.6 of PostgreSQL's p99 is missed, also without an archive. The archive added 0.03 to 2.2 ms, so these runs do not confirm the
+model's 0.1 ms. They have no scheduler trace. The nodes' CPU time rose from 11.1 to 13.9 s per million.
+
+On all 32 cores, the 90 s tournament with incompressible records had a p99 of 2.93 ms without an archive and 2.79 ms with one.
+
+## A catch-up
+
+At 365 MB/s the archive takes 2.1 cores and the modelled S3 store 2.6, so 8 cores are 93% busy and the primary's loop falls behind.
+These are runs of `s3-catch-up --duration 24` on the 8-core machine, with the store on tmpfs. The first row and the last three alternated, apart from the first value.
+
+| Design | p99, ms | Archive, MB/s |
+|---|---|---|
+| Default policy | 138, 47, 111, 159, 142, 28 | 333-416 |
+| `SCHED_BATCH` | 97 | 361 |
+| `SCHED_BATCH` and nice 10 | 28 | 336 |
+| `SCHED_IDLE`, which has no guaranteed share | 15 | 274 |
+| `SCHED_BATCH` and yields | 57 | 356 |
+| Also `UploadPacer` | 88, 36, 70 | 265-271 |
+| **Also yields while the local log is parsed: chosen** | 47, 37, 35 | 275-310 |
+| Also a mutex, so that a verifier decodes one chunk at a time | 57, 39, 21 | 253-271 |
+
+In one further pair, on a host so busy that p99 was 20-80 ms before the catch-up, the default had 612 ms and `UploadPacer` 263 ms.
+With the store on other cores of the 32-core machine (`--store-cpus`), 980a360 had a p99 of 15.5 ms at 314 MB/s, and 28-44 ms in four single seconds.
+
+The remaining peak is in the first two seconds. The likely cause is that objects are reported only in order, so a dozen verifications start at once.
+The mutex halved that peak, but left little margin above 250 MB/s and would also limit a nearly full log. It was not landed. A limit on
+concurrent verifications that follows their wait for a core has not been tried.
+
+`UploadPacer` first stopped at a bound on unarchived bytes. A simulator test showed that the padding of small flushes then let the log get nearly full,
+so it counts segments.
+
+With the store on that machine's disk, `s3-faults` had 1,037 faults and refused nothing. The archive lagged by up to 10.4 s of the 20 s that the log holds, against
+4.4 s in the first measurements, on another machine. We did not separate the pacer's part of that from the disk's, which limited a catch-up to 157-191 MB/s.

@@ -84,6 +84,8 @@ was 432 MiB. The faster catch-up costs latency while it lasts, probably because 
 
 ## CPU time and commit latency
 
+[Later measurements](archive-latency.md) on a larger machine reversed the verdict on yields.
+
 Three alternating series of `archive-cost`, with a nice value of 5 for the archive's threads:
 
 | Archive | p99, ms | CPU s per million, all nodes |
