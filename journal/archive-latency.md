@@ -72,6 +72,7 @@ The required 0.6 of PostgreSQL's p99 is missed, also without an archive. The arc
 model's 0.1 ms. They have no scheduler trace. The nodes' CPU time rose from 11.1 to 13.9 s per million.
 
 On all 32 cores, the 90 s tournament with incompressible records had a p99 of 2.93 ms without an archive and 2.79 ms with one.
+With compressible records it ran only on the noisy 8-core machine: 11.9 ms without an archive, 10.6 ms with one, and nothing refused.
 
 ## A catch-up
 
