@@ -3,7 +3,7 @@
 **Problem.** A user had to write the code that is easiest to get wrong: finding the active instance, retrying with the same id, and
 reading safely. The example must be small enough to copy, and carry 250,000 requests/s from 16 game servers.
 
-All figures are from one virtual machine with 8 cores, with TLS and reference disks. The three nodes, the wallet and the game servers
+Except in the section on 16 cores, all figures are from one virtual machine with 8 cores, with TLS and reference disks. The three nodes, the wallet and the game servers
 shared it, although the targets assume 16 cores. Its host was busy: the p99 of `load` varied from 2.3 to 12.6 ms between runs. Compare
 only figures of one row. The measurements of latency and gaps precede the host's `confirm_read`, and had no reads.
 
@@ -47,7 +47,6 @@ At 40,000/s, polling lowers the median from 1.75-1.89 ms to 1.62-1.76 ms, beside
 
 The 16 connections carry about 90,000 messages/s, and each costs about 30 µs of CPU on both sides together, mostly in the kernel. That adds
 nearly three cores to what `load` needs. The machine was 89% busy, and the network threads waited for a core for 9 to 20% of the time.
-No run had 16 cores.
 
 ## Gaps at 250,000/s
 
@@ -66,6 +65,36 @@ At 10,000/s, the follower is active 18 to 25 ms after a kill. The first result f
 37 to 46 ms with 16, whose TLS handshakes share the threads. Connecting to followers in advance would save that, but discovery gives a client
 only the active instance.
 
+A later build had gaps of 434, 688 and 708 ms at 250,000/s, but 55 ms after a kill at 40,000/s. Its follower waited 5 ms for the end of the
+lease after each read, and a read applies at most 1,024 commits, so it fell behind without bound. It now waits only after an empty read.
+The gaps became 84, 381 and 397 ms, and the worst of five 107, 412 and 416 ms.
+
+## 16 cores
+
+The log has 8 cores. Three runs of 3 to 8 s each, and each series had its own machine. Series 3 saved a checkpoint every second.
+
+| Series | Design | Median, ms | p99, ms | Kept |
+|---|---|---|---|---|
+| 1 | `load` | 1.73, 1.71, 1.73 | 6.68, 6.92, 3.93 | |
+| 1 | `bench` | 2.25, 2.20, 2.06 | 4.75, 9.63, 6.23 | |
+| 1 | `bench`, spinning mutexes and no `asio::post` for writes; the base of the next three rows | 2.02, 2.11, 2.06 | 3.64, 4.92, 6.16 | Yes |
+| 1 | `bench`, one network thread on each side | 2.97, 2.49, 2.41 | 23.7, 6.82, 7.47 | No |
+| 1 | `bench`, short time slices instead of polling | 2.20, 2.34, 2.26 | 5.67, 8.46, 4.79 | No |
+| 1 | `bench`, the loop calls `send_commits` | 1.98, 2.06, 1.91 | 5.70, 4.33, 6.82 | |
+| 2 | `bench`, that call once per coalescing interval | 1.89, 1.88, 1.79 | 4.65, 5.67, 4.36 | Yes |
+| 2 | `load`, likewise | 1.71, 1.64, 1.66 | 4.23, 3.80, 4.20 | Yes |
+| 3 | `load` | 1.66, 1.66, 1.66 | 5.05, 5.14, 5.51 | |
+| 3 | `load`, tcmalloc releases no memory | 1.65, 1.61, 1.58 | 4.49, 4.08, 3.93 | No |
+| 3 | `load`, the checkpoint thread yields for 12 ms first | 1.61, 1.61, 1.59 | 3.44, 3.95, 3.57 | No |
+| 3 | `bench`, likewise | 1.89, 1.90, 1.86 | 5.47, 5.64, 6.03 | No |
+| 3 | `bench`, the checkpoint thread has `SCHED_BATCH` | 1.90, 1.86, 1.89 | 8.78, 5.90, 6.72 | No |
+| 3 | `load`, it has `SCHED_IDLE` | 1.62, 1.63, 1.59 | 2.47, 2.77, 2.36 | No |
+
+Between checkpoints, most intervals of 100 ms have a p99 below 3 ms in both programs. Each checkpoint begins with a stall of 3 to 5 ms,
+which sets the p99. `SCHED_IDLE` removes most of it, so the checkpoint thread takes the core of a request thread until the kernel moves one.
+That policy would starve checkpoints on a busy machine and fill the log, and an unprivileged thread cannot leave it.
+Not tried: a core of its own for the checkpoint thread.
+
 ## Linearizability
 
 Each instance has its own host. Besides `bench`, one game server for each instance reads from it whether or not it is active, because a
@@ -82,20 +111,7 @@ one balance for each of the 200 players, with 2 s for each player's history, or 
 | Seeded bug: reads answer from memory at once | About 20 | 17,710 | 40 | The same 40 |
 | Seeded bug: a retry gets a new id | About 20 | 19,690 | 168 | 167, and one timeout |
 
-No request failed in the two long runs. Porcupine times out on the busiest players, whose requests overlap during each outage; with 20 s it used
-20 GB. For a second check, each operation's interval was narrowed to the instant that the own checker's order gives it, within the recorded
-interval. That history is stricter, and Porcupine accepts it for all 200 players of both runs.
-
-## Revocation
-
-A game server with a revoked certificate lost its connection to the log, but kept the wallet's address, and could still change balances.
-
-| Option | Result |
-|---|---|
-| Ask the primary about each certificate | Needs no file on the engine's machine, but a new message, and a round trip in each handshake after a takeover. Not built. |
-| Parse the deny list in the example | A second parser could disagree with that of the nodes. Not built. |
-| Export the nodes' parser as `load_deny_list` | Chosen. |
-
-A thread reloads the list and the certificates every second. Without the second part, the documented renewal, which revokes the old
-serial number, would lock out a game server until its restart. A connection compares one counter for each read from its socket, and repeats
-its authorization after a reload, so the network layer needs no list of connections.
+No request failed in the two long runs. Porcupine timed out on the busiest players, whose requests overlap during each outage: it visits
+each subset of the overlapping reads and declined bets. `benchmarks/porcupine` therefore first removes each such operation that another one
+within its interval implies, which preserves the verdict in both directions. It decides all 200 players of a run with 200 faults and
+178,648 operations in 3 s, and accepts them. For the two seeded bugs it rejects the same 40 and 168 players as the own checker.
