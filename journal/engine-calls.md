@@ -47,6 +47,7 @@ series had its own machine.
 
 With 4 cores for the threads, chains raised the rate from 97,000 to 160,000/s in one pair of runs.
 
+**The target is missed:** a run of 20 s reached 240,000/s at a p99 of 3.38 ms, against 250,000/s at 3 ms.
 What remains is the kernel's cost of a wait. A flush confirms about 160 commits, so each of 7 cores runs 23 callers of 18 µs in turn,
 and the last ones miss a flush. An engine that needs more should use `submit_commit`.
 

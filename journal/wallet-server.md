@@ -90,6 +90,7 @@ The log has 8 cores. Three runs of 3 to 8 s each, and each series had its own ma
 | 3 | `bench`, the checkpoint thread has `SCHED_BATCH` | 1.90, 1.86, 1.89 | 8.78, 5.90, 6.72 | No |
 | 3 | `load`, it has `SCHED_IDLE` | 1.62, 1.63, 1.59 | 2.47, 2.77, 2.36 | No |
 
+One pair of runs of 90 s had an excess of 0.31 ms at the p99, within the target of 0.7 ms.
 Between checkpoints, most intervals of 100 ms have a p99 below 3 ms in both programs. Each checkpoint begins with a stall of 3 to 5 ms,
 which sets the p99. `SCHED_IDLE` removes most of it, so the checkpoint thread takes the core of a request thread until the kernel moves one.
 That policy would starve checkpoints on a busy machine and fill the log, and an unprivileged thread cannot leave it.

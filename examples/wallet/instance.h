@@ -6,7 +6,8 @@ namespace rwal::wallet {
 
 /// The engine's loop sends its commits at this interval, which saves a wake-up of the client's network
 /// thread.
-inline const Timeout kSendInterval = ClientOptions().coalescing_interval;
+/// It is the default of `ClientOptions::coalescing_interval`.
+inline constexpr Timeout kSendInterval = std::chrono::microseconds(75);
 
 struct InstanceOptions {
   std::string database_path;
