@@ -70,9 +70,12 @@ Not built: a client that stripes one writer's frames over several connections, o
 | Four machines | 80,000 | 8 | 6 | 168, 162, 174 | Confirms 72,000-73,000/s |
 | Two machines | 150,000 | 2 | 5 | 41, 31, 684 | 124, 53, 94 |
 | Two machines | 160,000 | 2 | 5 | 163, 8, 141 | 18, 131, 217 |
+| Two machines | 160,000 | 2 | 8 | 30, 187, 28 | 37, 116, 105 |
+| Two machines | 250,000 | 2 | 8 | Refusals, 671, 260 | 326 at 245,000/s, 608 at 243,000/s, 204 |
 | Two machines | 250,000 | 8 | 5 | 207, 428, 818 | Confirms 192,000-213,000/s, in another series |
 
-In these runs rwal refused nothing and changed no epoch. [Slow links](slow-links.md#on-separate-machines) has the faults.
+No epoch changed. At 250,000/s PostgreSQL sustained the rate once, and rwal then had 1.3 times its p99, so the target is missed.
+[Slow links](slow-links.md#on-separate-machines) has the faults.
 
 ## Releases and congestion control
 
@@ -87,3 +90,32 @@ and the reader was 1-3 s behind in every version.
 | 100,000 | 64 | 51, refusals, 514 | 1011\*, 877\*, 213 | 45, 32, 163 | 144, 216, 257 |
 
 Reno stays.
+
+## A second failure
+
+The spare was cut off for 10 s, and the primary was killed 3 s later. The client ran on C, the primary on D, the standby on B and the spare on A.
+
+| Commits/s | Client connections | Gaps, ms | Refused |
+|---|---|---|---|
+| 40,000 | 2 | 66, 65, 70 | 0 |
+| 80,000 | 8 | 1260, 310, 663 | 217,146, 71,771, 26,024 |
+
+At 80,000/s the first two runs refused commits before the primary was killed, and the first had three epoch changes. With the catch-up from B to D,
+one run was overloaded throughout and had a gap of 8.3 s.
+
+## The whole job
+
+A script ran the steps of `deployed-tournament` on four machines. The wallet, its follower and the store shared machine A.
+
+| Store | Commits/s | Seconds | p50, ms | p99, ms | Gap, ms | Refused |
+|---|---|---|---|---|---|---|
+| 200 ms per request | 35,000 | 90 | 12 | 52 | 339 | 0 |
+| 200 ms per request | 50,000 | 90 | 25 | 952 | 431 | 0 |
+| SeaweedFS, without TLS | 35,000 | 24 | 13 | | 889 | 72,478 |
+| SeaweedFS, without TLS | 35,000 | 24 | 10 | | 477 | 59,879 |
+| SeaweedFS, without TLS | 35,000 | 24 | 9 | | 478 | 80,864 |
+| The same, with a failover from C to B | 35,000 | 24 | 8 | 386 | 322 | 0 |
+
+All audits passed. Each archive matched its token, except that the script did not verify the first on SeaweedFS.
+The refusals came in the 3 s after the failover from B to C. The likely cause is that the archive's verification then downloads a backlog from A, over the
+slow link that also carries the commits. A sent 48-62 MB/s beside the commits, against 32 MB/s in the last run.
