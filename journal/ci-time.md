@@ -56,6 +56,37 @@ finds those of `tests/` and `tools/cli`. In a unity build Clang no longer report
 The cluster tests leave cores idle, so their wall time, not the sum, now bounds a run on 8 cores.
 One simulator test failed under GCC and passed under Clang, so replay a seed with the build that failed.
 
+## Release 0.3
+
+A cold run now keeps 8 cores busy, so its CPU time bounds it. Each figure is one or two runs on a virtual machine whose speed varied
+by about 20% between runs.
+
+| Stage, before the changes below | CPU minutes |
+|---|---|
+| Release build | 36 |
+| Cluster and fault tests | 52 |
+| ASan build, with tcmalloc | 22 |
+| TSan build, with tcmalloc | 8 |
+| Sanitizer tests and 600 seeds | 22 |
+
+| Option | CPU time | Decision |
+|---|---|---|
+| Unity builds for FetchContent and pip | 787 s to 460 s in their two tests | Kept. It also shortens users' installations. |
+| tcmalloc for Clang | 71 s to 59 s and 58 s to 50 s, on one target | Kept |
+| tcmalloc, or less garbage collection, for GCC | 32 s to 33 s and 31 s, on five files | Rejected |
+| `-O0` for TSan, the short unit tests and the unlinked fuzz targets | 65 s to 34 s, on one target under ASan | Kept |
+| ASan without stack traces of allocations, and without releasing memory | 19.8 s to 16.1 s for 30 seeds | Kept, with two frames |
+| ASan without the detection of use after return | 19.8 s to 11.4 s for 30 seeds | Rejected, because it removes a check |
+| One translation unit for each directory of `rwal-next` | 6.7% to 6.3% of the release build | Kept, although it gains less than expected |
+| A unity release build, and a pass that only parses each library source | The pass took over 810 s, and compiling those sources 1,480 s | Rejected: little would remain of the gain |
+| The same without that pass | An estimated 850 s less | Rejected, because nothing would find missing includes. It is the largest remaining option. |
+
+The sanitizer builds now start before the release build, and ASan's seeds run beside its unit tests. Both fill cores that the last long job left idle.
+
+The target of 1,200 s is missed on that machine. With some of these options a cold run took 1,273 s. With all of them and 65 more tests, it took
+1,011 s through the cluster tests, and the sanitizer stages took 314 s in a second call. One test takes up to 118 s under ASan:
+`ArchiveLossTest.SearchAndExpiryUseEachRemainingObject`.
+
 ## Failures that only a busy machine or more seeds showed
 
 | Symptom | Cause | Fix |
@@ -65,3 +96,4 @@ One simulator test failed under GCC and passed under Clang, so replay a seed wit
 | A reader from a time got `trimmed`, in 1 of 5,000 seeds | A reseeded spare searched its empty log | It answers `unavailable` |
 | `recover` failed, in 2 of 5,000 seeds | A damaged archive object after the node's committed batches | A warning in the report |
 | Nine commits were `reordered`, once, 300 ms before the test's first failover | Probably the harness. The recorder derived Unix time from two clock reads at its start, and Python's readers read Unix time directly, so a preemption or a clock step offset them. An injected offset of 1.2 ms gave that rule, 2 ms also `stale_end`, and 0.8 ms nothing. The history itself was not kept. | All processes read `CLOCK_MONOTONIC`. A violation names the first answer that showed its lsn. |
+| An engine host confirmed a read from paused nodes, once | The C++ fixture did not wait for SIGSTOP either | It waits for the state of each thread |
