@@ -78,6 +78,7 @@ def test_outage_discards_nothing_until_the_override(deployment, file_url):
     assert "log_full" in deployment.append_records(remaining_records[:1], expected_status=1)
     assert deployment.get_status()["first_lsn"] == 1
     wait_until(lambda: "no marker" in str(deployment.get_status()["problems"]))
+    assert f"archived_lsn=0 of {last_lsn}" in str(deployment.get_status()["problems"])
     assert not list(mount_point.iterdir())
 
     deployment.run_command("archive", "override", "--reason=storage outage")

@@ -101,11 +101,11 @@ Result<void> Retention::check_expiry(const LogState& state, const ChainPoint& en
 
 Problem Retention::describe_holder(const LogState& state, bool is_archive_stalled) const {
   if (is_archive_required(state)) {
-    return {
-        fmt::format("the archive holds the log at archived_lsn={} of {}", state.archived.lsn, state.end.lsn),
-        is_archive_stalled
-            ? "restore access to archive_url, or accept a gap in the archive with `rwal archive override`"
-            : "wait: archiving is in progress, and releases the log as archived_lsn advances"};
+    return {fmt::format("the archive holds the log at archived_lsn={} of {}", state.archived.lsn,
+                        log_.get_committed_end().lsn),
+            is_archive_stalled
+                ? "restore access to archive_url, or accept a gap in the archive with `rwal archive override`"
+                : "wait: archiving is in progress, and releases the log as archived_lsn advances"};
   }
   if (const auto consumer = state.find_slowest_consumer()) return describe_consumer(state, *consumer);
   return {
@@ -121,7 +121,8 @@ Problem Retention::describe_consumer(const LogState& state, const Consumer& slow
                   slowest.name, slowest.lsn, slowest.lsn + 1),
       fmt::format("make the application of consumer={} checkpoint at lsn={} or later. `rwal checkpoint` can "
                   "advance it instead, but the application then loses the commits from lsn={} through --lsn",
-                  slowest.name, held_end == ends.end() ? state.end.lsn : held_end->lsn, slowest.lsn + 1)};
+                  slowest.name, held_end == ends.end() ? log_.get_committed_end().lsn : held_end->lsn,
+                  slowest.lsn + 1)};
   std::optional<Lsn> next_lsn;
   for (const auto& [name, lsn] : state.consumers) {
     if (name != slowest.name) next_lsn = std::min(lsn, next_lsn.value_or(lsn));
