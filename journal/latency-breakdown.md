@@ -53,3 +53,9 @@ stage on three of them was `primary_to_standby` (0.8-1.3 ms), and `flush_to_ack`
 
 From reading the code: a snapshot splits a group of appends into two flushes, so a commit can wait for four. Each scrub cycle opens the identity
 file, which is a sync. Both fit the `flush_wait` of 1-2 ms in the slowest 0.1% at 40,000/s, but neither was isolated.
+
+## Metrics for operators
+
+`rwal_stage_latency_seconds` has the four stages that one node can time with its own clock. The stages between nodes need a common
+clock, so only the trace has them. The metrics add two histogram samples for each batch and for each flush, and one clock reading for
+each flush. That cost was not measured.

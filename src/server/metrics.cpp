@@ -186,6 +186,10 @@ void NodeMetrics::record_committed_batch(uint64_t byte_count, uint64_t commit_co
 
 void NodeMetrics::record_flush(Duration latency) { flush_latency_.record_value(latency.count()); }
 
+void NodeMetrics::record_stage(CommitStage stage, Duration latency) {
+  stages_.at(static_cast<size_t>(stage)).latency.record_value(latency.count());
+}
+
 std::string NodeMetrics::format_metrics(const NodeStatus& status) const {
   Families families = collect_unlabeled_metrics(status);
   families.insert(families.end(),
@@ -203,6 +207,10 @@ std::string NodeMetrics::format_metrics(const NodeStatus& status) const {
                 Duration::period::den);
   add_histogram("rwal_batch_bytes", "The size of a committed batch.", batch_bytes_, 1);
   add_histogram("rwal_batch_commits", "The number of commits in a committed batch.", batch_commits_, 1);
+  MetricFamily& stages = families.emplace_back(MetricFamily{
+      "rwal_stage_latency_seconds", "The duration of a stage of the commit path.", MetricType::Histogram});
+  for (const auto& [name, latency] : stages_)
+    stages.metric.emplace_back(latency.collect_metric(Duration::period::den)).label = {{"stage", name}};
   return prometheus::TextSerializer().Serialize(families);
 }
 

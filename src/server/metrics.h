@@ -4,6 +4,7 @@
 #include <atomic>
 #include <string>
 
+#include "node/log/environment.h"
 #include "protocol/node_status.h"
 
 namespace prometheus {
@@ -35,6 +36,7 @@ class NodeMetrics {
  public:
   void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency);
   void record_flush(Duration latency);
+  void record_stage(CommitStage stage, Duration latency);
 
   /// Returns the recorded samples and `status` in the Prometheus text format.
   [[nodiscard]] std::string format_metrics(const NodeStatus& status) const;
@@ -42,10 +44,18 @@ class NodeMetrics {
  private:
   static constexpr Duration kFirstLatencyBound = std::chrono::microseconds(125);
 
+  struct StageHistogram {
+    const char* name = nullptr;
+    LockFreeHistogram latency{kFirstLatencyBound.count() / 8};
+  };
+
   LockFreeHistogram commit_latency_{kFirstLatencyBound.count()};
   LockFreeHistogram flush_latency_{kFirstLatencyBound.count()};
   LockFreeHistogram batch_bytes_{128};
   LockFreeHistogram batch_commits_{1};
+  /// Indexed by `CommitStage`.
+  std::array<StageHistogram, 4> stages_{
+      {{"sequencing"}, {"replication"}, {"flush_wait"}, {"flush_to_handler"}}};
 };
 
 }  // namespace rwal

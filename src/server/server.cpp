@@ -145,7 +145,7 @@ class Server final : private NodeObserver {
         transport_(std::move(resources.transport)),
         disk_(std::move(resources.data_directory), config.disk_model.flush_delay,
               config.disk_model.bandwidth),
-        storage_(driver_, logger, std::bind_front(&NodeMetrics::record_flush, &metrics_)),
+        storage_(driver_, logger, metrics_),
         metadata_(std::move(resources.etcd), resources.archive.get(), options_, driver_),
         archive_(create_archive_service(std::move(resources.archive))),
         driver_(options_, {*transport_, storage_, metadata_, *this, archive_.get()}, *transport_) {}
@@ -211,6 +211,7 @@ class Server final : private NodeObserver {
   void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) override {
     metrics_.record_committed_batch(byte_count, commit_count, latency);
   }
+  void record_stage(CommitStage stage, Duration latency) override { metrics_.record_stage(stage, latency); }
 
   /// No commit waits for the handler of a spare.
   void update_urgency(bool is_spare) {

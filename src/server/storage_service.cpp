@@ -26,7 +26,8 @@ Result<std::vector<Batch>> StorageService::read_store(const ReadRequest& request
 void StorageService::submit_command(StorageCommand command) {
   if (const auto* append = std::get_if<AppendBatch>(&command); append != nullptr && is_tracing())
     record_trace_event(TracePoint::kBatchAppended, Clock::now(), append->batch.get_end().lsn.value);
-  predictor_.record_submission(std::holds_alternative<AppendBatch>(command), Clock::now());
+  submission_times_.push_back(Clock::now());
+  predictor_.record_submission(std::holds_alternative<AppendBatch>(command), submission_times_.back());
   flush_thread_.submit_item(std::move(command));
 }
 
@@ -91,11 +92,18 @@ size_t StorageService::execute_commands(std::span<StorageCommand> commands) {
     record_trace_event(TracePoint::kFlushEnded, end_time, durable_lsn);
   }
   driver_.post_event([=, this, count = *command_count](Node& node) {
-    record_flush_(end_time - start_time);
+    record_flush(count, start_time, end_time);
     predictor_.record_completion(count, end_time - start_time, end_time);
     node.handle_storage_progress(count, store_->get_state(), end_time - start_time);
   });
   return *command_count;
+}
+
+void StorageService::record_flush(size_t command_count, TimePoint start_time, TimePoint end_time) {
+  metrics_.record_stage(CommitStage::kFlushWait, start_time - submission_times_.front());
+  metrics_.record_flush(end_time - start_time);
+  metrics_.record_stage(CommitStage::kFlushToHandler, Clock::now() - end_time);
+  for (; command_count > 0; --command_count) submission_times_.pop_front();
 }
 
 void StorageService::report_progress(uint64_t command_count) {

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <deque>
+
 #include "node/log/batch_cursor.h"
 #include "platform/worker_pool.h"
 #include "server/flush_predictor.h"
 #include "server/logger.h"
+#include "server/metrics.h"
 #include "server/node_driver.h"
 #include "server/worker_thread.h"
 #include "storage/log_store.h"
@@ -14,9 +17,8 @@ namespace rwal {
 /// A failed write or sync of the log ends the process.
 class StorageService final : public DiskPort {
  public:
-  /// `record_flush` receives the duration of each flush.
-  StorageService(NodeDriver& driver, Logger& logger, std::function<void(Duration)> record_flush)
-      : driver_(driver), logger_(logger), record_flush_(std::move(record_flush)) {}
+  StorageService(NodeDriver& driver, Logger& logger, NodeMetrics& metrics)
+      : driver_(driver), logger_(logger), metrics_(metrics) {}
 
   /// Opens the store and replays it into the node. This and `start_node` precede all other calls.
   Result<void> recover_log(FileSystem& files, const LogStoreOptions& options);
@@ -35,12 +37,15 @@ class StorageService final : public DiskPort {
 
  private:
   size_t execute_commands(std::span<StorageCommand> commands);
+  /// Only on the node's loop.
+  void record_flush(size_t command_count, TimePoint start_time, TimePoint end_time);
   void report_progress(uint64_t command_count);
   void report_maintenance_result(bool has_prewritten);
 
   NodeDriver& driver_;
   Logger& logger_;
-  const std::function<void(Duration)> record_flush_;
+  NodeMetrics& metrics_;
+  std::deque<TimePoint> submission_times_;  ///< One for each incomplete command. Only for the node's loop.
   std::unique_ptr<LogStore> store_;
   FlushPredictor predictor_;
   StorageState maintenance_state_;  ///< After the previous step. Only for `maintenance_thread_`.

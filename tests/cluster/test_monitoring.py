@@ -101,6 +101,9 @@ def test_prometheus_has_data_for_each_panel_and_alert(deployment):
     wait_until(lambda: query_values(r'max(rwal_consumer_lsn{consumer="a\"b\\c"})') == ["5"])
     wait_until(lambda: query_values("sum(rwal_batch_commits_sum)") == ["7"])
     assert query_values('sum(rwal_batch_commits_count) - sum(rwal_batch_commits_bucket{le="8"})') == ["0"]
+    wait_until(lambda: query_values('count(rwal_stage_latency_seconds_sum{stage=~"flush_.*"} > 0)') == ["6"])
+    wait_until(lambda: query_values('abs(sum(rwal_stage_latency_seconds_sum{stage=~"sequencing|replication"})'
+                                    " / sum(rwal_commit_latency_seconds_sum) - 1) < bool 1e-6") == ["1"])
     BalanceInstance(deployment, 'x"y', thread_count=0)
     wait_until(lambda: query_values(r'rwal_engine_lag_commits{engine_instance="x\"y"}') == ["0"])
 

@@ -69,6 +69,14 @@ class ArchivePort {
 
 enum class Severity : uint8_t { kInfo, kWarning, kError };
 
+/// A part of the commit path that one node can time.
+enum class CommitStage : uint8_t {
+  kSequencing,      ///< From the arrival of a batch's oldest entry until the primary appends the batch.
+  kReplication,     ///< From then until the batch is committed.
+  kFlushWait,       ///< From the submission of the oldest queued storage command to the start of a flush.
+  kFlushToHandler,  ///< From the end of a flush until the node handles its result.
+};
+
 /// Receives diagnostics and metric samples.
 class NodeObserver {
  public:
@@ -76,6 +84,7 @@ class NodeObserver {
   virtual void log_event(Severity severity, std::string_view message) = 0;
   /// On the primary. `latency` runs from the arrival of the batch's oldest commit to its confirmation.
   virtual void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) = 0;
+  virtual void record_stage(CommitStage /*stage*/, Duration /*latency*/) {}
 
   template <typename... Arguments>
   void log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {

@@ -93,7 +93,7 @@ void Sequencer::seal_batch() {
   log_.append_batch(batch);
   if (uncommitted_.empty()) drain_start_time_ = now_;
   uncommitted_.push_back({batch.get_index(), batch.size(), batch.get_header().commit_count,
-                          log_.get_uncommitted_bytes(), arrival_time_, drain_start_time_});
+                          log_.get_uncommitted_bytes(), arrival_time_, now_, drain_start_time_});
 }
 
 void Sequencer::trim_if_requested() {
@@ -139,6 +139,8 @@ void Sequencer::handle_commit_progress() {
       window_.record_drain(batch.uncommitted_bytes, now_ - batch.drain_start_time);
     drain_start_time_ = now_;
     observer_.record_committed_batch(batch.byte_count, batch.commit_count, now_ - batch.arrival_time);
+    observer_.record_stage(CommitStage::kSequencing, batch.append_time - batch.arrival_time);
+    observer_.record_stage(CommitStage::kReplication, now_ - batch.append_time);
   }
 }
 

@@ -73,6 +73,7 @@ class Sequencer {
     uint64_t commit_count;
     uint64_t uncommitted_bytes;
     TimePoint arrival_time;
+    TimePoint append_time;
     TimePoint drain_start_time;
   };
   struct DeferredAction {
