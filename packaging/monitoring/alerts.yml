@@ -87,7 +87,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.certificate }} certificate that a node reports expires within 30 days."}
       - alert: RwalProblemReported
-        expr: rwal_problem{kind!~"engine_.*"} > 0
+        expr: rwal_problem{kind!~"engine_(inactive|no_follower|duplicate_instance)"} > 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "A node reports {{ $labels.kind }}. `rwal status` gives the remedy."}

@@ -1,5 +1,7 @@
 #include "node/service/engine_monitor.h"
 
+#include <map>
+
 #include "node/log/names.h"
 #include "node/service/engine_registry.h"
 
@@ -7,6 +9,17 @@ namespace rwal {
 namespace {
 
 constexpr Duration kEvaluationInterval = std::chrono::milliseconds(200);
+
+/// Returns an address that running instances with different names publish.
+std::optional<std::string> find_duplicate_address(const EngineStatus& status) {
+  std::map<std::string_view, std::string_view> names_by_address;
+  for (const InstanceStatus& instance : status.instances) {
+    if (instance.state == InstanceState::kStalled || instance.address.empty()) continue;
+    const auto entry = names_by_address.try_emplace(instance.address, instance.instance).first;
+    if (entry->second != instance.instance) return instance.address;
+  }
+  return std::nullopt;
+}
 
 std::vector<Problem> evaluate_conditions(const EngineStatus& status) {
   std::vector<Problem> problems;
@@ -29,6 +42,13 @@ std::vector<Problem> evaluate_conditions(const EngineStatus& status) {
                      status.engine, fmt::join(names, ",")),
          "find them with `rwal engine list`, and give each its own instance name",
          "engine_duplicate_instance"});
+  }
+  if (const auto address = find_duplicate_address(status)) {
+    problems.push_back(
+        {fmt::format("several instances of engine={:?} publish address={:?}, so applications may not reach "
+                     "the active one",
+                     status.engine, *address),
+         "find them with `rwal engine list`, and give each its own address", "engine_duplicate_address"});
   }
   return problems;
 }

@@ -218,6 +218,21 @@ TEST_F(EngineServicesTest, HalfOpenConnectionIsNoDuplicate) {
   EXPECT_THAT(list_problems(), ElementsAre("engine_duplicate_instance"));
 }
 
+TEST_F(EngineServicesTest, ReportsAddressThatTwoRunningInstancesPublish) {
+  start_host(1, "a");
+  take_over(1);
+  start_host(2, "b");
+  hosts_.at(1).report->address = hosts_.at(2).report->address = "";
+  advance_time(10s);
+  EXPECT_THAT(list_problems(), IsEmpty());
+  hosts_.at(1).report->address = hosts_.at(2).report->address = "a:1";
+  advance_time(10s);
+  EXPECT_THAT(list_problems(), ElementsAre("engine_duplicate_address"));
+  hosts_.erase(2);
+  advance_time(10s);
+  EXPECT_THAT(list_problems(), ElementsAre("engine_no_follower"));
+}
+
 TEST_F(EngineServicesTest, HostsOfRelease02CountAsActiveAndAsFollower) {
   hosts_[1] = hosts_[2] = {.name = kEngine, .lease_timeout = kLeaseTimeout};
   take_over(1);
