@@ -46,12 +46,13 @@ Result<void> run_bench(const Client& log, Workload& workload, const NetworkOptio
   std::deque<WalletClient> clients;
   while (clients.size() < options.connection_count)
     clients.emplace_back(log, network, workload.get_timeout());
+  uint64_t highest_id = 0;
   for (WalletClient& client : clients) {
-    RWAL_ASSIGN_OR_RETURN(const uint64_t highest_id, read_highest_id(client));
-    workload.start_ids(highest_id);
+    RWAL_ASSIGN_OR_RETURN(highest_id, read_highest_id(client));
   }
   load::install_interruption_handler();
   fmt::print(stderr, "connected with connection_count={}\n", clients.size());
+  workload.start_ids(highest_id);
   const auto offer_load = [&] {
     offer_requests(clients, workload, options.read_percent);
     return Result<void>();

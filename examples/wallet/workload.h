@@ -53,8 +53,8 @@ class Workload {
   Result<void> execute_run(const std::function<Result<void>()>& offer_load,
                            const std::map<std::string, Timeout>& durations);
 
-  /// Ids start at `first_id`, or else after `highest_id`.
-  void start_ids(uint64_t highest_id) { next_id_ = options_.first_id.value_or(highest_id + 1); }
+  /// Ids start at `first_id`, or else after `highest_id`. Warns if `first_id` is not above it.
+  void start_ids(uint64_t highest_id);
   /// Returns nothing after the run's duration. Of the transactions, 10% are deposits, 55% bets and 35%
   /// payouts. The busiest of a million players makes 5% of them.
   std::optional<Arrival> draw_arrival(int read_percent);

@@ -68,6 +68,15 @@ def run_bench(deployment, *options):
                               *options)
 
 
+def test_bench_warns_of_used_ids(deployment):
+    deployment.start_cluster()
+    WalletServer(deployment, "a", "--timeout=30s").wait_for_state("active")
+    for first_id, expects_warning in ((1, False), (1, True), (100_000, False)):
+        result = run_bench(deployment, "--timeout=60s", f"--first-id={first_id}")
+        assert result.returncode == 0, result.stderr
+        assert ("is not above highest_id" in result.stderr) == expects_warning
+
+
 def test_repeated_ids_apply_once_across_takeover_and_restart(deployment):
     deployment.start_cluster()
     first = WalletServer(deployment, "a", "--timeout=30s", "--lease-timeout=2s")
