@@ -1,5 +1,6 @@
 """Joins the trace files of a client, a primary and a standby into the stages of each sampled commit."""
 
+import contextlib
 import struct
 from bisect import bisect_left
 from enum import IntEnum, auto
@@ -42,6 +43,13 @@ class Trace:
         """Returns the time of the first event whose key is at least `key`, or raises IndexError."""
         return self.events[point][bisect_left(self.events[point], (key,))][1]
 
+    def get_time(self, point: Point, key: int) -> int:
+        """Returns the time of the first event with exactly `key`, or raises LookupError."""
+        found_key, time_ns, _ = self.events[point][bisect_left(self.events[point], (key,))]
+        if found_key != key:
+            raise KeyError(key)
+        return time_ns
+
 
 def list_stage_durations(client: Trace, primary: Trace, standby: Trace, key: int, lsn: int) -> list[int]:
     """Follows the member whose flush the commit waited for. If that is the primary, the hops take no time."""
@@ -51,24 +59,28 @@ def list_stage_durations(client: Trace, primary: Trace, standby: Trace, key: int
     remote_path = [standby.find_time(point, lsn) for point in
                    (Point.BATCH_APPENDED, Point.FLUSH_STARTED, Point.FLUSH_ENDED, Point.ACK_SENT)]
     remote_path.append(primary.find_time(Point.ACK_RECEIVED, lsn))
-    times = [client.find_time(Point.ARRIVAL, lsn), client.find_time(Point.COMMIT_SENT, key),
-             primary.find_time(Point.COMMIT_RECEIVED, key), appended,
+    times = [client.get_time(Point.ARRIVAL, lsn), client.get_time(Point.COMMIT_SENT, key),
+             primary.get_time(Point.COMMIT_RECEIVED, key), appended,
              *max(local_path, remote_path, key=lambda path: path[-1]),
-             primary.find_time(Point.CONFIRMATION_SENT, key),
-             client.find_time(Point.CONFIRMATION_RECEIVED, key), client.find_time(Point.CALLBACK, lsn)]
+             primary.get_time(Point.CONFIRMATION_SENT, key),
+             client.get_time(Point.CONFIRMATION_RECEIVED, key), client.get_time(Point.CALLBACK, lsn)]
     return [end - start for start, end in pairwise(times)]
 
 
 def compute_breakdown(client_path: Path, primary_path: Path, standby_path: Path) -> dict[str, dict[str, int]]:
-    """Returns the mean microseconds of each stage for each of COLUMNS."""
+    """Returns the mean microseconds of each stage for each of COLUMNS, or raises ValueError."""
     client, primary, standby = map(Trace, (client_path, primary_path, standby_path))
     stream_id = standby.events[Point.ACK_SENT][-1][2]
     primary.events[Point.ACK_RECEIVED] = [
         event for event in primary.events[Point.ACK_RECEIVED] if event[2] == stream_id]
-    first_lsn, last_lsn = (client.events[Point.CALLBACK][index][0] for index in (0, -1))
-    samples = sorted((list_stage_durations(client, primary, standby, key, lsn)
-                      for key, _, lsn in client.events[Point.CONFIRMATION_RECEIVED]
-                      if first_lsn <= lsn <= last_lsn), key=sum, reverse=True)
+    samples = []
+    for key, _, lsn in client.events[Point.CONFIRMATION_RECEIVED]:
+        # A commit lacks events during the warmup, and after a trace file is full.
+        with contextlib.suppress(LookupError):
+            samples.append(list_stage_durations(client, primary, standby, key, lsn))
+    if not samples:
+        raise ValueError("no commit was sampled; raise --rate or --duration")
+    samples.sort(key=sum, reverse=True)
     breakdown = {}
     for column, share in COLUMNS.items():
         slowest = samples[:max(1, round(share * len(samples)))]

@@ -68,3 +68,10 @@ def test_script_verifies_run_with_killed_node_and_cleans_up(deployment, role):
     assert_all_verified(report)
     assert all(report["nodes"][node]["peak_resident_bytes"] > 0 for node in ("n1", "n2", "n3"))
     assert list(deployment.directory.iterdir()) == []
+
+
+@pytest.mark.parametrize("option", ["--text", "--signal=KILL"])
+def test_script_rejects_option_that_breakdown_excludes(option):
+    result = subprocess.run([SOURCE_DIRECTORY / "scripts/bench", "--breakdown", option], capture_output=True,
+                            text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 2 and f"excludes {option.partition('=')[0]}" in result.stderr
