@@ -35,14 +35,14 @@ The last bug passed runs of 8 and 20 faults, and failed one of 50: it needs a la
 | Engine seed 45911714 | A crash during a repair left `segment.repair` beyond the budget. | Fixed |
 | Seed 4031495 | The archive had a fork mark and no readable branch that matched the node, so the plan of `rwal recover` failed on an intact directory. It now warns. | Fixed |
 | Engine seed 44058878 | Three restarts while the log was full each provided a reserve, and control records used it. The directory exceeded its bound. | Open |
-| Seed 4005231 | An unverified upload of batches 104 to 173 was damaged, and a second uploader stored 104 to 172 and 173. A fault deleted the last object. The store check accepted the damaged one by its header, so the log was recycled, and no link led to batches 104 to 172. | Open |
+| Seed 4005231 | An unverified upload of batches 104 to 173 was damaged, and a second uploader stored 104 to 172 and 173. A fault deleted the last object. The store check accepted the damaged one by its header, so the log was recycled, and no link led to batches 104 to 172. | Fixed |
 
 In seed 4005231 each batch still has an intact copy, but damage in the last chunk would have lost batch 173. That needs both a damaged upload and the loss of an acknowledged object.
 
 | Option | Assessment |
 |---|---|
 | Mark rejected objects in the store | The trace shows no rejection of this one. |
-| Download only objects that overlap a neighbor | It should fix this seed, but not one in which all verified objects of the range are lost. |
+| Download only objects that overlap a neighbor | Built, with a unit test of this case. It does not help if the store loses all verified objects of the range, which then equals damage of an acknowledged object. |
 | Download each object in its last check before recycling | Complete, and doubles the downloads. Not measured. |
 | Record the verified objects' checksums in the log | Complete, and needs a new field. Not built. |
 

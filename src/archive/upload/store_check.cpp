@@ -22,7 +22,7 @@ class StoreChecker {
     for (size_t count = 0;
          count < kObjectsPerListing && end.batch_index < head_index && end.offset < job_.check_end_offset;
          ++count) {
-      const auto object = find_object(end.batch_index + 1);
+      const auto object = find_intact_object(end.batch_index + 1);
       if (is_in_cold_storage(object)) {
         RWAL_ASSIGN_OR_RETURN(const auto listed_end, find_listed_end(end.batch_index + 1));
         end.batch_index = listed_end.value_or(end.batch_index);
@@ -36,7 +36,7 @@ class StoreChecker {
     }
     for (const BatchIndex index : indexes) {
       if (index <= job_.live_start.batch_index || index > head_index || check.missing_live_index) continue;
-      const auto object = find_object(index);
+      const auto object = find_intact_object(index);
       if (!is_damage(object)) RWAL_RETURN_IF_ERROR(ignore_cold_storage(object));
       if (is_in_cold_storage(object)) {
         RWAL_ASSIGN_OR_RETURN(const auto listed_end, find_listed_end(index));
@@ -63,6 +63,36 @@ class StoreChecker {
     return locator_.find_object(job_.view, target, damaged);
   }
 
+  /// Of objects that overlap, only one was verified after its upload, so this reads all chunks of such an
+  /// object.
+  Result<std::optional<LocatedObject>> find_intact_object(BatchIndex index) {
+    for (DamagedObjects damaged;;) {
+      RWAL_ASSIGN_OR_RETURN(auto object, locator_.find_object(job_.view, index, damaged));
+      if (!object) return object;
+      RWAL_ASSIGN_OR_RETURN(const bool is_overlapped, has_overlap(object->name));
+      Result<Chunk> chunk;
+      for (size_t chunk_index = 0; is_overlapped && chunk && chunk_index < object->header.chunks.size();
+           ++chunk_index)
+        chunk = object->read_chunk(chunk_index);
+      if (chunk) return object;
+      if (!is_damage(chunk)) return make_error(chunk.error());
+      damaged.emplace(object->name.format_data_key(), chunk.error());
+    }
+  }
+
+  Result<bool> has_overlap(const ObjectName& name) {
+    // One listing serves consecutive objects.
+    if (names_.empty() || name.first_batch_index < listed_index_ ||
+        names_.back().last_batch_index <= name.last_batch_index) {
+      RWAL_ASSIGN_OR_RETURN(names_, list_objects(store_, log_id_, name.first_batch_index));
+      listed_index_ = name.first_batch_index;
+    }
+    return std::ranges::any_of(names_, [&](const ObjectName& other) {
+      return other != name && !other.starts_after(name.last_batch_index) &&
+             !name.starts_after(other.last_batch_index);
+    });
+  }
+
   /// Only its key shows that an object in cold storage exists. Returns the last batch of the object with
   /// `index`.
   Result<std::optional<BatchIndex>> find_listed_end(BatchIndex index) {
@@ -78,6 +108,8 @@ class StoreChecker {
   LogId log_id_;
   ObjectLocator locator_;
   const StoreCheckJob& job_;
+  BatchIndex listed_index_;
+  std::vector<ObjectName> names_;  ///< The first objects that end at or after `listed_index_`.
 };
 
 }  // namespace

@@ -139,6 +139,21 @@ TEST_F(ArchiveChainTest, CheckFindsLiveBatchesThatTheStoreLacks) {
   EXPECT_EQ(run_check(100, 300).missing_live_index, BatchIndex{101});
 }
 
+TEST_F(ArchiveChainTest, DamagedUploadDoesNotHideTheLossOfAnOverlappingObject) {
+  ASSERT_TRUE(upload_prefix(0, 3));
+  ASSERT_EQ(list_names().size(), 1);
+  find_first_object()->second.back() ^= 1;
+  auto damaged_upload = store_.get_objects();
+  reset_store();
+  upload_range(0, 2);
+  upload_range(2, 3);
+  const ObjectName lost = list_names().back();
+  store_.get_objects().merge(damaged_upload);
+  EXPECT_EQ(run_check(0, 3, UINT64_MAX).missing_live_index, std::nullopt);
+  ASSERT_TRUE(delete_object_and_index_entry(store_, lost));
+  EXPECT_NE(run_check(0, 3, UINT64_MAX).missing_live_index, std::nullopt);
+}
+
 TEST_F(ArchiveChainTest, FindsTheFirstBatchOfEachTime) {
   upload_range(0, 300);
   ArchiveReader reader(store_, log_id_);
