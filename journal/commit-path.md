@@ -28,7 +28,7 @@ Each row was compared with the row's base in one alternating series. Values are 
 | Waiting in `ppoll`, which drops the hint of a synchronous wake-up | 1.52, 1.50 | 2.90, 3.06 | No |
 | Time slices of 100 µs, or polling without `sched_yield` | No gain | No gain | No |
 | OpenSSL 3.6, on a processor where it is no faster | | 2.31, 2.21 | Not a choice of ours |
-| The caller sends each burst (`send_commits`) | | 1.87, 1.70; and 2.95, 3.29 on a noisier one | Yes; the client's CPU falls from 3.5 to 1.7 |
+| The caller sends each burst (`send_commits`) | | 1.87, 1.70; and 2.95, 3.29 on a noisier one | Yes; the CPU of the client's own thread falls from 3.5 to 1.7, but at least part of that moves to the caller |
 
 With acknowledgments first and small rounds, the slowest 1% spent 0.09 instead of 0.40 ms from the standby to the primary, and 0.11 instead of 0.30
 from there to the client.
@@ -55,5 +55,46 @@ Not tried: fewer hash lookups and passes for each run of commits, which is most 
 | 64 connections, 250,000/s | 180, 495, 583 | 4.9, 5.4, 5.7 |
 | 2 connections, 500,000/s | 80, 1124, 1510 | 4.5, 6.2, 9.6 |
 
-The handler therefore serves only the first 4 connections, instead of 64. At 500,000/s the user must set `network_threads=2`, because the
-assignment does not follow the load. These runs had fixed rounds of 64 KiB; the budget now grows while a backlog persists.
+The handler therefore served only the first 4 connections, instead of 64, until the assignment followed the load (below). These runs had fixed rounds of 64 KiB; the budget now grows while a backlog persists.
+
+## A second round, on a quiet Zen 3 machine
+
+Runs of 3 s; medians of 3 or 4 alternating runs. The primary's loop was 90-94% busy. In thousandths of a core, under the profiler: libcrypto 285, kernel 275,
+`memmove` 149, rwal 152, CRC 34, libssl 34. Listing the episodes of slow commits, instead of their mean stages, showed three causes of stalls of 2-4 ms:
+
+- The sampler of `scripts/bench` ran for about 5 ms in each 250 ms, on the measured cores. The peers have no such sampler.
+- The standby's poll for a due flush called `sched_yield`. Another thread then kept the core until the next tick, which is 4 ms.
+- The client's loop started late. `send_commits` could take its mutex again while the woken loop waited for it.
+
+| Change | p99: base, changed | p99.9: base, changed | Kept |
+|---|---|---|---|
+| The sampler has `SCHED_IDLE` (separate series) | 2.34, 2.11 | 3.67, 3.72 | Yes; it changes the measurement, not the product |
+| No yield in the poll for a due flush | 2.11, 2.02 | 3.72, 2.46 | Yes. The first round had missed this gain in the noise. |
+| The caller leaves the mutex to a woken loop | 2.29, 2.17 | 3.07, 2.75 | Yes |
+| No poll for a due flush | 2.17, 2.31 | 2.75, 2.75 | Only on 2 cores or fewer, where single runs gave 8.5 and 4.7 |
+| The shortest time slice for the client's loop | 2.17, 2.21 | 2.75, 2.69 | No |
+| `SCHED_IDLE` for background threads | 2.17, 2.21 | 2.75, 2.75 | No |
+| Prefetching the memory of a new batch | 2.11, 2.33 | 3.72, 3.69 | No |
+| Writers on a socket loop | 2.11, 2.51 | 3.72, 3.28 | Only while the handler is saturated |
+| A loop for the stream | 2.11, 2.74 | 3.72, 3.34 | No |
+| Both loops | 2.11, 3.29 | 3.72, 3.77 | No |
+| Coalescing for 120 µs | 2.08, 2.09 | 2.52, 2.49 | No |
+| Coalescing for 170 µs | 2.08, 2.28 | 2.52, 2.70 | No |
+| Each of the six threads of the commit path pinned to its own core, from outside | 2.17, 1.88 | 2.75, 2.39 | No: it needs coordination between four processes. Its best run had 1.68. |
+| Those threads on six cores, and all others on two | 2.47, 3.26 | | No |
+
+A commit that just misses a flush takes about 1.67 ms with the mean stages of a pinned run: submission 130 µs, three hops and sequencing 350, the acknowledgment and
+confirmation 100, and two flushes 1,090. Half of PostgreSQL's p99 is 1.65-1.75 ms, so on this processor the target leaves no room for any variation.
+
+## Assigning connections by load
+
+With the handler limited to 4 connections, the fleet at 40,000/s cost the members 3.3 of 32 cores, because it woke seven socket loops. The handler again serves 64,
+and gives them up while its backlog persists. Its busy time is no signal, because it is already 90% at 250,000/s.
+
+| Case, defaults | Before | After |
+|---|---|---|
+| p99 at 500,000/s | 170 ms | 3.8 ms once; 4.9-5.4 in the final series |
+| Fleet at 40,000/s: cores of the members | 3.3 | 1.8 |
+| Fleet at 250,000/s: p99 | 5.1-5.5 ms | 4.6-5.2 ms |
+
+A caller that sent for 64 connections spent 0.6 ms on each burst, so `send_commits` now does nothing above 4.
