@@ -4,6 +4,7 @@ Delays what this network namespace sends on eth0, until standard input ends. Man
 """
 
 import fcntl
+import json
 import os
 import select
 import socket
@@ -24,9 +25,11 @@ def redirect_packets(source_address: str) -> int:
     """Returns a device that receives all packets, except those of sockets that are bound to eth0."""
     device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", b"delay", IFF_TUN_NO_PI))
+    # The raw socket rejects a packet that exceeds the MTU of eth0.
+    mtu = json.loads(subprocess.check_output(["ip", "-json", "link", "show", "eth0"]))[0]["mtu"]
     subprocess.run(["sh", "-ec", f"""
         for name in all eth0; do echo 0 >/proc/sys/net/ipv4/conf/$name/rp_filter; done
-        ip link set delay up mtu {MAX_PACKET_BYTES}
+        ip link set delay up mtu {mtu}
         ip route add default dev delay src {source_address} table 10
         ip rule add table 10"""], check=True)
     return device

@@ -20,6 +20,7 @@ class SlowLinkDeployment(IsolatedDeployment):
         assert process.stdout and process.stdout.readline(), "cannot create a device with /dev/net/tun"
         yield
         process.communicate()
+        assert process.returncode == 0, f"the delay of {node=} ended with exit_status={process.returncode}"
 
     @contextmanager
     def lose_packets(self, node: str, percent: int = 3) -> Iterator[None]:
