@@ -47,7 +47,8 @@ Result<std::shared_ptr<SSL_CTX>> create_tls_context(const TlsOptions& files) {
   if (SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_load_verify_file(context, files.ca_file.c_str()) != 1 ||
       SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1) {
+      SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
     return format_failure(ErrorCode::kInvalidArgument,
                           "cannot load ca_file={:?} certificate_file={:?} key_file={:?}: {}", files.ca_file,
                           files.certificate_file, files.key_file, take_error_text());

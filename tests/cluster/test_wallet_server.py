@@ -209,6 +209,10 @@ def test_server_applies_deny_list_and_renewed_certificate_without_a_restart(depl
         wait_until(lambda: not is_served(deployment, address, "slots"))
         assert not is_read_answered(stream)
         deny_list.write("invalid\n")
+    run_openssl(deployment, "genpkey -algorithm RSA -out rsa.key")
+    key_path = deployment.directory / CERTIFICATES / "engine.key"
+    key_path.with_name("rsa.key").rename(key_path)
+    wait_until(lambda: "cannot load" in server.read_log())
     issue_certificate(deployment, "write", "engine")
     wait_until(lambda: "line 3" in server.read_log())
     assert not is_served(deployment, address, "slots") and is_served(deployment, address, "admin")

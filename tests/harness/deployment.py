@@ -150,11 +150,14 @@ class Deployment:
 
     def wait_until_synchronized(self) -> dict[str, str]:
         """Waits until the log is writable and all nodes are synchronized. Returns the node of each role."""
-        status = self.wait_for_status(
-            lambda status: status["writable"] and all(node["synchronized"] for node in status["nodes"]))
-        # A node that has just resumed may still report its role in an earlier epoch.
-        roles = {status["primary"]: "primary"} | dict.fromkeys(status["standbys"], "standby")
-        return {roles.get(node["node"], "spare"): node["node"] for node in status["nodes"]}
+        def is_synchronized(status: JsonObject) -> bool:
+            # A node that has just resumed may still report its role in an earlier epoch.
+            roles = {status["primary"]: "primary"} | dict.fromkeys(status["standbys"], "standby")
+            return all(node["synchronized"] and node["role"] == roles.get(node["node"], "spare")
+                       for node in status["nodes"])
+
+        status = self.wait_for_status(lambda status: status["writable"] and is_synchronized(status))
+        return {node["role"]: node["node"] for node in status["nodes"]}
 
     def wait_until_replaced(self, node: str) -> JsonObject:
         """Waits for a writable epoch of which `node` is not a member."""

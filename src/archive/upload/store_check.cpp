@@ -1,5 +1,6 @@
 #include "archive/upload/store_check.h"
 
+#include <algorithm>
 #include <set>
 
 #include "archive/format/fork_mark.h"
@@ -18,6 +19,7 @@ class StoreChecker {
     const BatchIndex head_index = job_.view.head.get_index();
     std::set indexes{head_index, job_.suspect_index.value_or(head_index)};
     if (!job_.skips_older_ends) indexes.insert(job_.live_start.batch_index + 1);
+    std::optional<BatchIndex> failed_index;
     LogPosition& end = check.checked_end;
     for (size_t count = 0;
          count < kObjectsPerListing && end.batch_index < head_index && end.offset < job_.check_end_offset;
@@ -29,14 +31,17 @@ class StoreChecker {
         if (listed_end) continue;
       }
       if (!object || !*object) {
-        indexes.insert(end.batch_index + 1);
+        failed_index = end.batch_index + 1;
+        indexes.insert(*failed_index);
         break;
       }
       end = (*object)->header.get_end().position;
     }
     for (const BatchIndex index : indexes) {
       if (index <= job_.live_start.batch_index || index > head_index || check.missing_live_index) continue;
-      const auto object = find_intact_object(index);
+      // Each check of an idle log has the same ends, so only their headers are read.
+      const bool is_suspect = index == failed_index || index == job_.suspect_index;
+      const auto object = is_suspect ? find_intact_object(index) : find_object(index);
       if (!is_damage(object)) RWAL_RETURN_IF_ERROR(ignore_cold_storage(object));
       if (is_in_cold_storage(object)) {
         RWAL_ASSIGN_OR_RETURN(const auto listed_end, find_listed_end(index));
@@ -69,7 +74,7 @@ class StoreChecker {
     for (DamagedObjects damaged;;) {
       RWAL_ASSIGN_OR_RETURN(auto object, locator_.find_object(job_.view, index, damaged));
       if (!object) return object;
-      RWAL_ASSIGN_OR_RETURN(const bool is_overlapped, has_overlap(object->name));
+      RWAL_ASSIGN_OR_RETURN(const bool is_overlapped, has_overlap(*object->store, object->name));
       Result<Chunk> chunk;
       for (size_t chunk_index = 0; is_overlapped && chunk && chunk_index < object->header.chunks.size();
            ++chunk_index)
@@ -80,11 +85,11 @@ class StoreChecker {
     }
   }
 
-  Result<bool> has_overlap(const ObjectName& name) {
+  Result<bool> has_overlap(ObjectStore& store, const ObjectName& name) {
     // One listing serves consecutive objects.
-    if (names_.empty() || name.first_batch_index < listed_index_ ||
+    if (names_.empty() || names_.back().log_id != name.log_id || name.first_batch_index < listed_index_ ||
         names_.back().last_batch_index <= name.last_batch_index) {
-      RWAL_ASSIGN_OR_RETURN(names_, list_objects(store_, log_id_, name.first_batch_index));
+      RWAL_ASSIGN_OR_RETURN(names_, list_objects(store, name.log_id, name.first_batch_index));
       listed_index_ = name.first_batch_index;
     }
     return std::ranges::any_of(names_, [&](const ObjectName& other) {
