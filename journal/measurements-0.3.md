@@ -19,6 +19,7 @@ The options were `--tls --writers 64 --connections 2 --trials 5`.
 | `link-loss` | 4a932ad | C | Primary 1,250/4,177, standby 981/1,121 | 2,000 | No |
 | `link-limit` | 4a932ad | C | Primary 1,520/1,756, standby 1,091/1,231 | 2,000 | Yes |
 | `idle-logs` | 3aa8dce | A | 42 revisions | 0 | No |
+| `idle-logs` without TLS | 4a932ad | B | No revision; etcd used 35% of a core | 0 | Yes |
 | `test_authority_is_replaced_by_an_intermediate_under_load` | 3aa8dce | A | Five of five pass | All | Yes |
 | `engine-lagging-follower` | 3aa8dce | A | 15.9/17.3, always the current follower | 100 | Yes |
 | `engine-other-writer`, five runs, % | 3aa8dce | A | 81.5/78.3, 84.4/82.5, 83.1/82.5, 81.3/63.4, 58.2/49.8 | 50 | 14 of 15 pairs |
@@ -55,20 +56,21 @@ scripts. The waiting threads used today's `run-clients`, built against each rele
 | `stall-primary` | 296/307, 290/312, 294/330 | 289/306, 294/311, 295/304 | Yes |
 | `stall-standby` | 297/303, 286/331, 305/307 | 298/307, 309/312, 295/302 | Yes |
 | `switchover` | 8.7/8.7, 9.2/15, 6.5/7.4 | 10/11.2, 10.4/11.8, 6.8/11 | Yes |
-| `term-primary` | 16/19 | 16/20 | Yes |
-| `term-standby` | 8.3/12 | 8.0/10 | Yes |
-| `isolate-primary` | 235/252 | 227/235 | Yes |
+| `term-primary` | 16/19, 8.0/8.5 | 16/20, 9.7/9.8 | Yes |
+| `term-standby` | 8.3/12, 4.5/8.0 | 8.0/10, 6.0/6.9 | Yes |
+| `isolate-primary` | 235/252, 258/282 | 227/235, 259/267 | Yes |
 | `isolate-standby` | 273/277 | 308/313 | Yes |
-| `reconnect` | 241/273 | inf, inf | No |
+| `reconnect` | 241/273, 250/300 | inf, inf | No |
+| Likewise, refused | 122,047, 140,743 | 2,928,120, 2,520,774 | No |
 | 10,000 connections at 250,000/s for 15 s, refused | 0, 0, 0 | 97,213, 130,816, 90,075 | No |
 | Likewise, p50 | 57, 41, 43 | 67, 62, 57 | No |
 | Likewise, p99 | 168, 125, 180 | inf, inf, inf | No |
 | Likewise, the reader's p99 lag | 2.5, 2.1, 2.4 | 11.9, 8.6, 9.8 | No |
 | `replay`, thousands/s | 2,722, 2,892, 2,747 | 2,695, 2,806, 2,910 | Yes |
 | Commit p50 of the load before that replay | 2.16, 2.31, 2.11 | 4.15, 3.60, 3.69 | No |
-| `restart` | 819, 935 | 800, 811 | Yes |
-| `idle` primary, % of a core | 2.0, 2.0 | 2.8, 2.9 | No |
-| `idle` standby, % of a core | 1.6, 1.6 | 2.5, 2.8 | No |
+| `restart` | 819, 935, 706 | 800, 811, 710 | Yes |
+| `idle` primary, % of a core | 2.0, 2.0, 1.4 | 2.8, 2.9, 2.4 | No |
+| `idle` standby, % of a core | 1.6, 1.6, 1.2 | 2.5, 2.8, 2.3 | No |
 | 1 waiting thread, p50 | 1.19, 1.14, 1.12, 1.07 | 1.11, 1.03, 1.11, 1.27 | Yes |
 | Likewise, p99 | 2.25, 1.81, 1.84, 1.68 | 1.80, 1.48, 2.04, 3.61 | Yes |
 | 16 threads on one writer, p50 | 1.23, 1.11, 1.11, 1.13 | 1.25, 1.10, 1.24, 1.29 | Yes |
@@ -76,10 +78,13 @@ scripts. The waiting threads used today's `run-clients`, built against each rele
 | 16 threads and writers, p99 | 3.91, 2.15, 1.70, 1.88 | 1.97, 1.89, 2.17, 2.36 | Yes |
 | 256 threads on one writer, p50 | 5.62, 5.06, 4.85, 5.16 | 4.51, 4.37, 3.72, 3.85 | Yes |
 | Likewise, p99 | 9.49, 7.13, 7.70, 7.33 | 7.42, 6.97, 7.16, 6.14 | Yes |
-| 256 threads and writers, p99 | 13.5, 11.5, 13.2 | 9.10, 9.19, 9.77, 9.02 | Yes |
+| 256 threads and writers, p99 | 13.5, 11.5, 13.2, 11.1 | 9.10, 9.19, 9.77, 9.02 | Yes |
 
-The last column compares medians. Further runs on E:
+In `reconnect`, `inf` means that nothing was confirmed in the trial's last interval. 4a932ad on C did the same, with 2,577,482 refused.
+No miss in this table was profiled. The last column compares medians. Further runs on E:
 
 - At 3aa8dce, 10,000 connections had 118,741 commits refused as `overloaded` (0.1: none), and `replay` had 2,482 (0.1: 2,949).
+- With `network_threads=4`, runs of 10 s had 91,969 and 63,847 refused, and one of 15 s on C had 353,701.
+- At 100,000/s, 10,000 connections had a p50 of 6.2 and a p99 of 22 (0.1: 2.5 and 13).
 - With a nearly full tmpfs, 10,000 connections had 144,599 refused (0.1: none).
 - The p99 of 1, 16 and 256 threads on one writer was 4.68, 8.80 and 9.64, and then 2.73, 4.54 and 9.41 (0.1: 3.77, 5.95 and 11.8).
