@@ -88,3 +88,27 @@ No miss in this table was profiled. The last column compares medians. Further ru
 - At 100,000/s, 10,000 connections had a p50 of 6.2 and a p99 of 22 (0.1: 2.5 and 13).
 - With a nearly full tmpfs, 10,000 connections had 144,599 refused (0.1: none).
 - The p99 of 1, 16 and 256 threads on one writer was 4.68, 8.80 and 9.64, and then 2.73, 4.54 and 9.41 (0.1: 3.77, 5.95 and 11.8).
+
+## Further runs
+
+- `idle-logs` with TLS at 650f588 had no revision in 480 s on another machine, so the saturation does not always occur. A longer repeat interval for
+  background checks was built, and left out because the unchanged commit did not fail beside it.
+- `reconnect` with TLS, one trial each on three machines: 650f588 refused 703,275; with the handler limited to 4 connections 668,315; release 0.2 512,398. None recovered within the trial.
+
+These are single runs at a9d0fb5 on the 32-core machine. The host withheld 8 s of CPU time in the first group, 36 s in the second and 57 s in the third.
+
+| Group | Case | Result |
+|---|---|---|
+| 1 | 8 cores, 5 s: p99 of `minimal`, PostgreSQL, rwal, and rwal with an archive | 1.64, 3.45, 2.82 and 3.00, 3.25 ms |
+| 1 | `tournament` on 8 cores | p99 4.26 ms |
+| 2 | `deployed-tournament` | p99 7.41 ms |
+| 3 | `saturation`, flush-only | 1.83 million/s with refusals, against PostgreSQL's 1.80; earlier 2.09 against 1.79 |
+| 3 | `tls-failover`: gap alone, and beside 10,000 connections | 32 and 59 ms |
+| 4 | `archive-tournament`, compressible: p99 without and with the archive | 2.74 and 2.97 ms |
+| 5 | `replay-latency`: p99 alone, and with the archive and readers | 5.34 and 4.88 ms |
+
+Group 1 is the only measurement with the stage metrics. It is slower than the three series, and one run cannot separate their cost from the host's.
+The p99 of 5 ms in all replay cases is unexplained; they run `rwal status` ten times a second.
+
+Shortly before 3aa8dce, a reader that was 3 GB behind took 7.6 s, and a wiped spare 15.3 s. 1,000 readers caused no refusal and no epoch change. In overload,
+81% of the disks' limit was confirmed with a timeout of 20 ms, and 92-93% with 3 s.

@@ -102,3 +102,15 @@ run_check.py --burst-rate 20000 --scheduled-rounds 2 --operator-rounds 10 --seed
 
 On separate machines, release 0.1 committed 320 MB, more than the budget. All nodes then restarted on 0.2, and rolled to 0.3 and format 3 under the recorder's
 10,000 commits/s. Each machine followed one timetable of 14 kinds of fault, while 2% of the S3 requests failed. The run ended with a scan of both members' disks and `rwal verify --digest`.
+
+## The repeat at 650f588
+
+docs/guarantees.md has the runs. Seeds from 5000000 and 6000001 ran at 650f588, and those from 8000001 at f7a455c; each series had 50,000.
+
+- Seed 6033728: the fault cuts all power and deletes the live objects, and expects no earlier check of the store to survive. A heartbeat that n4 had sent 0.4 s before
+  the fault was delayed by a partition, and reached the restarted primary, which trimmed on it. The first guess, that the primary checked an outdated head, was wrong.
+  A store that loses objects between a check and a trim has the same effect. Neither the product nor the check is changed.
+- Seed 8018858: n3 is the only complete node. It chooses n2, whose remaining space is the reserve, so the last 23 commits do not fit, and each attempt times out.
+  It never tries the empty n1. Not fixed.
+- Seed 8011686: lsn 223 is the last trimmed commit, and the requested time is between it and lsn 224. Seed 5044034 has the same message and was not traced.
+- TSan: the late outcomes followed a failover, while the client's submissions also fell to a fifth of their rate. Its threads were not sampled.

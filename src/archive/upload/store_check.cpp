@@ -19,24 +19,8 @@ class StoreChecker {
     const BatchIndex head_index = job_.view.head.get_index();
     std::set indexes{head_index, job_.suspect_index.value_or(head_index)};
     if (!job_.skips_older_ends) indexes.insert(job_.live_start.batch_index + 1);
-    std::optional<BatchIndex> failed_index;
-    LogPosition& end = check.checked_end;
-    for (size_t count = 0;
-         count < kObjectsPerListing && end.batch_index < head_index && end.offset < job_.check_end_offset;
-         ++count) {
-      const auto object = find_intact_object(end.batch_index + 1);
-      if (is_in_cold_storage(object)) {
-        RWAL_ASSIGN_OR_RETURN(const auto listed_end, find_listed_end(end.batch_index + 1));
-        end.batch_index = listed_end.value_or(end.batch_index);
-        if (listed_end) continue;
-      }
-      if (!object || !*object) {
-        failed_index = end.batch_index + 1;
-        indexes.insert(*failed_index);
-        break;
-      }
-      end = (*object)->header.get_end().position;
-    }
+    RWAL_ASSIGN_OR_RETURN(const auto failed_index, check_aged_objects(check.checked_end));
+    if (failed_index) indexes.insert(*failed_index);
     for (const BatchIndex index : indexes) {
       if (index <= job_.live_start.batch_index || index > head_index || check.missing_live_index) continue;
       // Each check of an idle log has the same ends, so only their headers are read.
@@ -63,6 +47,23 @@ class StoreChecker {
   }
 
  private:
+  /// Advances `end` over the intact objects. Returns the batch whose object failed the check, if any.
+  Result<std::optional<BatchIndex>> check_aged_objects(LogPosition& end) {
+    for (size_t count = 0; count < kObjectsPerListing && end.batch_index < job_.view.head.get_index() &&
+                           end.offset < job_.check_end_offset;
+         ++count) {
+      const auto object = find_intact_object(end.batch_index + 1);
+      if (is_in_cold_storage(object)) {
+        RWAL_ASSIGN_OR_RETURN(const auto listed_end, find_listed_end(end.batch_index + 1));
+        end.batch_index = listed_end.value_or(end.batch_index);
+        if (listed_end) continue;
+      }
+      if (!object || !*object) return end.batch_index + 1;
+      end = (*object)->header.get_end().position;
+    }
+    return std::nullopt;
+  }
+
   Result<std::optional<LocatedObject>> find_object(const ReadStart& target) {
     DamagedObjects damaged;
     return locator_.find_object(job_.view, target, damaged);
