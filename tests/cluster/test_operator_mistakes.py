@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from certificates import CERTIFICATES, issue_certificate, run_client
-from deployment import NODES, parse_json_lines, wait_until
+from deployment import NODES, get_node_status, parse_json_lines, wait_until
 from engine_instances import WALLET
 from etcd_control import delete_record
 from test_one_history import list_other_site, start_nodes
@@ -77,6 +77,9 @@ def test_node_add_of_a_removed_node_fails_without_a_primary(deployment):
     for member in members:
         deployment.start_node(member)
     assert "added" in deployment.run_command(*add_node, "--timeout=60s")
+    # The only surviving node must have received the record that added it.
+    deployment.append_records(["first"])
+    deployment.wait_for_status(lambda status: get_node_status(status, node)["durable_lsn"] == 1)
     deployment.kill_nodes(members)
     assert "etcd now records" in deployment.run_command(*add_node, "--timeout=300ms")
 
