@@ -92,9 +92,8 @@ Result<void> TlsCredentials::authorize_peer(const X509* certificate, const X509*
                           "deny_list_file has revoked the certificate with name={:?} serial={}", name,
                           serial_number);
   }
-  if (role == "write" || role == "admin" || role == "node" ||
-      std::ranges::count(options_.allowed_names, name) != 0)
-    return {};
+  // Not the role `node`: only the log knows whether that node was removed.
+  if (role == "write" || role == "admin" || std::ranges::count(options_.allowed_names, name) != 0) return {};
   return format_failure(ErrorCode::kPermissionDenied,
                         "the certificate with name={:?} has role={:?}, expected write or an allowed name",
                         name, role);

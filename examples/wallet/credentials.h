@@ -31,7 +31,7 @@ class TlsCredentials {
   /// Returns the context for a new connection with mutual TLS 1.3.
   [[nodiscard]] std::shared_ptr<SSL_CTX> get_context() const;
   /// `certificate` must name the same log as `local_certificate`, and not be revoked. It must also have one
-  /// of `allowed_names`, or a role that may write to the log, and so could change any balance anyway.
+  /// of `allowed_names`, or the role `write` or `admin`, which could change any balance anyway.
   Result<void> authorize_peer(const X509* certificate, const X509* local_certificate) const;
   /// The result of `authorize_peer` changes only with this number.
   [[nodiscard]] uint64_t get_reload_count() const { return reload_count_; }

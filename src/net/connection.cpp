@@ -29,6 +29,7 @@ Result<size_t> receive_bytes(const FileDescriptor& socket, std::span<char> buffe
 void Connection::start_tls(const TlsContext& context) {
   tls_ = std::make_unique<TlsSession>(
       context, kind_ == ConnectionKind::kOutgoing ? TlsSession::Side::kClient : TlsSession::Side::kServer);
+  tls_->set_expected_name(expected_name_);
 }
 
 Result<size_t> Connection::read_messages(const FileDescriptor& socket, size_t max_bytes,

@@ -27,6 +27,8 @@ class Connection {
   Connection(ConnectionId id, ConnectionKind kind, std::string remote_address)
       : id_(id), kind_(kind), remote_address_(std::move(remote_address)) {}
 
+  /// See `TlsSession::set_expected_name`. Must precede `start_tls`.
+  void set_expected_name(std::string name) { expected_name_ = std::move(name); }
   /// Must precede the first read or write.
   void start_tls(const TlsContext& context);
 
@@ -43,6 +45,10 @@ class Connection {
   /// A TLS client finishes its handshake before the server. The preamble shows that both have.
   [[nodiscard]] bool is_established() const { return !tls_ || frame_reader_.has_preamble(); }
   [[nodiscard]] bool has_started_tls() const { return tls_ != nullptr; }
+  /// Returns null without TLS, and until the handshake has succeeded.
+  [[nodiscard]] const Identity* find_remote_identity() const {
+    return tls_ && tls_->get_remote_identity() ? &*tls_->get_remote_identity() : nullptr;
+  }
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] ConnectionKind get_kind() const { return kind_; }
   [[nodiscard]] const std::string& get_remote_address() const { return remote_address_; }
@@ -58,6 +64,7 @@ class Connection {
   const ConnectionId id_;
   ConnectionKind kind_;
   const std::string remote_address_;
+  std::string expected_name_;
   std::unique_ptr<TlsSession> tls_;
   FrameReader frame_reader_;
   OutputQueue output_;

@@ -207,7 +207,7 @@ void SocketSet::write_until_full(Socket& socket) const {
 }
 
 bool SocketSet::can_write(const Socket& socket) const {
-  if (socket.is_offloaded) return false;
+  if (socket.is_offloaded || socket.is_revoked) return false;
   return options_.certificates ? socket.connection.has_started_tls() : !socket.dialer;
 }
 
@@ -343,7 +343,26 @@ void SocketSet::finish_handshake_step(const std::shared_ptr<Socket>& socket,
   callbacks_.on_identified(socket, std::move(first_events));
 }
 
+bool SocketSet::close_if_revoked(Socket& socket) {
+  if (!options_.certificates || socket.is_offloaded ||
+      socket.connection.get_kind() != ConnectionKind::kOutgoing)
+    return false;
+  const Identity* identity = socket.connection.find_remote_identity();
+  const uint64_t version = options_.certificates->get_deny_list_version();
+  if (identity == nullptr || std::exchange(socket.deny_list_version, version) == version ||
+      !options_.certificates->is_revoked(*identity))
+    return false;
+  socket.is_revoked = true;
+  // Not kPermissionDenied, which is final: the next connection may get a renewed certificate.
+  close_socket(socket.connection.get_id(),
+               format_error(ErrorCode::kUnavailable,
+                            "deny_list_file has revoked the server certificate with name={} serial={}",
+                            identity->name, identity->serial_number));
+  return true;
+}
+
 size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
+  if (close_if_revoked(socket)) return 0;
   Connection& connection = socket.connection;
   const ConnectionId id = connection.get_id();
   const bool was_unidentified = connection.get_kind() == ConnectionKind::kUnidentified;
@@ -383,6 +402,7 @@ void SocketSet::schedule_write(Socket& socket) {
 }
 
 void SocketSet::write_socket(Socket& socket) {
+  if (close_if_revoked(socket)) return;
   Connection& connection = socket.connection;
   socket.is_write_scheduled = false;
   if (can_write(socket) && !socket.is_output_blocked && connection.has_output()) {

@@ -39,11 +39,13 @@ struct Socket {
   TimePoint timer = TimePoint::max();
   size_t counted_partial_frame_bytes = 0;
   size_t counted_unsent_bytes = 0;
+  uint64_t deny_list_version = 0;  ///< Against which the remote certificate was last checked.
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
   SendPriority priority = SendPriority::kCommitPath;
   bool is_write_scheduled = false;
   bool is_output_blocked = false;
   bool is_between_nodes = false;
+  bool is_revoked = false;
   bool is_connect_limited = false;  ///< See `ConnectLimiter`.
   bool is_offloaded = false;        ///< A handshake thread owns the input and TLS state of `connection`.
 };
@@ -113,6 +115,9 @@ class SocketSet {
   bool offload_handshake_step(Socket& socket);
   void finish_offloaded_step(Socket& socket, std::vector<NetworkEvent> events);
   void record_connect_progress(Socket& socket, bool has_finished_step);
+  /// Closes an outgoing `socket`, without its queued output, if the deny list has the remote certificate.
+  /// Returns true if it did. The node closes accepted connections itself, with a reason.
+  bool close_if_revoked(Socket& socket);
   void read_peer_sockets();
   size_t read_socket(Socket& socket, size_t max_bytes);
   void handle_read_error(ConnectionId id, const Error& error);

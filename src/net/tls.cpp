@@ -151,6 +151,10 @@ Result<void> TlsSession::verify_remote_identity() {
                         read_identity(SSL_get0_peer_certificate(ssl_.get()), ErrorCode::kPermissionDenied));
   const bool is_server = side_ == Side::kServer;
   const bool is_valid = identity.log_name == log_name_ && (is_server || identity.role == AccessRole::kNode);
+  if (is_valid && !expected_name_.empty() && identity.name != expected_name_) {
+    return make_error(ErrorCode::kPermissionDenied, "the server certificate has {}, expected name={}",
+                      format_identity(identity), expected_name_);
+  }
   // A server still encrypts the reason of its rejection. A client must not reveal its queued messages.
   if (is_valid || is_server) remote_identity_ = identity;
   if (is_valid) return {};

@@ -24,6 +24,9 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
+  /// The handshake fails unless the server's certificate has the CN `name`. An empty one accepts any node.
+  void set_expected_name(std::string name) { expected_name_ = std::move(name); }
+
   /// Consumes `ciphertext` until it has filled a prefix of `plaintext`, whose size it returns. Returns 0 once
   /// it needs more input. Fails with kPermissionDenied if either side rejects a certificate.
   Result<size_t> decrypt(std::string_view& ciphertext, std::span<char> plaintext);
@@ -51,6 +54,7 @@ class TlsSession {
   OpenSslPointer<SSL, SSL_free> ssl_;
   Side side_;
   std::string log_name_;
+  std::string expected_name_;
   uint64_t records_per_key_;
   uint64_t record_count_ = 0;  ///< Sent with the current key.
   std::optional<Identity> remote_identity_;

@@ -381,6 +381,8 @@ class TcpTransport final : public Transport, private EventGroup {
     client_count_ += is_client ? 1 : 0;
     socket->purpose = purpose;
     socket->is_between_nodes = std::holds_alternative<PeerHello>(first_message);
+    if (socket->is_between_nodes && socket->connection.get_kind() == ConnectionKind::kOutgoing)
+      socket->connection.set_expected_name(std::get<PeerHello>(first_message).receiver);
     socket->is_connect_limited = options_.certificates && (purpose == ConnectionPurpose::kCommits ||
                                                            purpose == ConnectionPurpose::kReads);
     routes_[socket->connection.get_id()] = {loop_index, purpose, is_client, socket->gauge};

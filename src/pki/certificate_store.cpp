@@ -70,6 +70,12 @@ Result<bool> CertificateStore::reload_files() {
 void CertificateStore::set_deny_list(DenyList deny_list) {
   const std::lock_guard lock(deny_list_->mutex);
   deny_list_->list = std::move(deny_list);
+  ++deny_list_version_;
+}
+
+bool CertificateStore::is_revoked(const Identity& identity) const {
+  const std::lock_guard lock(deny_list_->mutex);
+  return deny_list_->list.contains(identity);
 }
 
 Result<TlsContext> CertificateStore::load_context() const {

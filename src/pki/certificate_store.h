@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 #include <mutex>
@@ -31,6 +32,9 @@ class CertificateStore {
   Result<bool> reload_files();
   /// Later handshakes, as client or as server, fail if the remote certificate is in `deny_list`.
   void set_deny_list(DenyList deny_list);
+  [[nodiscard]] bool is_revoked(const Identity& identity) const;
+  /// The result of `is_revoked` changes only with this number, which is zero without a deny list.
+  [[nodiscard]] uint64_t get_deny_list_version() const { return deny_list_version_; }
 
  private:
   struct SharedDenyList;
@@ -42,6 +46,7 @@ class CertificateStore {
 
   const Options options_;
   const std::shared_ptr<SharedDenyList> deny_list_;
+  std::atomic<uint64_t> deny_list_version_ = 0;
   std::mutex context_mutex_;  ///< Never held during I/O.
   TlsContext context_;
   std::mutex reload_mutex_;  ///< Guards the members below it.

@@ -184,7 +184,7 @@ def test_tls_admits_only_writers_and_allowed_names(deployment):
     report = json.loads(run_bench(deployment, "--timeout=60s", *options["slots"]).stdout)
     assert report["confirmed_count"] == report["offered_count"] > 0
 
-    names = "prometheus", "foreign", None, "slots", "admin"
+    names = "prometheus", "foreign", None, "n3", "slots", "admin"
     assert [name for name in names if is_served(deployment, address, name)] == ["slots", "admin"]
     wait_until(lambda: 'name="prometheus" has role="read"' in server.read_log())
     context = create_tls_context(deployment.directory / CERTIFICATES, "prometheus")

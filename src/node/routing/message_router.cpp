@@ -8,9 +8,13 @@ Result<void> MessageRouter::route_message(ConnectionId connection, Message messa
   if (ClientConnection* client = clients_.find_connection(connection))
     return client_router_.route_message(connection, *client, std::move(message));
   if (holds_any_of<StreamAck, StreamStarted, Fenced, FetchedBatches, ConnectionRejected>(message)) {
+    if (!peers_.is_outbound(connection)) return reject_message(message);
     peer_router_.route_reply(connection, std::move(message));
     return {};
   }
+  // Only an accepted connection has its sender's certificate attached to a hello.
+  if (holds_any_of<PeerHello, ClientHello>(message) && peers_.is_outbound(connection))
+    return reject_message(message);
   if (const auto* hello = std::get_if<PeerHello>(&message)) {
     RWAL_RETURN_IF_ERROR(access_.check_deny_list(hello->origin));
     return peers_.handle_hello(connection, *hello);
@@ -22,11 +26,6 @@ Result<void> MessageRouter::route_message(ConnectionId connection, Message messa
 }
 
 void MessageRouter::close_connection(const ConnectionClosure& closure) {
-  // The connections to a peer use the same certificate as those from it.
-  if (const PeerHello* hello = peers_.find_hello(closure.connection);
-      hello != nullptr && !access_.check_deny_list(hello->origin)) {
-    peers_.close_outbound_connections(hello->sender.node);
-  }
   network_.send(closure.connection, ConnectionRejected{closure.reason});
   network_.close(closure.connection);
   handle_disconnect(closure.connection);

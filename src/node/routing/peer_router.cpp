@@ -33,7 +33,6 @@ Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello&
 }
 
 void PeerRouter::route_reply(ConnectionId connection, Message message) {
-  if (!peers_.is_outbound(connection)) return;
   StreamSet* streams = replica_.find_stream_set();
   if (const auto* ack = std::get_if<StreamAck>(&message)) {
     if (streams != nullptr) streams->handle_ack(connection, *ack);

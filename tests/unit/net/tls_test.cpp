@@ -217,6 +217,29 @@ TEST_F(TlsTest, ClientRejectsInvalidServers) {
   expect_denial(TestEndpoint({.tls = issue_foreign_node()}), client, WatchTopology{}, "ca_file");
 }
 
+TEST_F(TlsTest, NodeSendsNothingToAnotherNodeThanTheOneThatItDialed) {
+  TestEndpoint server({.tls = issue("node", "n4")});
+  expect_denial(server, issue("node", "n1"), PeerHello{.sender = {"n1"}, .receiver = "n2"},
+                "expected name=n2");
+  expect_delivery(server, issue("read"));
+}
+
+TEST_F(TlsTest, RevocationOfTheServerEndsAnOutgoingConnectionInBothDirections) {
+  TestEndpoint server({.tls = issue("node", "n2")});
+  const auto certificates = CertificateStore::open({issue("node", "n1")}).value();
+  TestEndpoint node({.certificates = certificates});
+  for (const bool is_server_sending : {true, false}) {
+    certificates->set_deny_list({.names = {"n4"}});
+    const ConnectionId outgoing =
+        node.connect_and_send(server, PeerHello{.sender = {"n1"}, .receiver = "n2"});
+    const ConnectionId accepted = server.take_event().connection;
+    certificates->set_deny_list({.names = {"n2"}});
+    (is_server_sending ? server : node).send_message(is_server_sending ? accepted : outgoing, StreamAck{});
+    ASSERT_FALSE((is_server_sending ? node : server).take_event().message);
+    ASSERT_FALSE((is_server_sending ? server : node).take_event().message);
+  }
+}
+
 TEST_F(TlsTest, ReloadReplacesTheAuthorityAndKeepsConnections) {
   const TlsOptions paths = issue("node", "n1");
   const auto store = CertificateStore::open({.files = paths,

@@ -18,6 +18,7 @@ class ReconnectionTest : public testing::Test, public NullEnvironment {
   void send_with_priority(ConnectionId /*connection*/, const Message& message,
                           SendPriority /*priority*/) override {
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) sent_heartbeat_ = *heartbeat;
+    if (std::holds_alternative<ConnectionRejected>(message)) ++rejection_count_;
   }
   Duration get_idle_time(ConnectionId connection) override {
     const auto entry = connect_times_.find(connection);
@@ -62,9 +63,18 @@ class ReconnectionTest : public testing::Test, public NullEnvironment {
   std::optional<Duration> fixed_idle_time_;
   bool is_host_responsive_ = false;
   Heartbeat sent_heartbeat_;
+  int rejection_count_ = 0;
   std::vector<std::string> preferred_addresses_;
   Node node_{{.node = "n1", .nodes = {{"n1", "n1"}, {"n2", "n2"}}}, {*this, *this, *this, *this}};
 };
+
+TEST_F(ReconnectionTest, RejectsMessagesThatBelongToTheOtherDirectionOfAConnection) {
+  node_.handle_message(1, StreamAck{});
+  node_.handle_message(last_connection_, ClientHello{});
+  node_.handle_message(last_connection_ - 1,
+                       PeerHello{.sender = {"n2", 1}, .address = "n2", .receiver = "n1"});
+  EXPECT_EQ(rejection_count_, 3);
+}
 
 TEST_F(ReconnectionTest, KeepsConnectionsWhoseHandshakeProgresses) {
   fixed_idle_time_ = Duration{};
