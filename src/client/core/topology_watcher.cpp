@@ -27,22 +27,26 @@ class TopologyWatcher::WatchSession final : public Session {
 
   [[nodiscard]] bool is_node_suspected() const { return is_node_suspected_; }
 
+  void apply_topology(const Topology& topology) {
+    const LogId expected = get_branch().get_log_id();
+    if (topology.log_id != LogId{} && topology.log_id != expected) {
+      return fail_connection(format_error(ErrorCode::kLogMismatch,
+                                          "node={} has log_id={:016x}, expected log_id={:016x}",
+                                          topology.node, topology.log_id, expected));
+    }
+    stopped_log_id_ = topology.stopped_log_id;
+    if (topology.is_unforked) get_branch().mark_unforked();
+    reset_backoff();
+    watcher_.record_topology(address_, topology);
+    if (std::exchange(is_node_suspected_, false)) watcher_.core_.schedule_disconnected_sessions();
+  }
+
  private:
   void handle_message(Message& message) override {
     const auto* topology = std::get_if<Topology>(&message);
     if (topology == nullptr) return fail_on_unexpected_message(message);
-    const LogId expected = get_branch().bind_log_id(topology->log_id);
-    if (topology->log_id != LogId{} && topology->log_id != expected) {
-      return fail_connection(format_error(ErrorCode::kLogMismatch,
-                                          "node={} has log_id={:016x}, expected log_id={:016x}",
-                                          topology->node, topology->log_id, expected));
-    }
-    stopped_log_id_ = topology->stopped_log_id;
-    if (topology->is_unforked) get_branch().mark_unforked();
-    reset_backoff();
     probe_time_ = get_time() + kProbeInterval;
-    watcher_.record_topology(address_, *topology);
-    if (std::exchange(is_node_suspected_, false)) watcher_.core_.schedule_disconnected_sessions();
+    watcher_.handle_answer(address_, *topology, get_time());
   }
 
   void handle_connection_failure(const Error& cause) override {
@@ -50,7 +54,7 @@ class TopologyWatcher::WatchSession final : public Session {
     // A stopped node may be a leftover of an earlier branch, so its answer alone does not bind the client. If
     // it exits before any running node has answered, the client predates whatever replaces that log.
     get_branch().bind_log_id(stopped_log_id_);
-    watcher_.record_report(address_, make_error(cause));
+    watcher_.handle_failure(address_, cause, get_time());
   }
 
   TimePoint advance() override {
@@ -79,7 +83,8 @@ TopologyWatcher::TopologyWatcher(ClientCore& core, std::vector<std::string> serv
     : core_(core),
       servers_(std::move(servers)),
       on_change_(std::move(on_change)),
-      topology_(std::move(expected)) {
+      topology_(std::move(expected)),
+      selector_(servers_, core.get_branch().select_log_id(LogId{})) {
   for (const std::string& address : servers_) watch_address(address);
 }
 
@@ -103,6 +108,7 @@ bool TopologyWatcher::is_suspected(const NodeAddress& node) const {
 }
 
 Error TopologyWatcher::make_unavailable_error(std::string_view summary) const {
+  if (selection_error_) return *selection_error_;
   Error error{ErrorCode::kUnavailable, std::string(summary)};
   bool has_answer = false;
   for (const auto& [address, session] : sessions_) {
@@ -125,6 +131,7 @@ Error TopologyWatcher::make_unavailable_error(std::string_view summary) const {
 }
 
 bool TopologyWatcher::is_rejected_by_all() const {
+  if (selection_error_) return true;
   return std::ranges::count_if(reports_, [](const auto& entry) {
            return !entry.second && is_permanent_error(entry.second.error());
          }) == std::ssize(sessions_);
@@ -144,12 +151,50 @@ bool TopologyWatcher::is_address_listed(const std::string& address) const {
                              [&](const auto& entry) { return entry.second && lists_address(*entry.second); });
 }
 
+void TopologyWatcher::handle_answer(const std::string& address, const Topology& topology, TimePoint now) {
+  if (core_.get_branch().get_log_id() == LogId{}) selector_.record_answer(address, topology, now);
+  held_answers_[address] = topology;
+  apply_held_answers(now);
+}
+
+void TopologyWatcher::handle_failure(const std::string& address, Error cause, TimePoint now) {
+  selector_.record_failure(address);
+  held_answers_.erase(address);
+  // What another log's node answers at a stale address says nothing about the client's log.
+  if (is_permanent_error(cause) && !own_addresses_.empty() && !own_addresses_.contains(address))
+    cause.code = ErrorCode::kUnavailable;
+  record_report(address, make_error(cause));
+  apply_held_answers(now);
+}
+
+void TopologyWatcher::apply_held_answers(TimePoint now) {
+  if (core_.get_branch().get_log_id() == LogId{}) {
+    const Result<std::optional<LogId>> log_id = selector_.select_log(now);
+    if (!log_id) {
+      selection_error_ = log_id.error();
+      if (observer_) observer_();
+    }
+    if (!log_id || !*log_id) return;
+    core_.get_branch().bind_log_id(**log_id);
+  }
+  selection_error_.reset();
+  while (!held_answers_.empty()) {
+    const auto answer = held_answers_.extract(held_answers_.begin());
+    sessions_.at(answer.key())->apply_topology(answer.mapped());
+  }
+}
+
 void TopologyWatcher::record_topology(const std::string& address, const Topology& topology) {
   const bool is_newer = topology_.node.empty() || topology.epoch > topology_.epoch ||
                         (topology.epoch == topology_.epoch &&
                          (topology.node == topology_.primary || topology.node == topology_.node));
   if (topology_.log_id == LogId{} || (topology.log_id != LogId{} && is_newer)) topology_ = topology;
-  for (const NodeAddress& node : topology.nodes) watch_address(node.address);
+  const bool is_own_log = topology.log_id != LogId{};
+  if (is_own_log) own_addresses_.insert(address);
+  for (const NodeAddress& node : topology.nodes) {
+    if (is_own_log) own_addresses_.insert(node.address);
+    watch_address(node.address);
+  }
   record_report(address, topology);
 }
 

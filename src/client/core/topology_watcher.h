@@ -4,9 +4,11 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "client/core/log_selector.h"
 #include "protocol/client_messages.h"
 
 namespace rwal {
@@ -40,7 +42,7 @@ class TopologyWatcher {
   /// Returns `summary` with the state of each node. The code is kUnavailable, unless no node answers and one
   /// has rejected this client permanently.
   [[nodiscard]] Error make_unavailable_error(std::string_view summary) const;
-  /// Returns true if every address has rejected this client permanently.
+  /// Returns true if every address has rejected this client permanently, or if they serve different logs.
   [[nodiscard]] bool is_rejected_by_all() const;
 
  private:
@@ -48,6 +50,10 @@ class TopologyWatcher {
 
   void watch_address(const std::string& address);
   [[nodiscard]] bool is_address_listed(const std::string& address) const;
+  void handle_answer(const std::string& address, const Topology& topology, TimePoint now);
+  void handle_failure(const std::string& address, Error cause, TimePoint now);
+  /// Binds the client if the answers so far select a log, and then accepts or rejects each of them.
+  void apply_held_answers(TimePoint now);
   void record_topology(const std::string& address, const Topology& topology);
   void record_report(const std::string& address, Result<Topology> report);
 
@@ -57,6 +63,11 @@ class TopologyWatcher {
   std::function<void()> observer_;
   Topology topology_;
   Reports reports_;
+  LogSelector selector_;
+  std::optional<Error> selection_error_;
+  std::map<std::string, Topology> held_answers_;  ///< By address. They wait for `selector_`.
+  std::set<std::string>
+      own_addresses_;  ///< Those that have served the client's log, or that its nodes have listed.
   std::map<std::string, std::unique_ptr<WatchSession>> sessions_;
 };
 

@@ -16,6 +16,19 @@ TEST_F(TopologyWatcherTest, IgnoresNodesOfAnotherLog) {
   EXPECT_EQ(core.get_watcher().make_unavailable_error("").code, ErrorCode::kLogMismatch);
 }
 
+TEST_F(TopologyWatcherTest, OutageIsUnavailableAlthoughAStaleAddressServesAnotherLog) {
+  ClientCore client({.servers = {"n1", "stale"}}, *this, now);
+  client.finish_events();
+  client.handle_disconnect(watch_connections.at("stale"));
+  client.handle_message(watch_connections.at("n1"), topologies.at("n1"));
+  client.finish_events();
+  client.handle_message(watch_connections.at("stale"), Topology{.log_id = kLogId + 1, .node = "n1"});
+  client.handle_disconnect(watch_connections.at("n1"));
+  const Error error = client.get_watcher().make_unavailable_error("");
+  EXPECT_THAT(error.message, testing::HasSubstr("expected log_id"));
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+}
+
 TEST_F(TopologyWatcherTest, DetectsSilentNodeAndItsReturn) {
   auto silent_node = topologies.extract("n1");
   advance_time(2s);
