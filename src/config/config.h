@@ -45,6 +45,7 @@ struct ClusterConfig {
   bool allow_insecure_network = false;
   bool allow_fault_injection = false;
   bool allow_benchmark = false;
+  bool allow_start_without_archive = false;
   DiskModelConfig disk_model;
   EtcdConfig etcd;
   std::optional<TlsOptions> client_tls;

@@ -121,6 +121,7 @@ std::vector<Setting> bind_cluster_settings(ClusterConfig& config, const path& ba
                 [&config](const path& file) { config.deny_list_file = file; }),
       bind_boolean("allow_fault_injection", config.allow_fault_injection),
       bind_boolean("allow_benchmark", config.allow_benchmark),
+      bind_boolean("allow_start_without_archive", config.allow_start_without_archive),
       bind_duration("disk_model.flush_delay", config.disk_model.flush_delay, 0s, 1h),
       bind_size("disk_model.bandwidth", config.disk_model.bandwidth, 0, 1024 * kGiB),
       bind_string_list("etcd.endpoints", config.etcd.endpoints, validate_endpoint),

@@ -35,7 +35,7 @@ struct NodeComponents : NodeEnvironment {
   BatchClock clock{options, now, membership, log, peers, problems};
   PrimaryRole primary{options, now, clock, network, observer, retention, log, peers};
   Replica replica{options, now, clock, membership, network, observer, retention, log, loader, peers, primary};
-  RecordMonitor record_monitor{options, now, metadata, observer, problems, replica};
+  RecordMonitor record_monitor{options, now, metadata, observer, problems, log.get_state(), peers, replica};
   EpochChange epoch_change{options,   now, membership, network, metadata,      observer,
                            retention, log, peers,      replica, record_monitor};
   ReaderService readers{options, now, membership, network, log, loader, clients};

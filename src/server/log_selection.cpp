@@ -2,6 +2,7 @@
 
 #include "node/log/record_check.h"
 #include "platform/posix_file_system.h"
+#include "recovery/operations/previous_address.h"
 #include "storage/metadata_files.h"
 
 namespace rwal {
@@ -25,8 +26,10 @@ Result<LogId> select_log_id(EtcdStore& etcd, const Result<MetadataReply>& reply,
   if (reply) {
     const EpochRecord& record = reply->record;
     const auto exclusion = find_exclusion(record, record.log_id, {node.name}, node.address);
-    if (!exclusion) return record.log_id;
-    return make_error(convert_to_error(*exclusion));
+    if (exclusion) return make_error(convert_to_error(*exclusion));
+    // `rwal node add` has announced the move, and the previous machine may be powered off by now.
+    RWAL_RETURN_IF_ERROR(check_previous_address(record, {node.name, node.address}, node.tls, {node.name}));
+    return record.log_id;
   }
   if (reply.error().code != ErrorCode::kNotFound) return make_error(reply.error());
   if (const auto files = open_data_directory(node.data_directory, AccessMode::kReadOnly)) {

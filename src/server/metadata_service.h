@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "archive/format/archive_marker.h"
 #include "archive/format/supersession_mark.h"
 #include "metadata/etcd_member_monitor.h"
 #include "metadata/etcd_store.h"
@@ -45,7 +46,7 @@ class MetadataService final : public MetadataPort {
 
   void read_archive_mark() override {
     mark_thread_.submit_task([this] {
-      const auto mark = read_supersession(*archive_, log_id_);
+      const auto mark = read_mark_from_own_store();
       driver_.post_event([mark](Node& node) { node.handle_archive_mark_result(mark); });
     });
   }
@@ -53,6 +54,12 @@ class MetadataService final : public MetadataPort {
   [[nodiscard]] const EtcdMemberMonitor& get_member_monitor() const { return members_; }
 
  private:
+  /// An empty mount point has no mark either.
+  [[nodiscard]] Result<std::optional<Supersession>> read_mark_from_own_store() const {
+    RWAL_RETURN_IF_ERROR(check_archive_marker(*archive_, log_id_));
+    return read_supersession(*archive_, log_id_);
+  }
+
   void deliver_reply(uint64_t request_id, const Result<MetadataReply>& reply) {
     driver_.post_event([=](Node& node) { node.handle_metadata_result(request_id, reply); });
   }

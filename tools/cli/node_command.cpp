@@ -4,6 +4,7 @@
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "metadata/etcd_store.h"
+#include "recovery/operations/previous_address.h"
 
 namespace rwal {
 namespace {
@@ -37,6 +38,7 @@ class AddNodeCommand : public Command {
     options.add_option("--address", record_.address, "Address for clients and peers")
         .set_value_name("HOST:PORT")
         .set_required();
+    declare_assume_stopped(options, assumed_stopped_);
   }
 
   Result<ExitStatus> run() override {
@@ -86,8 +88,8 @@ class AddNodeCommand : public Command {
 
   [[nodiscard]] Result<void> assign_address_in_etcd(const Result<NodeStatus>& primary) const {
     NodeStatus status = primary.value_or(NodeStatus{});
+    RWAL_ASSIGN_OR_RETURN(const ClientOptions options, connection_.get_client_options());
     if (!primary) {
-      RWAL_ASSIGN_OR_RETURN(const ClientOptions options, connection_.get_client_options());
       RWAL_ASSIGN_OR_RETURN(const ClusterStatus cluster,
                             query_cluster_status(options, connection_.get_timeout()));
       status = cluster.log;
@@ -102,6 +104,10 @@ class AddNodeCommand : public Command {
             return make_removed_node_error();
           if (!primary && !addresses.contains(record_.node))
             RWAL_RETURN_IF_ERROR(find_node(config, record_.node));
+          if (!primary) {
+            RWAL_RETURN_IF_ERROR(check_previous_address(record, {record_.node, record_.address}, options.tls,
+                                                        assumed_stopped_));
+          }
           record.assigned_addresses[record_.node] = record_.address;
           return {};
         });
@@ -114,6 +120,7 @@ class AddNodeCommand : public Command {
 
   ConnectionOptions connection_;
   NodeRecord record_;
+  std::vector<std::string> assumed_stopped_;
 };
 
 class RemoveNodeCommand : public Command {
@@ -126,7 +133,9 @@ class RemoveNodeCommand : public Command {
 
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
-    RWAL_ASSIGN_OR_RETURN(record_.address, find_node_address(admin, record_.node));
+    // The topology omits a node that only an old record names, but the primary can remove it.
+    const Result<std::string> address = find_node_address(admin, record_.node);
+    record_.address = address.value_or("");
     RWAL_ASSIGN_OR_RETURN(const auto status, admin.get_primary_status(connection_.get_timeout()));
     // etcd comes first: a later change would fail the compare-and-swap of the epoch change that replaces a
     // member.
@@ -136,6 +145,8 @@ class RemoveNodeCommand : public Command {
     const auto response = admin.call_primary(record_, connection_.get_timeout());
     if (!response && response.error().code != ErrorCode::kOutcomeUnknown)
       set_removed_nodes_in_etcd(status.log_id, status.removed_nodes);
+    if (!response && !address && response.error().code == ErrorCode::kNotFound)
+      return make_error(address.error());
     if (!response) return report_failure(response.error());
     fmt::print("removed node {}\n", record_.node);
     return ExitStatus::kSuccess;

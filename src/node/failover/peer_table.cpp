@@ -13,6 +13,15 @@ void mark_unreachable(Peer& peer) {
   peer.is_connected = false;
 }
 
+bool has_node_address(const AddressMap& addresses, const std::string& node, const std::string& address) {
+  const auto entry = addresses.find(node);
+  return entry != addresses.end() && entry->second == address;
+}
+
+bool has_address_in_last_epoch(const LogState& state, const std::string& node, const std::string& address) {
+  return !state.history.empty() && has_node_address(state.history.back().start.addresses, node, address);
+}
+
 /// The heartbeats of each direction bound the offset from one side. The previous value is kept while it is
 /// within these bounds, so that a delayed heartbeat does not change it.
 void update_monotonic_offset(Peer& peer, const std::string& own_node, bool is_new_process) {
@@ -63,7 +72,7 @@ void PeerTable::handle_tick() {
   // While this node itself was paused, its peers were not silent.
   const Duration pause = options_.compute_pause(now_ - std::exchange(tick_time_, now_));
   apply_node_records();
-  has_applied_records_ = true;
+  has_reached_active_epoch_ |= state_.end.epoch >= membership_.get_active_epoch() && has_continuous_member();
   for (auto& [node, peer] : peers_) {
     peer.heartbeat_time = std::min(now_, peer.heartbeat_time + pause);
     if (peer.duplicate && now_ - peer.duplicate->last_time > kDuplicateTimeout) peer.duplicate.reset();
@@ -122,12 +131,35 @@ Result<void> PeerTable::handle_hello(ConnectionId connection, const PeerHello& h
                       node);
   }
   RWAL_RETURN_IF_ERROR(check_incarnation(hello));
+  RWAL_RETURN_IF_ERROR(check_sender_address(hello));
   hellos_[connection] = hello;
   Peer& peer = peers_[node];
   peer.member.node = node;
   if (std::exchange(peer.address, hello.address) != hello.address) close_connections(peer);
   open_connections(peer);
   return {};
+}
+
+Result<void> PeerTable::check_sender_address(const PeerHello& hello) const {
+  const std::string& node = hello.sender.node;
+  const auto peer = peers_.find(node);
+  const auto record = state_.nodes.find(node);
+  const bool is_known_address = (peer != peers_.end() && peer->second.address == hello.address) ||
+                                (record != state_.nodes.end() && record->second.address == hello.address) ||
+                                std::ranges::count(options_.nodes, NodeAddress{node, hello.address}) > 0 ||
+                                has_node_address(etcd_addresses_, node, hello.address) ||
+                                has_address_in_last_epoch(state_, node, hello.address);
+  if (is_known_address || peer == peers_.end()) return {};
+  return make_error(
+      ErrorCode::kLogMismatch,
+      "the cluster of node={0} has no node={1} at address={2}, so the sender may be a copy; if the "
+      "node has moved, run `rwal node add --node {1} --address {2}`",
+      options_.node, node, hello.address);
+}
+
+void PeerTable::set_etcd_addresses(const EpochRecord& record) {
+  etcd_addresses_ = record.assigned_addresses;
+  etcd_addresses_.insert(record.member_addresses.begin(), record.member_addresses.end());
 }
 
 Result<void> PeerTable::check_incarnation(const PeerHello& hello) {
@@ -240,9 +272,19 @@ std::vector<std::string> PeerTable::list_reachable_nodes() const {
   return nodes;
 }
 
+bool PeerTable::has_continuous_member() const {
+  const std::optional<ActiveEpoch>& active = membership_.active;
+  return active &&
+         (active->is_continuous(membership_.self) || std::ranges::any_of(peers_, [&](const auto& entry) {
+            return entry.second.heartbeat_connection != 0 && active->is_continuous(entry.second.member);
+          }));
+}
+
 std::vector<NodeAddress> PeerTable::list_addresses() const {
   std::vector<NodeAddress> addresses{{options_.node, own_address_}};
-  for (const auto& [node, peer] : peers_) addresses.push_back({node, peer.address});
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.address.empty()) addresses.push_back({node, peer.address});
+  }
   std::sort(addresses.begin(), addresses.end(),
             [](const auto& left, const auto& right) { return left.node < right.node; });
   return addresses;
@@ -253,15 +295,7 @@ void PeerTable::apply_node_records() {
     const NodeRecord& record = entry.second;
     if (record.node == options_.node) continue;
     if (!is_excluded(record.node)) {
-      Peer& peer =
-          peers_.try_emplace(record.node, Peer{{.member = {record.node}}, record.address}).first->second;
-      // The configuration overrides the records from before this start. A later record applies as soon as the
-      // peer is no longer running at its old address.
-      if (!has_applied_records_ || peer.address == record.address) peer.recorded_address = record.address;
-      if (peer.recorded_address != record.address && peer.heartbeat_connection == 0) {
-        peer.address = peer.recorded_address = record.address;
-        close_connections(peer);
-      }
+      apply_recorded_address(record);
     } else if (auto removed = peers_.extract(record.node)) {
       close_connections(removed.mapped());
       std::erase_if(hellos_, [&](const auto& hello) {
@@ -273,7 +307,33 @@ void PeerTable::apply_node_records() {
   }
 }
 
+void PeerTable::apply_recorded_address(const NodeRecord& record) {
+  Peer& peer = peers_.try_emplace(record.node, Peer{{.member = {record.node}}}).first->second;
+  // A replayed record may precede a move or a copy of the cluster, so it replaces no address. A later record
+  // applies as soon as the peer is no longer running at its old address.
+  if (!has_reached_active_epoch_ || peer.address == record.address) peer.recorded_address = record.address;
+  if ((peer.recorded_address != record.address && peer.heartbeat_connection == 0) ||
+      (peer.address.empty() && is_record_confirmed(record))) {
+    peer.address = peer.recorded_address = record.address;
+    close_connections(peer);
+  }
+}
+
+bool PeerTable::is_record_confirmed(const NodeRecord& record) const {
+  if (has_address_in_last_epoch(state_, options_.node, own_address_) &&
+      has_address_in_last_epoch(state_, record.node, record.address))
+    return true;
+  if (state_.history.empty() || !has_reached_active_epoch_) return false;
+  const AddressMap& addresses = state_.history.back().start.addresses;
+  // A record that contradicts the start of the active epoch may be older than a move.
+  if (addresses.contains(record.node)) return has_node_address(addresses, record.node, record.address);
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    return entry.second.is_connected && entry.second.receives_from(record.node);
+  });
+}
+
 void PeerTable::open_connections(Peer& peer) {
+  if (peer.address.empty()) return;
   for (const auto& [connection, purpose] :
        {std::pair(&peer.control_connection, ConnectionPurpose::kControl),
         std::pair(&peer.stream_connection, ConnectionPurpose::kStream),

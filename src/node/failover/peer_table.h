@@ -30,7 +30,8 @@ struct DuplicateProcess {
 };
 
 struct Peer : NodeView {
-  std::string address;
+  std::string
+      address;  ///< Empty while only a node record names the peer, and it may belong to another cluster.
   /// Connections to the peer; zero while closed.
   ConnectionId control_connection = 0;
   ConnectionId stream_connection = 0;
@@ -70,6 +71,8 @@ class PeerTable {
   bool handle_disconnect(ConnectionId connection);
 
   void broadcast_heartbeat(Heartbeat heartbeat);
+  /// Takes the addresses that etcd's current `record` has for the nodes.
+  void set_etcd_addresses(const EpochRecord& record);
   /// Applies to all later heartbeats.
   void set_name_holder_addresses(std::vector<std::string> addresses) {
     name_holder_addresses_ = std::move(addresses);
@@ -80,8 +83,6 @@ class PeerTable {
                                                              ConnectionId stream_connection, size_t count);
   /// The connection is opened again at the next tick.
   void close_stream_connection(const std::string& node);
-  /// Closes both connections to `node`. They are opened again at the next tick.
-  void close_outbound_connections(const std::string& node) { close_connections(peers_.at(node)); }
 
   [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
   [[nodiscard]] const Peer* find_connected_peer(const std::string& node) const;
@@ -93,11 +94,18 @@ class PeerTable {
   /// Returns the first time at which a peer can become silent.
   [[nodiscard]] TimePoint get_receive_deadline() const;
   [[nodiscard]] std::vector<std::string> list_reachable_nodes() const;
-  /// Includes this node.
+  /// Returns true if this process, or one whose heartbeats arrive, is a member of the active epoch.
+  [[nodiscard]] bool has_continuous_member() const;
+  /// Includes this node. Omits the peers without an address.
   [[nodiscard]] std::vector<NodeAddress> list_addresses() const;
 
  private:
   void apply_node_records();
+  void apply_recorded_address(const NodeRecord& record);
+  /// Returns true if this cluster, and not only the one that it was copied from, is known to have the node.
+  [[nodiscard]] bool is_record_confirmed(const NodeRecord& record) const;
+  /// Fails if the sender has the name of a peer, but no address that this cluster has for that peer.
+  [[nodiscard]] Result<void> check_sender_address(const PeerHello& hello) const;
   void open_connections(Peer& peer);
   ConnectionId open_connection(const Peer& peer, ConnectionPurpose purpose);
   void close_connections(Peer& peer);
@@ -117,7 +125,9 @@ class PeerTable {
   std::vector<std::string> name_holder_addresses_;
   std::mt19937_64 random_{options_.random_seed};
   TimePoint tick_time_;
-  bool has_applied_records_ = false;
+  AddressMap etcd_addresses_;
+  /// The state has reached an epoch whose members run, so this cluster has committed each later node record.
+  bool has_reached_active_epoch_ = false;
 };
 
 }  // namespace rwal

@@ -39,6 +39,7 @@ struct NodeOptions {
   std::map<std::string, std::string> shared_settings;
 
   uint64_t network_thread_count = 1;
+  bool allows_start_without_archive = false;
 
   [[nodiscard]] Member get_self() const { return {node, random_seed | 1U}; }
   [[nodiscard]] std::string get_address() const {

@@ -11,14 +11,21 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kWriteProbeInterval = 3s;
 constexpr Duration kUnmarkedReadInterval = 10s;
 constexpr Duration kMarkedReadInterval = 1s;
-/// An archive outage delays the start of a node by at most this time.
+/// A starting node that has not read the mark within this time reports that.
 constexpr Duration kFirstMarkTimeout = 2s;
 
 }  // namespace
 
 RecordMonitor::RecordMonitor(const NodeOptions& options, const TimePoint& now, MetadataPort& metadata,
-                             NodeObserver& observer, ProblemRegistry& problems, Replica& replica)
-    : options_(options), now_(now), metadata_(metadata), observer_(observer), replica_(replica) {
+                             NodeObserver& observer, ProblemRegistry& problems, const LogState& state,
+                             PeerTable& peers, Replica& replica)
+    : options_(options),
+      now_(now),
+      metadata_(metadata),
+      observer_(observer),
+      state_(state),
+      peers_(peers),
+      replica_(replica) {
   problems.add_source([this](std::vector<Problem>& output) { add_problems(output); });
 }
 
@@ -41,6 +48,11 @@ void RecordMonitor::handle_tick() {
 void RecordMonitor::handle_check_result(const Result<MetadataReply>& reply) {
   check_time_ = now_ + kCheckInterval;
   std::optional<Problem> problem = find_record_problem(reply, known_epochs_);
+  if (reply && reply->record.log_id == options_.log_id) {
+    is_log_new_ = !problem && !reply->record.active;
+    peers_.set_etcd_addresses(reply->record);
+    if (!problem) replica_.learn_active_epoch(reply->record.active);
+  }
   if (reply) {
     const AddressMap& addresses = reply->record.assigned_addresses;
     assigned_address_ = addresses.contains(options_.node) ? addresses.at(options_.node) : "";
@@ -58,11 +70,35 @@ void RecordMonitor::handle_check_result(const Result<MetadataReply>& reply) {
 }
 
 void RecordMonitor::handle_archive_mark_result(const Result<std::optional<Supersession>>& mark) {
-  // The archiver reports an unavailable archive.
+  // The archiver reports later failures.
+  if (!mark && first_mark_error_ && !std::exchange(has_logged_mark_error_, true))
+    observer_.log(Severity::kWarning, "cannot read the archive's supersession mark: {}",
+                  mark.error().message);
   if (mark)
     archive_mark_ = *mark ? std::optional(describe_supersession("the archive", **mark)) : std::nullopt;
-  mark_deadline_ = now_;
-  mark_read_time_ = now_ + (archive_mark_ ? kMarkedReadInterval : kUnmarkedReadInterval);
+  if (first_mark_error_) {
+    if (archive_mark_ && replica_.has_started()) replica_.stop_node(*archive_mark_);
+    first_mark_error_ = mark ? std::nullopt : std::optional(mark.error());
+  }
+  mark_read_time_ = now_ + (archive_mark_ || first_mark_error_ ? kMarkedReadInterval : kUnmarkedReadInterval);
+}
+
+bool RecordMonitor::is_archive_mark_pending() const {
+  return first_mark_error_ && now_ < mark_deadline_ && get_archive_mark() && !peers_.has_continuous_member();
+}
+
+std::optional<Problem> RecordMonitor::get_archive_mark() const {
+  if (!options_.has_archive || !first_mark_error_) return archive_mark_;
+  // A store without the log's marker is a missing mount, unless the log has never had an archive.
+  const bool is_archive_new = first_mark_error_->code == ErrorCode::kLogMismatch && !state_.was_archived();
+  if (is_log_new_ || is_archive_new || options_.allows_start_without_archive) return std::nullopt;
+  return Problem{
+      fmt::format("the archive cannot be read, so a restore at another site may have replaced log_id={:016x}",
+                  options_.log_id),
+      "repair the archive, and the node starts by itself; if the log was not restored, you can instead "
+      "restart "
+      "the nodes with allow_start_without_archive=true",
+      "start_requires_archive"};
 }
 
 void RecordMonitor::add_problems(std::vector<Problem>& problems) const {

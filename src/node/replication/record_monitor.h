@@ -6,20 +6,24 @@
 namespace rwal {
 
 /// Checks in the background that etcd holds the log's current record and accepts writes, and reads the
-/// archive's supersession mark. It stops the node only if etcd's record supersedes the log, and reports
-/// everything else as a problem. spec/one_history.pml models it.
+/// archive's supersession mark. A later active epoch fences the node. It stops if etcd's record supersedes
+/// the log, or if the archive has a mark that it could not read at its start. Everything else is a reported
+/// problem. spec/one_history.pml models it.
 class RecordMonitor {
  public:
   RecordMonitor(const NodeOptions& options, const TimePoint& now, MetadataPort& metadata,
-                NodeObserver& observer, ProblemRegistry& problems, Replica& replica);
+                NodeObserver& observer, ProblemRegistry& problems, const LogState& state, PeerTable& peers,
+                Replica& replica);
 
   void handle_tick();
   void handle_check_result(const Result<MetadataReply>& reply);
   void handle_archive_mark_result(const Result<std::optional<Supersession>>& mark);
 
-  /// Returns true until the first read of the archive's mark has ended or timed out.
-  [[nodiscard]] bool is_archive_mark_pending() const { return options_.has_archive && now_ < mark_deadline_; }
-  [[nodiscard]] const std::optional<Problem>& get_archive_mark() const { return archive_mark_; }
+  /// Returns true while a starting node waits, briefly, for the archive's mark or for a continuous member.
+  [[nodiscard]] bool is_archive_mark_pending() const;
+  /// Returns what prevents a start without a continuous member: the archive's mark, or the failure to read
+  /// it.
+  [[nodiscard]] std::optional<Problem> get_archive_mark() const;
 
  private:
   void add_problems(std::vector<Problem>& problems) const;
@@ -28,6 +32,8 @@ class RecordMonitor {
   const TimePoint& now_;
   MetadataPort& metadata_;
   NodeObserver& observer_;
+  const LogState& state_;
+  PeerTable& peers_;
   Replica& replica_;
 
   TimePoint check_time_;  ///< The maximum while a check is pending.
@@ -35,10 +41,14 @@ class RecordMonitor {
   KnownEpochs known_epochs_;  ///< When the pending check was sent.
   std::optional<Problem> record_problem_;
   std::string assigned_address_;
+  bool is_log_new_ = false;  ///< etcd's record has no active epoch.
 
   TimePoint mark_read_time_;  ///< The maximum while a read is pending.
   TimePoint mark_deadline_ = TimePoint::max();
   std::optional<Problem> archive_mark_;
+  bool has_logged_mark_error_ = false;
+  /// Why no read of the mark has succeeded yet. Absent after the first success.
+  std::optional<Error> first_mark_error_ = Error{ErrorCode::kUnavailable, "the archive has not answered"};
 };
 
 }  // namespace rwal

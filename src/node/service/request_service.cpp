@@ -193,7 +193,7 @@ Result<ResponseBody> RequestService::change_node(NodeRecord record) {
   RWAL_RETURN_IF_ERROR(validate_table_key("node", record.node, tail.nodes));
   if (record.is_removed) {
     if (tail.is_node_removed(record.node)) return ResponseBody{};
-    record.address.clear();
+    record.address = tail.nodes.contains(record.node) ? tail.nodes.at(record.node).address : "";
     std::set<std::string> remaining_racks;
     for (const auto& [node, address] : peers_.list_addresses()) {
       const Peer* peer = peers_.find_connected_peer(node);

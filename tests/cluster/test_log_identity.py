@@ -1,0 +1,114 @@
+"""Nodes and clients stay with their own cluster, and a replaced cluster confirms nothing."""
+
+import re
+import select
+import shutil
+import signal
+import socket
+
+from deployment import NODES, format_commit_line, has_problem, list_members
+from etcd_control import read_record, write_record
+from test_one_history import (append_at_other_site, format_other_servers, get_other_address,
+                              list_other_addresses, list_other_site, list_restored_site, start_nodes)
+
+
+def get_port(deployment, node):
+    return deployment.base_port + 2 * NODES.index(node)
+
+
+def assign_other_address(deployment, node, *options, expected_status=0):
+    return deployment.run_command("node", "add", f"--node={node}", *options,
+                                  f"--address={get_other_address(deployment, node)}",
+                                  expected_status=expected_status)
+
+
+def test_copy_of_the_members_does_not_connect_to_the_recorded_spare_of_the_original(deployment):
+    deployment.start_cluster("--set=failure_timeout=5s")
+    spare = deployment.wait_until_synchronized()["spare"]
+    deployment.run_command("node", "add", f"--node={spare}", "--timeout=60s",
+                           f"--address=127.0.0.1:{get_port(deployment, spare)}")
+    deployment.append_records(["first"])
+    deployment.signal_nodes(signal.SIGSTOP, *NODES)
+    deployment.kill_nodes()
+    config = re.sub(rf"\[nodes\.{spare}\][^[]*", "", deployment.config_path.read_text())
+    assert f"nodes.{spare}" not in config
+    deployment.config_path.write_text(config)
+    members = set(NODES) - {spare}
+    for node in members:
+        assign_other_address(deployment, node, "--timeout=100ms")
+    options = [option for option in list_other_addresses(deployment) if spare not in option]
+    with socket.create_server(("127.0.0.1", get_port(deployment, spare))) as original_spare:
+        for node in members:
+            deployment.start_node(node, "--set=failure_timeout=500ms", *options)
+        assert append_at_other_site(deployment, "second") == 2
+        assert not select.select([original_spare], [], [], 0)[0]
+    deployment.run_command("node", "remove", f"--node={spare}", "--timeout=60s",
+                           format_other_servers(deployment))
+
+
+def test_member_does_not_move_while_it_runs_at_its_previous_address(deployment):
+    deployment.start_cluster("--set=failure_timeout=5s")
+    member = list_members(deployment.get_status())[0]
+    without_primary = format_other_servers(deployment), "--timeout=100ms"
+    assert "running" in assign_other_address(deployment, member, *without_primary, expected_status=1)
+    assert not read_record(deployment).get("assigned_addresses")
+
+    assign_other_address(deployment, member, "--timeout=60s")
+    assert "is running" in deployment.run_command("serve", f"--node={member}", *list_other_site(deployment),
+                                                  expected_status=1)
+
+
+def test_silent_member_moves_only_if_it_is_assumed_stopped(deployment):
+    deployment.start_cluster()
+    deployment.signal_nodes(signal.SIGSTOP, *NODES)
+    member = read_record(deployment)["active"]["primary"]["node"]
+    try:
+        refusal = assign_other_address(deployment, member, "--timeout=100ms", expected_status=1)
+        assert f"--assume-stopped {member}" in refusal
+        assign_other_address(deployment, member, "--timeout=100ms", f"--assume-stopped={member}")
+    finally:
+        deployment.kill_nodes()
+
+
+def test_restarted_log_confirms_nothing_before_it_has_read_the_archive(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    deployment.append_and_archive("first")
+    deployment.append_records(["second"])
+    deployment.kill_nodes()
+    # The restore is at another site, whose etcd the old nodes do not use.
+    unmarked_record = read_record(deployment)
+    deployment.run_command("restore", "--node=n1", *list_restored_site(deployment))
+    write_record(deployment, unmarked_record)
+    mount_point = deployment.directory / "archive"
+    store = mount_point.rename(deployment.directory / "unmounted")
+    mount_point.mkdir()
+
+    start_nodes(deployment)
+    status = deployment.wait_for_status(
+        lambda status: status["writable"] or has_problem(status, "the archive cannot be read"))
+    assert not status["writable"]
+    assert read_record(deployment) == unmarked_record
+
+    deployment.kill_nodes()
+    start_nodes(deployment, "--set=allow_start_without_archive=true")
+    deployment.append_records(["third"])
+    shutil.rmtree(mount_point)
+    store.rename(mount_point)
+    deployment.wait_for_status(lambda status: {node["role"] for node in status["nodes"]} == {"stopped"})
+
+
+def test_client_with_nodes_of_two_logs_needs_a_name_or_an_id(deployment, monkeypatch):
+    deployment.start_cluster()
+    deployment.run_command("init", *list_restored_site(deployment))
+    start_nodes(deployment, *list_restored_site(deployment))
+    assert append_at_other_site(deployment, "other") == 1
+    servers = [get_other_address(deployment, "n1"),
+               *(f"127.0.0.1:{get_port(deployment, node)}" for node in NODES[1:])]
+    append = "append", "--timeout=60s", f"--servers={','.join(servers)}"
+    line = format_commit_line("own")
+    assert "two logs" in deployment.run_executable(*append, input_text=line, expected_status=2).stderr
+
+    deployment.run_command(*append, input_text=line)
+    monkeypatch.setenv("RWAL_LOG_ID", deployment.get_status()["log_id"])
+    deployment.run_executable(*append, input_text=line)
+    assert deployment.read_records() == ["own", "own"]

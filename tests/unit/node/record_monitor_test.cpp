@@ -1,0 +1,41 @@
+#include <gtest/gtest.h>
+
+#include "node/node_components.h"
+#include "unit/node/null_environment.h"
+
+namespace rwal {
+namespace {
+
+/// A restarted member of a log with an archive.
+class RecordMonitorTest : public testing::Test, public NullEnvironment {
+ protected:
+  void SetUp() override { monitor_.handle_tick(); }
+
+  const NodeOptions options_{.log_id = LogId{7}, .node = "n1", .has_archive = true};
+  NodeComponents node_{options_, {*this, *this, *this, *this}};
+  RecordMonitor monitor_{options_,    node_.now,    *this, *this, node_.problems, node_.log.get_state(),
+                         node_.peers, node_.replica};
+  EpochRecord record_{
+      .log_id = LogId{7}, .reserved_epoch = Epoch{2}, .active = ActiveEpoch{.epoch = Epoch{2}}};
+  const std::optional<Supersession> mark_ = Supersession{LogId{7}, LogId{8}, "restored"};
+};
+
+TEST_F(RecordMonitorTest, LaterActiveEpochOfTheSameLogFencesTheNode) {
+  node_.replica.start_at_fence(Epoch{1});
+  EpochRecord foreign_record = record_;
+  foreign_record.log_id = LogId{8};
+  monitor_.handle_check_result(MetadataReply{foreign_record});
+  EXPECT_EQ(node_.replica.get_fence(), Epoch{1});
+  monitor_.handle_check_result(MetadataReply{record_});
+  EXPECT_EQ(node_.replica.get_fence(), Epoch{2});
+}
+
+TEST_F(RecordMonitorTest, MarkThatWasUnreadableAtTheStartStopsTheNode) {
+  monitor_.handle_archive_mark_result(make_error({ErrorCode::kUnavailable, "outage"}));
+  node_.replica.start_at_fence(Epoch{2});
+  monitor_.handle_archive_mark_result(mark_);
+  EXPECT_EQ(node_.replica.get_role(), Role::kStopped);
+}
+
+}  // namespace
+}  // namespace rwal
