@@ -49,6 +49,16 @@ Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchI
   return state;
 }
 
+Result<LogState> load_last_readable_state(ArchiveReader& reader, LogState earlier_state) {
+  if (Result<LogState> state = load_archived_state(reader); !is_damage(state)) return state;
+  const Result<void> scan = reader.scan_batches(earlier_state.end.batch_index + 1, [&](const Batch& batch) {
+    replay_batch(batch, earlier_state);
+    return Result<void>();
+  });
+  if (!is_damage(scan)) RWAL_RETURN_IF_ERROR(scan);
+  return earlier_state;
+}
+
 Result<bool> has_expired_state(ArchiveReader& reader, BatchIndex last_index) {
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
   if (view.extent.expired.get_index() == BatchIndex{}) return false;

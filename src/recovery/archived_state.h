@@ -13,6 +13,10 @@ void prepare_restored_state(const ArchiveView& view, LogState& state);
 /// the history. Fails with kNotFound if the archive holds no batch.
 Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchIndex> last_index = {});
 
+/// Like `load_archived_state` for the archive's end. If damage prevents that, returns `earlier_state` with
+/// the readable batches that follow it.
+Result<LogState> load_last_readable_state(ArchiveReader& reader, LogState earlier_state);
+
 /// Returns true if history has expired and no snapshot is at or before `last_index`. `load_archived_state`
 /// then omits the control records of the expired batches.
 Result<bool> has_expired_state(ArchiveReader& reader, BatchIndex last_index);

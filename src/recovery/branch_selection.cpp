@@ -5,13 +5,17 @@
 #include <algorithm>
 
 #include "archive/audit/archive_branches.h"
+#include "archive/format/archive_head.h"
 #include "archive/format/archive_marker.h"
+#include "archive/format/completion_mark.h"
 #include "archive/format/supersession_mark.h"
 
 namespace rwal {
 namespace {
 
 Result<bool> has_commit_after(ObjectStore& store, LogId log_id, BatchIndex batch_index) {
+  RWAL_ASSIGN_OR_RETURN(const BatchIndex last_index, find_last_archived_index(store, log_id));
+  if (last_index <= batch_index) return false;
   bool is_found = false;
   ArchiveReader reader(store, log_id);
   RWAL_RETURN_IF_ERROR(select_branch_through(reader, {}));
@@ -36,7 +40,9 @@ Result<std::optional<BatchIndex>> find_replacement_index(ObjectStore& store, con
   if (!marker.parent) return std::nullopt;
   // An interrupted command leaves a marker, and its repetition gives the parent another successor.
   RWAL_ASSIGN_OR_RETURN(const auto supersession, read_supersession(store, marker.parent->log_id));
-  if (supersession && supersession->successor_log_id != marker.log_id) return marker.parent->end.batch_index;
+  if (supersession && supersession->successor_log_id != marker.log_id &&
+      std::ranges::count(markers, supersession->successor_log_id, &ArchiveMarker::log_id) > 0)
+    return marker.parent->end.batch_index;
   return std::nullopt;
 }
 
@@ -48,10 +54,26 @@ Result<bool> is_replaced(ObjectStore& store, const ArchiveMarker& marker,
   return !has_continued;
 }
 
+/// Omits the markers that failed commands have left.
+Result<std::vector<ArchiveMarker>> list_created_logs(ObjectStore& store) {
+  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
+  std::vector<ArchiveMarker> created;
+  for (const ArchiveMarker& marker : markers) {
+    const bool is_parent = std::ranges::any_of(markers, [&](const ArchiveMarker& other) {
+      return other.parent && other.parent->log_id == marker.log_id;
+    });
+    RWAL_ASSIGN_OR_RETURN(const bool is_created,
+                          is_parent ? Result<bool>(true) : is_log_created(store, marker));
+    if (is_created) created.push_back(marker);
+  }
+  return created;
+}
+
 }  // namespace
 
 Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text) {
-  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
+  RWAL_ASSIGN_OR_RETURN(const auto markers,
+                        log_id_text.empty() ? list_created_logs(store) : list_archive_markers(store));
   if (markers.empty())
     return make_error(ErrorCode::kNotFound, "the archive holds no log; check its URL and its mount");
   std::vector<LogId> matches;

@@ -6,6 +6,7 @@ namespace rwal {
 
 /// Returns the log that `log_id_text` names or, if that is empty, the only log that no other has replaced. A
 /// log that has archived commits since its successor was created is not replaced: the history has forked.
+/// A log whose creation has failed replaces no other.
 Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text);
 
 }  // namespace rwal

@@ -1,5 +1,8 @@
 #include "recovery/forced_recovery.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "node/log/node_options.h"
 #include "storage/log_store.h"
 
@@ -26,6 +29,14 @@ void rewind_state(LogState& state, const LogPosition& end) {
   std::erase_if(state.history, [&](const EpochHistoryEntry& entry) { return entry.epoch > end.epoch; });
   for (auto& [name, lsn] : state.consumers) lsn = std::min(lsn, end.lsn);
   state.writers = {.next_generation = state.writers.next_generation};
+  for (auto& [engine, periods] : state.engines.periods)
+    std::erase_if(periods, [&](const PrefixPeriod& period) { return period.first_lsn > end.lsn + 1; });
+  std::erase_if(state.engines.periods, [](const auto& entry) { return entry.second.empty(); });
+  std::vector<TimeRun>& runs = state.time_runs.runs;
+  std::erase_if(runs, [&](const TimeRun& run) { return run.first_batch_index > end.batch_index; });
+  if (runs.empty()) return;
+  runs.back().last_batch_index = end.batch_index;
+  runs.back().last_lsn = end.lsn;
 }
 
 Result<LogState> replay_untrimmed_log(LogStore& store, BatchIndex end_index) {
@@ -37,6 +48,31 @@ Result<LogState> replay_untrimmed_log(LogStore& store, BatchIndex end_index) {
     }
   }
   return state;
+}
+
+Result<void> rewind_store(FileSystem& files, LogId log_id, uint64_t log_budget, LogState state) {
+  RWAL_ASSIGN_OR_RETURN(const auto store, open_store(files, log_id, log_budget));
+  // Other nodes derive their state from an untrimmed log and get no snapshot, so a rewound one would differ.
+  if (state.trimmed == LogPosition{}) {
+    RWAL_ASSIGN_OR_RETURN(state, replay_untrimmed_log(*store, state.end.batch_index));
+  } else if (state.end != state.trimmed && !state.time_runs.runs.empty()) {
+    RWAL_ASSIGN_OR_RETURN(const auto batches, store->read_batches({state.end.batch_index}));
+    state.time_runs.runs.back().last_unix_time = Duration(batches.front().get_header().unix_time_ns);
+  }
+  return store->rewind_log(create_snapshot(state));
+}
+
+Result<void> verify_rewritten_log(const StoredLog& log, const LogState& expected) {
+  RWAL_ASSIGN_OR_RETURN(const auto damages, find_damaged_segments(log));
+  const std::string damage = format_damage(log, damages);
+  if (damage.empty() && log.end == expected.end && log.state.end == expected.end &&
+      log.state.trimmed == expected.trimmed)
+    return {};
+  return make_error(ErrorCode::kCorruption,
+                    "{}the rewritten directory has lsn={} to lsn={}, expected an intact log from lsn={} to "
+                    "lsn={}; repeat this command",
+                    damage, log.state.trimmed.lsn + 1, log.end.lsn, expected.trimmed.lsn + 1,
+                    expected.end.lsn);
 }
 
 }  // namespace
@@ -63,24 +99,25 @@ Result<LogState> select_recovered_state(const StoredLog& log, std::span<const Se
 }
 
 Result<void> rewrite_stored_log(FileSystem& files, const StoreIdentity& identity, uint64_t log_budget,
-                                LogState state) {
+                                const LogState& state) {
   RWAL_RETURN_IF_ERROR(write_identity(files, identity));
-  // Other nodes derive their state from an untrimmed log and get no snapshot, so a rewound one would differ.
-  if (state.trimmed == LogPosition{}) {
-    RWAL_ASSIGN_OR_RETURN(const auto store, open_store(files, identity.log_id, log_budget));
-    RWAL_ASSIGN_OR_RETURN(state, replay_untrimmed_log(*store, state.end.batch_index));
-  }
-  // The first snapshot allows the truncation, and the second one recycles a damaged segment that the
-  // truncation has closed.
-  const StorageCommand save = SaveSnapshot{create_snapshot(state)};
-  for (const StorageCommand& command : {save, StorageCommand(TruncateLog{state.end}), save})
-    RWAL_RETURN_IF_ERROR(execute_offline_command(files, identity.log_id, log_budget, command));
-  return {};
+  RWAL_RETURN_IF_ERROR(rewind_store(files, identity.log_id, log_budget, state));
+  RWAL_ASSIGN_OR_RETURN(StoredLog log, read_stored_log(files));
+  for (const std::string& name : std::exchange(log.short_file_names, {}))
+    RWAL_RETURN_IF_ERROR(files.remove_file(name));
+  return verify_rewritten_log(log, state);
+}
+
+std::optional<Lsn> find_shared_lsn(const LogState& state, LogId log_id) {
+  if (!state.history.empty() && state.history.back().start.log_id == log_id) return state.end.lsn;
+  const auto branch = std::ranges::find(state.lineage.branches, log_id, &RelatedBranch::log_id);
+  if (branch == state.lineage.branches.end()) return std::nullopt;
+  return std::min(branch->shared_lsn, state.end.lsn);
 }
 
 Result<void> record_replaced_branch(FileSystem& files, LogId log_id, uint64_t log_budget,
                                     const LogState& state, LogId replaced_id) {
-  if (replaced_id == LogId{} || replaced_id == state.history.back().start.log_id) return {};
+  if (replaced_id == LogId{} || find_shared_lsn(state, replaced_id)) return {};
   BatchBuilder builder;
   builder.add_control_record(RelatedBranch{replaced_id});
   const Batch batch =

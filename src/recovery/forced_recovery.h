@@ -14,9 +14,14 @@ Result<LogState> select_recovered_state(const StoredLog& log, std::span<const Se
                                         bool has_archive);
 
 /// Gives the data directory `identity`, and makes its log the committed log that `state` describes.
-/// The identity changes first, so no node starts on a partly rewritten directory.
+/// The identity changes first, so no node starts on a partly rewritten directory. Fails with kCorruption
+/// unless the reopened directory has exactly that log.
 Result<void> rewrite_stored_log(FileSystem& files, const StoreIdentity& identity, uint64_t log_budget,
-                                LogState state);
+                                const LogState& state);
+
+/// Returns the last lsn that the log of `state` shares with `log_id`, or nothing if it does not know that
+/// log.
+std::optional<Lsn> find_shared_lsn(const LogState& state, LogId log_id);
 
 /// Opens the store, which it creates if `files` is empty, and executes one command.
 Result<void> execute_offline_command(FileSystem& files, LogId log_id, uint64_t log_budget,
@@ -25,7 +30,7 @@ Result<void> execute_offline_command(FileSystem& files, LogId log_id, uint64_t l
 /// Returns the `active` under which the next epoch change selects the log of `node`, which has `state`.
 ActiveEpoch create_single_member_epoch(const std::string& node, const LogState& state);
 
-/// Appends a record of `replaced_id` to the rewritten log, unless `state` continues that branch. Clients may
+/// Appends a record of `replaced_id` to the rewritten log, unless `state` knows that branch. Clients may
 /// hold positions of it, and where it forked is unknown, so every position then needs a log_id.
 Result<void> record_replaced_branch(FileSystem& files, LogId log_id, uint64_t log_budget,
                                     const LogState& state, LogId replaced_id);

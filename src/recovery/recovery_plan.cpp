@@ -53,10 +53,15 @@ std::vector<EpochBoundary> evaluate_record(const RecoveryOptions& options, const
         "nothing\n";
     return {};
   }
-  const Supersession* supersession = record.find_supersession(record.log_id);
-  if (supersession != nullptr && supersession->successor_log_id == log.identity.log_id) {
-    report += "warning: an earlier `rwal recover` was interrupted on this node\n";
-  } else if (record.log_id != log.identity.log_id) {
+  if (record.log_id != log.identity.log_id) {
+    if (const auto shared_lsn = find_shared_lsn(log.state, record.log_id)) {
+      report += fmt::format(
+          "warning: etcd has log_id={:016x}, but this node has log_id={:016x}; they share the commits "
+          "through "
+          "lsn={}, and no later commit of etcd's log is kept\n",
+          record.log_id, log.identity.log_id, *shared_lsn);
+      return {};
+    }
     report += fmt::format(
         "lost: every commit that log_id={:016x} confirmed, at any lsn; etcd has that log, but this node has "
         "log_id={:016x}\n",

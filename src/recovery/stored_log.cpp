@@ -43,6 +43,7 @@ Result<StoredLog> read_stored_log(FileSystem& files, BatchIndex max_index) {
                         recover_log(files, snapshot, identity->segment_bytes, builder));
   log.end = select_earlier(recovered.end, log.state.end);
   log.is_tail_damaged = recovered.tail_damage.has_value();
+  log.short_file_names = recovered.short_file_names;
   const auto& segments = recovered.segments;
   for (size_t index = 0; index < segments.size(); ++index) {
     const LogPosition& end = index + 1 < segments.size() ? segments[index + 1].start : recovered.end;
@@ -69,6 +70,10 @@ std::string format_damage(const StoredLog& log, std::span<const SegmentDamage> d
   std::string text;
   for (const auto& [range, description] : damages)
     text += fmt::format("damaged: lsn={} to lsn={} in {}\n", range.start.lsn + 1, range.end.lsn, description);
+  for (const std::string& name : log.short_file_names) {
+    text += fmt::format("damaged: {} is shorter than segment_bytes={}, so any commit in it is unreadable\n",
+                        name, log.identity.segment_bytes);
+  }
   if (log.is_tail_damaged)
     text += fmt::format("damaged: the log continued after lsn={}, but cannot be replayed\n", log.end.lsn);
   return text;

@@ -23,6 +23,12 @@ struct StoredLog {
   std::vector<StoredSegment> segments;       ///< Those that hold an untrimmed batch.
   bool is_tail_damaged = false;
   uint32_t directory_version = 0;
+  std::vector<std::string> short_file_names;
+
+  /// Returns false for a directory that `rwal recover` or `rwal restore` has written, until its log starts.
+  [[nodiscard]] bool has_own_epoch() const {
+    return !state.history.empty() && state.history.back().start.log_id == identity.log_id;
+  }
 };
 
 /// Writes nothing. Fails with kNotFound if `files` holds no log. Ignores the batches after `max_index`,
@@ -38,7 +44,7 @@ struct SegmentDamage {
 /// Fails with kUnsupportedVersion for intact data of a later release.
 Result<std::vector<SegmentDamage>> find_damaged_segments(const StoredLog& log);
 
-/// Returns one line for each of `damages` and one for a damaged tail.
+/// Returns one line for each of `damages`, each short segment file and a damaged tail.
 std::string format_damage(const StoredLog& log, std::span<const SegmentDamage> damages);
 
 }  // namespace rwal

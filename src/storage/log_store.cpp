@@ -96,7 +96,7 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   const StoreIdentity identity = stored_identity.value_or(
       StoreIdentity{options.log_id, options.segment_bytes != 0 ? options.segment_bytes
                                                                : derive_segment_bytes(options.log_budget)});
-  const auto [log_id, segment_bytes] = identity;
+  const auto [log_id, segment_bytes, source_log_id] = identity;
   if (log_id != options.log_id) {
     return make_error(ErrorCode::kLogMismatch,
                       "the data directory belongs to log_id={:016x}, expected log_id={:016x}", log_id,

@@ -40,6 +40,9 @@ class LogStore {
   /// Executes a nonempty prefix of `commands` and returns its length. After kNoSpace the call may be
   /// repeated. After any other error, the process must end.
   Result<size_t> execute_commands(std::span<const StorageCommand> commands);
+  /// Saves `snapshot` and removes all batches after its `applied` position, even committed ones, in one
+  /// atomic step. The store must be reopened afterwards.
+  Result<void> rewind_log(const Snapshot& snapshot);
 
   // Reading. Any number of threads may read.
 

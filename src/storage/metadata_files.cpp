@@ -8,7 +8,7 @@
 
 namespace rwal {
 
-RWAL_DEFINE_FIELDS(StoreIdentity, (1, log_id), (2, segment_bytes));
+RWAL_DEFINE_FIELDS(StoreIdentity, (1, log_id), (2, segment_bytes), (3, source_log_id));
 RWAL_DEFINE_FIELDS(Snapshot, (1, applied), (2, trimmed), (3, state));
 RWAL_DEFINE_FIELDS(SegmentId, (1, sequence), (2, nonce));
 RWAL_DEFINE_FIELDS(IndexEntry, (1, file_offset), (2, start), (3, starts_flush));
@@ -155,6 +155,17 @@ Result<StoredSnapshot> read_newest_snapshot(FileSystem& files) {
 bool has_metadata_files(const std::vector<std::string>& names) {
   return std::ranges::all_of(std::array{kIdentityName, kSnapshotNames[0], kSnapshotNames[1]},
                              [&](const char* name) { return has_name(names, name); });
+}
+
+Result<void> remove_log_files(FileSystem& files) {
+  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
+  for (const std::string& name : names) {
+    if (parse_segment_name(name)) RWAL_RETURN_IF_ERROR(files.remove_file(name));
+  }
+  for (const char* name : kSnapshotNames) RWAL_RETURN_IF_ERROR(files.remove_file(name));
+  RWAL_RETURN_IF_ERROR(files.sync_directory());
+  RWAL_RETURN_IF_ERROR(files.remove_file(kIdentityName));
+  return files.sync_directory();
 }
 
 Result<void> SnapshotFiles::open(FileSystem& files, uint64_t save_count) {

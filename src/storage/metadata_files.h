@@ -13,6 +13,8 @@ namespace rwal {
 struct StoreIdentity {
   LogId log_id;
   uint64_t segment_bytes = 0;
+  /// Until `rwal recover` has created `log_id`: the log that it continues.
+  std::optional<LogId> source_log_id;
 
   friend bool operator==(const StoreIdentity&, const StoreIdentity&) = default;
 };
@@ -42,6 +44,9 @@ Result<StoredSnapshot> read_newest_snapshot(FileSystem& files);
 
 /// Returns true if `names` includes the identity and both snapshot files.
 bool has_metadata_files(const std::vector<std::string>& names);
+
+/// Durably removes the segments, the snapshots and, last, the identity.
+Result<void> remove_log_files(FileSystem& files);
 
 /// Two files that are overwritten in turn, so that saving is one flush and a torn write loses nothing.
 class SnapshotFiles {

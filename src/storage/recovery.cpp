@@ -45,8 +45,10 @@ class TailReplay {
 
 /// Returns true if a flush after the first one of `file` belongs to the segment with `sequence`.
 Result<bool> has_later_flush(File& file, uint64_t sequence, uint64_t segment_bytes) {
-  RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes, read_range(file, 0, segment_bytes));
-  for (uint64_t offset = kBlockBytes; offset < segment_bytes; offset += kBlockBytes) {
+  RWAL_ASSIGN_OR_RETURN(const uint64_t size, file.get_size());
+  RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes,
+                        read_range(file, 0, std::min(round_down_to_block(size), segment_bytes)));
+  for (uint64_t offset = kBlockBytes; offset < bytes.size(); offset += kBlockBytes) {
     const auto header = parse_frame_header(bytes.view().substr(offset), offset);
     if (header && header->segment.sequence == sequence && header->flush_offset == offset) return true;
   }
@@ -77,8 +79,10 @@ Result<RecoveredLog> list_segments(FileSystem& files, const StoredSnapshot& stor
     if (!file_number) continue;
     RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(name));
     RWAL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-    if (size < segment_bytes) continue;
-    log.unused_files[*file_number] = file;
+    const bool is_short = size < segment_bytes;
+    if (is_short) log.short_file_names.push_back(name);
+    log.unused_files[*file_number] = is_short ? nullptr : file;
+    if (size < kBlockBytes) continue;
     RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes, read_range(*file, 0, kFrameHeaderSize));
     if (const auto header = parse_frame_header(bytes.view(), 0)) {
       if (const auto supported = check_storage_version(header->version); !supported)
@@ -106,6 +110,7 @@ Result<RecoveredLog> list_segments(FileSystem& files, const StoredSnapshot& stor
     log.segments.push_back({record, log.unused_files[record.file_number]});
     log.last_segment_sequence = record.id.sequence;
   }
+  for (Segment& segment : log.segments) segment.is_damaged |= segment.file == nullptr;
   RWAL_RETURN_IF_ERROR(find_hidden_segment(unidentified_files, segment_bytes, log));
   return log;
 }

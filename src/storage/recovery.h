@@ -16,6 +16,8 @@ struct RecoveredLog {
   uint64_t last_segment_sequence = 0;
   std::optional<TailDamage> tail_damage;
   SegmentFiles unused_files;
+  /// A segment file gets its name when it is complete, so these have been truncated. They count as lost.
+  std::vector<std::string> short_file_names;
 };
 
 /// Finds the log from `stored` and the first block of each segment file, and replays the part after the

@@ -73,7 +73,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         if fault in TRANSIENT_FAULTS:
             self.close_connection = True
 
-    do_GET = do_PUT = do_DELETE = handle_request
+    do_GET = do_PUT = do_POST = do_DELETE = handle_request
 
     def _write_response(self, status: int, body: bytes, missing_byte_count: int = 0) -> None:
         self.send_response(status)

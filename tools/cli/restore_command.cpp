@@ -47,6 +47,9 @@ class RestoreCommand : public Command {
         const auto store,
         open_object_store(request_.source_url.empty() ? config.archive_url : request_.source_url,
                           config.allow_insecure_network));
+    if (const auto node = find_node(config, request_.node); node && log_id_text_.empty()) {
+      RWAL_ASSIGN_OR_RETURN(log_id_text_, find_unfinished_restore_source(*node, *store));
+    }
     RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(*store, log_id_text_));
     if (is_dry_run_) {
       RWAL_RETURN_IF_ERROR(load_point(reader));

@@ -43,4 +43,10 @@ Result<ArchiveView> find_last_view(ObjectStore& store, LogId log_id) {
   return create_object_view(object.header);
 }
 
+Result<BatchIndex> find_last_archived_index(ObjectStore& store, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto name, find_last_object(store, log_id));
+  RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));  // A listing of a missing mount is empty.
+  return name ? name->last_batch_index : BatchIndex{};
+}
+
 }  // namespace rwal

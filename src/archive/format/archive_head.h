@@ -10,4 +10,8 @@ ArchiveView create_object_view(const ObjectHeader& header);
 /// Returns the history through the last object of a log, with a logarithmic number of requests.
 Result<ArchiveView> find_last_view(ObjectStore& store, LogId log_id);
 
+/// Returns the highest batch index in the keys of the log's own objects, on any branch, or 0. Reads no
+/// object.
+Result<BatchIndex> find_last_archived_index(ObjectStore& store, LogId log_id);
+
 }  // namespace rwal

@@ -28,6 +28,8 @@ struct ArchiveMarker {
   std::string log_name;  ///< Empty in format 1.
   /// The store is not this log's archive: it only has the objects that a copy inherited from the log.
   bool is_inherited = false;
+  /// The marker precedes the creation of its log, which may fail. See completion_mark.h.
+  bool needs_completion = false;
 };
 
 std::string encode_archive_marker(const ArchiveMarker& marker);

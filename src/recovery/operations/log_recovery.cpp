@@ -1,8 +1,11 @@
 #include "recovery/operations/log_recovery.h"
 
+#include <algorithm>
 #include <set>
 
 #include "archive/format/archive_marker.h"
+#include "archive/format/completion_mark.h"
+#include "archive/format/supersession_mark.h"
 #include "node/log/record_check.h"
 #include "platform/posix_file_system.h"
 #include "recovery/forced_recovery.h"
@@ -12,14 +15,71 @@
 namespace rwal {
 namespace {
 
-/// A successor under this etcd key is ended like the log itself. Any other one would continue beside it.
+/// Returns the log whose batches the directory holds. An interrupted recovery has given it another log_id.
+LogId find_source_log(const StoredLog& log, const EpochRecord& record) {
+  const LogId log_id = log.identity.log_id;
+  if (log.has_own_epoch() || record.log_id == log_id) return log_id;
+  if (log.identity.source_log_id) return *log.identity.source_log_id;
+  const Supersession* supersession = record.find_supersession(record.log_id);
+  return supersession != nullptr && supersession->successor_log_id == log_id ? record.log_id : log_id;
+}
+
+Result<bool> has_created_log(ObjectStore& archive, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
+  const auto marker = std::ranges::find(markers, log_id, &ArchiveMarker::log_id);
+  if (marker == markers.end()) return false;
+  return is_log_created(archive, *marker);
+}
+
+/// A successor under this etcd key is ended like the log itself, and that of an interrupted recovery does not
+/// exist. Any other one would continue beside the recovered log.
 Result<void> check_no_other_successor(const ClusterConfig& config, const EpochRecord& record,
                                       ObjectStore* archive, LogId log_id) {
   if (const Supersession* supersession = record.find_supersession(log_id)) {
     if (supersession->successor_log_name == config.log_name) return {};
     return make_error(convert_to_error(describe_supersession("etcd", *supersession)));
   }
+  if (archive == nullptr) return {};
+  RWAL_ASSIGN_OR_RETURN(const auto supersession, read_supersession(*archive, log_id));
+  if (supersession && supersession->successor_log_name == config.log_name) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_created, has_created_log(*archive, supersession->successor_log_id));
+    if (!is_created) return {};
+  }
   return check_archive_mark(archive, log_id);
+}
+
+/// Returns the highest epoch on the disk of a node that answered.
+Result<Epoch> check_logs_stopped(const std::map<LogId, OldLog>& old_logs, const LogState& state,
+                                 const NodeConfig& node, const RecoveryRequest& request) {
+  std::set<std::string> nodes;
+  for (const auto& [log_id, old_log] : old_logs) nodes.merge(old_log.list_nodes(state));
+  RWAL_RETURN_IF_ERROR(validate_assumed_nodes(request.assumed_stopped, nodes));
+  Epoch last_epoch;
+  for (const auto& [log_id, old_log] : old_logs) {
+    RWAL_ASSIGN_OR_RETURN(
+        const Epoch probed_epoch,
+        old_log.check_stopped(state, node.tls, /*probes_configured_nodes=*/true, request.assumed_stopped));
+    last_epoch = std::max(last_epoch, probed_epoch);
+  }
+  return last_epoch;
+}
+
+/// Returns the record of a new log, which continues `log` with `state`.
+EpochRecord create_recovered_record(const EpochRecord& current, const NodeConfig& node, const StoredLog& log,
+                                    const LogState& state) {
+  EpochRecord record{.log_id = generate_log_id(),
+                     .reserved_epoch = std::max(current.reserved_epoch, log.state.end.epoch) + 1,
+                     .active = create_single_member_epoch(node.name, state),
+                     .member_addresses = {{node.name, node.address}},
+                     .supersessions = current.supersessions};
+  const Lsn max_shared_lsn = current.log_id == log.identity.log_id
+                                 ? state.end.lsn
+                                 : find_shared_lsn(state, current.log_id).value_or(Lsn{});
+  for (const auto& [log_id, shared_lsn] : current.related_branches) {
+    if (log_id != log.identity.log_id)
+      record.related_branches.push_back({log_id, std::min(shared_lsn, max_shared_lsn)});
+  }
+  return record;
 }
 
 /// Reports what may be lost, and fails unless the operator has accepted exactly that.
@@ -42,9 +102,13 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
                                                                                    : AccessMode::kReadOnly));
   RWAL_ASSIGN_OR_RETURN(MetadataReply current, read_record_if_present(etcd));
   RWAL_ASSIGN_OR_RETURN(const auto archive, open_configured_archive(config));
-  RWAL_ASSIGN_OR_RETURN(const StoredLog log, read_stored_log(*files));
+  RWAL_ASSIGN_OR_RETURN(StoredLog log, read_stored_log(*files));
+  const LogId source_id = find_source_log(log, current.record);
   // etcd's key may hold another log than the directory. Both end.
-  std::set log_ids{log.identity.log_id, current.record.log_id};
+  std::set log_ids{source_id, log.identity.log_id, current.record.log_id};
+  if (std::exchange(log.identity.log_id, source_id) != source_id)
+    RWAL_RETURN_IF_ERROR(
+        request.report_plan("warning: an earlier `rwal recover` was interrupted on this node\n"));
   log_ids.erase(LogId{});
   for (const LogId log_id : log_ids)
     RWAL_RETURN_IF_ERROR(check_no_other_successor(config, current.record, archive.get(), log_id));
@@ -55,48 +119,37 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   std::map<LogId, OldLog> old_logs;
   for (const LogId log_id : log_ids) {
     RWAL_ASSIGN_OR_RETURN(OldLog old_log, OldLog::open(config, etcd, archive.get(), log_id));
-    RWAL_RETURN_IF_ERROR(validate_assumed_nodes(request.assumed_stopped, old_log.list_nodes(log.state)));
-    RWAL_ASSIGN_OR_RETURN(const Epoch probed_epoch,
-                          old_log.check_stopped(log.state, node.tls, /*probes_configured_nodes=*/true,
-                                                request.assumed_stopped));
-    options.probed_epoch = std::max(options.probed_epoch, probed_epoch);
     if (log_id == current.record.log_id && old_log.get_revision() != current.revision)
       return make_error(ErrorCode::kAlreadyExists, "a node has changed etcd's record; repeat this command");
     old_logs.emplace(log_id, std::move(old_log));
   }
+  RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
   RWAL_ASSIGN_OR_RETURN(const LogState state, confirm_plan(*files, log, options, request));
 
-  EpochRecord record{.log_id = generate_log_id(),
-                     .reserved_epoch = std::max(current.record.reserved_epoch, log.state.end.epoch) + 1,
-                     .active = create_single_member_epoch(request.node, state),
-                     .member_addresses = {{request.node, node.address}},
-                     .supersessions = current.record.supersessions};
-  for (const auto& [log_id, shared_lsn] : current.record.related_branches) {
-    if (log_id != log.identity.log_id)
-      record.related_branches.push_back({log_id, current.record.log_id == log.identity.log_id
-                                                     ? std::min(shared_lsn, state.end.lsn)
-                                                     : Lsn{}});
-  }
+  EpochRecord record = create_recovered_record(current.record, node, log, state);
   for (auto& [log_id, old_log] : old_logs) {
     add_supersession(record, {log_id, record.log_id, config.log_name});
     RWAL_RETURN_IF_ERROR(old_log.mark_superseded(record.log_id, state.archived.batch_index));
     if (log_id == current.record.log_id) current.revision = old_log.get_revision();
   }
-  // The marker precedes the directory, so a repeated command finds one for whichever log_id the directory
-  // has. The record comes last, because nodes can start as soon as it matches the directory.
   if (archive) {
     RWAL_RETURN_IF_ERROR(write_archive_marker(
-        *archive,
-        {record.log_id, ParentLog{log.identity.log_id, state.archived, "", state.get_archive_view()},
-         config.log_name}));
+        *archive, {.log_id = record.log_id,
+                   .parent = ParentLog{source_id, state.archived, "", state.get_archive_view()},
+                   .log_name = config.log_name,
+                   .needs_completion = true}));
   }
+  const uint64_t segment_bytes = log.identity.segment_bytes;
   RWAL_RETURN_IF_ERROR(
-      rewrite_stored_log(*files, {record.log_id, log.identity.segment_bytes}, config.log_budget, state));
+      rewrite_stored_log(*files, {record.log_id, segment_bytes, source_id}, config.log_budget, state));
   if (current.record.log_id != log.identity.log_id) {
     RWAL_RETURN_IF_ERROR(
         record_replaced_branch(*files, record.log_id, config.log_budget, state, current.record.log_id));
   }
+  // Nodes can start as soon as the record matches the directory.
   RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
+  if (archive) RWAL_RETURN_IF_ERROR(write_completion_mark(*archive, record.log_id));
+  RWAL_RETURN_IF_ERROR(repair_identity(*files, {record.log_id, segment_bytes}));
   return ContinuedLog{record.log_id, state.end.lsn + 1};
 }
 

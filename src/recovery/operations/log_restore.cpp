@@ -1,11 +1,12 @@
 #include "recovery/operations/log_restore.h"
 
 #include "archive/format/archive_marker.h"
+#include "archive/format/completion_mark.h"
 #include "platform/posix_file_system.h"
 #include "recovery/archived_state.h"
 #include "recovery/forced_recovery.h"
 #include "recovery/operations/replaced_logs.h"
-#include "storage/metadata_files.h"
+#include "recovery/restore_directory.h"
 
 namespace rwal {
 namespace {
@@ -18,22 +19,46 @@ tl::unexpected<Error> make_existing_log_error(const ClusterConfig& config, const
 
 Result<std::unique_ptr<FileSystem>> open_unused_directory(const std::filesystem::path& data_directory) {
   RWAL_ASSIGN_OR_RETURN(auto files, open_data_directory(data_directory));
-  RWAL_ASSIGN_OR_RETURN(const auto identity, read_identity(*files));
-  if (!identity) return files;
-  return make_error(ErrorCode::kAlreadyExists, "data_directory={} holds log_id={:016x}; move it away first",
-                    data_directory.string(), identity->log_id);
+  const auto attempts = list_restore_attempts(*files);
+  if (attempts) return files;
+  return make_error(attempts.error().code, "cannot restore into data_directory={}: {}",
+                    data_directory.string(), attempts.error().message);
+}
+
+/// `open_unused_directory` reports the errors.
+std::set<LogId> find_restore_attempts(const NodeConfig& node) {
+  const auto files = open_data_directory(node.data_directory, AccessMode::kReadOnly);
+  return files ? list_restore_attempts(**files).value_or(std::set<LogId>{}) : std::set<LogId>{};
+}
+
+/// Fails unless `current` is empty, or an unfinished restore on `node` has created it and its log has not
+/// run.
+Result<void> check_unused_record(const ClusterConfig& config, const NodeConfig& node,
+                                 const MetadataReply& current) {
+  const EpochRecord& record = current.record;
+  if (record.log_id == LogId{}) return {};
+  if (record.active && record.active->standbys.empty() && find_restore_attempts(node).contains(record.log_id))
+    return {};
+  return make_existing_log_error(config, current);
+}
+
+/// Stores `record` in place of `unused`, which may have been marked as superseded since it was read.
+Result<void> replace_unused_record(const ClusterConfig& config, EtcdStore& etcd, const EpochRecord& unused,
+                                   const EpochRecord& record) {
+  RWAL_ASSIGN_OR_RETURN(const MetadataReply current, read_record_if_present(etcd));
+  if (current.record.log_id != unused.log_id || current.record.active != unused.active)
+    return make_existing_log_error(config, current);
+  RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
+  return {};
 }
 
 bool is_owning_copy(const ArchiveMarker& marker) {
   return marker.parent && !marker.parent->source_url.empty() && !marker.parent->shares_history;
 }
 
-Result<void> write_copy_marker(const ClusterConfig& config, const ArchiveMarker& marker) {
-  RWAL_ASSIGN_OR_RETURN(const auto archive, open_configured_archive(config));
-  if (!archive)
-    return make_error(ErrorCode::kInvalidArgument, "--source requires an archive_url for the copy");
+Result<void> write_copy_marker(ObjectStore& archive, const ArchiveMarker& marker) {
   // Markers identify the source under any spelling of its URL.
-  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(*archive));
+  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
   if (std::ranges::count(markers, marker.parent->log_id, &ArchiveMarker::log_id) > 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "archive_url holds log_id={:016x} of --source; set it to an empty store for the copy",
@@ -47,7 +72,7 @@ Result<void> write_copy_marker(const ClusterConfig& config, const ArchiveMarker&
                         other.log_name);
     }
   }
-  return write_archive_marker(*archive, marker);
+  return write_archive_marker(archive, marker);
 }
 
 Result<void> check_old_logs_stopped(const ReplacedLogs& logs, const NodeConfig& node,
@@ -63,23 +88,37 @@ Result<void> check_old_logs_stopped(const ReplacedLogs& logs, const NodeConfig& 
 
 }  // namespace
 
+Result<std::string> find_unfinished_restore_source(const NodeConfig& node, ObjectStore& store) {
+  const std::set<LogId> attempts = find_restore_attempts(node);
+  if (attempts.empty()) return std::string();
+  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
+  for (const ArchiveMarker& marker : markers) {
+    if (!marker.parent || !attempts.contains(marker.log_id)) continue;
+    RWAL_ASSIGN_OR_RETURN(const bool is_created, is_log_created(store, marker));
+    if (is_created) return format_log_id(marker.parent->log_id);
+  }
+  return std::string();
+}
+
 Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveReader& reader,
                                           const RestoreRequest& request,
                                           const std::function<Result<RestorePoint>()>& load_point) {
   ObjectStore& store = reader.get_store();
   const LogId source_id = reader.get_log_id();
   RWAL_ASSIGN_OR_RETURN(const NodeConfig node, find_node(config, request.node));
+  RWAL_ASSIGN_OR_RETURN(const auto archive, open_configured_archive(config));
+  if (!archive)
+    return make_error(ErrorCode::kInvalidArgument, "--source requires an archive_url for the copy");
   RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
-  const auto existing = etcd.read_record();
-  if (existing) return make_existing_log_error(config, *existing);
-  if (existing.error().code != ErrorCode::kNotFound) return make_error(existing.error());
+  RWAL_ASSIGN_OR_RETURN(const MetadataReply existing, read_record_if_present(etcd));
+  RWAL_RETURN_IF_ERROR(check_unused_record(config, node, existing));
 
   RWAL_ASSIGN_OR_RETURN(const RestorePoint point, load_point());
   const LogState& state = point.state;
   // The old log may have had other nodes after the restore point.
   RWAL_ASSIGN_OR_RETURN(const LogState last_state,
                         request.source_url.empty() && (request.target.lsn || request.target.time)
-                            ? load_archived_state(reader)
+                            ? load_last_readable_state(reader, state)
                             : state);
   ReplacedLogs replaced_logs;
   if (request.source_url.empty()) {
@@ -91,29 +130,26 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
   RWAL_ASSIGN_OR_RETURN(const auto files, open_unused_directory(node.data_directory));
 
   const LogId log_id = generate_log_id();
-  const ArchiveMarker marker{
-      log_id,
-      ParentLog{source_id, state.end, request.source_url, state.get_archive_view(), request.shares_history},
-      config.log_name};
+  const ArchiveMarker marker{.log_id = log_id,
+                             .parent = ParentLog{source_id, state.end, request.source_url,
+                                                 state.get_archive_view(), request.shares_history},
+                             .log_name = config.log_name,
+                             .needs_completion = true};
   if (request.source_url.empty()) {
     RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
     RWAL_RETURN_IF_ERROR(write_archive_marker(store, marker));
   } else {
-    RWAL_RETURN_IF_ERROR(write_copy_marker(config, marker));
+    RWAL_RETURN_IF_ERROR(write_copy_marker(*archive, marker));
   }
-  RWAL_RETURN_IF_ERROR(
-      execute_offline_command(*files, log_id, config.log_budget, SaveSnapshot{create_snapshot(state)}));
-  if (point.partial_batch) {
-    RWAL_RETURN_IF_ERROR(
-        execute_offline_command(*files, log_id, config.log_budget, AppendBatch{*point.partial_batch}));
-  }
-  // The record comes last, because nodes can start as soon as it exists.
-  RWAL_ASSIGN_OR_RETURN(const MetadataReply reply,
-                        etcd.create_record({log_id,
-                                            state.end.epoch,
-                                            create_single_member_epoch(request.node, state),
-                                            {{request.node, node.address}}}));
-  if (!reply.is_swapped) return make_existing_log_error(config, reply);
+  RWAL_RETURN_IF_ERROR(write_restored_log(*files, log_id, config.log_budget, point));
+  // Nodes can start as soon as the record exists.
+  RWAL_RETURN_IF_ERROR(replace_unused_record(config, etcd, existing.record,
+                                             {log_id,
+                                              state.end.epoch,
+                                              create_single_member_epoch(request.node, state),
+                                              {{request.node, node.address}}}));
+  RWAL_RETURN_IF_ERROR(write_completion_mark(*archive, log_id));
+  RWAL_RETURN_IF_ERROR(remove_restore_attempts(*files));
   return ContinuedLog{log_id, point.get_last_lsn() + 1};
 }
 

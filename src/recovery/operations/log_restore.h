@@ -13,6 +13,10 @@ struct RestoreRequest {
   std::vector<std::string> assumed_stopped;
 };
 
+/// If an unfinished restore on `node` has already made its log the current one in `store`, returns the log_id
+/// of its source as text, and otherwise an empty string.
+Result<std::string> find_unfinished_restore_source(const NodeConfig& node, ObjectStore& store);
+
 /// Creates a log that continues the history of `reader`. Calls `load_point`, which can be slow, only if the
 /// configured log_name is unused.
 Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveReader& reader,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/audit/archive_branches.h"
+#include "archive/format/archive_head.h"
 #include "archive/format/archive_marker.h"
 #include "archive/format/supersession_mark.h"
 #include "archive/read/archive_reader.h"
@@ -76,6 +77,7 @@ Result<OldLog> OldLog::open(const ClusterConfig& config, EtcdStore& etcd, Object
         marker != markers.end()) {
       log.archive_ = archive;
       RWAL_ASSIGN_OR_RETURN(log.supersession_, read_supersession(*archive, log_id));
+      log.lacks_archive_mark_ = !log.supersession_;
       if (!marker->log_name.empty()) log_names.insert(marker->log_name);
     }
   }
@@ -98,22 +100,23 @@ Result<OldLog> OldLog::open(const ClusterConfig& config, EtcdStore& etcd, Object
   return log;
 }
 
-Result<std::optional<OldLog>> OldLog::open_last_successor() const {
+Result<std::vector<OldLog>> OldLog::open_unmarked_successors() const {
+  std::vector<OldLog> successors;
   std::optional<Supersession> supersession = supersession_;
   // An interrupted `rwal reinstate` leaves two logs that supersede each other.
   for (std::set visited{log_id_}; supersession && visited.insert(supersession->successor_log_id).second;) {
     RWAL_ASSIGN_OR_RETURN(OldLog successor, open(config_, etcd_, archive_, supersession->successor_log_id));
-    if (!successor.supersession_) return successor;
     supersession = successor.supersession_;
+    if (!supersession || successor.lacks_archive_mark_) successors.push_back(std::move(successor));
   }
-  return std::nullopt;
+  return successors;
 }
 
 Result<LogState> OldLog::load_last_archived_state() const {
   if (archive_ == nullptr) return LogState();
   ArchiveReader reader(*archive_, log_id_);
   RWAL_RETURN_IF_ERROR(select_branch_through(reader, {}));
-  Result<LogState> state = load_archived_state(reader);
+  Result<LogState> state = load_last_readable_state(reader, {});
   if (!state && state.error().code == ErrorCode::kNotFound) return LogState();
   return state;
 }
@@ -155,17 +158,16 @@ Result<Epoch> OldLog::check_stopped(const LogState& state, const std::optional<T
 
 Result<void> OldLog::mark_superseded(LogId successor_log_id, BatchIndex archived_index) {
   const Supersession supersession{log_id_, successor_log_id, config_.log_name};
+  if (archive_ != nullptr) {
+    RWAL_ASSIGN_OR_RETURN(const BatchIndex last_index, find_last_archived_index(*archive_, log_id_));
+    archived_index = std::max(archived_index, last_index);
+  }
   for (auto& [log_name, reply] : records_) {
     EtcdStore store = etcd_.open_log(log_name);
     add_supersession(reply.record, supersession);
     RWAL_ASSIGN_OR_RETURN(reply, replace_record(store, reply.revision, reply.record));
   }
   if (archive_ == nullptr) return {};
-  RWAL_RETURN_IF_ERROR(
-      ArchiveReader(*archive_, log_id_).scan_batches(archived_index + 1, [&](const Batch& batch) {
-        archived_index = batch.get_index();
-        return Result<void>();
-      }));
   return write_supersession_mark(*archive_, log_id_, {supersession, archived_index});
 }
 

@@ -20,8 +20,8 @@ class OldLog {
   static Result<OldLog> open(const ClusterConfig& config, EtcdStore& etcd, ObjectStore* archive,
                              LogId log_id);
 
-  /// Returns the log that now replaces this one, directly or through others, if there is one.
-  [[nodiscard]] Result<std::optional<OldLog>> open_last_successor() const;
+  /// Returns the logs that replace this one, directly or through others, and lack a mark of their own end.
+  [[nodiscard]] Result<std::vector<OldLog>> open_unmarked_successors() const;
 
   /// Returns an empty state if the archive does not have this log.
   [[nodiscard]] Result<LogState> load_last_archived_state() const;
@@ -53,6 +53,7 @@ class OldLog {
   LogId log_id_;
   std::map<std::string, MetadataReply> records_;  ///< By log_name. Empty if etcd has none.
   std::optional<Supersession> supersession_;
+  bool lacks_archive_mark_ = false;
 };
 
 /// Fails with kLogMismatch if `archive`, which may be null, marks the log as superseded.

@@ -3,10 +3,12 @@
 namespace rwal {
 
 Result<void> ReplacedLogs::add_last_successor(const OldLog& log) {
-  RWAL_ASSIGN_OR_RETURN(const auto successor, log.open_last_successor());
-  if (!successor) return {};
-  RWAL_ASSIGN_OR_RETURN(const LogState state, successor->load_last_archived_state());
-  add_log(*successor, state);
+  RWAL_ASSIGN_OR_RETURN(const auto successors, log.open_unmarked_successors());
+  for (const OldLog& successor : successors) {
+    RWAL_ASSIGN_OR_RETURN(const LogState state, successor.load_last_archived_state());
+    // A new mark replaces the link to the next successor, so that one is marked first.
+    logs_.emplace_front(successor, state);
+  }
   return {};
 }
 

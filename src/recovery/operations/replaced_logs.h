@@ -16,7 +16,7 @@ class ReplacedLogs {
 
   [[nodiscard]] Result<void> check_stopped(const std::optional<TlsOptions>& tls,
                                            const std::vector<std::string>& assumed_stopped) const;
-  /// Marks the logs in the order of their addition.
+  /// Marks each successor before its predecessor.
   Result<void> mark_superseded(LogId successor_log_id);
 
  private:

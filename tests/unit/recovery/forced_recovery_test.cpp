@@ -1,6 +1,6 @@
 #include "recovery/forced_recovery.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "support/memory_file_system.h"
 #include "support/sample_batches.h"
@@ -30,6 +30,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"DamagedTail", 5, {3}, 12, 0, 11},
     {"DamagedRecyclableSegment", 20, {6}, 3, 8, 20},
     {"DamagedUnreleasedSegment", 20, {6}, 12, 0, 8},
+    {"DamagedSegmentWithCommittedPrefix", 20, {6}, 15, 0, 8},
     {"DamagedHeaderOfLastSegment", 20, {6}, 17, 0, 16},
 });
 
@@ -41,7 +42,7 @@ class ForcedRecoveryTest : public testing::TestWithParam<Scenario> {
     batches.push_back(
         create_control_batch(batches.back().get_end(), CheckpointRecord{"engine", scenario.consumer_lsn}));
     while (batches.size() < std::max(kStoredBatchCount, scenario.snapshot_index))
-      batches.push_back(create_batch(batches.back().get_end(), "record"));
+      batches.push_back(create_batch(batches.back().get_end(), "record", batches.back().get_index()));
     for (const Batch& batch : std::span(batches).first(kStoredBatchCount))
       ASSERT_TRUE(execute_offline_command(files_, kOldLogId, kLogBudget, AppendBatch{batch}));
     LogState state;
@@ -63,7 +64,7 @@ class ForcedRecoveryTest : public testing::TestWithParam<Scenario> {
     EXPECT_EQ(format_damage(log, find_damaged_segments(log).value()), "");
     EXPECT_EQ(log.state.end, log.end);
     EXPECT_EQ(log.state.trimmed.batch_index.value, GetParam().expected_trimmed_index);
-    EXPECT_GE(log.end.batch_index.value, GetParam().expected_end_index);
+    EXPECT_EQ(log.end.batch_index.value, GetParam().expected_end_index);
   }
 
   MemoryFileSystem files_{1};
@@ -74,7 +75,6 @@ TEST_P(ForcedRecoveryTest, LeavesIntactLogUnderNewLogId) {
   expect_recovered_log();
   const StoredLog log = read_stored_log(files_).value();
   EXPECT_EQ(log.identity.log_id, LogId{8});
-  EXPECT_EQ(log.end.batch_index.value, GetParam().expected_end_index);
 }
 
 TEST_P(ForcedRecoveryTest, LosesNoMoreWhenRepeatedAfterEachCrashPoint) {
@@ -108,6 +108,37 @@ TEST(RecoveredStateTest, RefersToNothingBeyondTheLog) {
   EXPECT_EQ(state.consumers, (std::map<std::string, Lsn>{{"fast", Lsn{4}}, {"slow", Lsn{2}}}));
   EXPECT_TRUE(state.writers.generations.empty());
   EXPECT_EQ(state.writers.next_generation, 3);
+}
+
+TEST(RecoveredStateTest, OmitsPrefixPeriodsAndTimeRunsOfLostBatches) {
+  StoredLog log{.end = {Epoch{1}, BatchIndex{5}, Lsn{4}},
+                .state = {.end = {Epoch{1}, BatchIndex{9}, Lsn{8}}, .history = {{Epoch{1}}}}};
+  log.state.engines.periods = {{"kept", {{Lsn{1}, "a"}, {Lsn{7}, "b"}}}, {"lost", {{Lsn{6}, "c"}}}};
+  log.state.time_runs.runs = {{BatchIndex{1}, BatchIndex{6}, Lsn{1}, Lsn{5}},
+                              {BatchIndex{7}, BatchIndex{9}, Lsn{6}, Lsn{8}}};
+  const LogState state = select_recovered_state(log, {}, /*has_archive=*/false).value();
+  EXPECT_EQ(state.engines.periods, (decltype(state.engines.periods){{"kept", {{Lsn{1}, "a"}}}}));
+  ASSERT_EQ(state.time_runs.runs.size(), 1);
+  EXPECT_EQ(state.time_runs.runs.back().last_lsn, Lsn{4});
+}
+
+TEST(ShortSegmentTest, IsReportedAsDamageUntilRecovery) {
+  for (const uint64_t size : {7 * kBlockBytes, kBlockBytes + 1, uint64_t{0}}) {
+    SCOPED_TRACE(size);
+    MemoryFileSystem files{1};
+    std::vector<Batch> batches = create_sample_log();
+    while (batches.size() < 9) batches.push_back(create_batch(batches.back().get_end(), "record"));
+    for (const Batch& batch : batches)
+      ASSERT_TRUE(execute_offline_command(files, kOldLogId, kLogBudget, AppendBatch{batch}));
+    files.get_bytes("segment-0001").resize(size);
+    StoredLog log = read_stored_log(files).value();
+    EXPECT_EQ(log.is_tail_damaged, size > 0);
+    EXPECT_THAT(format_damage(log, {}), testing::HasSubstr("segment-0001 is shorter"));
+    ASSERT_TRUE(rewrite_stored_log(files, {LogId{8}, log.identity.segment_bytes}, kLogBudget, log.state));
+    log = read_stored_log(files).value();
+    EXPECT_EQ(format_damage(log, {}), "");
+    EXPECT_EQ(log.end.batch_index, BatchIndex{8});
+  }
 }
 
 TEST(RecoveredStateTest, RefusesEmptyLog) {

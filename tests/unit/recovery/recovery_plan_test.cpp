@@ -65,6 +65,15 @@ TEST_F(RecoveryPlanTest, DetectsBackupFromBetweenReservationAndActivation) {
   expect_plan({EpochRecord{kOriginalLogId, Epoch{1}}}, 1, "etcd's record is stale");
 }
 
+TEST_F(RecoveryPlanTest, RelatesRecordOfAncestorByLineage) {
+  StoredLog log = read_stored_log(files_).value();
+  log.state.lineage.branches = {{LogId{5}, Lsn{1}}};
+  const RecoveryPlan plan = plan_recovery(files_, log, {EpochRecord{LogId{5}}}).value();
+  EXPECT_THAT(plan.report, HasSubstr("they share the commits through lsn=1"));
+  ASSERT_TRUE(record_replaced_branch(files_, kOriginalLogId, kMiB, log.state, LogId{5}));
+  EXPECT_EQ(read_stored_log(files_)->end, log.end);
+}
+
 TEST_F(RecoveryPlanTest, DetectsStaleRecordFromAnotherNode) {
   expect_plan({.record = create_record(1), .probed_epoch = Epoch{2}}, 1, "etcd's record is stale");
 }
