@@ -65,10 +65,10 @@ struct EngineOptions {
   Timeout timeout = kDefaultTimeout;
   /// A following instance takes over if this one does not call `keep_active` for this long.
   Timeout lease_timeout = kDefaultLeaseTimeout;
-  /// The host also saves a checkpoint whenever the log requests one.
+  /// The host also saves a checkpoint whenever this instance's consumer retains over half of the log.
   Timeout checkpoint_interval = std::chrono::seconds(2);
-  /// Removes the consumer of another instance of this engine that has not advanced for this long while the
-  /// log requests a checkpoint. That prevents `log_full` after an instance is lost, but can leave one
+  /// Removes the consumer of another instance of this engine that has not advanced for this long while it
+  /// retains over half of the log. That prevents `log_full` after an instance is lost, but can leave one
   /// checkpoint as the only copy of the state, so it is off by default. Set it if the log has no archive and
   /// checkpoints are backed up (journal/wallet-checkpoints.md). With TLS it needs an `admin` certificate.
   std::optional<Timeout> eviction_timeout{};

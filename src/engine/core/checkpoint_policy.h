@@ -21,9 +21,10 @@ class CheckpointPolicy {
     return true;
   }
 
-  /// Returns the other consumers of `info` that have stayed below `saved_lsn` for `eviction_timeout`,
-  /// without advancing, in consecutive calls.
-  std::vector<Consumer> select_evictions(TimePoint now, const EngineInfo& info, Lsn saved_lsn,
+  /// Returns the other consumers of `info` that have stayed in `lagging_consumers` and below `saved_lsn` for
+  /// `eviction_timeout`, without advancing, in consecutive calls. The log asks no other consumer to advance.
+  std::vector<Consumer> select_evictions(TimePoint now, const EngineInfo& info,
+                                         const std::vector<std::string>& lagging_consumers, Lsn saved_lsn,
                                          Duration eviction_timeout) {
     // An instance that was evicted itself must not remove the engine's last consumer.
     const auto own = std::ranges::find(info.consumers, consumer_, &Consumer::name);
@@ -32,6 +33,7 @@ class CheckpointPolicy {
     auto previous_stalls = std::exchange(stalls_, {});
     for (const Consumer& consumer : info.consumers) {
       if (consumer.lsn >= saved_lsn || consumer.name == consumer_) continue;
+      if (std::ranges::count(lagging_consumers, consumer.name) == 0) continue;
       const std::pair key(consumer.name, consumer.lsn);
       const TimePoint start_time = previous_stalls.try_emplace(key, now).first->second;
       if (now - start_time > eviction_timeout) {

@@ -88,7 +88,8 @@ void Checkpointer::save_checkpoint() {
 void Checkpointer::evict_stalled_consumers(Timeout eviction_timeout) {
   const EngineInfo info = get_engine_info(client_, {options_.name}, options_.timeout).value_or(EngineInfo{});
   for (const auto& [name, lsn] :
-       policy_.select_evictions(TimePoint::clock::now(), info, saved_position_.lsn, eviction_timeout)) {
+       policy_.select_evictions(TimePoint::clock::now(), info, client_.list_lagging_consumers(),
+                                saved_position_.lsn, eviction_timeout)) {
     const auto removed = client_.remove_consumer(name, options_.timeout);
     report_warning(removed ? fmt::format("removed consumer={}, which stalled at lsn={}", name, lsn)
                            : fmt::format("cannot remove consumer={}: {}", name, removed.error().message));

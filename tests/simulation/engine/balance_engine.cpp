@@ -193,8 +193,9 @@ void BalanceEngine::deliver_reads() {
 void BalanceEngine::run_checkpointer() {
   if (get_time() < checkpointer_time_ || is_advance_pending_) return;
   checkpointer_time_ = get_time() + 50ms;
+  const bool is_lagging = std::ranges::count(list_lagging_consumers(), get_consumer()) != 0;
   // Like `Checkpointer`, it does not advance the consumer again, which would undo an eviction.
-  if (!has_final_checkpoint_ && checkpoint_policy_.should_save(get_time(), /*is_requested=*/!has_consumer_)) {
+  if (!has_final_checkpoint_ && checkpoint_policy_.should_save(get_time(), !has_consumer_ || is_lagging)) {
     checkpoint_ = {state_lsn_, state_};
     advance_consumer(state_lsn_);
   }
@@ -213,7 +214,7 @@ void BalanceEngine::advance_consumer(Lsn lsn) {
                                   .position_log_id = get_world().scenario.node_options.log_id,
                                   .engine = context_.name};
   send_request(request, [this, lsn, is_final = is_in_deadlock()](const Result<ResponseBody>& response) {
-    has_final_checkpoint_ = is_final && (response || response.error().code == ErrorCode::kTrimmed);
+    has_final_checkpoint_ = is_final && response;
     is_advance_pending_ = false;
     has_consumer_ |= response.has_value();
     if (!has_consumer_ && !is_transient_error(response.error())) get_host_core().end_host(response.error());
@@ -233,9 +234,13 @@ void BalanceEngine::register_existing_consumer(Lsn refused_lsn) {
   });
 }
 
+std::vector<std::string> BalanceEngine::list_lagging_consumers() {
+  return get_core().get_watcher().get_topology().lagging_consumers;
+}
+
 void BalanceEngine::evict_consumers(const EngineInfo& info) {
-  for (const Consumer& consumer :
-       checkpoint_policy_.select_evictions(get_time(), info, checkpoint_.lsn, *context_.eviction_timeout)) {
+  for (const Consumer& consumer : checkpoint_policy_.select_evictions(
+           get_time(), info, list_lagging_consumers(), checkpoint_.lsn, *context_.eviction_timeout)) {
     require(context_.checkpoints.contains(consumer.name), "eviction: engine={} evicts consumer={}",
             context_.name, consumer.name);
     get_world().count_event("engine.eviction");

@@ -75,6 +75,7 @@ class BalanceEngine final : public HostProcess {
   void run_checkpointer();
   void advance_consumer(Lsn lsn);
   void register_existing_consumer(Lsn refused_lsn);
+  std::vector<std::string> list_lagging_consumers();
   void evict_consumers(const EngineInfo& info);
 
   EngineContext& context_;
