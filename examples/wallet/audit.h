@@ -17,10 +17,14 @@ std::string format_acknowledgment(const Receipt& receipt);
 
 struct AcknowledgmentCounts {
   uint64_t found_count = 0;
-  uint64_t expired_count = 0;  ///< Below the id window, and so not checked.
+  std::vector<Receipt> expired_receipts;  ///< Below the id window, so only the log can confirm them.
 };
 
-/// Fails with kCorruption unless `ledger` has the receipt of each line of `input`.
+/// Fails with kCorruption unless `ledger` has the receipt of each line of `input` that is in its window.
 Result<AcknowledgmentCounts> check_acknowledgments(const Ledger& ledger, std::istream& input);
+
+/// Replays the log from lsn 1. Fails with kCorruption unless it has exactly one entry for the id of each of
+/// `receipts`, with that balance.
+Result<void> find_receipts_in_log(const Client& client, std::vector<Receipt> receipts, Timeout timeout);
 
 }  // namespace rwal::wallet

@@ -3,6 +3,7 @@
 #include <deque>
 #include <mutex>
 
+#include "request_window.h"
 #include "spinning_mutex.h"
 
 namespace rwal::wallet {
@@ -21,12 +22,18 @@ bool is_final_result(const Result<Receipt>& receipt) {
   return code == ErrorCode::kInvalidArgument || code == ErrorCode::kTooLarge || code == ErrorCode::kExpired;
 }
 
+/// Returns true if the active instance has not executed this attempt, and may execute the next one.
+bool is_transient_refusal(const Error& error) {
+  return error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kLogFull ||
+         error.code == ErrorCode::kPredecessorFailed;
+}
+
 }  // namespace
 
 class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
  public:
   Impl(Client log, Network& network, Timeout timeout)
-      : log_(std::move(log)), network_(network), timeout_(timeout) {}
+      : log_(std::move(log)), network_(network), timeout_(timeout), window_(timeout) {}
 
   void submit_request(RequestHeader header, std::span<const Record> documents, ReceiptCallback callback) {
     std::unique_lock lock(mutex_);
@@ -58,10 +65,13 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
       if (sent_bytes_ != 0 && Clock::now() - progress_time_ > timeout_ / 3)
         disconnect({ErrorCode::kUnavailable, "the active instance does not answer"});
       if (instance && !connection_) connect(instance->address);
+      next_send_id_ = std::min(next_send_id_, std::exchange(first_retry_id_, UINT64_MAX));
+      send_requests();
     }
-    expire_requests(Clock::time_point::max());
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     disconnect({ErrorCode::kClosed, "the client is closed"});
+    lock.unlock();
+    expire_requests(Clock::time_point::max());
   }
 
  private:
@@ -69,6 +79,9 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
     std::string message;
     ReceiptCallback callback;
     Clock::time_point deadline;
+    std::optional<Clock::time_point> send_time{};  ///< Set while `connection_` owes a response.
+    std::optional<ErrorCode> refusal_code{};       ///< Of the last attempt that was refused.
+    bool may_be_executed = false;                  ///< By an attempt on an earlier connection.
     bool is_finished = false;
   };
 
@@ -82,8 +95,14 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
   ReceiptCallback finish_request(uint64_t id) {
     PendingRequest& request = requests_[id - first_id_];
     request.is_finished = true;
-    if (id < next_send_id_) sent_bytes_ -= request.message.size();
+    end_attempt(request);
     return std::move(request.callback);
+  }
+
+  void end_attempt(PendingRequest& request) {
+    if (!std::exchange(request.send_time, std::nullopt)) return;
+    sent_bytes_ -= request.message.size();
+    --sent_count_;
   }
 
   /// The submitting thread calls this, so that it reuses the memory of messages from its own cache.
@@ -100,22 +119,52 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
     send_requests();
   }
 
-  /// Every retry takes this path: the next connection sends all requests again.
+  /// The next connection sends all requests again.
   void disconnect(const Error& reason) {
     if (connection_) std::exchange(connection_, nullptr)->close();
     last_error_ = reason;
     next_send_id_ = first_id_;
-    sent_bytes_ = 0;
+    for (auto request = requests_.begin(); sent_count_ != 0; ++request) {
+      request->may_be_executed |= request->send_time.has_value();
+      end_attempt(*request);
+    }
   }
 
   void send_requests() {
     if (!connection_) return;
-    if (sent_bytes_ == 0) progress_time_ = Clock::now();
-    for (; next_send_id_ < get_end_id() && sent_bytes_ < kWindowBytes; ++next_send_id_) {
-      if (const PendingRequest* request = find_unfinished_request(next_send_id_)) {
-        connection_->send_bytes(request->message);
-        sent_bytes_ += request->message.size();
+    const Clock::time_point now = Clock::now();
+    if (sent_count_ == 0) {
+      progress_time_ = now;
+      latency_ = {};
+    }
+    const size_t max_count = window_.compute_limit(now);
+    for (; next_send_id_ < get_end_id(); ++next_send_id_) {
+      PendingRequest* const request = find_unfinished_request(next_send_id_);
+      if (request == nullptr || request->send_time) continue;
+      const bool is_window_full = sent_bytes_ >= kWindowBytes || sent_count_ >= max_count;
+      const Timeout margin = request->refusal_code || is_window_full ? timeout_ / 10 : Timeout{};
+      if (!request->may_be_executed && request->deadline - now < latency_ * 3 / 2 + margin) {
+        const ErrorCode code =
+            request->refusal_code == ErrorCode::kLogFull ? ErrorCode::kLogFull : ErrorCode::kOverloaded;
+        refusals_.emplace_back(finish_request(next_send_id_), code);
+        continue;
       }
+      if (is_window_full) return;
+      connection_->send_bytes(request->message);
+      request->send_time = now;
+      sent_bytes_ += request->message.size();
+      ++sent_count_;
+    }
+  }
+
+  void handle_failed_attempt(uint64_t id, const Error& error) {
+    if (!is_transient_refusal(error)) return disconnect(error);
+    // Closing the connection would discard the results of the requests before this one.
+    last_error_ = error;
+    if (PendingRequest* const request = find_unfinished_request(id)) {
+      request->refusal_code = error.code;
+      end_attempt(*request);
+      first_retry_id_ = std::min(first_retry_id_, id);
     }
   }
 
@@ -123,14 +172,17 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
     std::vector<std::pair<ReceiptCallback, Result<Receipt>>> results;
     results.reserve(bytes.size() / sizeof(ResponseHeader));
     std::unique_lock lock(mutex_);
+    const Clock::time_point now = Clock::now();
     while (std::optional<Response> response = take_response(bytes)) {
       if (!is_final_result(response->receipt)) {
-        if (connection == connection_) disconnect(response->receipt.error());
-      } else if (find_unfinished_request(response->request_id) != nullptr) {
+        if (connection == connection_) handle_failed_attempt(response->request_id, response->receipt.error());
+      } else if (const PendingRequest* request = find_unfinished_request(response->request_id)) {
+        latency_ = now - request->send_time.value_or(now);
+        window_.record_result(now);
         results.emplace_back(finish_request(response->request_id), std::move(response->receipt));
       }
     }
-    progress_time_ = Clock::now();
+    progress_time_ = now;
     send_requests();
     lock.unlock();
     for (const auto& [callback, receipt] : results) callback(receipt);
@@ -141,7 +193,16 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
     if (connection == connection_) disconnect(reason);
   }
 
+  void report_refusals() {
+    std::unique_lock lock(mutex_);
+    const auto refusals = std::exchange(refusals_, {});
+    lock.unlock();
+    for (const auto& [callback, code] : refusals)
+      callback(format_failure(code, "the wallet cannot execute the request within the timeout"));
+  }
+
   void expire_requests(Clock::time_point now) {
+    report_refusals();
     for (std::unique_lock lock(mutex_);; lock.lock()) {
       remove_finished_requests();
       if (requests_.empty() || requests_.front().deadline > now) return;
@@ -163,8 +224,13 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
   std::deque<PendingRequest> requests_;  ///< Their ids are consecutive, from `first_id_`.
   uint64_t first_id_ = 0;
   std::shared_ptr<Connection> connection_;
-  uint64_t next_send_id_ = 0;  ///< On `connection_`.
-  size_t sent_bytes_ = 0;      ///< Of the unfinished requests below `next_send_id_`.
+  uint64_t next_send_id_ = 0;             ///< On `connection_`.
+  uint64_t first_retry_id_ = UINT64_MAX;  ///< The lowest id that was refused in this kRetryInterval.
+  size_t sent_bytes_ = 0;                 ///< Of the requests with a `send_time`.
+  size_t sent_count_ = 0;
+  RequestWindow window_;
+  Timeout latency_{};  ///< Of the last result, or zero if the connection has been idle since.
+  std::vector<std::pair<ReceiptCallback, ErrorCode>> refusals_;
   Clock::time_point progress_time_;
   Error last_error_{ErrorCode::kUnavailable, "the wallet has no active instance"};
 };

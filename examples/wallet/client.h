@@ -22,6 +22,7 @@ class WalletClient {
   /// Copies `documents`, and calls `callback` once.
   /// Errors:
   ///   kInvalidArgument, kTooLarge  The transaction is not executed.
+  ///   kOverloaded, kLogFull        This call has not executed the transaction. Submit the same id later.
   ///   kOutcomeUnknown              The timeout expired. Submit the same id again to get the result.
   ///   kExpired                     The id is below the wallet's window, so only the log has its outcome.
   void submit_transaction(const Transaction& transaction, std::span<const Record> documents,

@@ -1,19 +1,21 @@
 #include "database.h"
 
 #include <sqlite3.h>
-#include <sys/file.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <system_error>
+#include <filesystem>
+
+#include "database_files.h"
+#include "hash.h"
 
 namespace rwal::wallet {
 namespace {
 
 constexpr int kBusyTimeoutMs = 10'000;
 
-// A row of `receipts` holds all receipts of one checkpoint, so that a transaction needs no statement of its
+// A row of `receipts` holds many receipts of one checkpoint, so that a transaction needs no statement of its
 // own.
 constexpr std::array kSetupStatements = {
     "PRAGMA journal_mode = WAL",
@@ -41,30 +43,69 @@ int bind_parameter(sqlite3_stmt* statement, int index, std::span<const std::byte
   return sqlite3_bind_blob64(statement, index, blob.data(), blob.size(), nullptr);
 }
 
+template <typename Element>
+std::vector<Element> read_array(sqlite3_stmt* row, int column) {
+  if (column >= sqlite3_column_count(row)) return {};
+  const void* const bytes = sqlite3_column_blob(row, column);
+  std::vector<Element> elements(sqlite3_column_bytes(row, column) / sizeof(Element));
+  if (!elements.empty()) std::memcpy(elements.data(), bytes, elements.size() * sizeof(Element));
+  return elements;
+}
+
+struct ReceiptRow {
+  uint64_t highest_id = 0;
+  std::vector<Receipt> receipts;
+  std::vector<uint32_t> fingerprints;  ///< One for each receipt.
+
+  [[nodiscard]] uint64_t compute_hash() const {
+    uint64_t hash = hash_values({highest_id});
+    for (size_t index = 0; index < receipts.size(); ++index)
+      hash += hash_values(
+          {receipts[index].id, static_cast<uint64_t>(receipts[index].balance), fingerprints[index]});
+    return hash;
+  }
+};
+
+ReceiptRow read_receipt_row(sqlite3_stmt* statement) {
+  ReceiptRow row{static_cast<uint64_t>(sqlite3_column_int64(statement, 0)), read_array<Receipt>(statement, 1),
+                 read_array<uint32_t>(statement, 2)};
+  row.fingerprints.resize(row.receipts.size());
+  return row;
+}
+
+/// Linear in the amounts, so the hash of an account is the sum of the hashes of its changes.
+uint64_t hash_account(uint64_t player, uint64_t credits, uint64_t debits) {
+  return (hash_values({player, 0}) | 1U) * credits + (hash_values({player, 1}) | 1U) * debits;
+}
+
 }  // namespace
 
+uint64_t Database::CheckpointRow::compute_hash() const {
+  return hash_values(
+      {position.log_id.value, position.lsn.value, static_cast<uint64_t>(total_balance), window_start_id});
+}
+
 Result<Database> Database::open_for_writing(const std::string& path) {
-  const std::string lock_path = path + "-lock";
-  std::FILE* const file = std::fopen(lock_path.c_str(), "ae");
-  if (file == nullptr) {
-    return format_failure(ErrorCode::kIoError, "cannot open {:?}: {}", lock_path,
-                          std::generic_category().message(errno));
-  }
   Database database;
-  database.lock_file_.reset(file, std::fclose);
-  if (flock(fileno(file), LOCK_EX | LOCK_NB) != 0) {
-    return format_failure(ErrorCode::kAlreadyExists, "database={:?} is locked by another instance", path);
+  RWAL_ASSIGN_OR_RETURN(database.database_file_, lock_private_file(path));
+  const std::string resolved_path = std::filesystem::canonical(path);
+  RWAL_ASSIGN_OR_RETURN(database.lock_file_, lock_private_file(resolved_path + "-lock"));
+  if (has_foreign_wal(resolved_path)) {
+    for (const char* suffix : {"-shm", "-wal"}) std::filesystem::remove(resolved_path + suffix);
+    RWAL_RETURN_IF_ERROR(sync_file_and_directory(resolved_path));
   }
   RWAL_RETURN_IF_ERROR(database.connect(path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
   for (const char* sql : kSetupStatements) RWAL_RETURN_IF_ERROR(database.execute_sql(sql));
-  // The statements above give the schema of release 0.1.
-  if (!database.execute_sql("SELECT log_id FROM checkpoint")) {
-    RWAL_RETURN_IF_ERROR(database.execute_sql("ALTER TABLE checkpoint ADD COLUMN log_id DEFAULT 0"));
-  }
+  RWAL_RETURN_IF_ERROR(database.upgrade_schema());
   return database;
 }
 
 Result<Database> Database::open_for_reading(const std::string& path) {
+  if (const std::string resolved_path = std::filesystem::weakly_canonical(path);
+      has_foreign_wal(resolved_path)) {
+    return format_failure(ErrorCode::kCorruption, "{:?} belongs to a database that was replaced; delete it",
+                          resolved_path + "-wal");
+  }
   Database database;
   RWAL_RETURN_IF_ERROR(database.connect(path, SQLITE_OPEN_READONLY));
   return database;
@@ -72,33 +113,31 @@ Result<Database> Database::open_for_reading(const std::string& path) {
 
 Result<Position> Database::load_checkpoint(Ledger& ledger) {
   RWAL_RETURN_IF_ERROR(execute_sql("BEGIN"));
-  Position position;
-  int64_t expected_total = 0;
-  RWAL_RETURN_IF_ERROR(execute_sql("SELECT * FROM checkpoint", {}, [&](sqlite3_stmt* row) {
-    position.lsn.value = sqlite3_column_int64(row, 1);
-    expected_total = sqlite3_column_int64(row, 2);
-    if (sqlite3_column_count(row) > 3) position.log_id.value = sqlite3_column_int64(row, 3);
-    return Result<void>();
-  }));
-  RWAL_ASSIGN_OR_RETURN(const int64_t total_balance, load_balances(ledger));
-  if (total_balance != expected_total) {
-    return format_failure(ErrorCode::kCorruption, "the balances sum to {}, expected total_balance={}",
-                          total_balance, expected_total);
+  RWAL_ASSIGN_OR_RETURN(const CheckpointRow row, read_checkpoint_row());
+  RWAL_ASSIGN_OR_RETURN(const uint64_t content_hash, load_content(row, ledger));
+  if (const uint64_t checksum = row.compute_hash() + content_hash;
+      row.checksum && checksum != *row.checksum) {
+    return format_failure(ErrorCode::kCorruption,
+                          "database={:?} has checksum={:016x}, expected {:016x}; delete it and its -wal "
+                          "file, and create it with `rwal-wallet seed`",
+                          path_, checksum, *row.checksum);
   }
-  RWAL_RETURN_IF_ERROR(load_receipts(ledger));
   RWAL_RETURN_IF_ERROR(execute_sql("COMMIT"));
-  return position;
+  return row.position;
 }
 
-Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, const Position& position) {
-  int64_t total_change = 0;
-  for (const LedgerEntry& entry : entries) total_change += entry.get_balance_change();
+Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, const Position& position,
+                                        uint64_t window_start_id) {
   RWAL_RETURN_IF_ERROR(execute_sql("BEGIN IMMEDIATE"));
-  RWAL_RETURN_IF_ERROR(write_accounts(entries));
-  RWAL_RETURN_IF_ERROR(write_receipts(entries));
-  RWAL_RETURN_IF_ERROR(execute_sql(
-      "UPDATE checkpoint SET log_id = ?, lsn = ?, total_balance = total_balance + ?",
-      {static_cast<int64_t>(position.log_id.value), static_cast<int64_t>(position.lsn.value), total_change}));
+  RWAL_ASSIGN_OR_RETURN(CheckpointRow row, read_checkpoint_row());
+  uint64_t content_hash = row.checksum.value_or(0) - row.compute_hash();
+  row.position = position;
+  row.window_start_id = std::max(row.window_start_id, window_start_id);
+  for (const LedgerEntry& entry : entries) row.total_balance += entry.get_balance_change();
+  RWAL_RETURN_IF_ERROR(write_accounts(entries, content_hash));
+  RWAL_RETURN_IF_ERROR(delete_receipts(row.window_start_id, content_hash));
+  RWAL_RETURN_IF_ERROR(write_receipts(entries, content_hash));
+  RWAL_RETURN_IF_ERROR(write_checkpoint_row(row, content_hash));
   return execute_sql("COMMIT");
 }
 
@@ -111,12 +150,76 @@ Result<void> Database::copy_checkpoint(const std::string& path) {
   }
   if (position->lsn == Lsn{})
     return format_failure(ErrorCode::kNotFound, "database={:?} has no checkpoint yet", path_);
-  if (execute_sql("VACUUM INTO ?", {get_file_name(path)})) return {};
+  RWAL_RETURN_IF_ERROR(open_private_file(path));
+  if (execute_sql("VACUUM INTO ?", {get_file_name(path)})) return sync_file_and_directory(path);
   return format_failure(ErrorCode::kIoError, "cannot create database={:?}: {}", path,
                         sqlite3_errmsg(connection_.get()));
 }
 
-Result<int64_t> Database::load_balances(Ledger& ledger) {
+Result<void> Database::upgrade_schema() {
+  RWAL_ASSIGN_OR_RETURN(CheckpointRow row, read_checkpoint_row());
+  if (row.checksum) return {};
+  Ledger ledger;
+  RWAL_ASSIGN_OR_RETURN(const uint64_t content_hash, load_content(row, ledger));
+  row.window_start_id = ledger.get_window_start_id();
+  RWAL_RETURN_IF_ERROR(execute_sql("BEGIN IMMEDIATE"));
+  // kSetupStatements give the schema of release 0.1.
+  if (!execute_sql("SELECT log_id FROM checkpoint"))
+    RWAL_RETURN_IF_ERROR(execute_sql("ALTER TABLE checkpoint ADD COLUMN log_id DEFAULT 0"));
+  RWAL_RETURN_IF_ERROR(execute_sql("ALTER TABLE checkpoint ADD COLUMN window_start_id"));
+  RWAL_RETURN_IF_ERROR(execute_sql("ALTER TABLE checkpoint ADD COLUMN checksum"));
+  RWAL_RETURN_IF_ERROR(execute_sql("ALTER TABLE receipts ADD COLUMN fingerprints BLOB"));
+  RWAL_RETURN_IF_ERROR(write_checkpoint_row(row, content_hash));
+  return execute_sql("COMMIT");
+}
+
+Result<Database::CheckpointRow> Database::read_checkpoint_row() {
+  std::vector<CheckpointRow> rows;
+  RWAL_RETURN_IF_ERROR(execute_sql("SELECT * FROM checkpoint", {}, [&](sqlite3_stmt* statement) {
+    CheckpointRow& row = rows.emplace_back();
+    row.position.lsn.value = sqlite3_column_int64(statement, 1);
+    row.total_balance = sqlite3_column_int64(statement, 2);
+    if (sqlite3_column_count(statement) > 3) row.position.log_id.value = sqlite3_column_int64(statement, 3);
+    if (sqlite3_column_count(statement) > 4) {
+      row.window_start_id = sqlite3_column_int64(statement, 4);
+      row.checksum = sqlite3_column_int64(statement, 5);
+    }
+    return Result<void>();
+  }));
+  if (rows.size() == 1) return rows.front();
+  return format_failure(ErrorCode::kCorruption, "database={:?} has {} checkpoint rows, expected 1", path_,
+                        rows.size());
+}
+
+Result<void> Database::write_checkpoint_row(const CheckpointRow& row, uint64_t content_hash) {
+  return execute_sql(
+      "UPDATE checkpoint SET log_id = ?, lsn = ?, total_balance = ?, window_start_id = ?, checksum = ?",
+      {static_cast<int64_t>(row.position.log_id.value), static_cast<int64_t>(row.position.lsn.value),
+       row.total_balance, static_cast<int64_t>(row.window_start_id),
+       static_cast<int64_t>(row.compute_hash() + content_hash)});
+}
+
+Result<uint64_t> Database::load_content(const CheckpointRow& row, Ledger& ledger) {
+  ledger.restore_window(row.window_start_id);
+  if (!row.checksum) {
+    // Until release 0.3, the window ends at the highest id.
+    RWAL_RETURN_IF_ERROR(execute_sql("SELECT max(max(highest_id) - ?, 0) FROM receipts",
+                                     {int64_t{kIdWindowSize}}, [&](sqlite3_stmt* statement) {
+                                       ledger.restore_window(sqlite3_column_int64(statement, 0));
+                                       return Result<void>();
+                                     }));
+  }
+  uint64_t hash = 0;
+  RWAL_ASSIGN_OR_RETURN(const int64_t total_balance, load_balances(ledger, hash));
+  if (total_balance != row.total_balance) {
+    return format_failure(ErrorCode::kCorruption, "the balances sum to {}, expected total_balance={}",
+                          total_balance, row.total_balance);
+  }
+  RWAL_RETURN_IF_ERROR(load_receipts(ledger, hash));
+  return hash;
+}
+
+Result<int64_t> Database::load_balances(Ledger& ledger, uint64_t& hash) {
   int64_t total_balance = 0;
   const auto load_account = [&](sqlite3_stmt* row) -> Result<void> {
     const uint64_t player = sqlite3_column_int64(row, 0);
@@ -129,27 +232,25 @@ Result<int64_t> Database::load_balances(Ledger& ledger) {
     }
     ledger.restore_balance(player, balance);
     total_balance += balance;
+    hash += hash_account(player, sqlite3_column_int64(row, 3), sqlite3_column_int64(row, 4));
     return {};
   };
-  RWAL_RETURN_IF_ERROR(
-      execute_sql("SELECT player, balance, credits - debits FROM accounts", {}, load_account));
+  RWAL_RETURN_IF_ERROR(execute_sql("SELECT player, balance, credits - debits, credits, debits FROM accounts",
+                                   {}, load_account));
   return total_balance;
 }
 
-Result<void> Database::load_receipts(Ledger& ledger) {
-  return execute_sql("SELECT array FROM receipts", {}, [&](sqlite3_stmt* row) -> Result<void> {
-    const auto* const bytes = static_cast<const char*>(sqlite3_column_blob(row, 0));
-    const size_t receipt_count = sqlite3_column_bytes(row, 0) / sizeof(Receipt);
-    for (size_t index = 0; index < receipt_count; ++index) {
-      Receipt receipt;
-      std::memcpy(&receipt, bytes + index * sizeof(receipt), sizeof(receipt));
-      RWAL_RETURN_IF_ERROR(ledger.restore_receipt(receipt));
-    }
+Result<void> Database::load_receipts(Ledger& ledger, uint64_t& hash) {
+  return execute_sql("SELECT * FROM receipts", {}, [&](sqlite3_stmt* statement) -> Result<void> {
+    const ReceiptRow row = read_receipt_row(statement);
+    hash += row.compute_hash();
+    for (size_t index = 0; index < row.receipts.size(); ++index)
+      RWAL_RETURN_IF_ERROR(ledger.restore_receipt(row.receipts[index], row.fingerprints[index]));
     return {};
   });
 }
 
-Result<void> Database::write_accounts(std::span<const LedgerEntry> entries) {
+Result<void> Database::write_accounts(std::span<const LedgerEntry> entries, uint64_t& hash) {
   // Sorting gives one update for each player, in the order of the table.
   std::vector<LedgerEntry> sorted(entries.begin(), entries.end());
   std::erase_if(sorted, [](const LedgerEntry& entry) { return entry.balance == Receipt::kDeclined; });
@@ -161,6 +262,7 @@ Result<void> Database::write_accounts(std::span<const LedgerEntry> entries) {
     for (; entry != sorted.end() && entry->transaction.player == player; ++entry) {
       (entry->transaction.kind == TransactionKind::kBet ? debits : credits) += entry->transaction.amount;
     }
+    hash += hash_account(player, credits, debits);
     RWAL_RETURN_IF_ERROR(
         execute_sql("INSERT INTO accounts VALUES (?1, ?2, ?3, ?4) "
                     "ON CONFLICT DO UPDATE SET balance = ?2, credits = credits + ?3, debits = debits + ?4",
@@ -169,14 +271,35 @@ Result<void> Database::write_accounts(std::span<const LedgerEntry> entries) {
   return {};
 }
 
-Result<void> Database::write_receipts(std::span<const LedgerEntry> entries) {
-  if (entries.empty()) return {};
-  std::vector<Receipt> receipts(entries.size());
-  std::ranges::transform(entries, receipts.begin(), &LedgerEntry::get_receipt);
-  const auto highest_id = static_cast<int64_t>(std::ranges::max(receipts, {}, &Receipt::id).id);
+Result<void> Database::write_receipts(std::span<const LedgerEntry> entries, uint64_t& hash) {
+  // A row expires with its highest id, so distant ids get separate rows.
+  std::map<uint64_t, ReceiptRow> rows;
+  for (const LedgerEntry& entry : entries) {
+    ReceiptRow& row = rows[entry.transaction.id / kIdWindowSize];
+    row.highest_id = std::max(row.highest_id, entry.transaction.id);
+    row.receipts.push_back(entry.get_receipt());
+    row.fingerprints.push_back(entry.transaction.compute_fingerprint());
+  }
+  for (const auto& [index, row] : rows) {
+    hash += row.compute_hash();
+    RWAL_RETURN_IF_ERROR(
+        execute_sql("INSERT INTO receipts VALUES (?, ?, ?)",
+                    {static_cast<int64_t>(row.highest_id), std::as_bytes(std::span(row.receipts)),
+                     std::as_bytes(std::span(row.fingerprints))}));
+  }
+  return {};
+}
+
+Result<void> Database::delete_receipts(uint64_t window_start_id, uint64_t& hash) {
+  const auto start_id = static_cast<int64_t>(window_start_id);
   RWAL_RETURN_IF_ERROR(
-      execute_sql("DELETE FROM receipts WHERE highest_id < ?", {highest_id - int64_t{kIdWindowSize}}));
-  return execute_sql("INSERT INTO receipts VALUES (?, ?)", {highest_id, std::as_bytes(std::span(receipts))});
+      execute_sql("SELECT * FROM receipts WHERE highest_id < ?", {start_id}, [&](sqlite3_stmt* statement) {
+        const ReceiptRow row = read_receipt_row(statement);
+        // A damaged index can select a row within the window, whose loss must remain detectable.
+        if (row.highest_id < window_start_id) hash -= row.compute_hash();
+        return Result<void>();
+      }));
+  return execute_sql("DELETE FROM receipts WHERE highest_id < ?", {start_id});
 }
 
 Result<void> Database::connect(const std::string& path, int flags) {

@@ -25,13 +25,15 @@ class Database {
   static Result<Database> open_for_reading(const std::string& path);
 
   /// Fills the empty `ledger` and returns its position, which has no `log_id` in a file of release 0.1. Fails
-  /// with kCorruption if a balance differs from the sum of its player's amounts.
+  /// with kCorruption if a balance differs from the sum of its player's amounts, or the content from its
+  /// checksum. A file of release 0.3 or earlier has no checksum until it is opened for writing.
   Result<Position> load_checkpoint(Ledger& ledger);
   /// Atomically adds `entries`, which are all entries after the stored position through `position`, and syncs
-  /// the file.
-  Result<void> write_checkpoint(std::span<const LedgerEntry> entries, const Position& position);
-  /// Writes a consistent copy to `path`, which must not exist. Fails like `load_checkpoint`, and with
-  /// kNotFound if no checkpoint has been written.
+  /// the file. The receipts below `window_start_id` expire.
+  Result<void> write_checkpoint(std::span<const LedgerEntry> entries, const Position& position,
+                                uint64_t window_start_id = 0);
+  /// Writes a consistent, durable copy to `path`, which must not exist. Fails like `load_checkpoint`, and
+  /// with kNotFound if no checkpoint has been written.
   Result<void> copy_checkpoint(const std::string& path);
 
  private:
@@ -39,18 +41,39 @@ class Database {
   using Statement = std::shared_ptr<sqlite3_stmt>;
   using RowHandler = std::function<Result<void>(sqlite3_stmt*)>;
 
+  /// The only row of the table `checkpoint`.
+  struct CheckpointRow {
+    Position position;
+    int64_t total_balance = 0;
+    uint64_t window_start_id = 0;
+    /// The sum of the hashes of all rows of the file. A checkpoint adds only the hashes of its changes.
+    std::optional<uint64_t> checksum;
+
+    [[nodiscard]] uint64_t compute_hash() const;
+  };
+
+  Result<void> upgrade_schema();
+  Result<CheckpointRow> read_checkpoint_row();
+  /// `content_hash` is the sum of the hashes of all other rows.
+  Result<void> write_checkpoint_row(const CheckpointRow& row, uint64_t content_hash);
+  /// Fills `ledger`, and returns the sum of the hashes of the accounts and receipts.
+  Result<uint64_t> load_content(const CheckpointRow& row, Ledger& ledger);
   Result<void> connect(const std::string& path, int flags);
   /// Statements are cached by the address of `sql`, so it must be a literal.
   Result<void> execute_sql(const char* sql, std::initializer_list<Parameter> parameters = {},
                            const RowHandler& handle_row = {});
   [[nodiscard]] Result<void> check_status(int status) const;
-  Result<int64_t> load_balances(Ledger& ledger);
-  Result<void> load_receipts(Ledger& ledger);
-  Result<void> write_accounts(std::span<const LedgerEntry> entries);
-  Result<void> write_receipts(std::span<const LedgerEntry> entries);
+  // Each adds the hashes of the rows or changes to `hash`.
+  Result<int64_t> load_balances(Ledger& ledger, uint64_t& hash);
+  Result<void> load_receipts(Ledger& ledger, uint64_t& hash);
+  Result<void> write_accounts(std::span<const LedgerEntry> entries, uint64_t& hash);
+  Result<void> write_receipts(std::span<const LedgerEntry> entries, uint64_t& hash);
+  Result<void> delete_receipts(uint64_t window_start_id, uint64_t& hash);
 
   std::string path_;
-  std::shared_ptr<std::FILE> lock_file_;
+  std::shared_ptr<std::FILE>
+      database_file_;                     ///< Its lock excludes an instance with another path to the file.
+  std::shared_ptr<std::FILE> lock_file_;  ///< Its lock excludes an instance with another file at the path.
   std::shared_ptr<sqlite3> connection_;
   std::map<const char*, Statement> statements_;
 };

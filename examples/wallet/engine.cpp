@@ -16,7 +16,10 @@ void WalletEngine::submit_transaction(EngineHost& host, const Transaction& trans
   EntryRecord record;
   if (const auto receipt = ledger_.find_receipt(transaction.id)) {
     // The first execution may be unconfirmed. The confirmation of any later commit implies its own.
-    pending_requests_.push_back({{transaction, receipt->balance}, std::move(callback), /*is_repeated=*/true});
+    pending_requests_.push_back({{transaction, receipt->balance},
+                                 std::move(callback),
+                                 /*is_repeated=*/true,
+                                 ledger_.has_id_conflict(transaction)});
     records_ = {kEntryTag};
   } else {
     const auto entry = ledger_.execute_transaction(transaction);
@@ -44,6 +47,7 @@ Result<void> WalletEngine::apply_commit(const Position& position, std::span<cons
   if (const std::optional<LedgerEntry> entry = decode_entry(records)) {
     RWAL_RETURN_IF_ERROR(ledger_.replay_entry(*entry));
     add_unsaved_entry(*entry, position.lsn);
+    window_start_id_.store(ledger_.get_window_start_id(), std::memory_order_relaxed);
   }
   return {};
 }
@@ -53,7 +57,8 @@ Result<void> WalletEngine::save_checkpoint(const Position& position) {
   const std::deque<LedgerEntry> entries = std::exchange(unsaved_entries_, {});
   const Lsn lsn = std::max(position.lsn, last_entry_lsn_);
   lock.unlock();
-  return database_.write_checkpoint(std::vector(entries.begin(), entries.end()), {position.log_id, lsn});
+  return database_.write_checkpoint(std::vector(entries.begin(), entries.end()), {position.log_id, lsn},
+                                    window_start_id_);
 }
 
 void WalletEngine::discard_unconfirmed() {
@@ -68,13 +73,24 @@ void WalletEngine::finish_request(PendingRequest& pending, const Result<Lsn>& ls
   const ReceiptCallback callback = std::exchange(pending.callback, {});
   if (!lsn) return callback(make_error(lsn.error()));
   if (!pending.is_repeated) add_unsaved_entry(pending.entry, *lsn);
-  callback(pending.entry.get_receipt());
+  if (pending.has_id_conflict) {
+    callback(format_failure(ErrorCode::kInvalidArgument,
+                            "id={} is already used with another player, kind or amount",
+                            pending.entry.transaction.id));
+  } else {
+    callback(pending.entry.get_receipt());
+  }
   ++confirmed_count_;
 }
 
 void WalletEngine::remove_confirmed_requests() {
   if (confirmed_count_ == 0) return;
-  for (size_t count = confirmed_count_.exchange(0); count != 0; --count) pending_requests_.pop_front();
+  for (size_t count = confirmed_count_.exchange(0); count != 0; --count) {
+    if (const PendingRequest& request = pending_requests_.front(); !request.is_repeated)
+      ledger_.confirm_transaction(request.entry.transaction.id);
+    pending_requests_.pop_front();
+  }
+  window_start_id_.store(ledger_.get_window_start_id(), std::memory_order_relaxed);
 }
 
 void WalletEngine::add_unsaved_entry(const LedgerEntry& entry, Lsn lsn) {

@@ -1,12 +1,15 @@
 #include "ledger.h"
 
 #include <limits>
+#include <utility>
+
+#include "hash.h"
 
 namespace rwal::wallet {
 namespace {
 
-constexpr uint64_t kIdsPerPage = 4096;
-constexpr int64_t kNoReceipt = -2;
+/// The last page is partly used.
+constexpr uint64_t kMaxPageCount = kIdWindowSize / kIdsPerPage + 1;
 constexpr uint64_t kMaxId = std::numeric_limits<int64_t>::max();
 
 Result<void> validate_transaction(const Transaction& transaction) {
@@ -29,6 +32,11 @@ Result<void> validate_player(uint32_t player) {
   return format_failure(ErrorCode::kInvalidArgument, "player={} must be below {}", player, kPlayerCount);
 }
 
+uint32_t Transaction::compute_fingerprint() const {
+  const uint64_t hash = hash_values({id, player, static_cast<uint64_t>(kind), static_cast<uint64_t>(amount)});
+  return std::max(static_cast<uint32_t>(hash), 1U);
+}
+
 int64_t LedgerEntry::get_balance_change() const {
   if (balance == Receipt::kDeclined) return 0;
   return transaction.kind == TransactionKind::kBet ? -transaction.amount : transaction.amount;
@@ -38,6 +46,10 @@ Result<LedgerEntry> Ledger::execute_transaction(const Transaction& transaction) 
   if (transaction.id < get_window_start_id()) {
     return format_failure(ErrorCode::kExpired, "id={} is below the oldest remembered id={}", transaction.id,
                           get_window_start_id());
+  }
+  if (!receipt_pages_.empty() && transaction.id > highest_id_ + kMaxIdIncrease) {
+    return format_failure(ErrorCode::kInvalidArgument, "id={} is more than {} above highest_id={}",
+                          transaction.id, kMaxIdIncrease, highest_id_);
   }
   return apply_transaction(transaction);
 }
@@ -52,46 +64,71 @@ Result<LedgerEntry> Ledger::apply_transaction(const Transaction& transaction) {
   entry.balance = balance + entry.get_balance_change();
   if (entry.balance < 0) entry.balance = Receipt::kDeclined;
   balance += entry.get_balance_change();
-  store_receipt(entry.get_receipt());
+  store_receipt(entry.get_receipt(), transaction.compute_fingerprint());
   return entry;
+}
+
+void Ledger::confirm_transaction(uint64_t id) {
+  highest_confirmed_id_ = std::max(highest_confirmed_id_, id);
+  const auto page = receipt_pages_.find(id / kIdsPerPage);
+  if (page == receipt_pages_.end() || std::exchange(page->second.has_confirmed_receipt, true)) return;
+  for (++confirmed_page_count_; confirmed_page_count_ > kMaxPageCount;) {
+    const auto lowest = receipt_pages_.extract(receipt_pages_.begin());
+    window_start_id_ = (lowest.key() + 1) * kIdsPerPage;
+    if (lowest.mapped().has_confirmed_receipt) --confirmed_page_count_;
+  }
 }
 
 void Ledger::revert_entry(const LedgerEntry& entry) {
   balances_[entry.transaction.player] -= entry.get_balance_change();
-  store_receipt({entry.transaction.id, kNoReceipt});
+  highest_id_ = highest_confirmed_id_;
+  const auto page = receipt_pages_.find(entry.transaction.id / kIdsPerPage);
+  if (page == receipt_pages_.end()) return;
+  page->second.balances[entry.transaction.id % kIdsPerPage] = kNoReceipt;
+  if (--page->second.receipt_count == 0) receipt_pages_.erase(page);
 }
 
 Result<void> Ledger::replay_entry(const LedgerEntry& entry) {
-  // The window is not checked, because a reverted entry may have moved it.
+  // The window is not checked, because it may have moved between the execution and the confirmation.
   const auto computed = apply_transaction(entry.transaction);
   if (!computed)
     return format_failure(ErrorCode::kCorruption, "invalid log entry: {}", computed.error().message);
+  confirm_transaction(entry.transaction.id);
   if (computed->balance == entry.balance) return {};
   return format_failure(ErrorCode::kCorruption,
                         "id={} of player={} has recorded_balance={}, but computed_balance={}",
                         entry.transaction.id, entry.transaction.player, entry.balance, computed->balance);
 }
 
-Result<void> Ledger::restore_receipt(const Receipt& receipt) {
+Result<void> Ledger::restore_receipt(const Receipt& receipt, uint32_t fingerprint) {
   if (find_receipt(receipt.id))
     return format_failure(ErrorCode::kCorruption, "id={} has two receipts", receipt.id);
-  store_receipt(receipt);
+  store_receipt(receipt, fingerprint);
+  confirm_transaction(receipt.id);
   return {};
 }
 
 std::optional<Receipt> Ledger::find_receipt(uint64_t id) const {
   const auto page = receipt_pages_.find(id / kIdsPerPage);
-  if (page == receipt_pages_.end() || page->second[id % kIdsPerPage] == kNoReceipt) return std::nullopt;
-  return Receipt{id, page->second[id % kIdsPerPage]};
+  if (page == receipt_pages_.end() || page->second.balances[id % kIdsPerPage] == kNoReceipt)
+    return std::nullopt;
+  return Receipt{id, page->second.balances[id % kIdsPerPage]};
 }
 
-void Ledger::store_receipt(const Receipt& receipt) {
-  auto& page = receipt_pages_.try_emplace(receipt.id / kIdsPerPage, kIdsPerPage, kNoReceipt).first->second;
-  page[receipt.id % kIdsPerPage] = receipt.balance;
+bool Ledger::has_id_conflict(const Transaction& transaction) const {
+  if (!find_receipt(transaction.id)) return false;
+  const uint32_t fingerprint =
+      receipt_pages_.at(transaction.id / kIdsPerPage).fingerprints[transaction.id % kIdsPerPage];
+  return fingerprint != 0 && fingerprint != transaction.compute_fingerprint();
+}
+
+void Ledger::store_receipt(const Receipt& receipt, uint32_t fingerprint) {
+  if (receipt.id < window_start_id_) return;
+  ReceiptPage& page = receipt_pages_[receipt.id / kIdsPerPage];
+  page.balances[receipt.id % kIdsPerPage] = receipt.balance;
+  page.fingerprints[receipt.id % kIdsPerPage] = fingerprint;
+  ++page.receipt_count;
   highest_id_ = std::max(highest_id_, receipt.id);
-  while (receipt_pages_.begin()->first < get_window_start_id() / kIdsPerPage) {
-    receipt_pages_.erase(receipt_pages_.begin());
-  }
 }
 
 }  // namespace rwal::wallet

@@ -11,8 +11,13 @@ namespace rwal::wallet {
 
 inline constexpr uint32_t kPlayerCount = 1'000'000;
 inline constexpr int64_t kMaxAmount = 100'000'000;
-/// The ledger remembers the ids within this distance of the highest one: 134 s at 250,000 per second.
+/// The ledger has receipts for this many ids: 134 s at 250,000 per second.
 inline constexpr uint64_t kIdWindowSize = uint64_t{1} << 25U;
+/// Receipts expire in pages of consecutive ids. A page without a confirmed receipt takes no part of the
+/// window.
+inline constexpr uint64_t kIdsPerPage = 4096;
+/// The counter advances less than this during an outage of 25 days at 250,000 per second.
+inline constexpr uint64_t kMaxIdIncrease = uint64_t{1} << 39U;
 
 enum class TransactionKind : uint32_t { kDeposit, kBet, kPayout };
 
@@ -21,6 +26,9 @@ struct Transaction {
   uint32_t player = 0;
   TransactionKind kind = TransactionKind::kDeposit;
   int64_t amount = 0;  ///< In cents.
+
+  /// Returns a hash of all fields, which is never zero.
+  [[nodiscard]] uint32_t compute_fingerprint() const;
 };
 
 /// The result of a transaction.
@@ -52,34 +60,53 @@ Result<void> validate_player(uint32_t player);
 class Ledger {
  public:
   /// Errors, which change nothing:
-  ///   kInvalidArgument  A field is out of range.
+  ///   kInvalidArgument  A field is out of range, or the id is over kMaxIdIncrease above the highest one.
   ///   kAlreadyExists    The id has a receipt.
   ///   kExpired          The id is below the window, so it may have been executed.
   Result<LedgerEntry> execute_transaction(const Transaction& transaction);
-  /// Reverts the latest entry that is not reverted yet. The window does not move back.
+  /// Reports that the log has the executed transaction `id`. Only this moves the window.
+  void confirm_transaction(uint64_t id);
+  /// Reverts the latest entry that is not reverted yet. The caller reverts all unconfirmed entries.
   void revert_entry(const LedgerEntry& entry);
   /// Executes the transaction again. Fails with kCorruption unless that gives the recorded balance.
   Result<void> replay_entry(const LedgerEntry& entry);
 
   void restore_balance(uint32_t player, int64_t balance) { balances_.at(player) = balance; }
-  /// Fails with kCorruption if the id has a receipt.
-  Result<void> restore_receipt(const Receipt& receipt);
+  /// Must precede `restore_receipt`.
+  void restore_window(uint64_t start_id) { window_start_id_ = start_id; }
+  /// Fails with kCorruption if the id has a receipt. `fingerprint` is zero in a file of release 0.3 or
+  /// earlier.
+  Result<void> restore_receipt(const Receipt& receipt, uint32_t fingerprint);
 
   [[nodiscard]] int64_t get_balance(uint32_t player) const { return balances_.at(player); }
   [[nodiscard]] std::optional<Receipt> find_receipt(uint64_t id) const;
+  /// Returns true if the id has the receipt of a transaction with other fields.
+  [[nodiscard]] bool has_id_conflict(const Transaction& transaction) const;
   [[nodiscard]] uint64_t get_highest_id() const { return highest_id_; }
-  [[nodiscard]] uint64_t get_window_start_id() const {
-    return std::max(highest_id_, kIdWindowSize) - kIdWindowSize;
-  }
+  [[nodiscard]] uint64_t get_window_start_id() const { return window_start_id_; }
 
  private:
+  static constexpr int64_t kNoReceipt = -2;
+
+  /// Takes 12 bytes for each id, and needs no rehashing.
+  struct ReceiptPage {
+    ReceiptPage() : balances(kIdsPerPage, kNoReceipt), fingerprints(kIdsPerPage) {}
+
+    std::vector<int64_t> balances;
+    std::vector<uint32_t> fingerprints;
+    size_t receipt_count = 0;
+    bool has_confirmed_receipt = false;
+  };
+
   Result<LedgerEntry> apply_transaction(const Transaction& transaction);
-  void store_receipt(const Receipt& receipt);
+  void store_receipt(const Receipt& receipt, uint32_t fingerprint);
 
   std::vector<int64_t> balances_ = std::vector<int64_t>(kPlayerCount);
-  /// The balances of the receipts, in pages of consecutive ids: 8 bytes for each id, and no rehashing.
-  std::map<uint64_t, std::vector<int64_t>> receipt_pages_;
+  std::map<uint64_t, ReceiptPage> receipt_pages_;
+  uint64_t confirmed_page_count_ = 0;
+  uint64_t window_start_id_ = 0;
   uint64_t highest_id_ = 0;
+  uint64_t highest_confirmed_id_ = 0;
 };
 
 }  // namespace rwal::wallet

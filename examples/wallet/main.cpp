@@ -75,7 +75,7 @@ void add_instance_options(CLI::App& command, InstanceOptions& instance) {
                       "A follower takes over if this instance stops for this long")
       ->default_str("350ms");
   add_duration_option(command, "--eviction-timeout", instance.engine.eviction_timeout,
-                      "Remove the consumer of an instance that stalls this long while the log is half full");
+                      "Remove the consumer of an instance that stalls this long and retains half of the log");
 }
 
 void add_workload_options(CLI::App& command, WorkloadOptions& workload) {
@@ -257,8 +257,10 @@ Result<void> run_audit_command(const Arguments& arguments) {
     std::ifstream input(path);
     const auto counts = check_acknowledgments(ledger, input);
     if (!counts) return format_failure(counts.error().code, "{:?}: {}", path, counts.error().message);
-    fmt::print("{:?}: {} payouts found exactly once, {} below the id window and not checked\n", path,
-               counts->found_count, counts->expired_count);
+    RWAL_RETURN_IF_ERROR(
+        find_receipts_in_log(client, counts->expired_receipts, arguments.instance.engine.timeout));
+    fmt::print("{:?}: {} payouts found exactly once\n", path,
+               counts->found_count + counts->expired_receipts.size());
   }
   return {};
 }

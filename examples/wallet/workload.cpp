@@ -72,7 +72,7 @@ void Workload::start_ids(uint64_t highest_id) {
   if (highest_id == 0 || next_id_ > highest_id) return;
   fmt::print(stderr,
              "warning: --first-id {} is not above highest_id={}; a request with a used id changes nothing, "
-             "returns the first result and counts as confirmed\n",
+             "and is refused if another field differs\n",
              next_id_, highest_id);
 }
 

@@ -86,13 +86,15 @@ def test_recovers_from_unknown_outcomes(deployment):
     check_wallet(deployment, "a.db")
 
 
-def test_repeated_ids_get_first_result_from_another_instance(deployment):
+def test_used_ids_are_not_executed_again_by_another_instance(deployment):
     instance = start_wallet(deployment, "a")
     instance.wait_for_results()
     first_count = instance.stop_load()["confirmed_count"]
     repeater = start_wallet(deployment, "b", "--first-id=1")
     repeater.wait_for_results()
-    id_count = max(first_count, repeater.stop_load()["confirmed_count"])
+    report = repeater.stop_load()
+    assert report["unknown_count"] == 0 and 0 < report["refused_count"] <= first_count
+    id_count = report["confirmed_count"] + report["refused_count"]
     assert execute_sql(deployment, "b.db", "SELECT sum(length(array)) / 16 FROM receipts") == [(id_count,)]
     check_wallet(deployment, "b.db")
 

@@ -64,7 +64,13 @@ def run_engine_command(deployment: Deployment, *command: str | Path) -> subproce
 
 
 def run_wallet_audit(deployment: Deployment, database: str) -> subprocess.CompletedProcess[str]:
-    options = [f"--acknowledgments={path}" for path in deployment.directory.glob("*.payouts")]
+    options = []
+    for path in deployment.directory.glob("*.payouts"):
+        # A killed process can leave a partial last line, which the audit rejects.
+        content = path.read_bytes()
+        audited_path = path.with_suffix(".audited")
+        audited_path.write_bytes(content[:content.rfind(b"\n") + 1])
+        options.append(f"--acknowledgments={audited_path}")
     return run_engine_command(deployment, WALLET, "audit", "--timeout=30s", f"--database={database}",
                               *options)
 

@@ -24,13 +24,15 @@ class DatabaseTest : public testing::Test {
   }
   void TearDown() override { std::filesystem::remove_all(directory_); }
 
-  void write_transactions(const std::vector<Transaction>& transactions, Lsn lsn) {
+  void write_transactions(const std::vector<Transaction>& transactions, Lsn lsn,
+                          uint64_t window_start_id = 0) {
     std::vector<LedgerEntry> entries;
     entries.reserve(transactions.size());
     for (const Transaction& transaction : transactions) {
       entries.push_back(source_.execute_transaction(transaction).value());
     }
-    ASSERT_TRUE(Database::open_for_writing(path_).value().write_checkpoint(entries, {kLogId, lsn}));
+    ASSERT_TRUE(
+        Database::open_for_writing(path_).value().write_checkpoint(entries, {kLogId, lsn}, window_start_id));
   }
 
   void modify_database(const char* sql) {
@@ -38,6 +40,12 @@ class DatabaseTest : public testing::Test {
     ASSERT_EQ(sqlite3_open(path_.c_str(), &connection), SQLITE_OK);
     EXPECT_EQ(sqlite3_exec(connection, sql, nullptr, nullptr, nullptr), SQLITE_OK);
     sqlite3_close(connection);
+  }
+
+  void remove_columns_after_release_0_3() {
+    modify_database(
+        "ALTER TABLE checkpoint DROP COLUMN checksum; ALTER TABLE checkpoint DROP COLUMN window_start_id; "
+        "ALTER TABLE receipts DROP COLUMN fingerprints");
   }
 
   Result<Position> load_ledger(const std::string& path) {
@@ -58,6 +66,7 @@ TEST_F(DatabaseTest, RestoresBalancesAndReceipts) {
 }
 
 TEST_F(DatabaseTest, ReadsAndUpgradesFileWithoutLogId) {
+  remove_columns_after_release_0_3();
   modify_database("ALTER TABLE checkpoint DROP COLUMN log_id");
   EXPECT_EQ(load_ledger(path_).value(), (Position{LogId{}, Lsn{5}}));
   write_transactions({{5, 7, TransactionKind::kPayout, 1}}, Lsn{6});
@@ -66,8 +75,59 @@ TEST_F(DatabaseTest, ReadsAndUpgradesFileWithoutLogId) {
   EXPECT_EQ(loaded_.get_balance(7), 71);
 }
 
+TEST_F(DatabaseTest, UpgradeKeepsWindowAndReceiptsOfFileWithoutChecksum) {
+  write_transactions({{kIdWindowSize + 4, 7, TransactionKind::kPayout, 1}}, Lsn{6}, 4);
+  remove_columns_after_release_0_3();
+  write_transactions({}, Lsn{7});
+  ASSERT_TRUE(load_ledger(path_));
+  EXPECT_EQ(loaded_.get_window_start_id(), 4U);
+  EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));
+  EXPECT_FALSE(loaded_.has_id_conflict({4, 7, TransactionKind::kBet, 30}));
+}
+
+TEST_F(DatabaseTest, RestoresFingerprintsAndReceiptsBelowDistantId) {
+  write_transactions({{100 * kIdWindowSize, 7, TransactionKind::kPayout, 1}}, Lsn{6});
+  ASSERT_TRUE(load_ledger(path_));
+  EXPECT_FALSE(loaded_.has_id_conflict({2, 3, TransactionKind::kPayout, 5}));
+  EXPECT_TRUE(loaded_.has_id_conflict({2, 4, TransactionKind::kPayout, 5}));
+  EXPECT_TRUE(loaded_.has_id_conflict({2, 3, TransactionKind::kDeposit, 5}));
+  EXPECT_TRUE(loaded_.has_id_conflict({2, 3, TransactionKind::kPayout, 6}));
+}
+
+TEST_F(DatabaseTest, RestoredBackupIgnoresWriteAheadLogOfKilledInstance) {
+  const std::string backup_path = directory_ + "/backup.db";
+  ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(backup_path));
+  {
+    Database instance = Database::open_for_writing(path_).value();
+    const LedgerEntry entry{{5, 7, TransactionKind::kPayout, 1}, 71};
+    ASSERT_TRUE(instance.write_checkpoint({&entry, 1}, {kLogId, Lsn{6}}));
+    std::filesystem::copy(path_ + "-wal", directory_ + "/wal");
+  }
+  std::filesystem::rename(directory_ + "/wal", path_ + "-wal");
+  std::filesystem::rename(backup_path, path_);
+  EXPECT_FALSE(Database::open_for_reading(path_));
+  EXPECT_EQ(Database::open_for_writing(path_).value().load_checkpoint(loaded_).value().lsn, Lsn{5});
+  EXPECT_EQ(loaded_.get_balance(7), 70);
+}
+
+TEST_F(DatabaseTest, RefusesSecondWriterThroughLink) {
+  const Database instance = Database::open_for_writing(path_).value();
+  std::filesystem::create_symlink(path_, directory_ + "/symbolic.db");
+  std::filesystem::create_hard_link(path_, directory_ + "/hard.db");
+  EXPECT_FALSE(Database::open_for_writing(directory_ + "/symbolic.db"));
+  EXPECT_FALSE(Database::open_for_writing(directory_ + "/hard.db"));
+}
+
+TEST_F(DatabaseTest, CreatesFilesForOwnerOnly) {
+  using std::filesystem::perms;
+  Database instance = Database::open_for_writing(path_).value();
+  ASSERT_TRUE(instance.copy_checkpoint(directory_ + "/copy.db"));
+  for (const auto& file : std::filesystem::directory_iterator(directory_))
+    EXPECT_EQ(file.status().permissions(), perms::owner_read | perms::owner_write) << file;
+}
+
 TEST_F(DatabaseTest, DeletesOnlyReceiptsBelowWindow) {
-  write_transactions({{kIdWindowSize + 4, 7, TransactionKind::kPayout, 1}}, Lsn{6});
+  write_transactions({{kIdWindowSize + 4, 7, TransactionKind::kPayout, 1}}, Lsn{6}, 4);
   ASSERT_TRUE(load_ledger(path_));
   EXPECT_EQ(loaded_.find_receipt(2), std::nullopt);
   EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));
@@ -127,11 +187,22 @@ TEST_P(DamagedDatabaseTest, ReportsCorruption) {
   EXPECT_FALSE(Database::open_for_reading(path_).value().copy_checkpoint(directory_ + "/copy.db"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Modifications, DamagedDatabaseTest,
-                         testing::Values("UPDATE accounts SET balance = 75 - balance",
-                                         "UPDATE accounts SET player = -player",
-                                         "DELETE FROM accounts WHERE player = 3",
-                                         "INSERT INTO receipts SELECT highest_id + 10, array FROM receipts"));
+TEST_P(DamagedDatabaseTest, LaterCheckpointDoesNotHideDamage) {
+  modify_database(GetParam().c_str());
+  write_transactions({}, Lsn{9});
+  EXPECT_FALSE(load_ledger(path_));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Modifications, DamagedDatabaseTest,
+    testing::Values("UPDATE accounts SET balance = 75 - balance", "UPDATE accounts SET player = -player",
+                    "DELETE FROM accounts WHERE player = 3",
+                    "UPDATE accounts SET player = 2 WHERE player = 3", "UPDATE checkpoint SET lsn = 7",
+                    "UPDATE checkpoint SET log_id = 0", "UPDATE checkpoint SET window_start_id = 1",
+                    "UPDATE checkpoint SET checksum = NULL", "DELETE FROM receipts WHERE highest_id = 2",
+                    "UPDATE receipts SET array = substr(array, 1, 16)",
+                    "UPDATE receipts SET fingerprints = NULL",
+                    "INSERT INTO receipts SELECT highest_id + 10, array, NULL FROM receipts"));
 
 }  // namespace
 }  // namespace rwal::wallet

@@ -18,6 +18,17 @@ class LedgerTest : public testing::Test {
     return ledger_.execute_transaction({id, kPlayer, TransactionKind::kPayout, amount});
   }
 
+  void confirm_payout(uint64_t id) {
+    ASSERT_TRUE(execute_payout(id, 1));
+    ledger_.confirm_transaction(id);
+  }
+
+  /// Uses each page through the id 1 + kIdWindowSize.
+  void fill_window() {
+    ledger_.confirm_transaction(1);
+    for (uint64_t id = 1 + kIdsPerPage; id <= 1 + kIdWindowSize; id += kIdsPerPage) confirm_payout(id);
+  }
+
   Result<AcknowledgmentCounts> check_text(const std::string& text) {
     std::istringstream input(text);
     return check_acknowledgments(ledger_, input);
@@ -39,12 +50,27 @@ TEST_F(LedgerTest, ExecutesEachIdOnce) {
 }
 
 TEST_F(LedgerTest, RejectsIdBelowWindow) {
-  ASSERT_TRUE(execute_payout(1 + kIdWindowSize, 1));
+  fill_window();
   EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
   EXPECT_TRUE(execute_payout(2, 1));
-  ASSERT_TRUE(execute_payout(2 * kIdWindowSize, 1));
+  confirm_payout(kIdWindowSize + kIdsPerPage);
   EXPECT_EQ(ledger_.find_receipt(1), std::nullopt);
   EXPECT_EQ(get_error_code(execute_payout(1, 100)), ErrorCode::kExpired);
+}
+
+TEST_F(LedgerTest, DistantIdExpiresNoOtherId) {
+  confirm_payout(1'800'000'000);
+  EXPECT_EQ(get_error_code(execute_payout(1'800'000'000'000, 1)), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
+  EXPECT_TRUE(execute_payout(2, 1));
+}
+
+TEST_F(LedgerTest, RevertedTransactionMovesNeitherFullWindowNorHighestId) {
+  fill_window();
+  ledger_.revert_entry(execute_payout(3 * kIdWindowSize, 1).value());
+  EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
+  EXPECT_EQ(ledger_.get_highest_id(), 1 + kIdWindowSize);
+  EXPECT_TRUE(execute_payout(2, 1));
 }
 
 TEST_F(LedgerTest, RejectsFieldsOutOfRange) {
@@ -66,13 +92,14 @@ TEST_F(LedgerTest, RejectsReplayOfDuplicateOrWrongBalance) {
             ErrorCode::kCorruption);
 }
 
-TEST_F(LedgerTest, FindsAcknowledgmentsDespiteFormattingAndPartialLastLine) {
+TEST_F(LedgerTest, FindsAcknowledgmentsDespiteFormatting) {
   EXPECT_EQ(check_text(format_acknowledgment({1, 100})).value().found_count, 1U);
-  EXPECT_EQ(check_text("\uFEFF1 100\r\n\r\n1 10").value().found_count, 1U);
+  EXPECT_EQ(check_text("\uFEFF1 100\r\n\r\n1 100").value().found_count, 2U);
 }
 
 TEST_F(LedgerTest, RejectsLostAlteredOrMalformedAcknowledgment) {
   EXPECT_EQ(get_error_code(check_text("2 100\n")), ErrorCode::kCorruption);
+  EXPECT_EQ(get_error_code(check_text("1 100\n2 100")), ErrorCode::kCorruption);
   EXPECT_EQ(get_error_code(check_text("1 101\n")), ErrorCode::kCorruption);
   EXPECT_EQ(get_error_code(check_text("1 100 x\n")), ErrorCode::kInvalidArgument);
 }

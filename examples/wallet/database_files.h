@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdio>
+#include <memory>
+#include <string>
+
+#include "error.h"
+
+// The operations on a database's files that SQLite does not provide.
+
+namespace rwal::wallet {
+
+/// Opens `path`. If it is absent, creates it with access for its owner only.
+Result<std::shared_ptr<std::FILE>> open_private_file(const std::string& path);
+/// Like `open_private_file`, and locks the file until it is closed. Fails with kAlreadyExists if it is
+/// locked.
+Result<std::shared_ptr<std::FILE>> lock_private_file(const std::string& path);
+
+/// Returns true if `path` is not in WAL mode, but has a write-ahead log. That log is left from a database
+/// that a copy has replaced, and SQLite would apply it to the copy. `path` must not be a symbolic link.
+bool has_foreign_wal(const std::string& path);
+
+/// Makes the file `path` and the entries of its directory durable.
+Result<void> sync_file_and_directory(const std::string& path);
+
+}  // namespace rwal::wallet

@@ -1,0 +1,73 @@
+"""The wallet reports only what it has done, checked or made durable."""
+
+import json
+import re
+import subprocess
+
+import pytest
+
+from deployment import NODES
+from engine_instances import WALLET, run_engine_command
+from test_wallet_server import EXPIRED, INVALID_ARGUMENT, send_requests
+from wallet_protocol import PAYOUT, READ_BALANCE, TRANSACTION
+from wallet_servers import WalletServer
+
+IDS_PER_PAGE = 4096
+WINDOW_PAGE_COUNT = 8193
+
+
+@pytest.fixture
+def server(deployment):
+    deployment.start_cluster("--set=failure_timeout=5s")
+    return WalletServer(deployment, "a", "--timeout=30s", "--poll-duration=0s")
+
+
+def test_reused_and_distant_ids_affect_no_other_transaction(server):
+    payout = TRANSACTION, 7, 1, PAYOUT, 500
+    for _ in range(2):
+        first, reused, distant, too_distant, repeated, next_payout, balance = send_requests(
+            server.wait_for_state("active"), payout, (TRANSACTION, 8, 1, PAYOUT, 90_000),
+            (TRANSACTION, 9, 1_800_000_000, PAYOUT, 1), (TRANSACTION, 8, 1_800_000_000_000, PAYOUT, 1),
+            payout, (TRANSACTION, 7, 2, PAYOUT, 100), (READ_BALANCE, 8))
+        assert (first, distant, repeated, next_payout, balance) == (500, 1, 500, 600, 0)
+        assert reused[0] == too_distant[0] == INVALID_ARGUMENT
+        server.stop_process()
+        server.start_process()
+
+
+def test_audit_checks_payouts_below_id_window(deployment, server):
+    payouts = [(TRANSACTION, 7, 1 + page * IDS_PER_PAGE, PAYOUT, 1)
+               for page in range(WINDOW_PAGE_COUNT + 500)]
+    address = server.wait_for_state("active")
+    for start in range(0, len(payouts), 256):
+        send_requests(address, *payouts[start:start + 256])
+    server.stop_process()
+    server.start_process()
+    assert send_requests(server.wait_for_state("active"), payouts[0])[0][0] == EXPIRED
+    for text, expected_status in ("1 1\n", 0), ("1 2\n", 1), ("1 1\n2 5\n", 1), ("1 1\n2 5", 1):
+        (deployment.directory / "payouts.txt").write_text(text)
+        result = run_engine_command(deployment, WALLET, "audit", "--timeout=30s", "--database=a.db",
+                                    "--acknowledgments=payouts.txt")
+        assert result.returncode == expected_status, (text, result.stderr)
+
+
+def test_seed_syncs_directory_after_it_deletes_journal(deployment, server):
+    assert send_requests(server.wait_for_state("active"), (TRANSACTION, 7, 1, PAYOUT, 500)) == [500]
+    server.stop_process()
+    trace = subprocess.check_output(
+        ["strace", "--decode-fds=path", "--trace=unlink,unlinkat,fsync,fdatasync", "--output=/dev/stdout",
+         "--env=ASAN_OPTIONS=detect_leaks=0", WALLET, "seed", "--from=a.db", "--database=backup.db"],
+        cwd=deployment.directory, text=True)
+    directory = re.escape(str(deployment.directory.resolve()))
+    assert re.search(rf"sync\(\d+<{directory}>\)", trace.rpartition("backup.db-journal")[2]), trace
+
+
+def test_overload_gives_results_at_disk_rate_and_refuses_other_requests(deployment, server):
+    server.wait_for_state("active")
+    for node in NODES:
+        deployment.run_command("inject", f"--node={node}", "--timeout=60s", "--bandwidth=1MB")
+    result = run_engine_command(deployment, WALLET, "bench", "--rate=4000", "--duration=8s",
+                                "--connections=4", "--poll-duration=0s", "--json")
+    report = json.loads(result.stdout)
+    assert report["confirmed_count"] >= deployment.get_status()["commit_lsn"] / 2
+    assert report["refused_count"] > report["unknown_count"]
