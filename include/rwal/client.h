@@ -68,7 +68,8 @@ struct WriterOptions {
 };
 
 /// Runs on a network thread, or on the submitting thread for an immediate refusal. Must not throw or
-/// block: it may call `submit_commit` and destructors, but no other function that takes a timeout.
+/// block: it may call `submit_commit` and destructors, but no other function that takes a timeout, and it may
+/// neither open nor use a reader.
 using OutcomeCallback = std::function<void(const Outcome&)>;
 
 /// Appends commits, each at most once and in submission order, also across failovers.
@@ -158,8 +159,12 @@ class Reader {
   Result<std::span<const Commit>> read_commits(Timeout timeout = kDefaultTimeout);
 
   /// Returns `from_lsn`, or the lsn that `from_time` selects: the one after the log's end if no commit is
-  /// that late yet. Fails like `read_commits`, and with kInvalidArgument if the reader has neither option.
+  /// that late yet, which only a primary can confirm. Fails like `read_commits`, and with kInvalidArgument if
+  /// the reader has neither option.
   Result<Lsn> get_start_lsn(Timeout timeout = kDefaultTimeout);
+
+  /// Returns true if `read_commits` has returned every commit through `to_lsn`, or the start is above it.
+  [[nodiscard]] bool is_finished() const;
 
   /// Returns true while commits are arriving. On a slow link that can take longer than the timeout of
   /// `read_commits`, and the next call continues the same transfer.

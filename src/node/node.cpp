@@ -59,7 +59,7 @@ void Node::finish_events() {
   node.replica.advance_follower();
   if (Shipper* shipper = node.replica.find_shipper())
     node.primary.advance_commit_path(*shipper, node.replica.is_primary());
-  node.readers.send_batches(node.replica.is_synchronized());
+  node.readers.send_batches(node.replica.is_tail_current());
 }
 
 void Node::set_unix_time_offset(Duration offset) { components_->clock.set_unix_time_offset(offset); }

@@ -51,6 +51,8 @@ struct Topology {
   bool is_unforked = false;                    ///< The node knows that its log has no fork.
   uint64_t min_result_index = 0;               ///< For `Request::min_result_index`.
   std::vector<std::string> lagging_consumers;  ///< Those whose checkpoint is requested, slowest first.
+  std::optional<Duration>
+      send_time;  ///< On the node's monotonic clock. Only in an answer to `WatchTopology`.
 };
 
 /// Starts a new generation on this connection. The answer is `WriterOpened`, once the record is committed,
@@ -68,6 +70,10 @@ struct OpenWriter {
   /// If set, a first open is refused unless this `writer_id` holds `name` and its lease has ended.
   std::optional<uint64_t> expected_holder;
   std::optional<std::string> commit_prefix;  ///< Of an engine. The log records it as a `PrefixPeriod`.
+  // As in `Request`, for the first open of a named writer. A copy that they exclude gets kUnavailable.
+  std::optional<Duration> deadline;
+  std::optional<uint64_t> min_result_index;  ///< When this copy was sent.
+  uint64_t unanswered_count = 0;
 };
 
 /// Consecutive sequences of a generation that have consecutive lsns.
@@ -167,6 +173,7 @@ struct SubscriptionStarted {
   Lsn from_lsn;  ///< The requested one, or the one that `from_unix_time` selects.
   /// For `from_lsn` 0, the first retained lsn, which may not be committed yet. 0 if it is in the archive.
   Lsn first_lsn;
+  bool is_open_ended = false;  ///< The node has no commit as late as `from_unix_time`, but it may lag.
 };
 
 struct GrantReadCredit {
@@ -297,6 +304,8 @@ struct Request {
   /// the answer is kExpired, and this copy is not applied.
   uint64_t min_result_index = 0;
   uint64_t unanswered_count = 0;  ///< Earlier copies that have no response, and may still arrive.
+  /// Of the sender's call, on the receiver's monotonic clock. A copy that arrives later is not applied.
+  std::optional<Duration> deadline;
 };
 
 struct Response {

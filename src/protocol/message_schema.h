@@ -61,9 +61,10 @@ RWAL_DEFINE_FIELDS(ConnectionRejected, (1, reason));
 RWAL_DEFINE_FIELDS(Topology, (1, log_id), (2, node), (3, role), (4, is_synchronized),
                    (5, is_checkpoint_requested), (6, epoch), (7, primary), (8, nodes), (9, max_commit_bytes),
                    (10, log_name), (11, stopped_log_id), (12, is_unforked), (13, min_result_index),
-                   (14, lagging_consumers));
+                   (14, lagging_consumers), (20, send_time));
 RWAL_DEFINE_FIELDS(OpenWriter, (1, log_id), (2, writer_id), (3, previous_generation), (4, name),
-                   (5, open_token), (10, expected_holder), (11, commit_prefix));
+                   (5, open_token), (10, expected_holder), (11, commit_prefix), (20, deadline),
+                   (21, min_result_index), (22, unanswered_count));
 RWAL_DEFINE_FIELDS(WriterOpened, (1, writer_id), (2, generation), (3, end_lsn), (4, previous),
                    (5, window_bytes), (6, open_token), (7, max_commit_bytes));
 RWAL_DEFINE_FIELDS(CommitsRefused, (1, generation), (2, first_sequence), (3, reason));
@@ -71,7 +72,7 @@ RWAL_DEFINE_FIELDS(WriterEnded, (1, reason), (2, open_token));
 RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_closed));
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
                    (5, from_unix_time), (10, min_run_lsn), (11, to_lsn));
-RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn), (2, first_lsn));
+RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn), (2, first_lsn), (3, is_open_ended));
 RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout), (5, report));
 RWAL_DEFINE_FIELDS(WatchEngine, (1, log_id), (2, engine));
 RWAL_DEFINE_FIELDS(EngineState, (1, engine), (2, is_known), (3, active));
@@ -83,7 +84,7 @@ RWAL_DEFINE_FIELDS(EngineInfo, (1, commit_lsn), (2, periods), (3, consumers), (5
 RWAL_DEFINE_FIELDS(GrantReadCredit, (1, credit_bytes));
 RWAL_DEFINE_FIELDS(SubscriptionEnded, (1, reason));
 RWAL_DEFINE_FIELDS(Request, (1, request_id), (2, log_id), (3, body), (4, token), (5, min_result_index),
-                   (6, unanswered_count));
+                   (6, unanswered_count), (7, deadline));
 RWAL_DEFINE_FIELDS(Response, (1, request_id), (2, body));
 RWAL_DEFINE_FIELDS(PeerHello, (1, log_id), (2, sender), (3, address), (4, rack), (5, receiver), (6, log_name),
                    (0, origin), (7, shared_settings), (8, max_format_version), (9, purpose));
@@ -91,7 +92,7 @@ RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log)
                    (6, is_synchronized), (7, is_shutting_down), (8, has_leader), (9, reachable_nodes),
                    (10, handover), (11, archive), (14, unix_time), (15, send_time), (16, network),
                    (17, trial_switchover), (18, blocking_problem), (30, supports_relay), (31, relayed_spares),
-                   (40, name_holder_addresses));
+                   (40, name_holder_addresses), (50, is_tail_stale));
 RWAL_DEFINE_FIELDS(Fence, (1, epoch));
 RWAL_DEFINE_FIELDS(Fenced, (1, epoch), (2, sender), (3, log));
 RWAL_DEFINE_FIELDS(StartStream, (1, epoch), (2, stream_id), (3, history));

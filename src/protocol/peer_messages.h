@@ -101,6 +101,7 @@ struct Heartbeat {
   std::vector<std::string> relayed_spares;  ///< From the primary: the spares that the standby should feed.
   /// The sources of the sender's recent named writers, as a hint for the order of TLS handshakes.
   std::vector<std::string> name_holder_addresses;
+  bool is_tail_stale = false;  ///< The sender cannot exclude that a later epoch has replaced its own.
 };
 
 struct Fence {

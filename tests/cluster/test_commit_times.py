@@ -131,6 +131,7 @@ def test_commits_before_a_reset_to_the_past_are_kept_and_found(deployment, file_
     assert "no history has expired" in deployment.run_command("archive", "expire", f"--before-time={cutoff}")
 
     times = read_times(deployment)
+    deployment.append_and_archive("later")
     for source in ([], [f"--archive={file_url}"]):
         for from_index, to_index, expected_records in (
                 (0, 0, ["payout"]), (1, 1, ["backdated"]), (0, -1, ["payout", "probe"]), (-1, -1, ["probe"])):

@@ -23,7 +23,8 @@ Scenario draw_scenario(Random& random) {
   options.max_intake_bytes = random.draw_magnitude(16 * kKiB, kMiB);
   options.max_cache_bytes = random.draw_magnitude(16 * kKiB, kMiB);
   if (options.max_cache_bytes % 2 == 0) options.parallel_stream_bytes = 0;
-  options.max_generation_count = random.draw_magnitude(8, 64);
+  // As in production, the table has two entries for each of the at most 8 writers.
+  options.max_generation_count = std::max<uint64_t>(16, random.draw_magnitude(8, 64));
   options.archive_object_bytes = random.draw_magnitude(16 * kKiB, 128 * kKiB);
   options.archive_interval = random.draw_duration(100ms, 1s);
   scenario.has_archive = random.draw_bool(0.4);

@@ -12,9 +12,24 @@
 namespace rwal {
 namespace {
 
+/// After a time in the future, `rwal time reset` can start a run that overlaps any period.
+Result<void> check_last_time_has_passed(ArchiveReader& reader, const ReadRange& range) {
+  constexpr Duration kMaxClockError = std::chrono::seconds(1);
+  if (!range.to_time) return {};
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  if (UtcTime(view.head.unix_time) <= UtcTime::clock::now() + kMaxClockError) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "commits after lsn={} may precede --to-time {}: the archive ends at time={}, which is "
+                    "ahead of this machine's clock",
+                    view.head.position.lsn, format_utc_time(*range.to_time),
+                    format_utc_time(UtcTime(view.head.unix_time)));
+}
+
 Result<void> check_period_is_archived(ArchiveReader& reader, const ReadRange& range) {
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
-  if (!range.to_time || *range.to_time <= UtcTime(view.head.unix_time)) return {};
+  // The next batch can have the same time as the last archived one.
+  if (!range.to_time || *range.to_time < UtcTime(view.head.unix_time))
+    return check_last_time_has_passed(reader, range);
   return make_error(
       ErrorCode::kNotFound, "commits after lsn={} may precede --to-time {}: the archive ends at time={}",
       view.head.position.lsn, format_utc_time(*range.to_time), format_utc_time(UtcTime(view.head.unix_time)));
@@ -86,7 +101,8 @@ Result<void> print_proved_range(ArchiveReader& reader, const ReadRange& range,
   CommitPrinter printer(range, token.lsn);
   RWAL_RETURN_IF_ERROR(
       read_proved_commits(reader, proof, std::bind_front(&CommitPrinter::print_commits, &printer)));
-  return proof.completeness;
+  RWAL_RETURN_IF_ERROR(proof.completeness);
+  return check_last_time_has_passed(reader, range);
 }
 
 }  // namespace

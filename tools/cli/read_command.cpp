@@ -99,12 +99,17 @@ class ReadCommand : public Command {
     const bool is_first = run.first_batch_index == status.time_runs.front().first_batch_index;
     Lsn first_lsn = std::max(Lsn{range_.from_lsn.value_or(0)}, is_first ? Lsn{} : run.first_lsn);
     if (first_lsn > last_lsn || (range_.to_time && range_.to_time < UtcTime(run.first_unix_time))) return {};
-    if (range_.from_time) {
+    const auto search_run = [&](UtcTime time) {
       // Another node may not know of the run yet.
-      RWAL_ASSIGN_OR_RETURN(first_lsn, find_start_lsn(client, {.node = status.node,
-                                                               .log_id = range_.log_id,
-                                                               .from_time = range_.from_time,
-                                                               .min_run_lsn = run.first_lsn}));
+      return find_start_lsn(
+          client,
+          {.node = status.node, .log_id = range_.log_id, .from_time = time, .min_run_lsn = run.first_lsn});
+    };
+    if (range_.from_time) {
+      RWAL_ASSIGN_OR_RETURN(first_lsn, search_run(*range_.from_time));
+    } else if (first_lsn == Lsn{} && range_.to_time && range_.to_time < UtcTime(run.last_unix_time)) {
+      // This fails if the whole period precedes the first retained commit.
+      RWAL_RETURN_IF_ERROR(search_run(*range_.to_time + Duration(1)));
     }
     if (std::max(first_lsn, Lsn{1}) > last_lsn) return {};
     ReaderOptions options{.node = node_, .log_id = range_.log_id};
@@ -129,9 +134,10 @@ class ReadCommand : public Command {
       if (!range_.from_time || !end.certainty) return end.certainty;
       return make_late_start_error(end.lsn);
     }
-    RWAL_RETURN_IF_ERROR(check_to_time(client));
+    RWAL_RETURN_IF_ERROR(check_to_time(client, end));
     CommitPrinter printer(range_, end.lsn);
-    while (!printer.is_finished()) RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, end.lsn));
+    while (!printer.is_finished() && !reader.is_finished())
+      RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, end.lsn));
     return printer.has_passed_to_time() ? Result<void>() : end.certainty;
   }
 
@@ -177,12 +183,15 @@ class ReadCommand : public Command {
     return reader.get_start_lsn(connection_.get_timeout());
   }
 
-  Result<void> check_to_time(Client& client) const {
+  Result<void> check_to_time(Client& client, const ReadEnd& end) const {
     if (!range_.to_time) return {};
     const ReaderOptions options{
         .node = node_, .log_id = range_.log_id, .from_time = *range_.to_time + Duration(1)};
-    RWAL_ASSIGN_OR_RETURN(const Lsn lsn, find_start_lsn(client, options));
-    return lsn > Lsn{1} || is_following_ ? Result<void>() : make_early_end_error();
+    const Result<Lsn> lsn = find_start_lsn(client, options);
+    // Only a primary confirms that a time is after the last commit, and these reads do not need one.
+    if (!lsn && lsn.error().code == ErrorCode::kUnavailable && (is_following_ || !end.certainty)) return {};
+    RWAL_RETURN_IF_ERROR(lsn);
+    return *lsn > Lsn{1} || is_following_ ? Result<void>() : make_early_end_error();
   }
 
   [[nodiscard]] Result<void> make_late_start_error(Lsn end_lsn) const {

@@ -55,6 +55,8 @@ class ClientCore {
 
   [[nodiscard]] TaskScheduler& get_scheduler() { return scheduler_; }
   [[nodiscard]] Network& get_network() { return network_; }
+  /// For each address, a lower bound on the node's monotonic clock minus the client's.
+  [[nodiscard]] std::map<std::string, Duration>& get_clock_offsets() { return clock_offsets_; }
   /// Advances `session` after each change of the topology, until the result is passed to `remove_session`.
   Session::Registration add_session(Session& session) { return sessions_.insert(sessions_.end(), &session); }
   void remove_session(Session::Registration registration) { sessions_.erase(registration); }
@@ -77,6 +79,7 @@ class ClientCore {
   std::list<Session*> sessions_;
   std::unordered_map<ConnectionId, Session*> sessions_by_connection_;
   std::optional<NodeAddress> reachable_primary_;
+  std::map<std::string, Duration> clock_offsets_;
   TopologyWatcher watcher_;
 };
 

@@ -165,6 +165,13 @@ uint64_t CommitQueue::get_first_unsent_index() const {
   return unsent_.empty() ? next_submission_index_ : unsent_.front().submission_index;
 }
 
+uint64_t CommitQueue::count_sent_bytes(uint64_t last_sequence) const {
+  uint64_t byte_count = 0;
+  for (auto commit = sent_.begin(); commit != sent_.end() && commit->sequence <= last_sequence; ++commit)
+    byte_count += get_buffered_size(commit->bytes.size());
+  return byte_count;
+}
+
 bool CommitQueue::can_meet_deadline(const PendingCommit& commit, TimePoint now) const {
   return now < min_deadline_ || deadline_window_.can_meet_deadline(
                                     std::max(now - commit.submit_time, Duration{}), commit.deadline - now);

@@ -62,6 +62,8 @@ class CommitQueue {
   [[nodiscard]] uint64_t get_next_submission_index() const { return next_submission_index_; }
   [[nodiscard]] uint64_t get_first_unsent_index() const;
 
+  /// Returns the total `get_buffered_size` of the sent commits through `last_sequence`.
+  [[nodiscard]] uint64_t count_sent_bytes(uint64_t last_sequence) const;
   /// Returns the total `get_buffered_size` of all commits that have had an outcome.
   [[nodiscard]] uint64_t get_finished_bytes() const { return finished_bytes_; }
   [[nodiscard]] TimePoint get_expiry_time() const {

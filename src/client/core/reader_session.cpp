@@ -8,6 +8,10 @@ constexpr RetryPolicy kReaderPolicy{.max_backoff = std::chrono::milliseconds(100
                                     .purpose = ConnectionPurpose::kReads};
 /// A reader avoids a node for this long after it has left it, which prevents flapping.
 constexpr Duration kFailurePenalty = std::chrono::seconds(5);
+/// Doubles at each expiry until the reader reaches the tail, so that a read that is slow on all nodes ends.
+constexpr Duration kMinDeliveryTimeout = std::chrono::milliseconds(1500);
+/// A return to a stalled node costs another delivery timeout, so its penalty is this many of them.
+constexpr int kStallPenaltyFactor = 40;
 /// Above the resolution of `Network::get_idle_time`.
 constexpr Duration kMinTransferDuration = std::chrono::milliseconds(20);
 constexpr int64_t kMinGrantBytes = ReaderSession::kCreditBytes / 8;
@@ -20,7 +24,8 @@ ReaderSession::ReaderSession(ClientCore& core, const ReaderOptions& options)
       min_run_lsn_(std::max(options.min_run_lsn, Lsn{1})),
       to_lsn_(options.to_lsn),
       next_lsn_(options.from_lsn.value_or(Lsn{})),
-      position_log_id_(get_branch().select_log_id(options.log_id, options.from_lsn.value_or(Lsn{1}) - 1)) {
+      position_log_id_(get_branch().select_log_id(options.log_id, options.from_lsn.value_or(Lsn{1}) - 1)),
+      delivery_timeout_(kMinDeliveryTimeout) {
   if (options.from_time) from_unix_time_ = options.from_time->time_since_epoch();
 }
 
@@ -28,6 +33,16 @@ Result<std::vector<Batch>> ReaderSession::take_batches() {
   if (batches_.empty() && error_) return make_error(*error_);
   if (std::exchange(buffered_bytes_, 0) > 0) schedule_advance();
   return std::exchange(batches_, {});
+}
+
+std::optional<Lsn> ReaderSession::get_start_lsn() const {
+  return is_start_open_ended_ && (!min_end_lsn_ || start_lsn_ <= min_end_lsn_) ? std::nullopt : start_lsn_;
+}
+
+void ReaderSession::set_min_end_lsn(Lsn lsn) {
+  min_end_lsn_ = lsn;
+  if (is_connected() && is_subscription_started_) fail_if_search_is_stale();
+  schedule_advance();
 }
 
 Error ReaderSession::get_unavailable_error() const {
@@ -64,7 +79,7 @@ void ReaderSession::handle_message(Message& message) {
 
 void ReaderSession::handle_connection_failure(const Error& cause) {
   is_at_tail_ = false;
-  failure_times_[get_peer().node] = get_time();
+  penalize_peer(kFailurePenalty);
   // The trimmed commits may all be before `from_unix_time_`, which a new search decides.
   if (cause.code == ErrorCode::kTrimmed && from_unix_time_ &&
       std::exchange(trimmed_lsn_, next_lsn_) != next_lsn_)
@@ -91,12 +106,50 @@ void ReaderSession::handle_started(const SubscriptionStarted& started) {
   if (!start_lsn_ || from_unix_time_) start_lsn_ = next_lsn_ = started.from_lsn;
   first_retained_lsn_ = started.first_lsn;
   position_log_id_ = get_branch().get_log_id();
+  is_subscription_started_ = true;
+  is_start_open_ended_ = started.is_open_ended;
+  delivery_time_ = get_time();
+  if (check_range_retained(started.first_lsn)) fail_if_search_is_stale();
+}
+
+bool ReaderSession::check_range_retained(Lsn first_lsn) {
+  if (next_lsn_ != Lsn{} || !to_lsn_ || has_passed_to_lsn() || first_lsn <= *to_lsn_) return true;
+  fail_connection(format_error(ErrorCode::kTrimmed, "lsn={} is trimmed: first_lsn={}", *to_lsn_, first_lsn));
+  return false;
+}
+
+void ReaderSession::fail_if_search_is_stale() {
+  if (!is_start_open_ended_ || start_lsn_ > min_end_lsn_) return;
+  fail_connection(format_error(ErrorCode::kUnavailable,
+                               "node={} searched only through lsn={} of commit_lsn={}", get_peer().node,
+                               next_lsn_ - 1, min_end_lsn_.value_or(Lsn{})));
+}
+
+void ReaderSession::check_delivery(Lsn commit_lsn) {
+  const bool is_batch_due =
+      credit_bytes_ > 0 && !has_passed_to_lsn() && commit_lsn >= next_lsn_ && !is_at_tail_;
+  if (is_subscription_started_ && !is_batch_due) {
+    delivery_time_ = get_time();
+    if (is_at_tail_) delivery_timeout_ = kMinDeliveryTimeout;
+  }
+  if (get_time() - delivery_time_ < delivery_timeout_) return;
+  penalize_peer(kStallPenaltyFactor * delivery_timeout_);
+  failures_[get_peer().node].ends_at_synchronization = false;
+  delivery_timeout_ *= 2;
+}
+
+void ReaderSession::penalize_peer(Duration penalty) {
+  NodeFailure& failure = failures_[get_peer().node];
+  failure = {get_time(), std::max(failure.penalty_end_time, get_time() + penalty),
+             !was_peer_synchronized_ && !is_subscription_started_};
 }
 
 void ReaderSession::handle_batches(ReadBatches& message) {
   for (Batch& batch : message.batches) {
     const BatchHeader header = batch.get_header();
-    if (to_lsn_ && next_lsn_ > *to_lsn_) break;  // Nodes of release 0.2 ignore `to_lsn`.
+    if (has_passed_to_lsn()) break;  // Nodes of release 0.2 ignore `to_lsn`.
+    if (!check_range_retained(header.first_lsn)) return;
+    delivery_time_ = get_time();
     if (next_lsn_ == Lsn{}) next_lsn_ = header.first_lsn;
     const Lsn end_lsn = header.first_lsn + header.commit_count;
     // Only the first batch can start before `next_lsn_`, because all nodes have the same batches.
@@ -109,7 +162,11 @@ void ReaderSession::handle_batches(ReadBatches& message) {
     credit_bytes_ -= header.size;
     if (end_lsn <= next_lsn_) continue;
     next_lsn_ = end_lsn;
-    if (Duration(header.unix_time_ns) < from_unix_time_) continue;
+    if (Duration(header.unix_time_ns) < from_unix_time_) {
+      start_lsn_ = next_lsn_;
+      continue;
+    }
+    is_start_open_ended_ = false;
     from_unix_time_.reset();
     has_received_batch_ = true;
     buffered_bytes_ += header.size;
@@ -117,16 +174,19 @@ void ReaderSession::handle_batches(ReadBatches& message) {
     reset_backoff();
   }
   const Lsn awaited_lsn = next_lsn_ != Lsn{} ? next_lsn_ : std::max(first_retained_lsn_, Lsn{1});
-  is_at_tail_ =
-      (message.is_synchronized && message.commit_lsn < awaited_lsn) || (to_lsn_ && *to_lsn_ < awaited_lsn);
+  is_at_tail_ = (message.is_synchronized && message.commit_lsn < awaited_lsn) || has_passed_to_lsn();
+  // The application now expects every later commit, so another subscription must not start after a trim.
+  if (is_at_tail_ && !has_passed_to_lsn()) next_lsn_ = awaited_lsn;
+  check_delivery(message.commit_lsn);
 }
 
 ReaderSession::NodeRank ReaderSession::get_rank(const Topology& report) const {
-  const auto failure = failure_times_.find(report.node);
-  const bool has_failed = failure != failure_times_.end() && get_time() < failure->second + kFailurePenalty;
+  const auto failure = failures_.find(report.node);
+  const bool has_failed = failure != failures_.end() && get_time() < failure->second.penalty_end_time &&
+                          (!failure->second.ends_at_synchronization || !report.is_synchronized);
   const int role_cost =
       static_cast<int>(report.role != Role::kSpare) + static_cast<int>(report.role == Role::kPrimary);
-  return {!report.is_synchronized, has_failed ? failure->second : TimePoint::min(), role_cost};
+  return {!report.is_synchronized, has_failed ? failure->second.time : TimePoint::min(), role_cost};
 }
 
 void ReaderSession::subscribe_to_best_node() {
@@ -145,9 +205,12 @@ void ReaderSession::subscribe_to_best_node() {
   if (best == nullptr || !best_rank.second) return;
 
   // A standby that is left only for a spare must still rank before the primary.
-  if (is_connected() && !is_peer_synchronized) failure_times_[get_peer().node] = get_time();
+  if (is_connected() && !is_peer_synchronized) penalize_peer(kFailurePenalty);
   is_at_tail_ = false;
   message_time_.reset();
+  was_peer_synchronized_ = best->second->is_synchronized;
+  is_subscription_started_ = false;
+  delivery_time_ = get_time();
   connect({best->second->node, best->first});
   const uint64_t credit_bytes = kCreditBytes - std::min(buffered_bytes_, kCreditBytes);
   send(Subscribe{get_watcher().get_topology().log_id, from_unix_time_ ? Lsn{} : next_lsn_, credit_bytes,

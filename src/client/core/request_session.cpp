@@ -4,7 +4,8 @@ namespace rwal {
 namespace {
 
 constexpr RetryPolicy kRequestPolicy{.max_backoff = std::chrono::milliseconds(100),
-                                     .receive_timeout = std::chrono::seconds(1)};
+                                     .receive_timeout = std::chrono::seconds(1),
+                                     .probes_primary = true};
 
 void select_position_log_id(const BranchTracker& branch, RequestBody& body) {
   if (auto* advance = std::get_if<AdvanceCheckpoint>(&body)) {
@@ -30,6 +31,7 @@ void RequestSession::send_request(RequestBody body, TimePoint deadline, Response
 void RequestSession::handle_message(Message& message) {
   auto* response = std::get_if<Response>(&message);
   if (response == nullptr) return fail_on_unexpected_message(message);
+  --pending_count_;
   const auto entry = calls_.find(response->request_id);
   if (entry == calls_.end()) return;
   Call& call = entry->second;
@@ -40,6 +42,7 @@ void RequestSession::handle_message(Message& message) {
   }
   reset_backoff();
   if (error == nullptr) return finish_call(response->request_id, std::move(response->body));
+  const bool may_apply_copy = call.unanswered_count > 0 && error->code != ErrorCode::kExpired;
   // These two errors say nothing about earlier copies.
   if (!is_query(call.body) && (error->code == ErrorCode::kExpired || error->code == ErrorCode::kOverloaded)) {
     if (call.sent_count > 1) {
@@ -49,19 +52,22 @@ void RequestSession::handle_message(Message& message) {
       return send_call(response->request_id, call);
     }
   }
+  if (error->code == ErrorCode::kOutcomeUnknown && may_apply_copy) {
+    call.held_error = *error;
+    return;
+  }
   finish_call(response->request_id, make_error(*error));
 }
 
 void RequestSession::handle_connection_failure(const Error& cause) {
   first_unsent_id_ = 0;
+  const uint64_t pending_count = std::exchange(pending_count_, 0);
   if (is_for_primary() && !is_permanent_error(cause)) return;
-  uint64_t sent_change_count = 0;
-  for (const auto& [request_id, call] : calls_)
-    sent_change_count += is_query(call.body) ? 0 : call.sent_count;
   for (const auto& [request_id, call] : std::exchange(calls_, {})) {
     // `cause` refers to one copy of one request. Any other may have been applied.
-    const bool is_unknown =
-        is_for_primary() && sent_change_count > 1 && call.sent_count > 0 && !is_query(call.body);
+    const bool is_unknown = is_for_primary() &&
+                            (pending_count > 1 || call.sent_count > 1 || call.held_error) &&
+                            call.sent_count > 0 && !is_query(call.body);
     call.callback(make_error({is_unknown ? ErrorCode::kOutcomeUnknown : cause.code, cause.message}));
   }
 }
@@ -85,8 +91,12 @@ void RequestSession::expire_calls() {
                                    : format_error(ErrorCode::kUnavailable,
                                                   "address={} did not answer within the timeout", address_);
     if (call.sent_count > 0 && !is_query(call.body)) error.code = ErrorCode::kOutcomeUnknown;
+    if (call.held_error) error = *call.held_error;
     // The connection may be dead, so the next call gets a new one.
-    if (calls_.size() == 1) disconnect();
+    if (calls_.size() == 1) {
+      disconnect();
+      pending_count_ = 0;
+    }
     finish_call(request_id, make_error(std::move(error)));
   }
 }
@@ -102,8 +112,11 @@ void RequestSession::send_calls() {
 void RequestSession::send_call(uint64_t request_id, Call& call) {
   const Topology& topology = get_watcher().get_topology();
   if (call.sent_count++ == 0) call.min_result_index = topology.min_result_index;
-  send(Request{request_id, topology.log_id, call.body, token_base_ + request_id, call.min_result_index,
-               call.unanswered_count++});
+  send(
+      Request{request_id, topology.log_id, call.body, token_base_ + request_id, call.min_result_index,
+              call.unanswered_count++,
+              is_for_primary() && !is_query(call.body) ? convert_to_peer_time(call.deadline) : std::nullopt});
+  ++pending_count_;
 }
 
 void RequestSession::finish_call(uint64_t request_id, Result<ResponseBody> result) {

@@ -15,8 +15,7 @@ class RequestSession final : public Session {
   explicit RequestSession(ClientCore& core, std::string address = {});
 
   /// The primary applies a request that changes state at most once. The error is kOutcomeUnknown if it may
-  /// have
-  /// been applied, or may still be.
+  /// have been applied. It is never applied after a request that is sent after its callback.
   void send_request(RequestBody body, TimePoint deadline, ResponseCallback callback);
 
  private:
@@ -27,6 +26,7 @@ class RequestSession final : public Session {
     uint64_t min_result_index = 0;
     uint64_t sent_count = 0;
     uint64_t unanswered_count = 0;
+    std::optional<Error> held_error;  ///< Reported at `deadline`, when no copy can be applied any more.
   };
 
   void handle_message(Message& message) override;
@@ -44,6 +44,7 @@ class RequestSession final : public Session {
   std::map<uint64_t, Call> calls_;
   uint64_t next_request_id_ = 1;
   uint64_t first_unsent_id_ = 0;  ///< On the current connection.
+  uint64_t pending_count_ = 0;    ///< Unanswered copies on the current connection, also of expired calls.
 };
 
 }  // namespace rwal

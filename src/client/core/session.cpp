@@ -36,6 +36,7 @@ const TopologyWatcher& Session::get_watcher() const { return core_.get_watcher()
 void Session::connect(NodeAddress peer) {
   disconnect();
   peer_ = std::move(peer);
+  is_probe_sent_ = false;
   connection_ = core_.open_connection(*this, peer_.address, policy_.purpose);
 }
 
@@ -79,6 +80,10 @@ void Session::fail_if_primary_changed() {
 }
 
 void Session::fail_on_receive_timeout() {
+  if (get_time() >= get_probe_time()) {
+    is_probe_sent_ = true;
+    send(WatchTopology{});
+  }
   if (get_time() < receive_deadline_) return;
   if (const Duration idle_time = get_idle_time(); idle_time < receive_timeout_) {
     receive_deadline_ = get_time() + receive_timeout_ - idle_time;
@@ -107,7 +112,25 @@ void Session::reset_backoff() {
 }
 
 TimePoint Session::get_connection_deadline() const {
-  return std::min(receive_deadline_, is_in_backoff() ? retry_time_ : kNoDeadline);
+  return std::min({receive_deadline_, get_probe_time(), is_in_backoff() ? retry_time_ : kNoDeadline});
+}
+
+TimePoint Session::get_probe_time() const {
+  if (!policy_.probes_primary || is_probe_sent_ || receive_deadline_ == kNoDeadline) return kNoDeadline;
+  return receive_deadline_ - receive_timeout_ / 2;
+}
+
+void Session::handle_probe_answer(const Topology& topology) {
+  is_probe_sent_ = false;
+  if (topology.role == Role::kPrimary || topology.role == Role::kCandidate) return;
+  fail_connection(format_error(ErrorCode::kNotPrimary, "node={} has role={}", topology.node,
+                               get_role_name(topology.role)));
+}
+
+std::optional<Duration> Session::convert_to_peer_time(TimePoint time) const {
+  const auto offset = core_.get_clock_offsets().find(peer_.address);
+  if (offset == core_.get_clock_offsets().end() || time == kNoDeadline) return std::nullopt;
+  return time.time_since_epoch() + offset->second;
 }
 
 bool Session::is_rejected_as_overloaded() const {
@@ -127,9 +150,17 @@ void Session::receive_message(Message& message) {
   receive_timeout_ = policy_.receive_timeout;
   receive_deadline_ = kNoDeadline;
   schedule_advance();
+  auto* topology = std::get_if<Topology>(&message);
+  if (topology != nullptr && topology->send_time) {
+    // Without `send_time`, topologies differ only if the node's state does.
+    core_.get_clock_offsets()[peer_.address] =
+        *std::exchange(topology->send_time, std::nullopt) - get_time().time_since_epoch();
+  }
   if (const auto* rejection = std::get_if<ConnectionRejected>(&message)) {
     fail_connection(
         format_error(rejection->reason.code, "address={}: {}", peer_.address, rejection->reason.message));
+  } else if (topology != nullptr && policy_.probes_primary) {
+    handle_probe_answer(*topology);
   } else {
     handle_message(message);
   }

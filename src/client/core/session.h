@@ -22,6 +22,9 @@ struct RetryPolicy {
   /// while no message arrives.
   Duration receive_timeout;
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
+  /// Sends `WatchTopology` after half of `receive_timeout`. The answer keeps the connection to a primary that
+  /// only waits for its disks.
+  bool probes_primary = false;
 };
 
 /// A task with at most one connection. It advances after each event of that connection and each change of the
@@ -57,6 +60,7 @@ class Session : public ClientTask {
   [[nodiscard]] Duration get_idle_time() const { return network_.get_idle_time(connection_); }
   void disconnect();
   void fail_if_primary_changed();
+  /// Also sends a probe that is due.
   void fail_on_receive_timeout();
   void fail_on_unexpected_message(const Message& message);
 
@@ -69,10 +73,15 @@ class Session : public ClientTask {
   [[nodiscard]] const std::optional<Error>& get_last_failure() const { return last_failure_; }
   /// Returns true if the last failure is a node's limit on connections, readers or writers.
   [[nodiscard]] bool is_rejected_as_overloaded() const;
+  /// Converts `time` to the peer's monotonic clock, rounding down. Returns nothing if that clock is unknown.
+  [[nodiscard]] std::optional<Duration> convert_to_peer_time(TimePoint time) const;
   /// Explains why the primary has not answered.
   [[nodiscard]] Error get_primary_error() const;
 
  private:
+  [[nodiscard]] TimePoint get_probe_time() const;
+  void handle_probe_answer(const Topology& topology);
+
   RetryPolicy policy_;
   Network& network_;
   Registration registration_;
@@ -84,6 +93,7 @@ class Session : public ClientTask {
   TimePoint retry_time_;
   Duration receive_timeout_;
   TimePoint receive_deadline_ = kNoDeadline;
+  bool is_probe_sent_ = false;
 };
 
 }  // namespace rwal

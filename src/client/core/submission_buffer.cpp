@@ -3,6 +3,11 @@
 #include "format/commit.h"
 
 namespace rwal {
+namespace {
+
+thread_local bool is_in_refusal_callback = false;
+
+}  // namespace
 
 bool SubmissionBuffer::submit_commit(std::span<const Record> records, TimePoint now, TimePoint deadline,
                                      bool may_block, OutcomeCallback&& callback, TimePoint block_deadline) {
@@ -37,11 +42,22 @@ bool SubmissionBuffer::submit_commit(std::span<const Record> records, TimePoint 
   } else if (!admission) {
     chunk_.add_refusal();
   }
-  const bool needs_dispatch = was_empty && !chunk_.empty();
+  bool needs_dispatch = was_empty && !chunk_.empty();
+  // NOLINTBEGIN(bugprone-use-after-move): `add_commit` moves from `callback` only if it succeeds.
+  const bool has_refusal = !admission && callback;
+  const bool is_deferred = has_refusal && is_in_refusal_callback;
+  if (is_deferred) {
+    needs_dispatch |= refusals_.empty();
+    refusals_.push_back({std::move(callback), admission.error()});
+  }
   lock.unlock();
   if (needs_dispatch) coalescer_.request_dispatch(source_);
-  // NOLINTNEXTLINE(bugprone-use-after-move): `add_commit` moves from `callback` only if it succeeds.
-  if (!admission && callback) callback({.kind = OutcomeKind::kRefused, .reason = admission.error()});
+  if (has_refusal && !is_deferred) {
+    is_in_refusal_callback = true;
+    callback({.kind = OutcomeKind::kRefused, .reason = std::move(admission.error())});
+    is_in_refusal_callback = false;
+  }
+  // NOLINTEND(bugprone-use-after-move)
   return true;
 }
 
@@ -64,9 +80,14 @@ void SubmissionBuffer::take_commits(std::vector<PendingCommit>& commits) {
   chunk_.take_commits(commits);
 }
 
+void SubmissionBuffer::take_refusals(std::list<DeferredRefusal>& refusals) {
+  const std::scoped_lock lock(mutex_);
+  refusals.splice(refusals.end(), refusals_);
+}
+
 bool SubmissionBuffer::empty() const {
   const std::scoped_lock lock(mutex_);
-  return chunk_.empty();
+  return chunk_.empty() && refusals_.empty();
 }
 
 }  // namespace rwal

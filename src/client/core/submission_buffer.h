@@ -1,10 +1,19 @@
 #pragma once
 
+#include <list>
+
 #include "client/core/buffer_budget.h"
 #include "client/core/coalescer.h"
 #include "client/core/commit_chunk.h"
 
 namespace rwal {
+
+/// The refusal of a commit that the callback of another refusal submitted. Reporting it at once would recurse
+/// for as long as the client buffer is full.
+struct DeferredRefusal {
+  OutcomeCallback callback;
+  Error reason;
+};
 
 /// The commits of one writer that the network thread has not taken yet. Thread-safe.
 class SubmissionBuffer {
@@ -26,6 +35,8 @@ class SubmissionBuffer {
 
   /// Replaces `commits`, and reuses its capacity.
   void take_commits(std::vector<PendingCommit>& commits);
+  /// Appends to `refusals`.
+  void take_refusals(std::list<DeferredRefusal>& refusals);
   void release_bytes(size_t byte_count) { budget_.release_bytes(buffered_bytes_, byte_count); }
   [[nodiscard]] bool empty() const;
 
@@ -37,6 +48,7 @@ class SubmissionBuffer {
 
   mutable AdaptiveMutex mutex_;
   CommitChunk chunk_;
+  std::list<DeferredRefusal> refusals_;
   uint32_t running_reset_count_ = 0;
   std::atomic<uint64_t> finished_reset_count_ = 0;
   bool has_refused_during_reset_ = false;

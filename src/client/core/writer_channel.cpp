@@ -7,7 +7,8 @@ namespace {
 
 constexpr RetryPolicy kWriterPolicy{.max_backoff = std::chrono::milliseconds(250),
                                     .receive_timeout = std::chrono::seconds(1),
-                                    .purpose = ConnectionPurpose::kCommits};
+                                    .purpose = ConnectionPurpose::kCommits,
+                                    .probes_primary = true};
 
 /// Many times the primary's work for one `OpenWriter`, so that retries use a small part of its loop.
 constexpr Duration kReopenIntervalPerWriter = std::chrono::microseconds(100);

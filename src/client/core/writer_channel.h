@@ -16,6 +16,7 @@ class WriterChannel final : public Session {
   explicit WriterChannel(ClientCore& core);
 
   // The remaining public methods are for `WriterSession`.
+  using Session::convert_to_peer_time;
   using Session::get_peer;
   using Session::get_primary_error;
   using Session::send;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMinOpenBackoff = std::chrono::milliseconds(10);
 constexpr Duration kMaxOpenBackoff = std::chrono::milliseconds(250);
+/// Keeps a callback that resubmits after each refusal from occupying the network thread.
+constexpr Duration kDeferredRefusalDelay = std::chrono::milliseconds(1);
 constexpr Duration kMaxProgressTimeout = std::chrono::hours(24);
 
 }  // namespace
@@ -45,11 +47,14 @@ void WriterSession::dispatch_submissions() {
   buffer_.take_commits(dispatched_commits_);
   for (PendingCommit& commit : dispatched_commits_) queue_.add_commit(std::move(commit));
   dispatched_commits_.clear();
+  buffer_.take_refusals(refusals_);
+  if (!refusals_.empty()) refusal_time_ = std::min(refusal_time_, get_time() + kDeferredRefusalDelay);
   schedule_advance();
 }
 
 void WriterSession::handle_connection_failure(const Error& cause) {
   schedule_advance();
+  if (state_ == State::kOpening) ++unanswered_open_count_;
   if (state_ == State::kOpening && is_permanent_error(cause)) refuse_open(cause);
   refusal_reason_.reset();
   reopen_time_ = {};
@@ -74,9 +79,9 @@ TimePoint WriterSession::advance() {
   if (state_ == State::kOpen && queue_.has_unsent() && !std::exchange(is_send_requested_, true))
     channel_.request_send(*this);
   set_waiting(state_ == State::kOpening || queue_.has_sent());
-  buffer_.release_bytes(queue_.get_finished_bytes() -
-                        std::exchange(released_bytes_, queue_.get_finished_bytes()));
-  return std::min({is_in_backoff ? reopen_time_ : kNoDeadline, queue_.get_expiry_time(),
+  release_bytes(0);
+  if (get_time() >= refusal_time_) report_refusals();
+  return std::min({is_in_backoff ? reopen_time_ : kNoDeadline, queue_.get_expiry_time(), refusal_time_,
                    open_call_ ? open_call_->deadline : kNoDeadline});
 }
 
@@ -137,8 +142,10 @@ void WriterSession::handle_ended(const Error& reason) {
   open_backoff_ = std::clamp(2 * open_backoff_, kMinOpenBackoff, max_backoff);
   reopen_time_ = get_time() + apply_jitter(open_backoff_, core_.generate_random());
   refusal_reason_ = reason;
-  if (reason.code == ErrorCode::kLogFull || reason.code == ErrorCode::kTooLarge || is_permanent_error(reason))
-    refuse_open(reason);
+  const bool is_at_limit = reason.code == ErrorCode::kLogFull || reason.code == ErrorCode::kTooLarge;
+  // An unanswered copy can take the name until the call's deadline, so the call must not fail earlier.
+  const bool may_take_name = is_taking_name() && unanswered_open_count_ > 0;
+  if ((is_at_limit && !may_take_name) || is_permanent_error(reason)) refuse_open(reason);
   // An anonymous writer needs no generation until its first commit.
   if (name_.empty() && get_writer_id() == 0) finish_open_call(make_error(reason));
 }
@@ -162,6 +169,9 @@ void WriterSession::confirm_commits(std::span<const SequenceRun> runs) {
   const uint64_t finished_bytes = queue_.get_finished_bytes();
   for (const SequenceRun& run : runs)
     get_branch().record_range(run.first_lsn, run.first_lsn + run.commit_count - 1);
+  // The callbacks may need the space of their commits.
+  if (!runs.empty())
+    release_bytes(queue_.count_sent_bytes(runs.back().first_sequence + runs.back().commit_count - 1));
   queue_.confirm_commits(runs);
   // A reopening can repeat earlier confirmations.
   if (progress_timeout_ > Duration{} && queue_.get_finished_bytes() > finished_bytes)
@@ -177,14 +187,33 @@ void WriterSession::expire_calls() {
   finish_open_call(make_error(has_reason ? *refusal_reason_ : channel_.get_primary_error()));
 }
 
+void WriterSession::report_refusals() {
+  refusal_time_ = kNoDeadline;
+  for (DeferredRefusal& refusal : std::exchange(refusals_, {}))
+    core_.get_outcomes().report_outcome(refusal.callback,
+                                        {.kind = OutcomeKind::kRefused, .reason = refusal.reason});
+}
+
+void WriterSession::release_bytes(uint64_t finishing_bytes) {
+  const uint64_t total_bytes = queue_.get_finished_bytes() + finishing_bytes;
+  buffer_.release_bytes(total_bytes - std::exchange(released_bytes_, total_bytes));
+}
+
 void WriterSession::send_open() {
-  channel_.send(OpenWriter{.log_id = core_.get_watcher().get_topology().log_id,
-                           .writer_id = queue_.get_writer_id(),
-                           .previous_generation = are_all_outcomes_known() ? 0 : queue_.get_generation(),
-                           .name = name_,
-                           .open_token = open_token_,
-                           .expected_holder = expected_holder_,
-                           .commit_prefix = commit_prefix_});
+  OpenWriter open{.log_id = core_.get_watcher().get_topology().log_id,
+                  .writer_id = queue_.get_writer_id(),
+                  .previous_generation = are_all_outcomes_known() ? 0 : queue_.get_generation(),
+                  .name = name_,
+                  .open_token = open_token_,
+                  .expected_holder = expected_holder_,
+                  .commit_prefix = commit_prefix_};
+  if (is_taking_name()) {
+    open.deadline =
+        channel_.convert_to_peer_time(open_call_ ? open_call_->deadline : queue_.get_expiry_time());
+    open.min_result_index = core_.get_watcher().get_topology().min_result_index;
+    open.unanswered_count = unanswered_open_count_;
+  }
+  channel_.send(open);
   state_ = State::kOpening;
   open_time_ = get_time();
   open_submission_index_ = queue_.get_next_submission_index();

@@ -33,7 +33,9 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   [[nodiscard]] uint64_t get_writer_id() const { return queue_.get_writer_id(); }
 
   /// Returns true if every commit and every `open` has its result.
-  [[nodiscard]] bool is_idle() const { return queue_.empty() && !open_call_ && buffer_.empty(); }
+  [[nodiscard]] bool is_idle() const {
+    return queue_.empty() && !open_call_ && refusals_.empty() && buffer_.empty();
+  }
 
   // Called by the channel.
   void handle_connection_failure(const Error& cause);
@@ -64,11 +66,15 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   void set_waiting(bool is_waiting);
   void confirm_commits(std::span<const SequenceRun> runs);
   void expire_calls();
+  void report_refusals();
+  /// Returns the buffer space of the finished commits, and of `finishing_bytes` more.
+  void release_bytes(uint64_t finishing_bytes);
   void send_open();
   /// Refuses the commits and the `open` call that preceded the last `OpenWriter`.
   void refuse_open(const Error& reason);
   void finish_open_call(const Result<Lsn>& result);
   void release_generation(bool is_closed);
+  [[nodiscard]] bool is_taking_name() const { return !name_.empty() && get_writer_id() == 0; }
   [[nodiscard]] bool are_all_outcomes_known() const;
   [[nodiscard]] Error get_timeout_cause() const;
 
@@ -80,6 +86,8 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   std::optional<std::string> commit_prefix_;
   SubmissionBuffer buffer_;
   std::vector<PendingCommit> dispatched_commits_;
+  std::list<DeferredRefusal> refusals_;
+  TimePoint refusal_time_ = kNoDeadline;  ///< When `refusals_` are reported.
   uint64_t released_bytes_ = 0;
   CommitQueue queue_;
   State state_ = State::kClosed;
@@ -91,6 +99,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   Duration open_backoff_{};
   /// The next submission index when the last `OpenWriter` was sent. Its refusal applies to earlier commits.
   uint64_t open_submission_index_ = 0;
+  uint64_t unanswered_open_count_ = 0;  ///< On connections that have failed.
   std::optional<OpenCall> open_call_;
   std::optional<Error> refusal_reason_;  ///< Why the node ended the generation of this connection.
   std::optional<Error> fence_error_;

@@ -134,11 +134,15 @@ bool Client::is_checkpoint_requested() const { return impl_->is_checkpoint_reque
 
 std::vector<std::string> Client::list_lagging_consumers() const {
   if (!impl_->check_process()) return {};
-  return impl_->get_topology().lagging_consumers;
+  return impl_->list_lagging_consumers();
 }
 
 Result<ResponseBody> AdminClient::call_primary(const RequestBody& request, Timeout timeout) {
-  return client_.impl_->send_request({}, request, timeout);
+  const TimePoint deadline = make_deadline(timeout);
+  // Any node answers these, also a replaced primary. Only the current one answers `GetCommitLsn`.
+  if (holds_any_of<GetStatus, GetHistory, GetAdminHistory, ListClients>(request))
+    RWAL_RETURN_IF_ERROR(client_.impl_->send_request({}, GetCommitLsn{}, timeout));
+  return client_.impl_->send_request({}, request, deadline - TimePoint::clock::now());
 }
 
 void AdminClient::post_to_primary(const RequestBody& request, Timeout timeout,

@@ -113,6 +113,7 @@ Result<void> Client::Impl::wait_for_report(ClientThread& thread, TimePoint deadl
 void Client::Impl::publish_topology(const TopologyWatcher& watcher) {
   is_checkpoint_requested_ = watcher.get_topology().is_checkpoint_requested;
   const std::scoped_lock lock(mutex_);
+  lagging_consumers_ = watcher.get_topology().lagging_consumers;
   ++report_count_;
   report_received_.notify_all();
 }

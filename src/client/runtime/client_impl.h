@@ -29,6 +29,11 @@ class Client::Impl {
   InstanceCache& get_instance_cache() { return *instance_cache_; }
 
   [[nodiscard]] bool is_checkpoint_requested() const { return is_checkpoint_requested_; }
+  /// Does not wait for a network thread, so an outcome callback may call it.
+  std::vector<std::string> list_lagging_consumers() {
+    const std::scoped_lock lock(mutex_);
+    return lagging_consumers_;
+  }
   Topology get_topology();
   BranchTracker& get_branch() { return *branch_; }
   Result<LogId> wait_for_log_id(Timeout timeout);
@@ -58,6 +63,7 @@ class Client::Impl {
   std::mutex mutex_;
   std::condition_variable report_received_;
   uint64_t report_count_ = 0;
+  std::vector<std::string> lagging_consumers_;
 
   std::atomic<bool> is_checkpoint_requested_ = false;
   std::atomic<bool> has_returned_end_ = false;

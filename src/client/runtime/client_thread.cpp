@@ -14,6 +14,13 @@ constexpr size_t kMaxCallerConnectionCount = 4;
 thread_local bool is_network_thread = false;
 thread_local std::vector<std::function<void()>> deferred_tasks;
 
+thread_local bool is_thread_exiting = false;
+
+/// Sending uses `thread_local` buffers, and those of the main thread are destroyed before exit handlers run.
+struct ThreadExitDetector {
+  ~ThreadExitDetector() { is_thread_exiting = true; }
+};
+
 void run_deferred_tasks() {
   for (const auto& task : std::exchange(deferred_tasks, {})) task();
 }
@@ -82,7 +89,8 @@ void ClientThread::send_commits() noexcept {
   if (!can_caller_send_ || !core_->get_coalescer().end_burst(TimePoint::clock::now())) return;
   const CancellationBlocker cancellation_blocker;
   const SignalBlocker signal_blocker;  // A reconnection can start a thread, also after the task returns.
-  if (is_network_thread || !transport_->try_run_task([this] {
+  thread_local const ThreadExitDetector kExitDetector;
+  if (is_network_thread || is_thread_exiting || !transport_->try_run_task([this] {
         core_->send_submissions(TimePoint::clock::now());
         request_wakeup();
       })) {

@@ -22,7 +22,10 @@ class Reader::Impl {
   }
 
   ~Impl() {
-    thread_.run_task([this](ClientCore&) { session_.reset(); });
+    thread_.run_task([this](ClientCore&) {
+      end_request_.reset();
+      session_.reset();
+    });
   }
 
   Result<void> check_position() {
@@ -54,8 +57,6 @@ class Reader::Impl {
     is_decoding_ = true;
     std::span<const Commit> commits = decoder_.decode_batches(batches_, from_lsn_);
     is_decoding_ = false;
-    if (!commits.empty() && commits.front().lsn > to_lsn_)
-      return make_error(ErrorCode::kTrimmed, "lsn={} is trimmed: first_lsn={}", to_lsn_, commits.front().lsn);
     while (!commits.empty() && commits.back().lsn > to_lsn_) commits = commits.first(commits.size() - 1);
     if (!commits.empty()) client_->get_branch().record_range(commits.front().lsn, commits.back().lsn);
     return commits;
@@ -65,7 +66,11 @@ class Reader::Impl {
     RWAL_RETURN_IF_ERROR(client_->check_process());
     assert_blocking_allowed();
     std::unique_lock lock(mutex_);
-    result_published_.wait_until(lock, make_deadline(timeout), [this] { return start_lsn_ || published_; });
+    const TimePoint deadline = make_deadline(timeout);
+    result_published_.wait_until(lock, deadline,
+                                 [this] { return start_lsn_ || published_ || needs_min_end_lsn_; });
+    if (needs_min_end_lsn_ && !std::exchange(is_end_requested_, true)) request_log_end(deadline);
+    result_published_.wait_until(lock, deadline, [this] { return start_lsn_ || published_; });
     if (start_lsn_ == Lsn{0})
       return make_error(ErrorCode::kInvalidArgument, "the reader has neither from_lsn nor from_time");
     if (start_lsn_) return *start_lsn_;
@@ -84,7 +89,27 @@ class Reader::Impl {
     return is_receiving_message || published_.has_value();
   }
 
+  bool is_finished() {
+    if (!client_->check_process()) return false;
+    const std::scoped_lock lock(mutex_);
+    return has_passed_to_lsn_ && !published_ && !has_backlog_ && !is_decoding_;
+  }
+
  private:
+  /// The request outlasts a short `deadline`, so that a caller that polls gets its result.
+  void request_log_end(TimePoint deadline) {
+    thread_.post_task([this, deadline](ClientCore& core) {
+      if (!end_request_) end_request_ = std::make_unique<RequestSession>(core);
+      end_request_->send_request(GetCommitLsn{}, std::max(deadline, make_deadline(kDefaultTimeout)),
+                                 [this](const Result<ResponseBody>& response) {
+                                   if (const Lsn* lsn = response ? std::get_if<Lsn>(&*response) : nullptr)
+                                     return session_->set_min_end_lsn(*lsn);
+                                   const std::scoped_lock lock(mutex_);
+                                   is_end_requested_ = false;
+                                 });
+    });
+  }
+
   /// Runs on the network thread. The session grants more credit only when `published_` has been emptied.
   void publish_result() {
     std::unique_lock lock(mutex_);
@@ -94,8 +119,11 @@ class Reader::Impl {
     const bool is_published = !published_ && session_->has_result();
     if (is_published) published_ = session_->take_batches();
     has_backlog_ = session_->has_result();
+    const bool has_search_changed =
+        std::exchange(needs_min_end_lsn_, session_->needs_min_end_lsn()) != session_->needs_min_end_lsn();
+    has_passed_to_lsn_ = session_->has_passed_to_lsn();
     lock.unlock();
-    if (is_published || has_started) result_published_.notify_one();
+    if (is_published || has_started || has_search_changed) result_published_.notify_one();
   }
 
   Result<std::vector<Batch>> wait_for_batches(TimePoint deadline) {
@@ -123,7 +151,10 @@ class Reader::Impl {
 
   std::shared_ptr<Client::Impl> client_;
   ClientThread& thread_;
-  std::unique_ptr<ReaderSession> session_;  ///< Used only on the network thread.
+
+  // Used only on the network thread.
+  std::unique_ptr<ReaderSession> session_;
+  std::unique_ptr<RequestSession> end_request_;
 
   // Guarded by `mutex_`.
   std::mutex mutex_;
@@ -133,6 +164,9 @@ class Reader::Impl {
   bool is_at_tail_ = false;
   TimePoint tail_end_time_;  ///< When `is_at_tail_` last became false during the current call.
   std::optional<Lsn> start_lsn_;
+  bool needs_min_end_lsn_ = false;
+  bool is_end_requested_ = false;
+  bool has_passed_to_lsn_ = false;
 
   // Used only by the application.
   Lsn from_lsn_;
@@ -164,6 +198,8 @@ Reader::Reader(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 Reader::Reader(Reader&&) noexcept = default;
 Reader& Reader::operator=(Reader&&) noexcept = default;
 Reader::~Reader() = default;
+
+bool Reader::is_finished() const { return impl_->is_finished(); }
 
 bool Reader::is_receiving() const { return impl_->is_receiving(); }
 

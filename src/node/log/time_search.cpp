@@ -49,6 +49,13 @@ Result<std::optional<Lsn>> TimeSearch::bisect_run() {
 }
 
 Result<std::optional<Lsn>> TimeSearch::search_trimmed_batches() {
+  const Lsn last_lsn = std::min(run_.last_lsn, trimmed_.lsn);
+  // If every trimmed commit has expired, the time of the expiry's last batch bounds them all.
+  const ArchiveExtent& extent = log_->get_state().archive.extent;
+  if (const ChainPoint& expired = extent.expired;
+      expired.position.lsn == last_lsn && expired.get_index() <= run_.last_batch_index &&
+      expired.get_index() != extent.gap_end.batch_index && expired.unix_time < unix_time_)
+    return last_lsn + 1;
   if (!archive_read_) {
     const ReadRequest request{.start = run_.first_batch_index,
                               .last_batch_index = std::min(run_.last_batch_index, trimmed_.batch_index),
@@ -59,7 +66,6 @@ Result<std::optional<Lsn>> TimeSearch::search_trimmed_batches() {
   if (!archive_read_->has_value()) return std::nullopt;
   RWAL_ASSIGN_OR_RETURN(const std::vector<Batch> batches, **archive_read_);
   if (!batches.empty()) return batches.front().get_header().first_lsn;
-  const Lsn last_lsn = std::min(run_.last_lsn, trimmed_.lsn);
   if (archived_lsn_ >= last_lsn) return last_lsn + 1;
   return make_error(ErrorCode::kTrimmed, "time={} may be among lsn={} to {}, which were not archived",
                     format_utc_time(UtcTime(unix_time_)), archived_lsn_ + 1, last_lsn);

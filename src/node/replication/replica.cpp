@@ -13,6 +13,11 @@ uint32_t select_initial_format_version(const EpochRecord& record, const PeerTabl
   return version;
 }
 
+/// Returns when `peer` sent its last heartbeat, on this node's clock. A pause of this node does not move it.
+TimePoint get_heartbeat_send_time(const Peer& peer) {
+  return TimePoint(peer.state.send_time - peer.monotonic_offset);
+}
+
 }  // namespace
 
 void Replica::start_at_fence(Epoch reserved_epoch) {
@@ -154,14 +159,21 @@ void Replica::update_synchronization() {
   const Peer* leader = find_leader();
   if (is_primary()) {
     // A primary without a standby may have been replaced.
-    if (shipper_->has_standby_stream()) synchronized_until_ = now_ + tolerance;
+    if (shipper_->has_standby_stream()) {
+      synchronized_until_ = now_ + tolerance;
+      const Peer& standby = peers_.get_peers().at(shipper_->get_epoch().get_standby().node);
+      tail_current_until_ = get_heartbeat_send_time(standby) + options_.failure_timeout + tolerance;
+    }
   } else if (leader != nullptr && leader->state.role == Role::kPrimary) {
-    const std::pair latest_target(leader->state.log.commit_batch_index, leader->heartbeat_time);
+    CatchUpTarget latest_target{leader->state.log.commit_batch_index, leader->heartbeat_time};
+    if (leader->state.is_synchronized && !leader->state.is_tail_stale)
+      latest_target.current_time = get_heartbeat_send_time(*leader);
     const BatchIndex reached_index =
         select_earlier(log_.get_durable_end(), log_.get_committed_end()).batch_index;
-    if (!catch_up_target_ || reached_index >= latest_target.first) catch_up_target_ = latest_target;
-    if (reached_index >= catch_up_target_->first) {
-      synchronized_until_ = std::max(synchronized_until_, catch_up_target_->second + tolerance);
+    if (!catch_up_target_ || reached_index >= latest_target.batch_index) catch_up_target_ = latest_target;
+    if (reached_index >= catch_up_target_->batch_index) {
+      synchronized_until_ = std::max(synchronized_until_, catch_up_target_->arrival_time + tolerance);
+      tail_current_until_ = std::max(tail_current_until_, catch_up_target_->current_time + tolerance);
       catch_up_target_ = latest_target;
     }
   }

@@ -78,6 +78,10 @@ class Replica {
   [[nodiscard]] bool is_running() const { return is_started_ && stop_cause_.description.empty(); }
   [[nodiscard]] bool is_primary() const { return shipper_ && is_epoch_active_; }
   [[nodiscard]] bool is_synchronized() const;
+  /// Returns true if the node is synchronized, and recent heartbeats show that its primary still has a
+  /// standby. Otherwise a later epoch may have commits of any age, so readers must not take its end for the
+  /// log's.
+  [[nodiscard]] bool is_tail_current() const { return is_synchronized() && now_ < tail_current_until_; }
   /// Fails until the node has been synchronized once, because its disk may be old.
   [[nodiscard]] Result<void> check_readable() const;
   [[nodiscard]] Error create_not_primary_error() const;
@@ -94,6 +98,13 @@ class Replica {
   [[nodiscard]] const Shipper* find_shipper() const { return shipper_ ? &*shipper_ : nullptr; }
 
  private:
+  /// The primary's commit position in one heartbeat.
+  struct CatchUpTarget {
+    BatchIndex batch_index;
+    TimePoint arrival_time;
+    TimePoint current_time;  ///< When it was the end of the log. Zero if the primary could not tell.
+  };
+
   void stop_following();
   [[nodiscard]] StreamSet create_stream_set();
   [[nodiscard]] Follower* find_follower(const Member& sender, uint64_t stream_id);
@@ -121,8 +132,8 @@ class Replica {
   bool is_epoch_active_ = false;  ///< Of `shipper_`.
   uint64_t last_stream_id_ = 0;
 
-  /// The primary's commit position in one heartbeat, and when that arrived.
-  std::optional<std::pair<BatchIndex, TimePoint>> catch_up_target_;
+  std::optional<CatchUpTarget> catch_up_target_;
+  TimePoint tail_current_until_;
   TimePoint synchronized_until_;
   bool has_synchronized_ = false;
 };

@@ -30,11 +30,11 @@ Result<void> ClientRouter::route_message(ConnectionId connection, ClientConnecti
   } else if (const auto* grant = std::get_if<GrantReadCredit>(&message)) {
     readers_.handle_credit(connection, *grant);
   } else if (const auto* request = std::get_if<Request>(&message)) {
-    if (const auto result = requests_.route_request(connection, client.hello, *request); !result) {
+    if (const auto result = route_request(connection, client.hello, *request); !result) {
       network_.send(connection, Response{request->request_id, result.error()});
     }
   } else if (std::holds_alternative<WatchTopology>(message)) {
-    publisher_.add_watcher(connection);
+    publisher_.add_watcher(connection, now_);
   } else {
     return reject_message(message);
   }
@@ -47,11 +47,25 @@ void ClientRouter::handle_disconnect(ConnectionId connection) {
   publisher_.remove_watcher(connection);
 }
 
+Result<void> ClientRouter::check_deadline(std::optional<Duration> deadline, ErrorCode code) const {
+  if (!deadline || now_.time_since_epoch() < *deadline) return {};
+  return make_error(code, "the request reached node={} {}s after its deadline", options_.node,
+                    to_seconds(now_.time_since_epoch() - *deadline));
+}
+
+Result<void> ClientRouter::route_request(ConnectionId connection, const ClientHello& client,
+                                         const Request& request) {
+  // After kNotPrimary, a client that still waits reads the primary's clock again and sends another copy.
+  RWAL_RETURN_IF_ERROR(check_deadline(request.deadline, ErrorCode::kNotPrimary));
+  return requests_.route_request(connection, client, request);
+}
+
 Result<void> ClientRouter::open_writer(ConnectionId connection, const ClientHello& client,
                                        const OpenWriter& open) {
   PrimaryServices* services = primary_.find_services();
   if (services == nullptr) return make_error(replica_.create_not_primary_error());
   RWAL_RETURN_IF_ERROR(check_log_id(options_, open.log_id));
+  RWAL_RETURN_IF_ERROR(check_deadline(open.deadline, ErrorCode::kUnavailable));
   RWAL_RETURN_IF_ERROR(services->engines.leases.check_takeover(open));
   services->writers.handle_open(connection, client, open);
   return {};

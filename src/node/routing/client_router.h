@@ -24,6 +24,9 @@ class ClientRouter {
   void handle_disconnect(ConnectionId connection);
 
  private:
+  /// Fails with `code` if the sender's call may have ended, so that a later call may have superseded it.
+  [[nodiscard]] Result<void> check_deadline(std::optional<Duration> deadline, ErrorCode code) const;
+  Result<void> route_request(ConnectionId connection, const ClientHello& client, const Request& request);
   Result<void> open_writer(ConnectionId connection, const ClientHello& client, const OpenWriter& open);
   Result<void> route_engine_message(ConnectionId connection, const ClientHello& client,
                                     const Message& message);

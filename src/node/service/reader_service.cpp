@@ -47,6 +47,7 @@ Result<void> ReaderService::handle_subscribe(ConnectionId connection, const Subs
                           state.time_runs.select_run(*subscribe.from_unix_time, subscribe.min_run_lsn));
     if (subscribe.min_run_lsn == Lsn{})
       RWAL_RETURN_IF_ERROR(check_single_run(state.time_runs, run, *subscribe.from_unix_time));
+    subscription.search_end_lsn = log_.get_committed_end().lsn;
     subscription.search.emplace(log_, loader_, run, *subscribe.from_unix_time);
   }
   RWAL_RETURN_IF_ERROR(admit_reader(connection));
@@ -136,7 +137,8 @@ Result<void> ReaderService::advance_search(ConnectionId connection, Subscription
   subscription.search.reset();
   subscription.cursor = BatchCursor(log_, loader_, *lsn);
   subscription.keepalive_time = now_;
-  network_.send(connection, SubscriptionStarted{*lsn});
+  network_.send(connection,
+                SubscriptionStarted{.from_lsn = *lsn, .is_open_ended = *lsn > subscription.search_end_lsn});
   return {};
 }
 

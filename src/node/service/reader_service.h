@@ -52,6 +52,7 @@ class ReaderService {
     uint64_t sent_bytes = 0;
     TimePoint keepalive_time;
     std::optional<TimeSearch> search;  ///< Replaces `cursor` when it ends.
+    Lsn search_end_lsn;                ///< The commit_lsn at the start of `search`.
     BatchLoader::PendingRead awaited_read;
     bool is_replaying = false;  ///< From a read of the store or the archive until the tail.
     Lsn to_lsn{UINT64_MAX};

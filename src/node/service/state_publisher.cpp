@@ -10,7 +10,8 @@ auto get_urgent_fields(const Heartbeat& heartbeat) {
   return std::tuple(heartbeat.role, heartbeat.fence_epoch,
                     heartbeat.active ? heartbeat.active->epoch : Epoch{}, heartbeat.has_leader,
                     heartbeat.is_synchronized, heartbeat.is_shutting_down, heartbeat.handover.has_value(),
-                    heartbeat.reachable_nodes.size(), heartbeat.disk.is_stalled, heartbeat.relayed_spares);
+                    heartbeat.reachable_nodes.size(), heartbeat.disk.is_stalled, heartbeat.relayed_spares,
+                    heartbeat.role == Role::kPrimary && heartbeat.is_tail_stale);
 }
 
 }  // namespace
@@ -23,9 +24,11 @@ void StatePublisher::handle_tick() {
   }
 }
 
-void StatePublisher::add_watcher(ConnectionId connection) {
+void StatePublisher::add_watcher(ConnectionId connection, TimePoint now) {
   watchers_.insert(connection);
-  network_.send(connection, sent_topology_);
+  Topology topology = sent_topology_;
+  topology.send_time = now.time_since_epoch();
+  network_.send(connection, std::move(topology));
 }
 
 void StatePublisher::publish_changes() {
@@ -68,6 +71,7 @@ Heartbeat StatePublisher::create_heartbeat() const {
       !storage.is_file_system_full && retention_.has_space_for(SpaceClass::kRelease, storage.free_bytes);
   archiver_.fill_heartbeat(heartbeat);
   heartbeat.unix_time = clock_.get_unix_time();
+  heartbeat.is_tail_stale = !replica_.is_tail_current();
   return heartbeat;
 }
 
@@ -76,7 +80,7 @@ Topology StatePublisher::create_topology() const {
   return {.log_id = replica_.is_running() ? options_.log_id : LogId{},
           .node = options_.node,
           .role = epoch_change_.get_role(),
-          .is_synchronized = replica_.is_synchronized(),
+          .is_synchronized = replica_.is_tail_current(),
           .is_checkpoint_requested = retention_.is_checkpoint_requested(),
           .epoch = membership_.get_active_epoch(),
           .primary = membership_.active ? membership_.active->primary.node : "",

@@ -33,7 +33,7 @@ class StatePublisher {
         problems_(problems) {}
 
   void handle_tick();
-  void add_watcher(ConnectionId connection);
+  void add_watcher(ConnectionId connection, TimePoint now);
   void remove_watcher(ConnectionId connection) { watchers_.erase(connection); }
   /// Sends a heartbeat if one is due or the role has changed, and the topology if it has changed.
   void publish_changes();

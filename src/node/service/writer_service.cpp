@@ -15,6 +15,25 @@ SpaceClass get_space_class(const OpenWriter& open) {
   return open.previous_generation != 0 ? SpaceClass::kResolution : SpaceClass::kCommit;
 }
 
+/// Returns the id of the named writer that sent `open`, or zero if `open` takes the name.
+Result<uint64_t> find_named_writer_id(const LogState& tail, const OpenWriter& open) {
+  RWAL_RETURN_IF_ERROR(validate_table_key("writer", open.name, tail.writers.names));
+  if (open.writer_id != 0) {
+    RWAL_RETURN_IF_ERROR(tail.writers.check_name_holder(open.name, open.writer_id));
+    return open.writer_id;
+  }
+  if (const auto holder = tail.writers.names.find(open.name);
+      holder != tail.writers.names.end() && holder->second.open_token == open.open_token)
+    return holder->second.writer_id;
+  const RequestResult* result = tail.requests.find_result(open.open_token);
+  if ((result != nullptr && open.unanswered_count < result->min_unanswered_count) ||
+      open.min_result_index.value_or(UINT64_MAX) < tail.requests.expired_result_count) {
+    return make_error(ErrorCode::kUnavailable, "a later copy of open_token={:016x} may have been applied",
+                      open.open_token);
+  }
+  return 0;
+}
+
 }  // namespace
 
 void WriterService::handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open) {
@@ -23,9 +42,12 @@ void WriterService::handle_open(ConnectionId connection, const ClientHello& clie
   Session& session = **added;
   intake_.take_commits(session.id);
   sessions_.set_generation(session, 0);
+  if (open.previous_generation == 0) expiry_.mark_finished(session.awaited_generation);
+  set_awaited_generation(session, open.previous_generation);
   const Result<WriterOpenRecord> record = append_open_record(open);
   if (record) {
     session.writer_id = record->writer_id;
+    session.opening_generation = record->generation;
     sessions_.set_generation(session, record->generation);
     sequencer_.defer_action([this, connection, record = *record, end_lsn = sequencer_.get_end_lsn()] {
       send_opened(connection, record, end_lsn);
@@ -49,6 +71,7 @@ Result<void> WriterService::handle_commits(ConnectionId connection, SubmitCommit
       return make_error(ErrorCode::kProtocolViolation, "generation={} sent first_sequence={}, expected {}",
                         run.generation, run.first_sequence, session->next_sequence);
     }
+    if (run.first_sequence == 1) expiry_.mark_finished(session->reported_generation);
     session->next_sequence += run.summary.commit_count;
     run.timeout = std::clamp<Duration>(run.timeout, {}, std::chrono::hours(24));
     const TimePoint refusal_time =
@@ -63,18 +86,16 @@ void WriterService::handle_release(ConnectionId connection, const ReleaseWriter&
   if (session == nullptr) return;
   const Generation* generation = sequencer_.get_tail_state().writers.find_generation(release.generation);
   // If the record is refused, the generation expires later.
-  if (generation != nullptr && generation->writer_id == session->writer_id) {
-    std::ignore = sequencer_.append_record(
-        WriterCloseRecord{.generation = release.generation, .is_forgotten = true}, SpaceClass::kCommit);
-  }
+  if (generation != nullptr && generation->writer_id == session->writer_id)
+    std::ignore = forget_generation(release.generation, SpaceClass::kCommit);
   if (!release.is_closed) return;
-  intake_.remove_session(session->id);
-  sessions_.remove_session(*session);
+  expiry_.mark_finished(session->awaited_generation);
+  expiry_.mark_finished(session->reported_generation);
+  close_session(*session);
 }
 
 void WriterService::handle_disconnect(ConnectionId connection) {
-  while (const Session* session = sessions_.find_by_connection(connection))
-    handle_release(connection, {.open_token = session->open_token, .is_closed = true});
+  while (Session* session = sessions_.find_by_connection(connection)) close_session(*session);
 }
 
 void WriterService::sequence_commits() {
@@ -210,8 +231,43 @@ void WriterService::evict_session(Session& session) {
       network_.send(connection, refused);
     });
   }
+  remove_session(session);
+}
+
+void WriterService::remove_session(Session& session) {
+  set_awaited_generation(session, 0);
   intake_.remove_session(session.id);
   sessions_.remove_session(session);
+}
+
+void WriterService::close_session(Session& session) {
+  // No client learns of this generation, so none would release it. If the record is refused, it expires
+  // later.
+  if (session.opening_generation != 0)
+    std::ignore = forget_generation(session.opening_generation, SpaceClass::kCommit);
+  remove_session(session);
+}
+
+void WriterService::set_awaited_generation(Session& session, uint64_t generation) {
+  if (sequencer_.get_tail_state().writers.find_generation(generation) == nullptr) generation = 0;
+  expiry_.add_reference(generation);
+  expiry_.remove_reference(std::exchange(session.awaited_generation, generation));
+}
+
+Result<void> WriterService::forget_generation(uint64_t generation, SpaceClass space_class) {
+  RWAL_RETURN_IF_ERROR(sequencer_.append_record(
+      WriterCloseRecord{.generation = generation, .is_forgotten = true}, space_class));
+  expiry_.remove_generation(generation);
+  return {};
+}
+
+Result<void> WriterService::expire_generations(SpaceClass space_class) {
+  // Two for each open let the table shrink again.
+  for (int count = 0; count < 2; ++count) {
+    RWAL_ASSIGN_OR_RETURN(const uint64_t generation, expiry_.select_generation());
+    if (generation != 0) RWAL_RETURN_IF_ERROR(forget_generation(generation, space_class));
+  }
+  return {};
 }
 
 Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& open) {
@@ -222,13 +278,7 @@ Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& ope
                           .name = open.name,
                           .open_token = open.open_token};
   if (!open.name.empty()) {
-    RWAL_RETURN_IF_ERROR(validate_table_key("writer", open.name, writers.names));
-    if (open.writer_id != 0) {
-      RWAL_RETURN_IF_ERROR(writers.check_name_holder(open.name, open.writer_id));
-    } else if (const auto holder = writers.names.find(open.name);
-               holder != writers.names.end() && holder->second.open_token == open.open_token) {
-      record.writer_id = holder->second.writer_id;
-    }
+    RWAL_ASSIGN_OR_RETURN(record.writer_id, find_named_writer_id(sequencer_.get_tail_state(), open));
   }
   if (record.writer_id == 0) record.writer_id = random_() | 1U;
   if (const Generation* previous = writers.find_generation(open.previous_generation);
@@ -237,13 +287,27 @@ Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& ope
   }
   if (open.commit_prefix && !open.commit_prefix->empty())
     RWAL_RETURN_IF_ERROR(validate_name_size("commit_prefix", *open.commit_prefix));
+  RWAL_RETURN_IF_ERROR(expire_generations(get_space_class(open)));
   RWAL_RETURN_IF_ERROR(sequencer_.append_record(record, get_space_class(open)));
+  expiry_.add_generation(record.generation);
+  // An earlier copy can still arrive, and must not take the name back from a later holder.
+  if (open.unanswered_count > 0) {
+    sequencer_.attach_record(
+        RequestRecord{{.token = open.open_token, .min_unanswered_count = open.unanswered_count}});
+  }
   if (const auto period = plan_prefix_period(sequencer_.get_tail_state(), open, sequencer_.get_end_lsn() + 1))
     sequencer_.attach_record(*period);
   return record;
 }
 
 void WriterService::send_opened(ConnectionId connection, const WriterOpenRecord& record, Lsn end_lsn) {
+  if (Session* session = sessions_.find_by_token(connection, record.open_token);
+      session != nullptr && session->opening_generation == record.generation) {
+    session->opening_generation = 0;
+    session->reported_generation = record.previous_generation;
+    set_awaited_generation(*session, record.generation);
+  }
+  expiry_.remove_reference(record.generation);
   WriterOpened opened{.writer_id = record.writer_id,
                       .generation = record.generation,
                       .end_lsn = end_lsn,

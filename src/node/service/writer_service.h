@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "node/service/generation_expiry.h"
 #include "node/service/intake_queue.h"
 #include "node/service/sequencer.h"
 #include "node/service/writer_sessions.h"
@@ -29,6 +30,7 @@ class WriterService {
         counters_(counters),
         log_(log),
         sequencer_(sequencer),
+        expiry_(now, sequencer.get_tail_state().writers, options.max_generation_count),
         intake_(options.max_intake_bytes),
         random_(options.random_seed + log.get_end().epoch.value) {}
 
@@ -68,6 +70,13 @@ class WriterService {
   /// Returns the existing session, or a new one. Fails with kOverloaded.
   Result<Session*> admit_session(ConnectionId connection, const ClientHello& client, uint64_t open_token);
   void evict_session(Session& session);
+  void remove_session(Session& session);
+  /// Removes a session whose writer receives no further message.
+  void close_session(Session& session);
+  void set_awaited_generation(Session& session, uint64_t generation);
+  Result<void> forget_generation(uint64_t generation, SpaceClass space_class);
+  /// Makes space for one more generation in the writer table.
+  Result<void> expire_generations(SpaceClass space_class);
   Result<WriterOpenRecord> append_open_record(const OpenWriter& open);
   void send_opened(ConnectionId connection, const WriterOpenRecord& record, Lsn end_lsn);
   void queue_run(QueuedCommits queued);
@@ -85,6 +94,7 @@ class WriterService {
   const LocalLog& log_;
   Sequencer& sequencer_;
   WriterSessions sessions_;
+  GenerationExpiry expiry_;
   /// The runs of the current round. They enter `intake_` only if they have to wait.
   std::vector<QueuedCommits> arrivals_;
   IntakeQueue intake_;

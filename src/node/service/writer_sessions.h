@@ -21,6 +21,9 @@ class WriterSessions {
     uint64_t writer_id = 0;   ///< Zero until an open has succeeded.
     uint64_t generation = 0;  ///< Zero while no generation accepts commits.
     uint64_t next_sequence = 1;
+    uint64_t awaited_generation = 0;   ///< The writer may lack outcomes of it.
+    uint64_t opening_generation = 0;   ///< Its `WriterOpened` is not sent yet.
+    uint64_t reported_generation = 0;  ///< The previous one of the last `WriterOpened`.
   };
 
   explicit WriterSessions(size_t max_count = kMaxWriterCount) : max_count_(max_count) {}

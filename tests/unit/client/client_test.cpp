@@ -53,6 +53,37 @@ TEST_F(ClientTest, ConfirmsCommitsOfEachThreadInOrderThroughSmallBuffer) {
   }
 }
 
+TEST_F(ClientTest, CallbackCanResubmitUntilTheBufferHasSpace) {
+  constexpr int kCommitCount = 100;
+  std::atomic<int> confirmed_count = 0;
+  OutcomeCallback resubmit_commit;
+  Writer writer = connect_client(4 * kKiB).open_writer().value();
+  std::promise<void> all_confirmed;
+  resubmit_commit = [&](const Outcome& outcome) {
+    if (!outcome.is_confirmed()) return writer.submit_commit(kRecords, kLongTimeout, resubmit_commit);
+    if (++confirmed_count == kCommitCount) std::exchange(all_confirmed, {}).set_value();
+  };
+  const std::future<void> future = all_confirmed.get_future();
+  writer.submit_commit(kRecords, kLongTimeout, [&](const Outcome&) {
+    for (int count = 0; count < kCommitCount; ++count)
+      writer.submit_commit(kRecords, kLongTimeout, resubmit_commit);
+  });
+  EXPECT_EQ(future.wait_for(kLongTimeout), std::future_status::ready);
+}
+
+TEST_F(ClientTest, CallbackCanUseTheBufferSpaceOfItsCommit) {
+  const std::string record(3 * kKiB, 'a');
+  const std::array records{Record(record)};
+  Outcome second_outcome{.kind = OutcomeKind::kUnknown};
+  {
+    Writer writer = connect_client(4 * kKiB).open_writer().value();
+    writer.submit_commit(records, kLongTimeout, [&](const Outcome&) {
+      writer.submit_commit(records, kLongTimeout, [&](const Outcome& outcome) { second_outcome = outcome; });
+    });
+  }
+  EXPECT_TRUE(second_outcome.is_confirmed()) << second_outcome.reason.message;
+}
+
 TEST_F(ClientTest, DestructorWaitsForCommitsThatCallbacksSubmit) {
   Lsn last_lsn;
   OutcomeCallback submit_next;

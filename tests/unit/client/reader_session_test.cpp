@@ -97,6 +97,61 @@ TEST_F(ReaderSessionTest, IsNotAtTheTailOnARequiredNodeThatIsNotSynchronized) {
   }
 }
 
+TEST_F(ReaderSessionTest, KeepsItsPositionOnceItHasReportedTheTail) {
+  ReaderSession tail_reader(core, {});
+  finish_events();
+  EXPECT_EQ(take_message<Subscribe>().from_lsn, Lsn{});
+  deliver_message(SubscriptionStarted{Lsn{}, Lsn{1}});
+  deliver_message(ReadBatches{Lsn{}, true});
+  ASSERT_TRUE(tail_reader.is_at_tail());
+  break_connection();
+  EXPECT_EQ(take_message<Subscribe>().from_lsn, Lsn{1});
+}
+
+TEST_F(ReaderSessionTest, KeepsReportingThatItsWholeRangeIsTrimmed) {
+  // A node reports no first lsn if that is in the archive.
+  for (const Lsn first_lsn : {Lsn{6}, Lsn{}}) {
+    ReaderSession range_reader(core, {.to_lsn = Lsn{5}});
+    finish_events();
+    deliver_message(SubscriptionStarted{Lsn{}, first_lsn});
+    if (first_lsn == Lsn{}) deliver_commit(Lsn{6});
+    for (int count = 0; count < 2; ++count) {
+      const auto result = range_reader.take_batches();
+      ASSERT_FALSE(result);
+      EXPECT_EQ(result.error().code, ErrorCode::kTrimmed);
+    }
+  }
+}
+
+TEST_F(ReaderSessionTest, RepeatsSearchOfNodeThatLags) {
+  ReaderSession time_reader(core, {.from_time = UtcTime(1h)});
+  finish_events();
+  deliver_message(SubscriptionStarted{.from_lsn = Lsn{11}, .is_open_ended = true});
+  EXPECT_FALSE(time_reader.get_start_lsn());
+  time_reader.set_min_end_lsn(Lsn{11});
+  finish_events();
+  EXPECT_FALSE(time_reader.get_start_lsn());
+  EXPECT_EQ(get_session_address(), "n2");
+  deliver_message(SubscriptionStarted{.from_lsn = Lsn{12}, .is_open_ended = true});
+  EXPECT_EQ(time_reader.get_start_lsn(), Lsn{12});
+}
+
+TEST_F(ReaderSessionTest, LeavesOnlyANodeThatWithholdsItsNextCommit) {
+  const auto deliver_keepalives = [&](Lsn commit_lsn, int count) {
+    deliver_message(SubscriptionStarted{Lsn{4}});
+    for (; count > 0; --count) {
+      deliver_message(ReadBatches{commit_lsn, true});
+      advance_time(100ms);
+    }
+  };
+  deliver_keepalives(Lsn{3}, 100);
+  EXPECT_EQ(get_session_address(), "n3");
+  deliver_keepalives(Lsn{4}, 20);
+  EXPECT_EQ(get_session_address(), "n2");
+  deliver_keepalives(Lsn{3}, 100);
+  EXPECT_EQ(get_session_address(), "n2");
+}
+
 TEST_F(ReaderSessionTest, ReportsTrimmedAfterReceivedBatches) {
   deliver_commit(Lsn{4});
   deliver_message(SubscriptionEnded{{ErrorCode::kTrimmed}});

@@ -68,6 +68,24 @@ TEST_F(RequestSessionTest, RejectionIsNoRefusalOfConcurrentChange) {
   EXPECT_THAT(results, ElementsAre("permission_denied", "outcome_unknown", "outcome_unknown"));
 }
 
+TEST_F(RequestSessionTest, RejectionIsNoRefusalAfterExpiredChange) {
+  send_request(primary_session, ConsumerRemovalRecord{});
+  primary_session.send_request(ConsumerRemovalRecord{}, now + 100ms, [](const auto&) {});
+  finish_events();
+  advance_time(200ms);
+  deliver_message(ConnectionRejected{{ErrorCode::kPermissionDenied}});
+  EXPECT_THAT(results, ElementsAre("outcome_unknown"));
+}
+
+TEST_F(RequestSessionTest, HoldsUnknownOutcomeWhileEarlierCopyCanBeApplied) {
+  send_request(primary_session, ConsumerRemovalRecord{});
+  break_connection();
+  deliver_message(Response{take_message<Request>().request_id, Error{ErrorCode::kOverloaded}});
+  EXPECT_TRUE(results.empty());
+  advance_time(3s);
+  EXPECT_THAT(results, ElementsAre("outcome_unknown"));
+}
+
 TEST_F(RequestSessionTest, MakesOneAttemptAtFixedAddress) {
   RequestSession session(core, "n3");
   send_request(session, GetStatus{});

@@ -36,7 +36,9 @@ class SessionFixture : public testing::Test, public Network {
 
   void send_with_priority(ConnectionId connection, const Message& message,
                           SendPriority /*priority*/) override {
-    if (std::holds_alternative<WatchTopology>(message)) {
+    if (std::holds_alternative<WatchTopology>(message) && connection == session_connection) {
+      ++probe_count;
+    } else if (std::holds_alternative<WatchTopology>(message)) {
       watch_connections[addresses.at(connection)] = connection;
       unanswered_nodes.push_back(addresses.at(connection));
     } else if (!std::holds_alternative<ClientHello>(message)) {
@@ -106,6 +108,7 @@ class SessionFixture : public testing::Test, public Network {
   std::map<ConnectionId, std::string> addresses;
   ConnectionId connection_count = 0;
   ConnectionId session_connection = 0;
+  uint64_t probe_count = 0;  ///< Of `WatchTopology` on `session_connection`, which is not answered.
   std::deque<Message> messages;
   ClientCore core{{.servers = {"n1"}, .random_seed = 1, .coalescer = {.max_interval = {}}}, *this, now};
 };

@@ -25,5 +25,20 @@ TEST(TimeSearchTest, ReseededNodeReportsTrimmedOnlyIfNoRetainedCommitCanMatch) {
   EXPECT_EQ(get_error_code(search_through(state.end.lsn)), ErrorCode::kUnavailable);
 }
 
+TEST(TimeSearchTest, FindsFirstRetainedCommitOnlyAfterTheLastExpiredTime) {
+  NullEnvironment environment;
+  NodeComponents node({.node = "n1"}, {environment, environment, environment, environment});
+  LogState state;
+  state.end = state.archived = state.trimmed = {.batch_index = {10}, .lsn = {10}};
+  state.archive.extent.expired = {.position = state.trimmed, .unix_time = Duration(100)};
+  node.log.install_state(state);
+
+  const TimeRun run{
+      .last_batch_index = {11}, .first_lsn = {1}, .last_lsn = {10}, .last_unix_time = Duration(200)};
+  EXPECT_EQ(get_error_code(TimeSearch(node.log, node.loader, run, Duration(100)).advance()),
+            ErrorCode::kTrimmed);
+  EXPECT_EQ(TimeSearch(node.log, node.loader, run, Duration(101)).advance().value(), Lsn{11});
+}
+
 }  // namespace
 }  // namespace rwal

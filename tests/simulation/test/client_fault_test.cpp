@@ -1,0 +1,227 @@
+#include <gtest/gtest.h>
+
+#include "client/core/reader_session.h"
+#include "simulation/test/healthy_cluster.h"
+
+namespace rwal::simulation {
+namespace {
+
+/// Makes only the calls that a test gives it.
+class ScriptedClient final : public ClientProcess {
+ public:
+  using ClientProcess::ClientProcess;
+  using ClientProcess::get_core;
+
+  /// Holds the next `Held` and all that follows it on its connection, as a kernel does until it retransmits.
+  template <typename Held>
+  void hold_next_message() {
+    is_held_ = [](const Message& message) { return std::holds_alternative<Held>(message); };
+  }
+  void deliver_held_message() { Process::send_with_priority(held_connection_, held_message_, {}); }
+
+  void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override {
+    if (std::holds_alternative<OpenWriter>(message)) ++open_count;
+    if (is_held_ && is_held_(message)) {
+      is_held_ = nullptr;
+      held_connection_ = connection;
+      held_message_ = message;
+    }
+    if (connection != held_connection_) Process::send_with_priority(connection, message, priority);
+  }
+  void close(ConnectionId connection) override {
+    if (connection != held_connection_) Process::close(connection);
+  }
+
+  template <typename Value, typename Start>
+  Result<Value> wait_for_call(const Start& start) {
+    std::optional<Result<Value>> result;
+    post_event([&] { start([&](Result<Value> value) { result = std::move(value); }); });
+    while (!result) get_world().scheduler.run_for(1ms);
+    return *result;
+  }
+
+  Result<ResponseBody> call_primary(const RequestBody& body, Duration timeout = 3s) {
+    return wait_for_call<ResponseBody>(
+        [&](auto callback) { primary_.send_request(body, get_world().get_time() + timeout, callback); });
+  }
+
+  Result<Lsn> open_writer(const std::string& name, Duration timeout = 3s) {
+    return reset_writer(writers.emplace_back(get_core(), channel, budget, name), timeout);
+  }
+  Result<Lsn> reset_writer(WriterSession& writer, Duration timeout = 3s) {
+    return wait_for_call<Lsn>(
+        [&](auto callback) { writer.open(get_world().get_time() + timeout, callback); });
+  }
+
+  /// Submits one commit through each writer.
+  void submit_commits(Duration timeout) {
+    post_event([this, timeout, &world = get_world()] {
+      for (WriterSession& writer : writers) {
+        const CommitKey key = world.history.record_submission(world.history.add_writer({}));
+        writer.get_buffer().submit_commit(std::array<Record, 1>{encode_commit_key(key)}, world.get_time(),
+                                          world.get_time() + timeout, /*may_block=*/false,
+                                          [this, key, &world](const Outcome& outcome) {
+                                            world.history.record_outcome(key, outcome);
+                                            if (outcome.is_confirmed()) ++confirmed_count;
+                                          });
+      }
+    });
+  }
+
+  WriterChannel channel{get_core()};
+  BufferBudget budget{kMiB};
+  std::deque<WriterSession> writers;
+  size_t confirmed_count = 0;
+  size_t open_count = 0;
+
+ private:
+  Duration run_step() override { return 1s; }
+
+  RequestSession primary_{get_core()};
+  std::function<bool(const Message&)> is_held_;
+  ConnectionId held_connection_ = 0;
+  Message held_message_;
+};
+
+class ClientFaultTest : public testing::Test {
+ protected:
+  static constexpr size_t kGenerationCount = 64;
+  static constexpr size_t kWriterCount = 20;
+
+  explicit ClientFaultTest(size_t node_count = 3, Duration failure_timeout = 20s)
+      : world_(1, HealthyCluster::create_trace_sink(), create_scenario(node_count, failure_timeout)) {
+    observe_swaps(world_);
+    for (int count = 0; count < 120 && find_host(Role::kPrimary) == nullptr; ++count) run_for(1s);
+    run_for(2s);
+  }
+
+  static Scenario create_scenario(size_t node_count, Duration failure_timeout) {
+    Scenario scenario = HealthyCluster::create_scenario(node_count, 8 * kMiB);
+    scenario.node_options.max_generation_count = kGenerationCount;
+    scenario.node_options.failure_timeout = failure_timeout;
+    return scenario;
+  }
+
+  NodeHost* find_host(Role role) {
+    const auto host =
+        std::ranges::find(cluster_.hosts, role, [](const NodeHost& node) { return node.get_status().role; });
+    return host == cluster_.hosts.end() ? nullptr : &*host;
+  }
+  void run_for(Duration duration) { world_.scheduler.run_for(duration); }
+  void partition_hosts(size_t first_index, size_t second_index) {
+    world_.network.block_link(first_index, second_index, 600s);
+    world_.network.block_link(second_index, first_index, 600s);
+  }
+  void open_writers() {
+    while (client_.writers.size() < kWriterCount) ASSERT_TRUE(client_.open_writer(""));
+  }
+
+  World world_;
+  Cluster cluster_{world_};
+  ScriptedClient client_{world_, "client"};
+  ScriptedClient other_client_{world_, "other"};
+};
+
+TEST_F(ClientFaultTest, ConfirmsCommitsOfWritersThatReconnectDuringStall) {
+  open_writers();
+  for (NodeHost& host : cluster_.hosts) host.get_disk().stall_for(12s);
+  client_.submit_commits(60s);
+  for (int count = 0; count < 10; ++count) {
+    run_for(1s);
+    client_.post_event([&] { client_.channel.fail_connection({ErrorCode::kUnavailable}); });
+  }
+  run_for(10s);
+  EXPECT_EQ(client_.confirmed_count, kWriterCount);
+}
+
+TEST_F(ClientFaultTest, KeepsEmptyGenerationsOfConnectedWriters) {
+  open_writers();
+  for (size_t count = 0; count < 2 * kGenerationCount; ++count) {
+    ASSERT_TRUE(other_client_.open_writer(""));
+    other_client_.channel.fail_connection({ErrorCode::kUnavailable});
+    other_client_.writers.clear();
+  }
+  client_.hold_next_message<SubmitCommits>();
+  client_.submit_commits(60s);
+  run_for(5s);
+  EXPECT_EQ(client_.confirmed_count, kWriterCount);
+}
+
+TEST_F(ClientFaultTest, KeepsConnectionToPrimaryThatWaitsForItsDisks) {
+  open_writers();
+  for (NodeHost& host : cluster_.hosts) host.get_disk().stall_for(12s);
+  client_.submit_commits(60s);
+  run_for(13s);
+  EXPECT_EQ(client_.open_count, kWriterCount);
+  EXPECT_EQ(client_.confirmed_count, kWriterCount);
+}
+
+TEST_F(ClientFaultTest, IgnoresChangeThatArrivesAfterItsTimeout) {
+  client_.hold_next_message<Request>();
+  ASSERT_FALSE(client_.call_primary(ConsumerRemovalRecord{"audit"}, 300ms));
+  ASSERT_TRUE(other_client_.call_primary(AdvanceCheckpoint{{"audit"}}));
+  client_.deliver_held_message();
+  run_for(1s);
+  EXPECT_EQ(find_host(Role::kPrimary)->get_status().consumers.size(), 1U);
+}
+
+TEST_F(ClientFaultTest, IgnoresOpenThatArrivesAfterItsTimeout) {
+  client_.hold_next_message<OpenWriter>();
+  ASSERT_FALSE(client_.open_writer("ledger", 300ms));
+  ASSERT_TRUE(other_client_.open_writer("ledger"));
+  client_.deliver_held_message();
+  run_for(1s);
+  EXPECT_TRUE(other_client_.reset_writer(other_client_.writers.back()));
+}
+
+TEST_F(ClientFaultTest, IgnoresOpenThatArrivesAfterItsLaterCopy) {
+  client_.hold_next_message<OpenWriter>();
+  ASSERT_TRUE(client_.open_writer("ledger", 60s));
+  ASSERT_TRUE(other_client_.open_writer("ledger"));
+  client_.deliver_held_message();
+  run_for(1s);
+  EXPECT_TRUE(other_client_.reset_writer(other_client_.writers.back()));
+}
+
+class ReaderFaultTest : public ClientFaultTest {
+ protected:
+  ReaderFaultTest() : ClientFaultTest(/*node_count=*/4, /*failure_timeout=*/1s) {
+    reader_.emplace(client_.get_core(), ReaderOptions{.from_lsn = Lsn{1}, .node = spare_.get_node()});
+    run_for(2s);
+  }
+
+  /// Cuts `hosts` off from the other nodes.
+  void isolate_hosts(const std::vector<NodeHost*>& hosts) {
+    for (NodeHost& other : cluster_.hosts) {
+      if (std::ranges::count(hosts, &other) > 0) continue;
+      for (const NodeHost* host : hosts) partition_hosts(host->get_index(), other.get_index());
+    }
+  }
+
+  NodeHost& spare_ = *find_host(Role::kSpare);
+  std::optional<ReaderSession> reader_;
+};
+
+TEST_F(ReaderFaultTest, SpareOfPrimaryWithoutStandbyReportsNoTail) {
+  ASSERT_TRUE(reader_->is_at_tail());
+  NodeHost* primary = find_host(Role::kPrimary);
+  for (const NodeHost* host : {primary, &spare_}) world_.etcd.block_host(host->get_index(), 600s);
+  isolate_hosts({primary, &spare_});
+  run_for(8s);
+  EXPECT_FALSE(reader_->is_at_tail());
+}
+
+TEST_F(ReaderFaultTest, ResumedSpareReportsNoTail) {
+  ASSERT_TRUE(reader_->is_at_tail());
+  spare_.pause_process(12s);
+  run_for(200ms);
+  isolate_hosts({&spare_});
+  run_for(10s);
+  for (int count = 0; count < 50; ++count) {
+    run_for(100ms);
+    ASSERT_FALSE(reader_->is_at_tail());
+  }
+}
+
+}  // namespace
+}  // namespace rwal::simulation
