@@ -24,6 +24,20 @@ Result<rwal::ClientOptions> convert_options(const rwal_client_options& source) {
   return options;
 }
 
+/// `visit` runs outside `run_guarded`, which would abort at a `pthread_exit` in the application's callback.
+/// CPython ends a thread that way if it calls back while the interpreter exits.
+template <typename Element>
+rwal_status visit_list(const auto& get_list, const auto& visit) {
+  std::vector<Element> elements;
+  const rwal_status status = run_guarded([&]() -> Result<void> {
+    RWAL_ASSIGN_OR_RETURN(elements, Result<std::vector<Element>>(get_list()));
+    return {};
+  });
+  const rwal::CancellationBlocker blocker;
+  for (const Element& element : elements) visit(element);
+  return status;
+}
+
 }  // namespace
 
 rwal_status rwal_connect_client(const rwal_client_options* options, int64_t timeout_ns,
@@ -103,12 +117,9 @@ rwal_status rwal_remove_consumer(rwal_client* client, const char* consumer, int6
 
 rwal_status rwal_list_consumers(rwal_client* client, int64_t timeout_ns, rwal_consumer_callback callback,
                                 void* context) {
-  return run_guarded([&]() -> Result<void> {
-    RWAL_ASSIGN_OR_RETURN(const auto consumers, client->client.list_consumers(Timeout(timeout_ns)));
-    for (const rwal::Consumer& consumer : consumers)
-      callback(context, consumer.name.c_str(), consumer.lsn.value);
-    return {};
-  });
+  return visit_list<rwal::Consumer>(
+      [&] { return client->client.list_consumers(Timeout(timeout_ns)); },
+      [&](const rwal::Consumer& consumer) { callback(context, consumer.name.c_str(), consumer.lsn.value); });
 }
 
 bool rwal_is_checkpoint_requested(const rwal_client* client) {
@@ -117,8 +128,6 @@ bool rwal_is_checkpoint_requested(const rwal_client* client) {
 
 rwal_status rwal_list_lagging_consumers(const rwal_client* client, rwal_name_callback callback,
                                         void* context) {
-  return run_guarded([&] {
-    for (const std::string& name : client->client.list_lagging_consumers()) callback(context, name.c_str());
-    return Result<void>();
-  });
+  return visit_list<std::string>([&] { return client->client.list_lagging_consumers(); },
+                                 [&](const std::string& name) { callback(context, name.c_str()); });
 }

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "client/runtime/client_thread.h"
 #include "client/runtime/fork_detector.h"
 #include "conversion.h"
 
@@ -118,7 +119,7 @@ rwal_status rwal_open_completion_queue(rwal_completion_queue** queue) {
 }
 
 void rwal_close_completion_queue(rwal_completion_queue* queue) {
-  if (queue != nullptr) queue->close_queue(/*waits_for_outcomes=*/true);
+  if (queue != nullptr) queue->close_queue(/*waits_for_outcomes=*/!rwal::is_on_network_thread());
 }
 
 void rwal_detach_completion_queue(rwal_completion_queue* queue) {

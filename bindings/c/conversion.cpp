@@ -8,13 +8,20 @@ namespace {
 static_assert(RWAL_CLOSED == static_cast<int>(ErrorCode::kClosed));
 static_assert(RWAL_UNKNOWN == static_cast<int>(OutcomeKind::kUnknown));
 
-thread_local const char* last_error_message = "";
+/// Has no destructor, because exit handlers run after those of the main thread's `thread_local` objects.
+using MessageBuffer = std::array<char, 4096>;
+
+thread_local MessageBuffer last_error_message;
+
+/// Truncates `text` if necessary, and returns the copy.
+const char* copy_text(std::string_view text, std::span<char> buffer) noexcept {
+  buffer[text.copy(buffer.data(), buffer.size() - 1)] = '\0';
+  return buffer.data();
+}
 
 /// Allocates no memory.
 rwal_status report_exception(rwal_status status, std::string_view description) noexcept {
-  thread_local std::array<char, 256> message;
-  message[description.copy(message.data(), message.size() - 1)] = '\0';
-  last_error_message = message.data();
+  copy_text(description, last_error_message);
   return status;
 }
 
@@ -36,15 +43,17 @@ rwal_outcome convert_outcome(const Outcome& outcome, OutcomeStrings& strings) no
 }
 
 rwal_outcome convert_returned_outcome(const Outcome& outcome) noexcept {
-  thread_local OutcomeStrings strings;
-  strings.clear();
-  return convert_outcome(outcome, strings);
+  thread_local MessageBuffer message;
+  thread_local std::array<char, 64> commit_id;
+  OutcomeStrings strings;
+  rwal_outcome converted = convert_outcome(outcome, strings);
+  if (converted.message != nullptr) converted.message = copy_text(converted.message, message);
+  if (converted.commit_id != nullptr) converted.commit_id = copy_text(converted.commit_id, commit_id);
+  return converted;
 }
 
-rwal_status report_error(Error&& error) noexcept {
-  thread_local std::string message;
-  message = std::move(error.message);
-  last_error_message = message.c_str();
+rwal_status report_error(const Error& error) noexcept {
+  copy_text(error.message, last_error_message);
   return static_cast<rwal_status>(error.code);
 }
 
@@ -64,7 +73,7 @@ rwal_status report_current_exception() noexcept {
 
 }  // namespace rwal
 
-const char* rwal_get_error_message() { return rwal::last_error_message; }
+const char* rwal_get_error_message() { return rwal::last_error_message.data(); }
 
 const char* rwal_get_status_name(rwal_status status) {
   // The names are string literals, so they are null-terminated.

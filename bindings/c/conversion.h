@@ -34,7 +34,7 @@ inline Result<LogId> parse_nullable_log_id(const char* text) {
 }
 
 /// Stores the message for `rwal_get_error_message` and returns the code.
-rwal_status report_error(Error&& error) noexcept;
+rwal_status report_error(const Error& error) noexcept;
 /// Like `report_error`, for the exception that is being handled.
 rwal_status report_current_exception() noexcept;
 
@@ -44,8 +44,8 @@ template <typename Function>
 rwal_status run_guarded(const Function& function) noexcept {
   const CancellationBlocker blocker;
   try {
-    Result<void> result = function();
-    return result ? RWAL_OK : report_error(std::move(result.error()));
+    const Result<void> result = function();
+    return result ? RWAL_OK : report_error(result.error());
   } catch (...) {
     return report_current_exception();
   }

@@ -67,6 +67,7 @@ Result<void> apply_options(std::span<const rwal_option> named_options, WriterOpt
 Result<void> apply_options(std::span<const rwal_option> named_options, ReaderOptions& options) {
   return assign_options(named_options, {{"from_lsn", make_assigner(options.from_lsn, parse_lsn)},
                                         {"from_time", make_assigner(options.from_time, parse_utc_time)},
+                                        {"to_lsn", make_assigner(options.to_lsn, parse_lsn)},
                                         {"log_id", make_assigner(options.log_id, parse_log_id)},
                                         {"node", make_assigner(options.node, parse_text)}});
 }

@@ -66,6 +66,10 @@ rwal_status rwal_read_commits(rwal_reader* reader, int64_t timeout_ns, const rwa
   });
 }
 
+bool rwal_is_reader_finished(const rwal_reader* reader) {
+  return reader->unconverted_commits.empty() && reader->reader.is_finished();
+}
+
 const int64_t* rwal_get_commit_times(const rwal_reader* reader) { return reader->commit_times.data(); }
 
 rwal_status rwal_get_reader_start_lsn(rwal_reader* reader, int64_t timeout_ns, uint64_t* start_lsn) {

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "conversion.h"
 #include "named_options.h"
 
@@ -36,6 +38,16 @@ rwal_status rwal_open_writer_with_options(rwal_client* client, const rwal_option
 }
 
 void rwal_close_writer(rwal_writer* writer) { rwal::close_handle(writer); }
+
+void rwal_detach_writer(rwal_writer* writer) {
+  if (writer == nullptr) return;
+  try {
+    const rwal::SignalBlocker blocker;
+    std::thread(rwal_close_writer, writer).detach();
+  } catch (const std::exception&) {
+    rwal_close_writer(writer);  // The process is at its thread limit.
+  }
+}
 
 void rwal_submit_commit(rwal_writer* writer, const rwal_record* records, size_t record_count,
                         int64_t timeout_ns, rwal_outcome_callback callback, void* context) {

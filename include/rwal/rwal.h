@@ -182,6 +182,8 @@ rwal_status rwal_open_writer_with_options(rwal_client* client, const rwal_option
                                           size_t option_count, int64_t timeout_ns, rwal_writer** writer);
 /// Waits for the outcomes of all submitted commits.
 void rwal_close_writer(rwal_writer* writer);
+/// Closes `writer` on another thread, after the outcomes of its commits.
+void rwal_detach_writer(rwal_writer* writer);
 /// Copies `records`. Calls `callback` exactly once, within `timeout_ns`.
 void rwal_submit_commit(rwal_writer* writer, const rwal_record* records, size_t record_count,
                         int64_t timeout_ns, rwal_outcome_callback callback, void* context);
@@ -195,7 +197,7 @@ rwal_status rwal_advance_writer_checkpoint(rwal_writer* writer, const char* cons
 
 /// A `from_lsn` of zero selects the first retained lsn. `node` may be NULL.
 rwal_status rwal_open_reader(rwal_client* client, uint64_t from_lsn, const char* node, rwal_reader** reader);
-/// `options`: from_lsn, from_time, log_id, node.
+/// `options`: from_lsn, from_time, to_lsn, log_id, node.
 rwal_status rwal_open_reader_with_options(rwal_client* client, const rwal_option* options,
                                           size_t option_count, rwal_reader** reader);
 void rwal_close_reader(rwal_reader* reader);
@@ -206,11 +208,13 @@ rwal_status rwal_read_commits(rwal_reader* reader, int64_t timeout_ns, const rwa
 /// 1970-01-01T00:00:00Z, or zero for a commit without a time. The array is valid as long as the commits.
 const int64_t* rwal_get_commit_times(const rwal_reader* reader);
 rwal_status rwal_get_reader_start_lsn(rwal_reader* reader, int64_t timeout_ns, uint64_t* start_lsn);
+bool rwal_is_reader_finished(const rwal_reader* reader);
 
 // A completion queue replaces callbacks, for event loops and for languages with costly foreign calls.
 
 rwal_status rwal_open_completion_queue(rwal_completion_queue** queue);
-/// Waits for the outcomes of all commits that were submitted with `queue`, and discards them.
+/// Waits for the outcomes of all commits that were submitted with `queue`, and discards them. In an
+/// outcome callback it does not wait.
 void rwal_close_completion_queue(rwal_completion_queue* queue);
 /// Closes `queue` without waiting. Its commits continue, and their outcomes are discarded.
 void rwal_detach_completion_queue(rwal_completion_queue* queue);

@@ -35,7 +35,11 @@ Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& 
                         "frame_bytes={} is not between 1 and max_frame_bytes={}", body_size_,
                         max_frame_bytes);
     }
-    body_ = std::make_shared_for_overwrite<char[]>(body_size_);  // NOLINT(*-avoid-c-arrays)
+    try {
+      body_ = std::make_shared_for_overwrite<char[]>(body_size_);  // NOLINT(*-avoid-c-arrays)
+    } catch (const std::bad_alloc&) {
+      return make_error({ErrorCode::kOverloaded, "out of memory"});  // Too short to need an allocation.
+    }
     missing_ = {body_.get(), body_size_};
   }
   const size_t size = std::min(input.size(), missing_.size());

@@ -5,7 +5,7 @@
 namespace rwal {
 
 /// `exit` can free OpenSSL's global state while the threads of a client that was not closed still run. A
-/// guard delays that until its destruction, by at most one second.
+/// guard delays that until its destruction, by at most one second. It also delays `fork`.
 class OpenSslGuard {
  public:
   OpenSslGuard();

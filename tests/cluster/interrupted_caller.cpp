@@ -207,6 +207,71 @@ TEST_F(InterruptedCallerTest, CallbackCanHoldLastReferenceToItsWriterAndClient) 
   EXPECT_TRUE(wait_until([&] { return count_threads() <= thread_count; }));
 }
 
+/// Runs `action` in an outcome callback of `writer`, and waits for it.
+void run_in_callback(rwal_writer* writer, const std::function<void()>& action) {
+  std::packaged_task<void()> task(action);
+  std::future<void> result = task.get_future();
+  const auto run_task = [](void* context, const rwal_outcome* /*outcome*/) {
+    std::exchange(*static_cast<std::packaged_task<void()>*>(context), {})();
+  };
+  rwal_submit_commit(writer, &kRecord, 1, kTimeoutNs, run_task, &task);
+  result.get();
+}
+
+TEST_F(InterruptedCallerTest, CallbackCanCloseQueueAndListLaggingConsumers) {
+  run_in_callback(writer_, [&] {
+    EXPECT_EQ(rwal_list_lagging_consumers(
+                  client_, [](void*, const char*) {}, nullptr),
+              RWAL_OK);
+    rwal_submit_packed_commit(writer_, kRecord.data, &kRecord.size, 1, kTimeoutNs, queue_, 7);
+    rwal_close_completion_queue(std::exchange(queue_, nullptr));
+  });
+  EXPECT_EQ(commit_record().lsn, next_lsn_ + 2);
+}
+
+TEST_F(InterruptedCallerTest, NetworkThreadWithoutMemoryForFrameLosesNoCommit) {
+  const std::string payload(500'000, 'a');
+  const rwal_record record{payload.data(), payload.size()};
+  run_in_callback(writer_, [] { failing_allocation_size = 400'000; });
+  ASSERT_EQ(read_commits(), RWAL_OK);
+  ASSERT_EQ(rwal_commit_records(writer_, &record, 1, kTimeoutNs).lsn, next_lsn_ + 1);
+  EXPECT_TRUE(wait_until(
+      [&] { return rwal_read_commits(reader_, 50'000'000, &commits_, &commit_count_) == RWAL_OVERLOADED; }));
+  run_in_callback(writer_, [] { failing_allocation_size = SIZE_MAX; });
+  ASSERT_EQ(read_commits(), RWAL_OK);
+  EXPECT_EQ(commits_->lsn, next_lsn_ + 1);
+}
+
+TEST_F(InterruptedCallerTest, ThreadCanExitInListCallback) {
+  rwal_released_range released{};
+  ASSERT_EQ(rwal_advance_checkpoint(client_, "listed", 0, kTimeoutNs, &released), RWAL_OK);
+  bool has_returned = false;
+  std::thread([&] {
+    rwal_list_consumers(
+        client_, kTimeoutNs, [](void*, const char*, uint64_t) { pthread_exit(nullptr); }, nullptr);
+    has_returned = true;
+  }).join();
+  EXPECT_FALSE(has_returned);
+}
+
+/// An exit handler runs in the same state: after the destructors of its thread's `thread_local` objects.
+TEST_F(InterruptedCallerTest, CallCanFailWhileItsThreadExits) {
+  const auto fail_call = [this](size_t name_size) {
+    const std::string name(name_size, 'a');
+    const rwal_option option{name.c_str(), ""};
+    EXPECT_EQ(rwal_open_reader_with_options(client_, &option, 1, &reader_), RWAL_INVALID_ARGUMENT);
+  };
+  std::string message;
+  std::thread([&] {
+    thread_local const std::shared_ptr<void> kExitAction(nullptr, [&](void*) {
+      message = rwal_get_error_message();
+      fail_call(300);
+    });
+    fail_call(100);
+  }).join();
+  EXPECT_TRUE(message.starts_with("unknown option"));
+}
+
 TEST_F(InterruptedCallerTest, UnknownOrInvalidNamedOptionIsRejected) {
   for (const rwal_option option : {rwal_option{"later_option", "1"}, rwal_option{"from_lsn", "-1"}}) {
     EXPECT_EQ(rwal_open_reader_with_options(client_, &option, 1, &reader_), RWAL_INVALID_ARGUMENT);

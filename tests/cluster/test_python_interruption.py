@@ -6,8 +6,11 @@ import gc
 import multiprocessing
 import os
 import signal
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from resource import RLIMIT_NOFILE, setrlimit
 
 import pytest
 
@@ -233,3 +236,135 @@ def test_dropped_asyncio_resources_deliver_outcomes_and_leak_nothing(config_path
     gc.collect()
     gc.disable()
     asyncio.run(check_counts())
+
+
+@contextmanager
+def interrupt_function(function_name):
+    """Raises KeyboardInterrupt at the next entry of that function, as a signal handler can."""
+    def check_call(frame, event, _argument):
+        if event == "call" and frame.f_code.co_name == function_name:
+            raise KeyboardInterrupt
+
+    sys.setprofile(check_call)
+    with pytest.raises(KeyboardInterrupt):
+        yield
+
+
+@isolate_process
+def test_interruption_before_submission_refuses_successors(connect):
+    writer = connect().open_writer("engine", timeout=TIMEOUT)
+    for function_name in "commit_all", "pack_commit":
+        with interrupt_function(function_name):
+            writer.commit_records([b"debit"], TIMEOUT)
+        assert writer.commit_records([b"credit"], TIMEOUT).reason == "predecessor_failed"
+        writer.reset(TIMEOUT)
+
+    async def run_writer():
+        async_writer = rwal.AsyncWriter(writer)
+        with interrupt_function("pack_commit"):
+            async_writer.submit_commit([b"debit"], TIMEOUT)
+        assert (await async_writer.submit_commit([b"credit"], TIMEOUT)).reason == "predecessor_failed"
+
+    asyncio.run(run_writer())
+
+
+def test_commits_are_refused_until_every_concurrent_reset_has_returned(connect):
+    writer = connect().open_writer("engine", timeout=TIMEOUT)
+
+    def let_later_reset_overtake(timeout):
+        del writer._request_reset
+        writer.reset(timeout)
+        assert writer.commit_records([b"early"], TIMEOUT).reason == "predecessor_failed"
+        return writer._request_reset(timeout)
+
+    writer._request_reset = let_later_reset_overtake
+    writer.reset(TIMEOUT)
+    assert writer.commit_records([b"next"], TIMEOUT) == rwal.Confirmed(1)
+
+
+@isolate_process
+def test_interruption_of_event_loop_loses_no_outcome(connect):
+    async def submit_commits():
+        writer = rwal.AsyncWriter(connect().open_writer(timeout=TIMEOUT))
+        futures.extend(writer.submit_commit([b"a"], TIMEOUT) for _ in range(10))
+        await asyncio.wait(futures)
+
+    futures, loop = [], asyncio.new_event_loop()
+    task = loop.create_task(submit_commits())
+    with interrupt_function("decode_outcome"):
+        loop.run_until_complete(task)
+    loop.run_until_complete(asyncio.wait_for(task, TIMEOUT))
+    assert [future.result().lsn for future in futures] == list(range(1, 11))
+
+
+def test_dropping_a_resource_runs_no_code_that_a_signal_could_interrupt(connect):
+    resources = [connect()]
+    resources += resources[0].open_writer(timeout=TIMEOUT), resources[0].open_reader()
+    resources[1].commit_records([b"a"], TIMEOUT)
+    events = []
+    sys.setprofile(lambda _frame, event, _argument: events.append(event))
+    resources.clear()
+    sys.setprofile(None)
+    assert "call" not in events
+
+
+def test_commit_all_yields_outcomes_of_slow_input_and_after_close(connect):
+    client = connect()
+    writer, outcomes = client.open_writer(timeout=TIMEOUT), []
+
+    def generate_commits():
+        for _ in range(50):
+            yield [b"a"]
+            if outcomes:
+                break
+            client.get_commit_lsn(TIMEOUT)
+            time.sleep(0.01)
+        assert outcomes
+        yield [b"pending"]
+        writer.close()
+        yield [b"late"]
+
+    with pytest.raises(rwal.Error, match="closed"):
+        for outcome in writer.commit_all(generate_commits(), TIMEOUT):
+            outcomes.append(outcome.lsn)
+    assert outcomes == list(range(1, client.get_commit_lsn(TIMEOUT) + 1))
+
+
+@isolate_process
+def test_close_waits_for_outcomes_while_another_thread_submits(connect, deployment):
+    writer = connect(max_buffered_bytes=1500).open_writer(timeout=TIMEOUT)
+    commits, outcomes = [[bytes(1000)]] * 2, []
+    with ThreadPoolExecutor() as executor, pause_nodes(deployment):
+        executor.submit(outcomes.extend, writer.commit_all(iter(commits.pop, None), TIMEOUT))
+        wait_until(lambda: not commits)
+        closing = executor.submit(writer.close)
+        time.sleep(0.2)
+        has_closed_early = closing.done()
+    assert not has_closed_early and outcomes == [rwal.Confirmed(1)]
+
+
+@isolate_process
+def test_writers_need_no_file_descriptors(connect):
+    async def commit_concurrently():
+        return await asyncio.gather(*(rwal.AsyncWriter(writer).submit_commit([b"b"], TIMEOUT)
+                                      for writer in writers))
+
+    client = connect()
+    writers = [client.open_writer(timeout=TIMEOUT) for _ in range(100)]
+    setrlimit(RLIMIT_NOFILE, (count_entries("fd") + 30,) * 2)
+    assert [writer.commit_records([b"a"], TIMEOUT).lsn for writer in writers] == list(range(1, 101))
+    assert sorted(outcome.lsn for outcome in asyncio.run(commit_concurrently())) == list(range(101, 201))
+
+
+@isolate_process
+def test_asyncio_call_times_out_while_it_waits_for_a_worker(connect, deployment):
+    async def run_calls():
+        client = rwal.AsyncClient(connect())
+        deployment.signal_nodes(signal.SIGSTOP, *NODES)
+        tasks = [asyncio.create_task(client.get_commit_lsn(UNREACHED_TIMEOUT)) for _ in range(100)]
+        await asyncio.sleep(0)
+        with pytest.raises(rwal.Error, match="unavailable"):
+            await asyncio.wait_for(client.get_commit_lsn(0.1), TIMEOUT)
+        assert not any(task.done() for task in tasks)
+
+    asyncio.run(run_calls())

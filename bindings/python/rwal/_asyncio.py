@@ -6,11 +6,13 @@ a cancelled task nor the end of the loop waits.
 
 import asyncio
 import itertools
+import os
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
-from typing import Generic, ParamSpec, Self, TypeVar
+from typing import Generic, Self, TypeVar
 from weakref import WeakValueDictionary
 
 from ._calls import BackgroundCall, Value
@@ -19,13 +21,13 @@ from ._completion_queue import CompletionQueue, pack_commit
 from ._handle import Resource, is_interruption
 from ._library import encode_timeout
 from ._reader import Reader
-from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, Commit, Outcome
+from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, Commit, Error, Outcome
 from ._writer import Writer
 
 BlockingResource = TypeVar("BlockingResource", bound=Resource)
-Parameters = ParamSpec("Parameters")
 
 _MAX_REQUEST_THREADS = 64
+_commit_tags = itertools.count()
 _request_semaphores: WeakValueDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore] = WeakValueDictionary()
 
 
@@ -50,12 +52,71 @@ async def _run_in_thread(function: Callable[[], Value]) -> Value:
         del call  # A stored traceback must not keep the writer of a cancelled call open.
 
 
+def _get_request_semaphore() -> asyncio.Semaphore:
+    return _request_semaphores.setdefault(asyncio.get_running_loop(), asyncio.Semaphore(_MAX_REQUEST_THREADS))
+
+
 async def _run_request(
-    function: Callable[Parameters, Value], *arguments: Parameters.args, **keywords: Parameters.kwargs
+    function: Callable[..., Value], *arguments: object, timeout: float, **keywords: object
 ) -> Value:
-    loop = asyncio.get_running_loop()
-    async with _request_semaphores.setdefault(loop, asyncio.Semaphore(_MAX_REQUEST_THREADS)):
-        return await _run_in_thread(partial(function, *arguments, **keywords))
+    """The wait for a worker thread counts toward `timeout`."""
+    deadline = time.monotonic() + encode_timeout(timeout) / 1e9
+    semaphore = _get_request_semaphore()
+    try:
+        async with asyncio.timeout(deadline - time.monotonic()):
+            await semaphore.acquire()
+    except TimeoutError:
+        raise Error("unavailable", f"{_MAX_REQUEST_THREADS} other calls still run after {timeout=}") from None
+    try:
+        remaining_time = max(deadline - time.monotonic(), 0)
+        return await _run_in_thread(partial(function, *arguments, timeout=remaining_time, **keywords))
+    finally:
+        semaphore.release()
+
+
+class _FutureTable:
+    """The pending commits of one event loop. They share a completion queue, which has a file descriptor."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.queue = CompletionQueue()
+        self.interrupted_tags: set[int] = set()  # Their commits may have an outcome, but have no future.
+        self._handled_count = 0  # Of `queue.peek_outcomes()`.
+        self._loop = loop
+        self._futures: dict[int, asyncio.Future[Outcome]] = {}
+
+    def add_future(self, tag: int) -> asyncio.Future[Outcome]:
+        if not self._futures:
+            self._loop.add_reader(self.queue, self.complete_futures)
+        future = self._futures[tag] = self._loop.create_future()
+        return future
+
+    def remove_future(self, tag: int) -> None:
+        self._futures.pop(tag, None)
+        if not self._futures:
+            self._loop.remove_reader(self.queue)
+
+    def complete_futures(self) -> None:
+        try:
+            for tag, outcome in self.queue.peek_outcomes()[self._handled_count:]:
+                if tag in self._futures and not self._futures[tag].done():
+                    self._futures[tag].set_result(outcome)
+                # No signal handler runs between these statements, because they make no call.
+                self._handled_count += 1
+                if tag not in self.interrupted_tags:
+                    del self._futures[tag]
+                self.interrupted_tags.discard(tag)
+            self._handled_count = 0
+            self.queue.taken_counts.clear()
+            if not self._futures:
+                self._loop.remove_reader(self.queue)
+        except BaseException:
+            # The descriptor no longer shows the remaining outcomes.
+            self._loop.call_soon(self.complete_futures)
+            raise
+
+
+# By event loop and process id.
+_future_tables: WeakValueDictionary[tuple[object, int], _FutureTable] = WeakValueDictionary()
 
 
 class AsyncResource(Generic[BlockingResource]):
@@ -82,10 +143,8 @@ class AsyncWriter(AsyncResource[Writer]):
     def __init__(self, writer: Writer) -> None:
         super().__init__(writer)
         self._loop = asyncio.get_running_loop()
-        self._futures: dict[int, asyncio.Future[Outcome]] = {}
-        self._tags = itertools.count()
-        self._interrupted_tags: set[int] = set()  # Their commits may have an outcome, but have no future.
-        self._queue: CompletionQueue | None = None
+        self._tags = _commit_tags
+        self._table: _FutureTable | None = None
 
     def submit_commit(
         self, records: Sequence[bytes], timeout: float = DEFAULT_TIMEOUT
@@ -94,21 +153,23 @@ class AsyncWriter(AsyncResource[Writer]):
 
         Never blocks: a full client buffer refuses the commit with the reason "overloaded".
         """
-        if self._queue is None:
-            self._queue = CompletionQueue()
-        tag = next(self._tags)
-        commit, timeout_ns = pack_commit(records), encode_timeout(timeout)
-        future: asyncio.Future[Outcome] = self._loop.create_future()
+        tag = -1
         try:
-            if refusal := self._resource._submit_commit(self._queue, commit, timeout_ns, tag):
+            table = self._get_table()
+            commit, timeout_ns = pack_commit(records), encode_timeout(timeout)
+            tag = next(self._tags)
+            future = table.add_future(tag)
+            if refusal := self._resource._submit_commit(table.queue, commit, timeout_ns, tag):
                 future.set_result(refusal)
-                return future
-            if not self._futures:
-                self._loop.add_reader(self._queue, self._complete_futures, self._queue)
-        except BaseException:
-            self._interrupted_tags.add(tag)
+                table.remove_future(tag)
+        except (TypeError, ValueError):
             raise
-        self._futures[tag] = future
+        except BaseException:
+            self._resource._barrier_count += 1
+            if self._table is not None and tag >= 0:
+                self._table.interrupted_tags.add(tag)
+                self._table.remove_future(tag)
+            raise
         return future
 
     def get_start_lsn(self) -> int:
@@ -116,32 +177,35 @@ class AsyncWriter(AsyncResource[Writer]):
 
     async def reset(self, timeout: float = DEFAULT_TIMEOUT) -> int:
         barrier_count = self._resource._add_barrier()
-        end_lsn = await _run_request(self._resource._request_reset, timeout)
+        self._resource._running_reset_count += 1
+        try:
+            end_lsn = await _run_request(self._resource._request_reset, timeout=timeout)
+        except BaseException:
+            self._resource._barrier_count += 1
+            raise
+        finally:
+            self._resource._running_reset_count -= 1
         self._resource._clear_barriers(barrier_count)
         return end_lsn
 
     async def advance_checkpoint(
         self, consumer: str, lsn: int, timeout: float = DEFAULT_TIMEOUT, *, log_id: str | None = None
     ) -> None:
-        await _run_request(self._resource.advance_checkpoint, consumer, lsn, timeout, log_id=log_id)
+        await _run_request(self._resource.advance_checkpoint, consumer, lsn, timeout=timeout, log_id=log_id)
 
     async def close(self) -> None:
         """Waits for the outcomes of all submitted commits."""
         await super().close()
-        if self._futures and not self._resource._is_inherited():
-            await asyncio.wait(self._futures.values())
-        self._queue = None
+        if self._table is not None and not self._resource._is_inherited():
+            self._table.complete_futures()
+        self._table = None
 
-    def _complete_futures(self, queue: CompletionQueue) -> None:
-        try:
-            for tag, outcome in queue.take_outcomes():
-                if tag in self._interrupted_tags:
-                    self._interrupted_tags.remove(tag)
-                elif not (future := self._futures.pop(tag)).cancelled():
-                    future.set_result(outcome)
-        finally:
-            if not self._futures:
-                self._loop.remove_reader(queue)
+    def _get_table(self) -> _FutureTable:
+        self._resource._get_handle()  # A child of `fork` must not change the selector of its parent.
+        if self._table is None:
+            key = self._loop, os.getpid()
+            self._table = _future_tables[key] = _future_tables.get(key) or _FutureTable(self._loop)
+        return self._table
 
 
 class AsyncReader(AsyncResource[Reader]):
@@ -152,7 +216,7 @@ class AsyncReader(AsyncResource[Reader]):
         return self._resource._take_commits()
 
     async def get_start_lsn(self, timeout: float = DEFAULT_TIMEOUT) -> int:
-        return await _run_request(self._resource.get_start_lsn, timeout)
+        return await _run_request(self._resource.get_start_lsn, timeout=timeout)
 
     def __aiter__(self) -> Self:
         return self
@@ -172,7 +236,7 @@ class AsyncReader(AsyncResource[Reader]):
 class AsyncClient(AsyncResource[Client]):
     @classmethod
     async def connect(cls, options: ClientOptions, timeout: float = DEFAULT_TIMEOUT) -> Self:
-        return cls(await _run_request(Client.connect, options, timeout))
+        return cls(await _run_request(Client.connect, options, timeout=timeout))
 
     async def open_writer(
         self, name: str = "", *, progress_timeout: float | None = None, timeout: float = DEFAULT_TIMEOUT
@@ -189,38 +253,40 @@ class AsyncClient(AsyncResource[Client]):
         from_time: datetime | str | None = None,
         log_id: str | None = None,
     ) -> AsyncReader:
-        return AsyncReader(await _run_request(self._resource.open_reader, from_lsn, to_lsn, node,
-                                              from_time=from_time, log_id=log_id))
+        async with _get_request_semaphore():
+            return AsyncReader(await _run_in_thread(partial(
+                self._resource.open_reader, from_lsn, to_lsn, node, from_time=from_time, log_id=log_id)))
 
     async def get_log_id(self, timeout: float = DEFAULT_TIMEOUT) -> str:
-        return await _run_request(self._resource.get_log_id, timeout)
+        return await _run_request(self._resource.get_log_id, timeout=timeout)
 
     async def check_position(self, lsn: int, log_id: str | None, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await _run_request(self._resource.check_position, lsn, log_id, timeout)
+        await _run_request(self._resource.check_position, lsn, log_id, timeout=timeout)
 
     async def get_commit_lsn(self, timeout: float = DEFAULT_TIMEOUT) -> int:
-        return await _run_request(self._resource.get_commit_lsn, timeout)
+        return await _run_request(self._resource.get_commit_lsn, timeout=timeout)
 
     async def resolve_commit(
         self, commit_id: str, timeout: float = DEFAULT_TIMEOUT, *, log_id: str | None = None
     ) -> Outcome:
-        return await _run_request(self._resource.resolve_commit, commit_id, timeout, log_id=log_id)
+        return await _run_request(self._resource.resolve_commit, commit_id, timeout=timeout, log_id=log_id)
 
     async def advance_checkpoint(
         self, consumer: str, lsn: int, timeout: float = DEFAULT_TIMEOUT, *, log_id: str | None = None
     ) -> range:
-        return await _run_request(self._resource.advance_checkpoint, consumer, lsn, timeout, log_id=log_id)
+        return await _run_request(self._resource.advance_checkpoint, consumer, lsn, timeout=timeout,
+                                  log_id=log_id)
 
     async def remove_consumer(self, consumer: str, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await _run_request(self._resource.remove_consumer, consumer, timeout)
+        await _run_request(self._resource.remove_consumer, consumer, timeout=timeout)
 
     async def list_consumers(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, int]:
-        return await _run_request(self._resource.list_consumers, timeout)
+        return await _run_request(self._resource.list_consumers, timeout=timeout)
 
     async def get_active_instance(
         self, engine: str, timeout: float = DEFAULT_TIMEOUT
     ) -> ActiveInstance | None:
-        return await _run_request(self._resource.get_active_instance, engine, timeout)
+        return await _run_request(self._resource.get_active_instance, engine, timeout=timeout)
 
     async def wait_for_instance_change(
         self, engine: str, previous: ActiveInstance | None, timeout: float = DEFAULT_TIMEOUT

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Self
 
 from ._calls import call_interruptibly, split_timeout
+from ._completion_queue import CompletionQueue
 from ._handle import Handle, Resource
 from ._library import (
     ActiveInstanceStruct,
@@ -59,6 +60,7 @@ class Client(Resource):
     def __init__(self, handle: Handle, log_key: Hashable) -> None:
         super().__init__(handle)
         self._log_key = log_key
+        self._idle_queues: list[CompletionQueue] = []  # Each has a file descriptor, so writers share them.
 
     @classmethod
     def connect(cls, options: ClientOptions, timeout: float = DEFAULT_TIMEOUT) -> Self:
@@ -90,10 +92,11 @@ class Client(Resource):
         """
         options = encode_named_options(name=name, refuses_when_buffer_full=bool(refuses_when_buffer_full),
                                        progress_timeout=format_duration(progress_timeout))
-        open_handle = partial(Handle, library.rwal_open_writer_with_options, library.rwal_close_writer,
+        open_handle = partial(Handle, library.rwal_open_writer_with_options, library.rwal_detach_writer,
                               self._get_handle(), *options)
         subject = (self._log_key, f"writer={name!r}") if name else None
-        return Writer(call_interruptibly(open_handle, timeout, subject), self._log_key, subject)
+        return Writer(call_interruptibly(open_handle, timeout, subject), self._log_key, subject,
+                      self._idle_queues)
 
     def open_reader(
         self,
@@ -111,6 +114,7 @@ class Client(Resource):
         """
         options = encode_named_options(
             from_lsn=None if from_lsn is None else encode_unsigned("from_lsn", from_lsn, minimum=1),
+            to_lsn=None if to_lsn is None else max(0, min(to_lsn, 2**64 - 1)),
             from_time=from_time.isoformat() if isinstance(from_time, datetime) else from_time,
             log_id=log_id,
             node=node,

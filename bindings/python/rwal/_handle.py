@@ -2,12 +2,12 @@
 
 import ctypes
 import os
-import weakref
 from collections.abc import Callable, Hashable
 from functools import partial
+from operator import attrgetter
 from typing import Self
 
-from ._calls import POLL_INTERVAL, BackgroundCall, call_interruptibly
+from ._calls import call_interruptibly
 from ._library import check_status
 from ._types import Error
 
@@ -22,30 +22,20 @@ def _update_process_id() -> None:
 os.register_at_fork(after_in_child=_update_process_id)
 
 
-class _CloseCall(BackgroundCall[None]):
-    """Closes a pointer in the background, because a writer's close function waits for its outcomes."""
-
-    is_explicit = False
-    is_started = False
-
-    def close_pointer(self) -> None:
-        self.start_thread()
-        self.is_started = True
-        if not self.is_explicit:
-            self.wait_until_finished(POLL_INTERVAL)
-
-
 class Handle:
     """Closes its pointer when the last reference is dropped, so a call in another thread keeps it valid."""
+
+    # Python discards the exceptions of `__del__`, also those of a signal handler. No handler runs without
+    # bytecode, so `finalizer` and its lookup consist of built-in callables only.
+    finalizer: Callable[[], object] = tuple
+    __del__ = property(attrgetter("finalizer"))
 
     def __init__(
         self, open_function: Callable[..., int], close_function: Callable[..., None], *arguments: object
     ) -> None:
         self._as_parameter_ = ctypes.c_void_p()
+        self.finalizer = partial(close_function, self._as_parameter_)  # It accepts a null pointer.
         check_status(open_function(*arguments, ctypes.byref(self._as_parameter_)))
-        self.close_call = _CloseCall(partial(close_function, self._as_parameter_))
-        # A daemon thread may still use the pointer while the interpreter exits.
-        weakref.finalize(self, self.close_call.close_pointer).atexit = False
 
 
 def is_interruption(exception_type: type[BaseException] | None) -> bool:
@@ -58,7 +48,6 @@ class Resource:
 
     def __init__(self, handle: Handle) -> None:
         self._handle: Handle | None = handle
-        self._close_call = handle.close_call
         self._process_id = _process_id
 
     def close(self) -> None:
@@ -75,11 +64,8 @@ class Resource:
             self.close()
 
     def _release_handle(self, timeout: float) -> None:
-        """After `timeout`, closing continues in the background."""
-        self._close_call.is_explicit = True
+        """After `timeout`, a writer continues to close in the background."""
         self._handle = None
-        if self._close_call.is_started and not self._is_inherited():
-            self._close_call.wait_until_finished(timeout)
 
     def _call_function(
         self,

@@ -109,6 +109,7 @@ class Reader(Resource):
         outputs = ctypes.byref(self._received_commits), self._received_count
         status: int = library.rwal_read_commits(handle, timeout_ns, *outputs)
         self._decode_commits(handle)
+        self._is_range_received |= library.rwal_is_reader_finished(handle)
         return status
 
     def _decode_commits(self, handle: Handle) -> None:
@@ -118,7 +119,6 @@ class Reader(Resource):
             records = [record.data[:record.size] for record in received.records[:received.record_count]]
             commit = Commit(received.lsn, records, times_ns[index] or None)
             # Atomic.
-            if commit.lsn <= self._to_lsn:
-                self._commits += (commit,)
+            self._commits += (commit,)
             self._is_range_received = commit.lsn >= self._to_lsn
             self._decoded_count = index + 1

@@ -1,35 +1,68 @@
 """The blocking writer."""
 
 import ctypes
+import threading
 import time
 from collections.abc import Hashable, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import chain
 
+from ._calls import BackgroundCall
 from ._completion_queue import CompletionQueue, PackedCommit, pack_commit
 from ._handle import Handle, Resource
 from ._library import encode_log_id, encode_text, encode_timeout, encode_unsigned, library
 from ._types import DEFAULT_TIMEOUT, Error, Outcome, Refused
 
 _COMMITS_PER_POLL = 64
+# `commit_all` also polls at its first submission after this time, in seconds.
+_MAX_POLL_DELAY = 0.005
+
+
+def _close_writer(handles: list[Handle]) -> None:
+    """Takes the only element of `handles`, and closes it after the calls that still use it."""
+    pointer, released_lock = handles[0]._as_parameter_, threading.Lock()
+    released_lock.acquire()
+    handles.pop().finalizer = released_lock.release
+    released_lock.acquire()
+    library.rwal_close_writer(pointer)
 
 
 class Writer(Resource):
     """Appends commits, each at most once and in submission order, also across failovers. Thread-safe."""
 
-    def __init__(self, handle: Handle, log_key: Hashable, name_subject: tuple[Hashable, str] | None) -> None:
+    def __init__(
+        self,
+        handle: Handle,
+        log_key: Hashable,
+        name_subject: tuple[Hashable, str] | None,
+        idle_queues: list[CompletionQueue],
+    ) -> None:
         super().__init__(handle)
         self._log_key = log_key
         self._name_subject = name_subject  # None for an anonymous writer.
-        self._idle_queues: list[CompletionQueue] = []
+        self._idle_queues = idle_queues
+        self._close_call: BackgroundCall[None] | None = None
         # The library cannot know whether its result has reached the caller. Each reset and each interrupted
         # submission is a barrier, and a named writer commits only after a reset has returned past the last.
         self._barrier_count = self._cleared_barrier_count = 0
+        # Concurrent resets run in any order, so none of them may let commits pass another.
+        self._running_reset_count = 0
 
     def commit_records(self, records: Sequence[bytes], timeout: float = DEFAULT_TIMEOUT) -> Outcome:
         """Appends `records` atomically and returns the outcome within `timeout`.
 
         After an interruption the commit may still appear, but only before this writer's later commits.
         """
-        [outcome] = self.commit_all([records], timeout)
+        # Emptied when `commit_all` asks for a second commit.
+        unsubmitted: list[Sequence[bytes] | None] = [None]
+        try:
+            [outcome] = self.commit_all(chain([records], iter(unsubmitted.pop, None)), timeout)
+        except (TypeError, ValueError):
+            raise
+        except BaseException:
+            if unsubmitted:
+                self._barrier_count += 1
+            raise
         return outcome
 
     def commit_all(
@@ -37,8 +70,8 @@ class Writer(Resource):
     ) -> Iterator[Outcome]:
         """Pipelines `commits`, each with `timeout`, and yields their outcomes in the same order.
 
-        It submits ahead of the outcomes. If `commits` raises an exception or holds an invalid item, the
-        outcomes of all earlier commits are yielded before the exception propagates.
+        It submits ahead of the outcomes. If `commits` raises an exception or holds an invalid item, or the
+        writer is closed, the outcomes of all earlier commits are yielded before the exception propagates.
         """
         timeout_ns = encode_timeout(timeout)
         try:
@@ -49,21 +82,31 @@ class Writer(Resource):
         submitted_count = yielded_count = 0
         failure: Exception | None = None
         packed_commits = map(pack_commit, commits)
-        while True:
-            try:
-                commit = next(packed_commits, None)
-            except Exception as exception:
-                commit, failure = None, exception
-            if commit is None:
-                break
-            if refusal := self._submit_commit(queue, commit, timeout_ns, submitted_count):
-                outcomes[submitted_count] = refusal
-            submitted_count += 1
-            if submitted_count % _COMMITS_PER_POLL == 0:
-                outcomes.update(queue.take_outcomes())
-            while yielded_count in outcomes:
-                yield outcomes.pop(yielded_count)
-                yielded_count += 1
+        poll_time = time.monotonic() + _MAX_POLL_DELAY
+        try:
+            while True:
+                try:
+                    commit = next(packed_commits, None)
+                except Exception as exception:
+                    commit, failure = None, exception
+                if commit is None:
+                    break
+                if refusal := self._submit_commit(queue, commit, timeout_ns, submitted_count):
+                    outcomes[submitted_count] = refusal
+                submitted_count += 1
+                if submitted_count % _COMMITS_PER_POLL == 0 or time.monotonic() >= poll_time:
+                    outcomes.update(queue.take_outcomes())
+                    poll_time = time.monotonic() + _MAX_POLL_DELAY
+                while yielded_count in outcomes:
+                    yield outcomes.pop(yielded_count)
+                    yielded_count += 1
+        except Error as error:
+            failure = error  # The writer is closed.
+        except GeneratorExit:
+            raise
+        except BaseException:
+            self._barrier_count += 1
+            raise
         for index in range(yielded_count, submitted_count):
             while index not in outcomes:
                 self._raise_if_inherited()
@@ -85,7 +128,14 @@ class Writer(Resource):
         If it fails or is interrupted, the writer refuses commits until another reset returns.
         """
         barrier_count = self._add_barrier()
-        end_lsn = self._request_reset(timeout)
+        self._running_reset_count += 1
+        try:
+            end_lsn = self._request_reset(timeout)
+        except BaseException:
+            self._barrier_count += 1  # A later reset may have cleared this one's barrier.
+            raise
+        finally:
+            self._running_reset_count -= 1
         self._clear_barriers(barrier_count)
         return end_lsn
 
@@ -122,8 +172,10 @@ class Writer(Resource):
         cleared_count = self._cleared_barrier_count
         try:
             deadline_ns = time.monotonic_ns() + timeout_ns
-            while self._barrier_count == cleared_count or self._name_subject is None:
-                if queue.try_submit_commit(self._get_handle(), commit, timeout_ns, tag):
+            while self._name_subject is None or (
+                self._barrier_count == cleared_count and not self._running_reset_count
+            ):
+                if queue.try_submit_commit(self._get_handle, commit, timeout_ns, tag):
                     return None
                 timeout_ns = deadline_ns - time.monotonic_ns()
         except BaseException:
@@ -135,4 +187,11 @@ class Writer(Resource):
 
     def _release_handle(self, timeout: float) -> None:
         self._idle_queues.clear()
-        super()._release_handle(timeout)
+        if self._handle is not None:
+            handles, self._handle = [self._handle], None
+            if not self._is_inherited():
+                close_call = BackgroundCall(partial(_close_writer, handles))
+                close_call.start_thread()
+                self._close_call = close_call
+        if self._close_call is not None and not self._is_inherited():
+            self._close_call.wait_until_finished(timeout)

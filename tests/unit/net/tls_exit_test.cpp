@@ -1,9 +1,15 @@
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <cstdlib>
+#include <latch>
+#include <thread>
 
 #include "net/tls.h"
 #include "pki/certificates.h"
+#include "pki/openssl_guard.h"
 #include "support/temporary_directory.h"
 
 namespace rwal {
@@ -36,6 +42,24 @@ TEST(TlsDeathTest, HandshakeFailsWithoutCrashWhileProcessExits) {
   // This style executes a new process, in which OpenSSL is not initialized yet.
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(exit_during_handshake(), testing::ExitedWithCode(EXIT_SUCCESS), "");
+}
+
+TEST(TlsForkTest, ForkWaitsForThreadThatUsesOpenSsl) {
+  std::latch guard_created(1);
+  std::atomic<bool> is_in_use = true;
+  const std::jthread thread([&] {
+    const OpenSslGuard guard;
+    guard_created.count_down();
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    const OpenSslGuard nested_guard;
+    is_in_use = false;
+  });
+  guard_created.wait();
+  const pid_t child = fork();
+  if (child == 0) execl(is_in_use ? "/bin/false" : "/bin/true", "child", nullptr);
+  int wait_status = -1;
+  waitpid(child, &wait_status, 0);
+  EXPECT_EQ(wait_status, 0);
 }
 
 }  // namespace
