@@ -7,10 +7,13 @@ Found by a model tester (engines).
 **Cause.** The client closed its connection at each refusal, which discarded the results in flight, and then sent its oldest
 requests first.
 
-**Fix.** The client retries a refusal on the same connection. It keeps in flight what the wallet has answered in a third of
+**Fix.** The client retries a refusal on the same connection. It keeps in flight what the wallet has answered in a sixth of
 the timeout, and refuses a waiting request whose remaining time is too short for the current latency. That needs no change of
 the protocol.
 
 **Test.** `test_overload_gives_results_at_disk_rate_and_refuses_other_requests`.
 
-**Cost.** A burst on an idle connection starts with 16 requests in flight, and doubles that with each round trip.
+**Cost.** A burst on an idle connection starts with 8 requests in flight, and doubles that with each round trip.
+
+**Failed attempt.** With a window of a third of the timeout, the queue delay reached the client's limit for a silent
+connection, and it reconnected as before. That limit now grows with the latency.

@@ -60,9 +60,10 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
       } else if (*latest != instance) {
         // A paused instance does not close its connections.
         instance = *latest;
+        latency_ = {};
         disconnect({ErrorCode::kUnavailable, "the wallet has no active instance"});
       }
-      if (sent_bytes_ != 0 && Clock::now() - progress_time_ > timeout_ / 3)
+      if (sent_bytes_ != 0 && Clock::now() - progress_time_ > timeout_ / 3 + 2 * latency_)
         disconnect({ErrorCode::kUnavailable, "the active instance does not answer"});
       if (instance && !connection_) connect(instance->address);
       next_send_id_ = std::min(next_send_id_, std::exchange(first_retry_id_, UINT64_MAX));
@@ -130,20 +131,24 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
     }
   }
 
+  [[nodiscard]] bool is_too_late(const PendingRequest& request, Clock::time_point now,
+                                 bool is_window_full) const {
+    // One request on an idle connection measures the latency again.
+    const Timeout expected_latency = sent_count_ == 0 ? Timeout{} : latency_ * 3 / 2;
+    const Timeout margin = request.refusal_code || is_window_full ? timeout_ / 10 : Timeout{};
+    return !request.may_be_executed && request.deadline - now < expected_latency + margin;
+  }
+
   void send_requests() {
     if (!connection_) return;
     const Clock::time_point now = Clock::now();
-    if (sent_count_ == 0) {
-      progress_time_ = now;
-      latency_ = {};
-    }
+    if (sent_count_ == 0) progress_time_ = now;
     const size_t max_count = window_.compute_limit(now);
     for (; next_send_id_ < get_end_id(); ++next_send_id_) {
       PendingRequest* const request = find_unfinished_request(next_send_id_);
       if (request == nullptr || request->send_time) continue;
       const bool is_window_full = sent_bytes_ >= kWindowBytes || sent_count_ >= max_count;
-      const Timeout margin = request->refusal_code || is_window_full ? timeout_ / 10 : Timeout{};
-      if (!request->may_be_executed && request->deadline - now < latency_ * 3 / 2 + margin) {
+      if (is_too_late(*request, now, is_window_full)) {
         const ErrorCode code =
             request->refusal_code == ErrorCode::kLogFull ? ErrorCode::kLogFull : ErrorCode::kOverloaded;
         refusals_.emplace_back(finish_request(next_send_id_), code);
@@ -229,7 +234,7 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
   size_t sent_bytes_ = 0;                 ///< Of the requests with a `send_time`.
   size_t sent_count_ = 0;
   RequestWindow window_;
-  Timeout latency_{};  ///< Of the last result, or zero if the connection has been idle since.
+  Timeout latency_{};  ///< Of the last result of the active instance.
   std::vector<std::pair<ReceiptCallback, ErrorCode>> refusals_;
   Clock::time_point progress_time_;
   Error last_error_{ErrorCode::kUnavailable, "the wallet has no active instance"};

@@ -5,13 +5,13 @@
 
 namespace rwal::wallet {
 
-/// Limits a client's unanswered requests to those that the wallet, at its recent rate, executes in a third of
+/// Limits a client's unanswered requests to those that the wallet, at its recent rate, executes in a sixth of
 /// the timeout. The others wait in the client, which can still refuse them.
 class RequestWindow {
  public:
   using Clock = std::chrono::steady_clock;
 
-  explicit RequestWindow(Clock::duration timeout) : interval_(timeout / 6) {}
+  explicit RequestWindow(Clock::duration timeout) : interval_(timeout / 12) {}
 
   void record_result(Clock::time_point now) {
     advance_interval(now);
@@ -25,7 +25,7 @@ class RequestWindow {
   }
 
  private:
-  static constexpr size_t kMinRequestCount = 16;
+  static constexpr size_t kMinRequestCount = 8;
 
   void advance_interval(Clock::time_point now) {
     if (now < interval_end_) return;
