@@ -2,9 +2,12 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <condition_variable>
+#include <fstream>
+#include <sstream>
 #include <utility>
 
 namespace rwal::wallet {
@@ -12,11 +15,34 @@ namespace {
 
 constexpr auto kReloadInterval = std::chrono::seconds(1);
 
+/// Returns the field in UTF-8, whichever string type the certificate uses.
 std::string get_subject_field(const X509* certificate, int field_id) {
-  std::array<char, 256> text{};
-  const int size =
-      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field_id, text.data(), text.size());
-  return {text.data(), static_cast<size_t>(std::max(size, 0))};
+  const X509_NAME* const subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  if (index < 0) return {};
+  unsigned char* bytes = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&bytes, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  std::string text(bytes, bytes + std::max(size, 0));
+  OPENSSL_free(bytes);
+  return text;
+}
+
+/// Returns an empty string for a missing file, which `create_tls_context` reports.
+std::string read_pem_file(const std::string& path) {
+  return (std::ostringstream() << std::ifstream(path).rdbuf()).str();
+}
+
+/// Returns true if a peer with the same `ca_file` accepts the certificate for the X509_PURPOSE `purpose`.
+bool verify_own_certificate(SSL_CTX* context, int purpose) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
+  const std::shared_ptr<X509_STORE_CTX> verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  if (!verifier || X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
+                                       SSL_CTX_get0_certificate(context), intermediates) != 1)
+    return false;
+  X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  X509_STORE_CTX_set_purpose(verifier.get(), purpose);
+  return X509_verify_cert(verifier.get()) == 1;
 }
 
 std::string format_serial_number(const X509* certificate) {
@@ -38,6 +64,7 @@ void report_reload(const Result<void>& result, std::string& last_message) {
 }
 
 Result<std::shared_ptr<SSL_CTX>> create_tls_context(const TlsOptions& files) {
+  ERR_clear_error();
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* const context = owner.get();
   if (context == nullptr)
@@ -101,18 +128,24 @@ Result<void> TlsCredentials::authorize_peer(const X509* certificate, const X509*
 
 Result<void> TlsCredentials::reload_certificates() {
   const TlsOptions& files = options_.files;
-  std::error_code ignored_error;  // `create_tls_context` reports a missing file.
-  const std::array write_times{std::filesystem::last_write_time(files.ca_file, ignored_error),
-                               std::filesystem::last_write_time(files.certificate_file, ignored_error),
-                               std::filesystem::last_write_time(files.key_file, ignored_error)};
+  const std::array contents{read_pem_file(files.ca_file), read_pem_file(files.certificate_file),
+                            read_pem_file(files.key_file)};
   const bool is_renewal = get_context() != nullptr;
-  if (is_renewal && write_times == write_times_) return {};
+  if (is_renewal && contents == file_contents_) return {};
   RWAL_ASSIGN_OR_RETURN(auto context, create_tls_context(files));
   if (is_renewal && !is_within_validity_period(SSL_CTX_get0_certificate(context.get()))) {
     return format_failure(ErrorCode::kInvalidArgument,
                           "certificate_file={:?} has expired or is not valid yet", files.certificate_file);
   }
-  write_times_ = write_times;
+  for (const int purpose : {X509_PURPOSE_SSL_CLIENT, X509_PURPOSE_SSL_SERVER}) {
+    if (is_renewal && verify_own_certificate(get_context().get(), purpose) &&
+        !verify_own_certificate(context.get(), purpose)) {
+      return format_failure(ErrorCode::kInvalidArgument,
+                            "certificate_file={:?} fails verification against ca_file={:?}",
+                            files.certificate_file, files.ca_file);
+    }
+  }
+  file_contents_ = contents;
   const std::scoped_lock lock(mutex_);
   context_.swap(context);
   return {};

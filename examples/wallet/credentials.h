@@ -6,9 +6,9 @@
 
 #include <array>
 #include <atomic>
-#include <filesystem>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <thread>
 #include <vector>
 
@@ -43,7 +43,7 @@ class TlsCredentials {
   void run_reloads(const std::stop_token& stop_token);
 
   const Options options_;
-  std::array<std::filesystem::file_time_type, 3> write_times_{};  ///< Of the files of `context_`.
+  std::array<std::string, 3> file_contents_;  ///< Of the files of `context_`.
   std::atomic<uint64_t> reload_count_ = 0;
 
   mutable std::mutex mutex_;  ///< Guards the next two members. Never held during I/O.

@@ -1,5 +1,7 @@
 #include "network.h"
 
+#include <unistd.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/detached.hpp>
@@ -29,6 +31,10 @@ constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(100);
 constexpr size_t kMaxReadBytes = size_t{256} << 10U;
 /// A connection closes if its peer leaves this much unread.
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20U;
+/// Accepted connections leave these to the database, the log's client and the reload of the TLS files.
+constexpr int64_t kReservedDescriptorCount = 128;
+/// Beyond this many unfinished TLS handshakes, or half of the descriptors, the oldest one is closed.
+constexpr int64_t kMaxHandshakeCount = 1024;
 
 class AsioConnection;
 
@@ -76,6 +82,9 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
     asio::post(socket_.get_executor(), [self = shared_from_this()] { self->close_socket(); });
   }
 
+  /// Thread-safe.
+  [[nodiscard]] bool has_finished_handshake() const { return has_finished_handshake_; }
+
  private:
   friend class NetworkLoop;
 
@@ -119,6 +128,7 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
         const Result<void> decrypted = tls_->decrypt_bytes({buffer->data(), size}, received_bytes);
         if (!decrypted && !was_established) send_alert();
         if (!decrypted) co_return decrypted.error();
+        if (!was_established) has_finished_handshake_ = tls_->is_established();
         if (!was_established || tls_->has_output()) send_bytes({});
       } else {
         received_bytes.append(buffer->data(), size);
@@ -158,6 +168,8 @@ class AsioConnection final : public Connection, public std::enable_shared_from_t
     boost::system::error_code ignored_error;
     socket_.close(ignored_error);
   }
+
+  std::atomic<bool> has_finished_handshake_ = false;
 
   NetworkLoop& loop_;
   Socket socket_;
@@ -215,13 +227,24 @@ struct Network::Impl {
 
   NetworkLoop& select_loop() { return loops[connection_count++ % loops.size()]; }
 
-  std::shared_ptr<Connection> start_connection(NetworkLoop& loop, Socket socket, const Address& address,
-                                               bool is_client, const ConnectionHandlers& handlers) {
+  std::shared_ptr<AsioConnection> start_connection(NetworkLoop& loop, Socket socket, const Address& address,
+                                                   bool is_client, const ConnectionHandlers& handlers) {
     std::optional<TlsSession> tls;
     if (credentials) tls.emplace(credentials, is_client);
     auto connection = std::make_shared<AsioConnection>(loop, std::move(socket), std::move(tls), handlers);
     connection->start(address, is_client);
     return connection;
+  }
+
+  void limit_handshakes(const std::shared_ptr<AsioConnection>& accepted) {
+    std::erase_if(handshakes, [](const std::weak_ptr<AsioConnection>& entry) {
+      const auto connection = entry.lock();
+      return !connection || connection->has_finished_handshake();
+    });
+    handshakes.push_back(accepted);
+    if (std::ssize(handshakes) <= std::min(kMaxHandshakeCount, descriptor_limit / 2)) return;
+    if (const auto oldest = handshakes.front().lock()) oldest->close();
+    handshakes.pop_front();
   }
 
   asio::awaitable<void> accept_connections(tcp::acceptor acceptor, ConnectionHandlers handlers) {
@@ -236,14 +259,22 @@ struct Network::Impl {
         co_await timer.async_wait(use_awaitable);
         continue;
       }
+      // The kernel assigns the lowest free descriptor.
+      if (accepted.native_handle() >=
+          std::max(descriptor_limit - kReservedDescriptorCount, descriptor_limit * 3 / 4))
+        continue;
       NetworkLoop& loop = select_loop();
-      start_connection(loop, Socket(loop.get_context(), peer.protocol(), accepted.release()),
-                       {peer.address().to_string(), peer.port()}, /*is_client=*/false, handlers);
+      const auto connection =
+          start_connection(loop, Socket(loop.get_context(), peer.protocol(), accepted.release()),
+                           {peer.address().to_string(), peer.port()}, /*is_client=*/false, handlers);
+      if (credentials) limit_handshakes(connection);
     }
   }
 
   std::shared_ptr<TlsCredentials> credentials;
   std::atomic<size_t> connection_count = 0;
+  const int64_t descriptor_limit = sysconf(_SC_OPEN_MAX);
+  std::deque<std::weak_ptr<AsioConnection>> handshakes;  ///< Oldest first. Only the first loop uses it.
   std::deque<NetworkLoop> loops;
   std::vector<std::jthread> threads;
 };

@@ -20,6 +20,8 @@ class HandshakeQueue {
   std::optional<ConnectionId> pop_connection();
 
   void set_preferred_hosts(std::set<std::string> hosts) { preferred_hosts_ = std::move(hosts); }
+  /// Returns true if `pop_connection` would return a connection whose handshake has not started.
+  [[nodiscard]] bool is_next_connection_new() const { return started_ids_.empty() && !ids_by_host_.empty(); }
 
  private:
   /// Returns the host that has the next turn. `ids_by_host_` must not be empty.

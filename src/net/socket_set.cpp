@@ -19,6 +19,8 @@ constexpr size_t kMaxRoundBytes = 512 * kKiB;
 constexpr size_t kMaxSocketWriteBytes = kMiB;
 /// Further outgoing TLS handshakes wait for the next round, so that they delay no timeout and no heartbeat.
 constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
+/// At `max_handshakes`, a handshake that started this long ago is closed in favor of a new one.
+constexpr Duration kHandshakeEvictionAge = std::chrono::seconds(2);
 
 /// Returns true if the remote side closed an accepted connection before its handshake started. A backlog of
 /// such handshakes would make each new connection time out too.
@@ -64,6 +66,7 @@ void SocketSet::add_socket(const std::shared_ptr<Socket>& socket) {
     unidentified_ids_.insert(id);
     if (!socket->connection.has_started_tls()) socket->setup_deadline = now_ + options_.connect_timeout;
     set_timer(*socket, socket->setup_deadline);
+    if (!socket->connection.has_finished_handshake()) started_handshakes_.emplace(socket->setup_deadline, id);
   }
   if (kind != ConnectionKind::kUnidentified || socket->connection.has_started_tls()) schedule_write(*socket);
   if (const auto added = loop_.add_descriptor(socket->descriptor, id); !added)
@@ -178,7 +181,7 @@ void SocketSet::read_peer_sockets() {
 
 TimePoint SocketSet::write_sockets() {
   while (const auto id = connect_limiter_.start_connection()) start_dialer(*find_socket(*id));
-  start_handshake_steps();
+  const TimePoint handshake_time = start_handshake_steps();
   // Reading resumes after this many writes, because what arrives may be more urgent than what remains.
   constexpr std::array kMaxWriteCounts{EventLoop::kMaxReadyCount, EventLoop::kMaxReadyCount, size_t{1}};
   bool has_remaining_writes = false;
@@ -193,7 +196,7 @@ TimePoint SocketSet::write_sockets() {
                 [](const Socket& socket) -> int64_t { return socket.counted_unsent_bytes; });
   for (const auto& queue : write_queues_) has_remaining_writes |= !queue.empty();
   if (has_remaining_writes || !events_.empty()) return {};
-  return timers_.empty() ? TimePoint::max() : timers_.begin()->first;
+  return timers_.empty() ? handshake_time : std::min(handshake_time, timers_.begin()->first);
 }
 
 void SocketSet::write_remaining_output() {
@@ -226,6 +229,7 @@ std::shared_ptr<Socket> SocketSet::remove_socket(Socket& socket) {
   socket.gauge->is_handshake_pending = false;
   connect_limiter_.remove_connection(id, socket.connection.get_remote_address());
   handshake_queue_.remove_connection(id);
+  started_handshakes_.erase({socket.setup_deadline, id});
   unidentified_ids_.erase(id);
   peer_ids_.erase(id);
   return std::move(sockets_.extract(id).mapped());
@@ -313,11 +317,21 @@ void SocketSet::queue_handshake_step(Socket& socket) {
   handshake_queue_.push_new(connection.get_id(), split_address(address).first);
 }
 
-void SocketSet::start_handshake_steps() {
+TimePoint SocketSet::start_handshake_steps() {
   // A second step for each thread keeps it busy until this loop's next round.
   while (running_step_count_ < 2 * options_.handshake_thread_count) {
+    if (handshake_queue_.is_next_connection_new() && started_handshakes_.size() >= limits_.max_handshakes) {
+      const auto [deadline, oldest_id] = *started_handshakes_.begin();
+      const TimePoint eviction_time = deadline - options_.connect_timeout + kHandshakeEvictionAge;
+      if (TimePoint::clock::now() < eviction_time) return eviction_time;
+      reject_socket(oldest_id,
+                    format_error(ErrorCode::kOverloaded,
+                                 "the TLS handshake is unfinished, and the node is at max_handshakes={}",
+                                 limits_.max_handshakes));
+      continue;
+    }
     const std::optional<ConnectionId> id = handshake_queue_.pop_connection();
-    if (!id) return;
+    if (!id) break;
     const std::shared_ptr<Socket> socket = remove_socket(*find_socket(*id));
     if (is_abandoned(*socket)) continue;
     ++running_step_count_;
@@ -334,6 +348,7 @@ void SocketSet::start_handshake_steps() {
       });
     });
   }
+  return TimePoint::max();
 }
 
 void SocketSet::finish_handshake_step(const std::shared_ptr<Socket>& socket,

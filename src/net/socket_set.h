@@ -109,7 +109,8 @@ class SocketSet {
   /// Returns false if the loop should read `socket` itself.
   bool delegate_handshake_step(Socket& socket);
   void queue_handshake_step(Socket& socket);
-  void start_handshake_steps();
+  /// Returns when a waiting handshake can start at the latest, if `max_handshakes` delays it.
+  TimePoint start_handshake_steps();
   void finish_handshake_step(const std::shared_ptr<Socket>& socket, std::vector<NetworkEvent> first_events);
   /// Returns false if the loop should run the next step of the outgoing `socket` itself.
   bool offload_handshake_step(Socket& socket);
@@ -150,6 +151,8 @@ class SocketSet {
   ConnectLimiter connect_limiter_;
   HandshakeQueue handshake_queue_;
   size_t running_step_count_ = 0;
+  /// The accepted connections between two steps of their handshake, by `setup_deadline`.
+  std::set<std::pair<TimePoint, ConnectionId>> started_handshakes_;
   /// An accepted socket leaves the set while one of these threads runs a step of its handshake.
   WorkerPool handshake_threads_{"rwal-handshake", options_.handshake_thread_count};
 };

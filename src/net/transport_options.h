@@ -17,6 +17,8 @@ struct ClientLimits {
   uint64_t max_connections = 16384;
   uint64_t max_partial_frame_bytes = 64 * kMiB;
   uint64_t max_unsent_bytes = 128 * kMiB;
+  /// Started TLS handshakes. Before any certificate is verified, libssl allocates up to 160 KiB for each.
+  uint64_t max_handshakes = 400;
 };
 
 /// A loop that polls is rarely woken, so it gains nothing from a short time slice.

@@ -62,6 +62,14 @@ Result<bool> CertificateStore::reload_files() {
         options_.files.certificate_file, now < context.start_time ? "is not valid yet" : "has expired",
         format_certificate_time(context.start_time), format_certificate_time(context.expiry_time));
   }
+  // If the previous certificate fails too, `ca_file` may have only the authority of the remote side.
+  if (const TlsContext previous = copy_context(); !context.verification_error.empty() &&
+                                                  previous.verification_error.empty() &&
+                                                  std::time(nullptr) < previous.expiry_time) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "certificate_file={} fails verification against ca_file={}: {}",
+                      options_.files.certificate_file, options_.files.ca_file, context.verification_error);
+  }
   const std::lock_guard lock(context_mutex_);
   std::swap(context_, context);
   return true;

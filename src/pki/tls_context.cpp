@@ -12,13 +12,16 @@ namespace {
 
 constexpr uint64_t kMaxFileBytes = 16 * kMiB;
 
+/// Returns the field in UTF-8, whichever string type the certificate uses.
 std::string read_subject_field(const X509* certificate, int field_id) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
   const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
   if (index < 0) return {};
-  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  const unsigned char* bytes = ASN1_STRING_get0_data(value);
-  return {bytes, bytes + ASN1_STRING_length(value)};
+  unsigned char* bytes = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&bytes, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  std::string text(bytes, bytes + std::max(size, 0));
+  OPENSSL_free(bytes);
+  return text;
 }
 
 Result<void> check_loaded(int status, std::string_view key, const std::string& path,
@@ -51,15 +54,19 @@ int64_t convert_time(const ASN1_TIME* time) {
   return timegm(&fields);
 }
 
-void set_validity_period(TlsContext& context) {
+/// Sets the validity period, and `verification_error` if the chain is invalid for the X509_PURPOSE `purpose`.
+void verify_own_chain(TlsContext& context, int purpose) {
   SSL_CTX* handle = context.handle.get();
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(handle, static_cast<void*>(&intermediates));
   const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
   X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(handle), SSL_CTX_get0_certificate(handle),
                       intermediates);
+  X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  X509_STORE_CTX_set_purpose(verifier.get(), purpose);
   // A failed verification also builds the chain, as far as the files have the issuers.
-  X509_verify_cert(verifier.get());
+  if (X509_verify_cert(verifier.get()) != 1)
+    context.verification_error = X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()));
   ERR_clear_error();
   const auto* chain = X509_STORE_CTX_get0_chain(verifier.get());
   for (int index = 0; index < sk_X509_num(chain); ++index) {
@@ -156,7 +163,7 @@ Result<TlsContext> load_certificates(const TlsOptions& options) {
                       options.certificate_file);
   }
   TlsContext context{.handle = std::move(handle), .files = std::make_shared<PemFiles>(std::move(files))};
-  set_validity_period(context);
+  verify_own_chain(context, X509_PURPOSE_SSL_CLIENT);
   return context;
 }
 
@@ -166,6 +173,7 @@ Result<TlsContext> load_tls_context(const TlsOptions& options,
   RWAL_RETURN_IF_ERROR(order_cipher_suites(context.handle.get()));
   RWAL_ASSIGN_OR_RETURN(context.identity, read_identity(SSL_CTX_get0_certificate(context.handle.get()),
                                                         ErrorCode::kInvalidArgument));
+  if (context.identity.role == AccessRole::kNode) verify_own_chain(context, X509_PURPOSE_SSL_SERVER);
   if (expected_identity && context.identity != *expected_identity) {
     return make_error(ErrorCode::kInvalidArgument, "certificate_file={} has {}, expected {}",
                       options.certificate_file, format_identity(context.identity),

@@ -24,6 +24,8 @@ struct TlsContext {
   /// Unix times in seconds between which the certificate and all its issuers are valid.
   int64_t start_time = 0;
   int64_t expiry_time = INT64_MAX;
+  /// Why a remote side with the same `ca_file` would reject the certificate, or empty.
+  std::string verification_error;
 };
 
 /// Reads a file of at most 16 MiB. `key` names the setting in the error, which is kInvalidArgument.

@@ -27,6 +27,8 @@ using HttpRequest = http::request<http::empty_body>;
 using HttpResponse = http::response<http::string_body>;
 
 constexpr size_t kMaxConnectionCount = 256;
+/// The parser limits a request's header, but not the header of a chunk.
+constexpr size_t kMaxRequestBufferBytes = 16 * kKiB;
 constexpr auto kConnectionTimeout = std::chrono::seconds(5);
 
 HttpResponse make_response(http::status status, std::string body) {
@@ -101,7 +103,7 @@ class BeastMetricsServer final : public MetricsServer {
 
   template <typename Stream>
   asio::awaitable<void> serve_request(Stream& stream, bool is_authorized) {
-    beast::flat_buffer buffer;
+    beast::flat_buffer buffer(kMaxRequestBufferBytes);
     HttpRequest request;
     co_await http::async_read(stream, buffer, request, asio::use_awaitable);
     const HttpResponse response =

@@ -1,5 +1,7 @@
 #include "node/service/consumer_ownership.h"
 
+#include <boost/locale/encoding_utf.hpp>
+
 #include "node/log/names.h"
 
 namespace rwal {
@@ -7,12 +9,26 @@ namespace {
 
 constexpr Duration kDenialReportDuration = std::chrono::minutes(10);
 
+/// Releases through 0.3 recorded a certificate's name as its bytes, also those of a BMPString or a T61String.
+bool matches_recorded_name(const std::string& name, const std::string& recorded_name) {
+  if (name == recorded_name) return true;
+  std::string bmp_bytes;
+  std::string t61_bytes;
+  bool is_t61_string = true;
+  for (const unsigned character : boost::locale::conv::utf_to_utf<char16_t>(name)) {
+    bmp_bytes += {static_cast<char>(character >> 8U), static_cast<char>(character)};
+    t61_bytes += static_cast<char>(character);
+    is_t61_string &= character <= UINT8_MAX;
+  }
+  return recorded_name == bmp_bytes || (is_t61_string && recorded_name == t61_bytes);
+}
+
 /// Two writer names decide by themselves, so that the engine that takes a name over keeps its consumer.
 bool is_permitted(const ConsumerOwner& owner, const ConsumerOwner& sender) {
   if (owner == ConsumerOwner{}) return true;
   if (!owner.writer_name.empty() && !sender.writer_name.empty())
     return owner.writer_name == sender.writer_name;
-  return owner.certificate_name == sender.certificate_name;
+  return matches_recorded_name(sender.certificate_name, owner.certificate_name);
 }
 
 std::string format_owner(const ConsumerOwner& owner) {

@@ -1,3 +1,4 @@
+#include "client/core/request_session.h"
 #include "session_fixture.h"
 
 namespace rwal {
@@ -27,6 +28,30 @@ TEST_F(TopologyWatcherTest, OutageIsUnavailableAlthoughAStaleAddressServesAnothe
   const Error error = client.get_watcher().make_unavailable_error("");
   EXPECT_THAT(error.message, testing::HasSubstr("expected log_id"));
   EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+}
+
+TEST_F(TopologyWatcherTest, RejectedHandshakeIsFinalOnlyIfEveryNodeRejects) {
+  const Error rejection{ErrorCode::kPermissionDenied, "certificate expired"};
+  RequestSession session(core, "");
+  std::optional<Result<ResponseBody>> response;
+  session.send_request(GetCommitLsn{}, now + 100ms,
+                       [&](Result<ResponseBody> result) { response = std::move(result); });
+  finish_events();
+  core.handle_disconnect(session_connection, rejection);
+  advance_time(10ms);
+  ASSERT_FALSE(response);
+  EXPECT_EQ(messages.size(), 2);
+
+  topologies.clear();
+  const auto previous_connections = watch_connections;
+  core.handle_disconnect(session_connection, rejection);
+  finish_events();
+  for (const auto& [node, connection] : previous_connections) {
+    EXPECT_NE(watch_connections.at(node), connection);
+    core.handle_disconnect(watch_connections.at(node), rejection);
+  }
+  advance_time(100ms);
+  EXPECT_EQ(response.value().error().code, ErrorCode::kPermissionDenied);
 }
 
 TEST_F(TopologyWatcherTest, DetectsSilentNodeAndItsReturn) {
