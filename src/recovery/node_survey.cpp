@@ -95,7 +95,12 @@ Result<void> check_old_nodes_stopped(LogId log_id, const std::set<std::string>& 
 Result<EpochRecord> rebuild_epoch_record(const EpochRecord& current, std::span<const NodeProbe> probes) {
   RWAL_ASSIGN_OR_RETURN(const SurveySummary summary, summarize_probes(probes));
   const LogId log_id = summary.known.log_id;
-  if (const Supersession* supersession = current.find_supersession(log_id))
+  const bool is_mark_cancelled =
+      is_record_outdated(current, summary.known) && std::ranges::any_of(probes, [&](const NodeProbe& probe) {
+        return is_witness(probe, summary.known.reserved_epoch);
+      });
+  if (const Supersession* supersession = current.find_supersession(log_id);
+      supersession != nullptr && !is_mark_cancelled)
     return make_error(convert_to_error(describe_supersession("etcd", *supersession)));
   if (log_id != LogId{} && current.log_id != log_id && current.active) {
     return make_error(
@@ -121,6 +126,7 @@ Result<EpochRecord> rebuild_epoch_record(const EpochRecord& current, std::span<c
                       fmt::join(summary.failures, "; "));
   }
   EpochRecord record = current.log_id == log_id ? current : EpochRecord{log_id};
+  std::erase_if(record.supersessions, [&](const Supersession& entry) { return entry.log_id == log_id; });
   record.reserved_epoch = std::max(record.reserved_epoch, summary.known.reserved_epoch) + kSkippedEpochCount;
   if (summary.last_epoch) set_active_epoch(record, *summary.last_epoch, summary.addresses, {});
   return record;

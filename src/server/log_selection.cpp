@@ -27,8 +27,7 @@ Result<LogId> select_log_id(EtcdStore& etcd, const Result<MetadataReply>& reply,
     const EpochRecord& record = reply->record;
     const auto exclusion = find_exclusion(record, record.log_id, {node.name}, node.address);
     if (exclusion) return make_error(convert_to_error(*exclusion));
-    // `rwal node add` has announced the move, and the previous machine may be powered off by now.
-    RWAL_RETURN_IF_ERROR(check_previous_address(record, {node.name, node.address}, node.tls, {node.name}));
+    RWAL_RETURN_IF_ERROR(check_previous_member_stopped(record, {node.name, node.address}, node.tls));
     return record.log_id;
   }
   if (reply.error().code != ErrorCode::kNotFound) return make_error(reply.error());

@@ -112,3 +112,52 @@ def test_client_with_nodes_of_two_logs_needs_a_name_or_an_id(deployment, monkeyp
     monkeypatch.setenv("RWAL_LOG_ID", deployment.get_status()["log_id"])
     deployment.run_executable(*append, input_text=line)
     assert deployment.read_records() == ["own", "own"]
+
+
+def test_etcd_backup_with_a_cancelled_mark_stops_no_working_pair(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--set=failure_timeout=5s")
+    deployment.append_and_archive("first")
+    deployment.kill_nodes()
+    deployment.run_command("restore", "--node=n1", *list_restored_site(deployment))
+    backup = read_record(deployment)
+    deployment.run_command("reinstate")
+    start_nodes(deployment)
+    deployment.wait_until_synchronized()
+    write_record(deployment, backup)
+    status = deployment.wait_for_status(lambda status: has_problem(status, "etcd"))
+    assert has_problem(status, "stale") and not has_problem(status, "superseded")
+    deployment.append_records(["second"])
+    deployment.run_command("etcd", "rebuild")
+    deployment.run_command("switchover", "--timeout=60s")
+    assert deployment.read_records() == ["first", "second"]
+
+
+def test_node_commands_change_both_the_log_and_etcd_or_neither(deployment):
+    deployment.start_cluster("--set=failure_timeout=5s")
+    roles = deployment.wait_until_synchronized()
+    address = get_other_address(deployment, "n1")
+    move_member = "node", "add", f"--node={roles['standby']}", f"--address={address}", "--timeout=60s"
+    history = deployment.run_command("history", "--timeout=60s")
+    for command in move_member, ("node", "remove", f"--node={roles['spare']}", "--timeout=60s"):
+        result = deployment.run_executable(*command, f"--servers=127.0.0.1:{deployment.base_port}",
+                                           expected_status=None)
+        assert result.returncode != 0 and "--config is required" in result.stderr
+        assert deployment.run_command("history", "--timeout=60s") == history
+
+    for command in ("add", f"--address={address}"), ("remove",):
+        deployment.run_command("node", *command, "--node=n4", "--timeout=60s")
+    deployment.wait_for_status(lambda status: len(status["nodes"]) == len(NODES))
+    deployment.run_command(*move_member)
+    deployment.run_command("node", "purge", "--node=n4", "--timeout=60s")
+    record = read_record(deployment)
+    assert not record.get("removed_nodes") and record["assigned_addresses"] == {roles["standby"]: address}
+
+
+def test_member_moves_although_etcd_lists_its_name_as_removed(deployment):
+    deployment.start_cluster()
+    deployment.signal_nodes(signal.SIGSTOP, *NODES)
+    deployment.kill_nodes()
+    record = read_record(deployment)
+    member = record["active"]["primary"]["node"]
+    write_record(deployment, record | {"removed_nodes": [member]})
+    assign_other_address(deployment, member, "--timeout=100ms")

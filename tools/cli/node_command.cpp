@@ -3,30 +3,15 @@
 #include "cli/admin_calls.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
-#include "metadata/etcd_store.h"
+#include "cli/record_update.h"
 #include "recovery/operations/previous_address.h"
 
 namespace rwal {
 namespace {
 
-/// `log_id` is that of the nodes that answered, or 0. With --servers, the configuration can name another log.
-Result<void> update_etcd_record(
-    const ConnectionOptions& connection, LogId log_id,
-    const std::function<Result<void>(const ClusterConfig&, EpochRecord&)>& change_record) {
-  if (connection.get_config_path().empty())
-    return make_error(ErrorCode::kInvalidArgument, "--config is required");
-  RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, load_config(connection.get_config_path()));
-  RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
-  RWAL_ASSIGN_OR_RETURN(MetadataReply reply, etcd.read_record());
-  while (!reply.is_swapped) {
-    if (log_id != LogId{} && reply.record.log_id != log_id) {
-      return make_error(ErrorCode::kLogMismatch, "etcd has log_id={:016x}, but the nodes have log_id={:016x}",
-                        reply.record.log_id, log_id);
-    }
-    RWAL_RETURN_IF_ERROR(change_record(config, reply.record));
-    RWAL_ASSIGN_OR_RETURN(reply, etcd.swap_record(reply.revision, reply.record));
-  }
-  return {};
+/// A member must be able to move in any case, because no primary may be able to start without it.
+bool is_removed_spare(const EpochRecord& record, const std::string& node) {
+  return std::ranges::count(record.removed_nodes, node) > 0 && !record.member_addresses.contains(node);
 }
 
 class AddNodeCommand : public Command {
@@ -44,20 +29,26 @@ class AddNodeCommand : public Command {
   Result<ExitStatus> run() override {
     RWAL_RETURN_IF_ERROR(validate_identifier(record_.node));
     RWAL_RETURN_IF_ERROR(validate_address(record_.address));
-    const Result<NodeStatus> primary = append_node_record();
+    Result<AdminClient> admin = connect_admin_client(connection_);
+    Result<NodeStatus> primary = query_primary(admin);
+    if (primary && is_moving_member(*primary)) {
+      if (const auto checked = assign_address_in_etcd(primary, /*is_dry_run=*/true); !checked)
+        return report_failure(describe_etcd_failure(ErrorCode::kUnavailable, checked.error()));
+    }
+    if (primary) {
+      if (const auto response = admin->call_primary(record_, connection_.get_timeout()); !response)
+        primary = make_error(response.error());
+    }
     if (!primary && primary.error().code != ErrorCode::kUnavailable &&
         primary.error().code != ErrorCode::kOutcomeUnknown)
       return make_error(primary.error());
-    const Result<void> assigned = assign_address_in_etcd(primary);
+    const Result<void> assigned = assign_address_in_etcd(primary, /*is_dry_run=*/false);
     if (!primary && !assigned) {
       return report_failure(format_error(primary.error().code, "{}; etcd's record is unchanged: {}",
                                          primary.error().message, assigned.error().message));
     }
-    if (!assigned && is_moving_member(*primary)) {
-      return report_failure(format_error(ErrorCode::kUnavailable,
-                                         "node={} is a member, so etcd must record its new address too: {}",
-                                         record_.node, assigned.error().message));
-    }
+    if (!assigned && is_moving_member(*primary))
+      return report_failure(describe_etcd_failure(ErrorCode::kOutcomeUnknown, assigned.error()));
     fmt::print("{} node {} at {}\n", primary ? "added" : "no primary answered; etcd now records",
                record_.node, record_.address);
     return ExitStatus::kSuccess;
@@ -72,13 +63,15 @@ class AddNodeCommand : public Command {
     return {};
   }
 
-  /// Returns the primary's status before the change.
-  [[nodiscard]] Result<NodeStatus> append_node_record() const {
-    RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
-    RWAL_RETURN_IF_ERROR(check_address_unused(admin.get_topology().nodes));
-    RWAL_ASSIGN_OR_RETURN(NodeStatus status, admin.get_primary_status(connection_.get_timeout()));
-    RWAL_RETURN_IF_ERROR(admin.call_primary(record_, connection_.get_timeout()));
-    return status;
+  [[nodiscard]] Result<NodeStatus> query_primary(Result<AdminClient>& admin) const {
+    RWAL_RETURN_IF_ERROR(admin);
+    RWAL_RETURN_IF_ERROR(check_address_unused(admin->get_topology().nodes));
+    return admin->get_primary_status(connection_.get_timeout());
+  }
+
+  [[nodiscard]] Error describe_etcd_failure(ErrorCode code, const Error& cause) const {
+    return format_error(code, "node={} is a member, so etcd must record its new address too: {}",
+                        record_.node, cause.message);
   }
 
   [[nodiscard]] tl::unexpected<Error> make_removed_node_error() const {
@@ -86,7 +79,8 @@ class AddNodeCommand : public Command {
                       record_.node);
   }
 
-  [[nodiscard]] Result<void> assign_address_in_etcd(const Result<NodeStatus>& primary) const {
+  [[nodiscard]] Result<void> assign_address_in_etcd(const Result<NodeStatus>& primary,
+                                                    bool is_dry_run) const {
     NodeStatus status = primary.value_or(NodeStatus{});
     RWAL_ASSIGN_OR_RETURN(const ClientOptions options, connection_.get_client_options());
     if (!primary) {
@@ -95,22 +89,46 @@ class AddNodeCommand : public Command {
       status = cluster.log;
       if (std::ranges::count(status.removed_nodes, record_.node) > 0) return make_removed_node_error();
     }
-    return update_etcd_record(
-        connection_, status.log_id, [&](const ClusterConfig& config, EpochRecord& record) -> Result<void> {
+    EpochRecord previous;
+    Result<void> result = update_etcd_record(
+        connection_, status.log_id, [&](const ClusterConfig& config, EpochRecord& stored) -> Result<void> {
+          EpochRecord record = previous = stored;
+          // The address of a node that has left the cluster is free.
+          std::erase_if(record.assigned_addresses, [&](const auto& entry) {
+            return entry.second == record_.address &&
+                   (primary ? std::ranges::count(status.nodes, entry.first, &NodeAddress::node) == 0
+                            : is_removed_spare(record, entry.first));
+          });
           AddressMap addresses = record.assigned_addresses;
           addresses.insert(record.member_addresses.begin(), record.member_addresses.end());
           RWAL_RETURN_IF_ERROR(check_address_unused(addresses));
-          if (std::erase(record.removed_nodes, record_.node) > 0 && !primary)
-            return make_removed_node_error();
-          if (!primary && !addresses.contains(record_.node))
-            RWAL_RETURN_IF_ERROR(find_node(config, record_.node));
-          if (!primary) {
-            RWAL_RETURN_IF_ERROR(check_previous_address(record, {record_.node, record_.address}, options.tls,
-                                                        assumed_stopped_));
-          }
+          if (!primary) RWAL_RETURN_IF_ERROR(check_offline_change(config, record, options.tls));
+          std::erase(record.removed_nodes, record_.node);
           record.assigned_addresses[record_.node] = record_.address;
+          if (!is_dry_run) stored = std::move(record);
           return {};
         });
+    if (!result || primary) return result;
+    result = check_previous_member_stopped(previous, {record_.node, record_.address}, options.tls);
+    if (!result) RWAL_RETURN_IF_ERROR(revert_assignment(previous));
+    return result;
+  }
+
+  [[nodiscard]] Result<void> revert_assignment(EpochRecord previous) const {
+    const auto entry = previous.assigned_addresses.extract(record_.node);
+    return update_etcd_record(connection_, previous.log_id, [&](const ClusterConfig&, EpochRecord& record) {
+      record.assigned_addresses.erase(record_.node);
+      if (entry) record.assigned_addresses[record_.node] = entry.mapped();
+      return Result<void>();
+    });
+  }
+
+  [[nodiscard]] Result<void> check_offline_change(const ClusterConfig& config, const EpochRecord& record,
+                                                  const std::optional<TlsOptions>& tls) const {
+    if (is_removed_spare(record, record_.node)) return make_removed_node_error();
+    if (!record.assigned_addresses.contains(record_.node) && !record.member_addresses.contains(record_.node))
+      RWAL_RETURN_IF_ERROR(find_node(config, record_.node));
+    return check_previous_address_responds(record, {record_.node, record_.address}, tls, assumed_stopped_);
   }
 
   [[nodiscard]] bool is_moving_member(const NodeStatus& status) const {
@@ -141,10 +159,15 @@ class RemoveNodeCommand : public Command {
     // member.
     std::vector<std::string> removed_nodes = status.removed_nodes;
     removed_nodes.push_back(record_.node);
-    set_removed_nodes_in_etcd(status.log_id, removed_nodes);
+    if (const auto recorded = set_removed_nodes_in_etcd(status.log_id, removed_nodes); !recorded) {
+      return make_error(recorded.error().code, "etcd must record the removal of node={}: {}", record_.node,
+                        recorded.error().message);
+    }
     const auto response = admin.call_primary(record_, connection_.get_timeout());
-    if (!response && response.error().code != ErrorCode::kOutcomeUnknown)
-      set_removed_nodes_in_etcd(status.log_id, status.removed_nodes);
+    if (!response && response.error().code != ErrorCode::kOutcomeUnknown) {
+      if (const auto reverted = set_removed_nodes_in_etcd(status.log_id, status.removed_nodes); !reverted)
+        fmt::print(stderr, "warning: cannot update removed_nodes in etcd: {}\n", reverted.error().message);
+    }
     if (!response && !address && response.error().code == ErrorCode::kNotFound)
       return make_error(address.error());
     if (!response) return report_failure(response.error());
@@ -153,14 +176,12 @@ class RemoveNodeCommand : public Command {
   }
 
  private:
-  void set_removed_nodes_in_etcd(LogId log_id, const std::vector<std::string>& nodes) const {
-    const auto result =
-        update_etcd_record(connection_, log_id, [&](const ClusterConfig&, EpochRecord& record) {
-          record.removed_nodes = nodes;
-          return Result<void>();
-        });
-    if (!result)
-      fmt::print(stderr, "warning: cannot update removed_nodes in etcd: {}\n", result.error().message);
+  [[nodiscard]] Result<void> set_removed_nodes_in_etcd(LogId log_id,
+                                                       const std::vector<std::string>& nodes) const {
+    return update_etcd_record(connection_, log_id, [&](const ClusterConfig&, EpochRecord& record) {
+      record.removed_nodes = nodes;
+      return Result<void>();
+    });
   }
 
   ConnectionOptions connection_;

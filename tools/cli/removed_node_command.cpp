@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/list_command.h"
 #include "cli/listing.h"
+#include "cli/record_update.h"
 
 namespace rwal {
 namespace {
@@ -34,7 +35,20 @@ class PurgeNodeCommand : public Command {
   }
 
   Result<ExitStatus> run() override {
-    return request_change(connection_, record_, fmt::format("purged node {:?}", record_.node));
+    RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
+    const auto response = admin.call_primary(record_, connection_.get_timeout());
+    if (!response) return report_failure(response.error());
+    // A remaining entry only keeps a later spare of this name from `rwal node add` without a primary.
+    const auto erased = update_etcd_record(connection_, admin.get_topology().log_id,
+                                           [&](const ClusterConfig&, EpochRecord& record) {
+                                             std::erase(record.removed_nodes, record_.node);
+                                             record.assigned_addresses.erase(record_.node);
+                                             return Result<void>();
+                                           });
+    if (!erased)
+      fmt::print(stderr, "warning: cannot update removed_nodes in etcd: {}\n", erased.error().message);
+    fmt::print("purged node {:?}\n", record_.node);
+    return ExitStatus::kSuccess;
   }
 
  private:

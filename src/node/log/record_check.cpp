@@ -61,6 +61,10 @@ std::optional<Problem> find_record_problem(const Result<MetadataReply>& reply, c
       "start all nodes, and run `rwal etcd rebuild`");
 }
 
+bool is_record_outdated(const EpochRecord& record, const KnownEpochs& known) {
+  return record.log_id == known.log_id && record.get_active_epoch() < known.active_epoch;
+}
+
 Error convert_to_error(const Problem& problem) {
   return format_error(ErrorCode::kLogMismatch, "{}; {}", problem.description, problem.action);
 }

@@ -22,6 +22,10 @@ struct KnownEpochs {
 /// to another log.
 std::optional<Problem> find_record_problem(const Result<MetadataReply>& reply, const KnownEpochs& known);
 
+/// Returns true if the log has activated an epoch since `record` was current. Its addresses may have changed
+/// since, and `rwal reinstate` may have cancelled its supersession.
+bool is_record_outdated(const EpochRecord& record, const KnownEpochs& known);
+
 /// Returns a kLogMismatch error with the description and the action of `problem`.
 Error convert_to_error(const Problem& problem);
 

@@ -56,7 +56,11 @@ void RecordMonitor::handle_check_result(const Result<MetadataReply>& reply) {
   if (reply) {
     const AddressMap& addresses = reply->record.assigned_addresses;
     assigned_address_ = addresses.contains(options_.node) ? addresses.at(options_.node) : "";
-    if (const Supersession* supersession = reply->record.find_supersession(options_.log_id)) {
+    const Supersession* supersession = reply->record.find_supersession(options_.log_id);
+    if (supersession != nullptr && is_record_outdated(reply->record, known_epochs_) && !archive_mark_) {
+      // The archive shows whether a restore has marked an old record, or the mark has been cancelled.
+      if (mark_read_time_ != TimePoint::max()) mark_read_time_ = now_;
+    } else if (supersession != nullptr) {
       replica_.stop_node(describe_supersession("etcd", *supersession));
       problem.reset();
     }

@@ -30,6 +30,22 @@ TEST_F(RecordMonitorTest, LaterActiveEpochOfTheSameLogFencesTheNode) {
   EXPECT_EQ(node_.replica.get_fence(), Epoch{2});
 }
 
+TEST_F(RecordMonitorTest, MarkInAnOutdatedRecordStopsTheNodeOnlyIfTheArchiveHasItToo) {
+  node_.replica.start_at_fence(Epoch{3});
+  node_.replica.learn_active_epoch(ActiveEpoch{.epoch = Epoch{3}});
+  monitor_.handle_archive_mark_result(std::nullopt);
+  monitor_.handle_check_result(MetadataReply{record_});
+  node_.now += std::chrono::seconds(1);
+  monitor_.handle_tick();
+
+  record_.supersessions = {*mark_};
+  monitor_.handle_check_result(MetadataReply{record_});
+  EXPECT_TRUE(node_.replica.is_running());
+  monitor_.handle_archive_mark_result(mark_);
+  monitor_.handle_check_result(MetadataReply{record_});
+  EXPECT_FALSE(node_.replica.is_running());
+}
+
 TEST_F(RecordMonitorTest, MarkThatWasUnreadableAtTheStartStopsTheNode) {
   monitor_.handle_archive_mark_result(make_error({ErrorCode::kUnavailable, "outage"}));
   node_.replica.start_at_fence(Epoch{2});
