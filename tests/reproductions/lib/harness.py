@@ -14,6 +14,7 @@ import sys
 import tempfile
 import threading
 import time
+import traceback
 from pathlib import Path
 from typing import Any, Callable, NoReturn
 
@@ -33,6 +34,16 @@ def report_result(is_met: bool, figure: str) -> NoReturn:
 def report_setup_failure(message: str) -> NoReturn:
     print("setup failed: " + " ".join(message.splitlines()))
     sys.exit(2)
+
+
+def report_exception(_type: object, exception: BaseException, _traceback: object) -> NoReturn:
+    """Exits with 3, because Python's exit status 1 would mean that the bug shows."""
+    sys.stdout.flush()
+    traceback.print_exception(exception)
+    sys.exit(3)
+
+
+sys.excepthook = report_exception
 
 
 def require_precondition(is_met: object, description: str) -> None:
