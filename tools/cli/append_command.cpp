@@ -1,5 +1,8 @@
 #include <unistd.h>
 
+#include <csignal>
+
+#include "bench/interruption.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/commit_line.h"
@@ -32,8 +35,12 @@ class AppendCommand : public Command {
       if (writer.error().code == ErrorCode::kInvalidArgument) return make_error(writer.error());
       report_failure(writer.error());
     }
-    RWAL_RETURN_IF_ERROR(submit_lines(writer, printer, window));
+    // No signal may end the process while submitted lines have no outcome.
+    install_interruption_handler();
+    std::ignore = std::signal(SIGPIPE, SIG_IGN);
+    const Result<void> submitted = submit_lines(writer, printer, window);
     RWAL_ASSIGN_OR_RETURN(const uint64_t unconfirmed_count, printer.finish_output());
+    RWAL_RETURN_IF_ERROR(submitted);
     if (unconfirmed_count == 0) return writer ? ExitStatus::kSuccess : ExitStatus::kFailure;
     fmt::print(stderr, "rwal: not every commit was confirmed: unconfirmed_count={}\n", unconfirmed_count);
     return ExitStatus::kFailure;

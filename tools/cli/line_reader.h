@@ -14,7 +14,8 @@ class LineReader {
       : descriptor_(descriptor), max_line_bytes_(max_line_bytes) {}
 
   /// Returns the next line, valid until the next call, or nothing at the end of the input.
-  /// A line longer than `max_line_bytes` is truncated to `max_line_bytes + 1`.
+  /// Fails once `is_interrupted` is true. A line longer than `max_line_bytes` is truncated to `max_line_bytes
+  /// + 1`.
   Result<std::optional<std::string_view>> read_line();
   /// Of the last returned line, from 1.
   [[nodiscard]] uint64_t get_line_number() const { return line_number_; }

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/standard_streams.h"
 
 namespace rwal {
 namespace {
@@ -30,7 +31,10 @@ void add_parser_example(CLI::App& parser, std::string_view command_name, std::st
 
 ExitStatus run_command(Command& command) {
   const Result<ExitStatus> status = command.run();
-  if (const auto flushed = write_output(""); !flushed) return report_failure(flushed.error());
+  if (auto flushed = write_output(""); !flushed) {
+    if (status == ExitStatus::kSuccess) flushed.error().message += "; any requested change was applied";
+    return report_failure(flushed.error());
+  }
   if (status) return *status;
   report_failure(status.error());
   return status.error().code == ErrorCode::kInvalidArgument ? ExitStatus::kUsage : ExitStatus::kFailure;
@@ -78,6 +82,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
 }  // namespace rwal
 
 int main(int argc, char** argv) {
+  rwal::install_standard_streams();
   try {
     return static_cast<int>(rwal::run_program(argc, argv));
   } catch (const std::exception& exception) {

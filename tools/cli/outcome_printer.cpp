@@ -32,7 +32,10 @@ void OutcomePrinter::set_outcome(uint64_t index, const Outcome& outcome) {
 
 Result<uint64_t> OutcomePrinter::finish_output() {
   join_thread();
-  RWAL_RETURN_IF_ERROR(write_result_);
+  if (!write_result_) {
+    return make_error(write_result_.error().code, "{}; the first {} commits of the input may be in the log",
+                      write_result_.error().message, first_pending_index_);
+  }
   return unconfirmed_count_;
 }
 
@@ -59,9 +62,11 @@ void OutcomePrinter::print_outcomes() {
       outcome_available_.wait(lock);
       continue;
     }
+    // After a gap, each further line would stand for another line of the input.
+    const bool has_failed = !write_result_;
     lock.unlock();
     space_available_.notify_one();
-    const Result<void> result = write_output(lines);
+    const Result<void> result = has_failed ? Result<void>() : write_output(lines);
     lock.lock();
     if (!result) write_result_ = result;
   }
