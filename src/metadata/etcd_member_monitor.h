@@ -7,7 +7,8 @@
 namespace rwal {
 
 /// Sends a request to each etcd member in turn, also to those that no other request reaches. That replaces a
-/// token that a restarted member has lost before a failover needs it, and shows each member's certificate.
+/// token that a restarted member has lost before a failover needs it, and shows each member's health and
+/// certificate.
 class EtcdMemberMonitor {
  public:
   /// Shares the token of `session`, which must be allowed to read `key`.
@@ -17,6 +18,8 @@ class EtcdMemberMonitor {
   void check_next_member(Duration timeout);
   /// By endpoint: the Unix time at which the last certificate chain that it presented expires. Thread-safe.
   [[nodiscard]] std::map<std::string, int64_t> get_expiry_times() const;
+  /// Returns the endpoints whose last two checks have failed. Thread-safe.
+  [[nodiscard]] std::vector<std::string> list_failing_endpoints() const;
 
  private:
   std::string request_;
@@ -24,6 +27,7 @@ class EtcdMemberMonitor {
   size_t check_count_ = 0;
   mutable std::mutex mutex_;
   std::map<std::string, int64_t> expiry_times_;
+  std::map<std::string, uint64_t> failure_counts_;
 };
 
 }  // namespace rwal

@@ -37,6 +37,18 @@ ErrorCode classify_response(long status, std::string_view response) {
   return is_denied ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable;
 }
 
+/// Returns true if every member would give this answer. One member's settings, or a proxy, can cause the
+/// others.
+bool is_final(const EndpointState& state) {
+  constexpr auto kAuthenticationErrors = std::to_array<std::string_view>(
+      {"invalid auth token", "user name is empty", "authentication failed", "revision of auth store is old"});
+  return state.error.empty() || state.code == ErrorCode::kNoSpace ||
+         (state.code == ErrorCode::kPermissionDenied &&
+          std::ranges::any_of(kAuthenticationErrors, [&](std::string_view text) {
+            return state.error.find(text) != std::string::npos;
+          }));
+}
+
 /// Appends the setting to check, if the text of etcd or libcurl in `error` indicates one.
 std::string append_setting_hint(std::string_view error) {
   constexpr auto kHints = std::to_array<std::pair<std::string_view, std::string_view>>({
@@ -180,6 +192,9 @@ class Attempt {
 };
 
 Error describe_failure(const EtcdConfig& config, const std::vector<EndpointState>& states) {
+  const auto rejection = std::ranges::find(states, ErrorCode::kPermissionDenied, &EndpointState::code);
+  if (rejection != states.end())
+    return format_error(rejection->code, "etcd rejected the request: {}", rejection->error);
   Error error{ErrorCode::kUnavailable, "etcd request failed"};
   for (size_t index = 0; index < states.size(); ++index) {
     error.message += fmt::format("; {}: {}", config.endpoints[index], states[index].error);
@@ -234,7 +249,7 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
       state = attempt->classify_completion(message->data.result);
       if (const auto expiry_time = attempt->find_certificate_expiry_time())
         certificate_expiry_time_ = expiry_time;
-      if (state.error.empty() || state.code != ErrorCode::kUnavailable) {
+      if (is_final(state)) {
         // A rejection also shows a running member, where the authentication that follows should start.
         preferred_endpoint_index_ = attempt->get_endpoint_index();
         return attempt->create_result(state);

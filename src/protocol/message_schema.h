@@ -46,7 +46,8 @@ RWAL_DEFINE_FIELDS(NodeStatus, (1, node), (2, rack), (3, log_id), (4, role), (5,
 RWAL_DEFINE_FIELDS(ClosedGeneration, (1, last_sequence), (2, runs));
 RWAL_DEFINE_FIELDS(CheckpointAdvanced, (1, previous_released_lsn), (2, released_lsn));
 RWAL_DEFINE_FIELDS(LogReport, (1, end), (2, commit_batch_index), (3, is_tail_damaged));
-RWAL_DEFINE_FIELDS(DiskHealth, (1, is_stalled), (2, is_responsive), (3, has_space), (4, flush_latency));
+RWAL_DEFINE_FIELDS(DiskHealth, (1, is_stalled), (2, is_responsive), (3, has_space), (4, flush_latency),
+                   (50, time_without_flush));
 RWAL_DEFINE_FIELDS(PacketLoss, (1, fraction), (2, duration));
 RWAL_DEFINE_FIELDS(LinkHealth, (1, heartbeat_transit), (2, round_trip), (3, stream_delay),
                    (4, peak_stream_delay), (5, was_synchronized), (6, loss), (7, is_falling_behind));
@@ -92,7 +93,7 @@ RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log)
                    (6, is_synchronized), (7, is_shutting_down), (8, has_leader), (9, reachable_nodes),
                    (10, handover), (11, archive), (14, unix_time), (15, send_time), (16, network),
                    (17, trial_switchover), (18, blocking_problem), (30, supports_relay), (31, relayed_spares),
-                   (40, name_holder_addresses), (50, is_tail_stale));
+                   (40, name_holder_addresses), (70, timeout_counts), (71, padding), (50, is_tail_stale));
 RWAL_DEFINE_FIELDS(Fence, (1, epoch));
 RWAL_DEFINE_FIELDS(Fenced, (1, epoch), (2, sender), (3, log));
 RWAL_DEFINE_FIELDS(StartStream, (1, epoch), (2, stream_id), (3, history));

@@ -41,6 +41,7 @@ struct DiskHealth {
   bool is_responsive = false;  ///< A flush completed recently.
   bool has_space = true;       ///< False if the file system is full, or no record that frees space fits.
   Duration flush_latency{};
+  Duration time_without_flush{};  ///< Since the last completed flush. Zero unless a flush is pending.
 };
 
 struct PacketLoss {
@@ -101,6 +102,9 @@ struct Heartbeat {
   std::vector<std::string> relayed_spares;  ///< From the primary: the spares that the standby should feed.
   /// The sources of the sender's recent named writers, as a hint for the order of TLS handshakes.
   std::vector<std::string> name_holder_addresses;
+  /// By standby: the sender's attempts to synchronize it that have timed out since the last activation.
+  std::map<std::string, uint64_t> timeout_counts;
+  std::string padding;         ///< Tests that the path carries packets of the full MTU.
   bool is_tail_stale = false;  ///< The sender cannot exclude that a later epoch has replaced its own.
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/ranges.h>
+
 #include <atomic>
 
 #include "archive/format/archive_marker.h"
@@ -52,6 +54,18 @@ class MetadataService final : public MetadataPort {
   }
 
   [[nodiscard]] const EtcdMemberMonitor& get_member_monitor() const { return members_; }
+
+  void add_endpoint_problem(size_t endpoint_count, std::vector<Problem>& problems) const {
+    const std::vector<std::string> endpoints = members_.list_failing_endpoints();
+    const size_t working_count = endpoint_count - endpoints.size();
+    // The check of the record reports a failure of all endpoints.
+    if (endpoints.empty() || working_count == 0) return;
+    // A node's machine can fail together with an etcd member.
+    problems.push_back({fmt::format("requests to the etcd endpoints {} fail", fmt::join(endpoints, ", ")),
+                        "repair those members, or correct etcd.endpoints and restart each node",
+                        "etcd_endpoint_failing",
+                        /*prevents_failover=*/working_count - 1 <= endpoint_count / 2});
+  }
 
  private:
   /// An empty mount point has no mark either.

@@ -277,6 +277,7 @@ class Server final : private NodeObserver {
       is_reload_queued_ = false;
       CertificateState state = certificates.reload_files(logger_);
       report_etcd_member_expiry(metadata_.get_member_monitor().get_expiry_times(), state);
+      metadata_.add_endpoint_problem(config_.etcd.endpoints.size(), state.problems);
       driver_.post_event([state](Node& node) { node.handle_certificate_state(state); });
     });
   }

@@ -8,7 +8,7 @@ namespace rwal::simulation {
 
 Duration SimulatedDisk::draw_latency() {
   const TimePoint now = world_.get_time();
-  const Duration latency = now < slowdown_end_ ? 20ms : world_.scenario.flush_latency;
+  const Duration latency = std::max<Duration>(now < slowdown_end_ ? 20ms : 0ms, flush_latency_);
   return std::max(Duration{}, stall_end_ - now) + world_.random.draw_duration(latency, 3 * latency);
 }
 

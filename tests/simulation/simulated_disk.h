@@ -15,6 +15,8 @@ class SimulatedDisk {
   [[nodiscard]] MemoryFileSystem& get_files() { return files_; }
   /// Returns the duration of an operation that starts now.
   Duration draw_latency();
+  /// Replaces the `flush_latency` of the scenario for this disk.
+  void set_flush_latency(Duration latency) { flush_latency_ = latency; }
   /// Limits the flushes of batches, in bytes per second.
   void set_bandwidth(uint64_t bandwidth) { bandwidth_ = bandwidth; }
   [[nodiscard]] Duration get_transfer_time(uint64_t byte_count) const {
@@ -69,6 +71,7 @@ class SimulatedDisk {
   std::set<std::string> deleted_names_;
   std::set<std::string> deleted_extra_names_;
   uint64_t bandwidth_ = UINT64_MAX;
+  Duration flush_latency_ = world_.scenario.flush_latency;
   TimePoint stall_end_;
   TimePoint slowdown_end_;
   Condition condition_ = Condition::kNeverDamaged;

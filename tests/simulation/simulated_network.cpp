@@ -26,6 +26,10 @@ ConnectionId SimulatedNetwork::connect(Process& process, const std::string& addr
 void SimulatedNetwork::send(ConnectionId connection, const Message& message) {
   if (!sockets_[connection].is_open) return;
   const SharedBytes frame(encode_frame(message));
+  Socket& receiver = sockets_[get_peer(connection)];
+  if (const auto fault = link_faults_.find(std::minmax(sockets_[connection].host_index, receiver.host_index));
+      fault != link_faults_.end() && fault->second.drops_frame != nullptr)
+    receiver.is_silenced |= fault->second.drops_frame(message, frame.size());
   transmit_packet(get_peer(connection), PacketKind::kFrame, frame.slice(kFrameHeaderBytes));
 }
 

@@ -15,6 +15,8 @@ struct LinkFault {
   Duration delay{};
   double loss_probability = 0;    ///< Of a frame, which then arrives up to 200 ms later.
   uint64_t bytes_per_second = 0;  ///< Unless zero, their connections share it instead of the `HostCapacity`.
+  /// Selects frames that never arrive, as with a wrong MTU. Nor do the later frames of their connection.
+  bool (*drops_frame)(const Message& message, size_t byte_count) = nullptr;
 };
 
 /// The resources that all connections of a host share. Zero is unlimited.

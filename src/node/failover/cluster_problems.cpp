@@ -102,7 +102,7 @@ void append_link_problems(const ClusterView& view, std::vector<Problem>& problem
     for (const NodeView* second : peers) {
       if (first->member.node < second->member.node && !are_connected(*first, *second))
         problems.push_back(describe_disconnection(*first, *second));
-      if (!slow_link && second->rack != view.get_self().rack)
+      if (!slow_link && (second->rack != view.get_self().rack || first->state.role == Role::kStandby))
         slow_link = find_slow_link(view.get_self(), *first, *second);
     }
     if (slow_link) problems.push_back(std::move(*slow_link));

@@ -11,6 +11,8 @@ namespace {
 
 /// A new standby copies this much within a fraction of `failure_timeout`.
 constexpr uint64_t kMaxCaughtUpLagBytes = 16 * kMiB;
+/// A candidate or a standby that is only slow succeeds in its second attempt, which has twice the timeout.
+constexpr uint64_t kAttemptsPerTurn = 2;
 
 /// Sorts by descending `get_key`, then by name.
 template <typename GetKey>
@@ -24,6 +26,12 @@ void sort_best_first(std::vector<const NodeView*>& nodes, GetKey get_key) {
 
 bool are_connected(const NodeView& first, const NodeView& second) {
   return first.receives_from(second.member.node) && second.receives_from(first.member.node);
+}
+
+uint64_t count_timeouts(const NodeView& candidate) {
+  uint64_t total_count = 0;
+  for (const auto& [standby, count] : candidate.state.timeout_counts) total_count += count;
+  return total_count;
 }
 
 std::string_view describe_retirement(const NodeView& node) {
@@ -55,7 +63,9 @@ bool ClusterView::meets_requirement(const NodeView& node, StandbyRequirement req
   if (requirement == StandbyRequirement::kResponsive) return node.state.disk.is_responsive;
   if (requirement == StandbyRequirement::kHealthy)
     return node.state.is_synchronized && node.state.disk.is_responsive;
-  return requirement == StandbyRequirement::kRunning || node.state.is_synchronized ||
+  if (requirement == StandbyRequirement::kRunning) return true;
+  if (node.state.disk.is_stalled) return false;
+  return requirement == StandbyRequirement::kNotStalled || node.state.is_synchronized ||
          node.state.log.end.offset + kMaxCaughtUpLagBytes >= state_.end.offset;
 }
 
@@ -75,7 +85,7 @@ std::vector<const NodeView*> ClusterView::rank_partners(const NodeView& primary,
       has_fast_disk &= !has_slower_disk(node, *other);
       has_fast_link &= !has_slower_link(primary, node, *other);
     }
-    return std::tuple(node.state.disk.has_space, !node.state.disk.is_stalled,
+    return std::tuple(!node.state.disk.is_stalled, node.state.disk.has_space,
                       meets_requirement(node, StandbyRequirement::kCaughtUp),
                       meets_requirement(node, StandbyRequirement::kHealthy), has_fast_disk, has_fast_link,
                       node.state.blocking_problem.empty(), is_continuous(node), node.state.log.end.offset);
@@ -88,6 +98,16 @@ const NodeView* ClusterView::find_spare(const NodeView& primary) const {
     if (!is_continuous(*partner) && partner->state.disk.has_space) return partner;
   }
   return nullptr;
+}
+
+const NodeView* ClusterView::select_takeover_partner() const {
+  const auto partners = rank_partners(self_, StandbyRequirement::kRunning);
+  if (partners.empty()) return nullptr;
+  return *std::ranges::min_element(partners, {}, [&](const NodeView* node) {
+    const auto entry = self_.state.timeout_counts.find(node->member.node);
+    const uint64_t count = entry == self_.state.timeout_counts.end() ? 0 : entry->second;
+    return std::pair(node->state.disk.is_stalled, (count + count_timeouts(*node)) / kAttemptsPerTurn);
+  });
 }
 
 std::vector<const NodeView*> ClusterView::rank_candidates() const {
@@ -106,7 +126,8 @@ std::vector<const NodeView*> ClusterView::rank_candidates() const {
            !is_log_selectable(active, node->state.log.end, expected_replies);
   });
   sort_best_first(candidates, [&](const NodeView& node) {
-    return std::tuple(can_serve(node), !node.state.disk.is_stalled, is_continuous(node),
+    return std::tuple(can_serve(node), !node.state.disk.is_stalled,
+                      -static_cast<int64_t>(count_timeouts(node) / kAttemptsPerTurn), is_continuous(node),
                       active && active->primary.node == node.member.node);
   });
   return candidates;

@@ -10,6 +10,7 @@ namespace rwal {
 /// How good a node must be to become a standby.
 enum class StandbyRequirement : uint8_t {
   kRunning,     ///< There is no primary: any node is better than none.
+  kNotStalled,  ///< A member's disk is stalled: any disk that completes flushes is better.
   kCaughtUp,    ///< The pair is broken, and the primary can still bring a spare up to date first.
   kResponsive,  ///< The primary cannot bring a spare up to date, but its successor can.
   kHealthy,     ///< The pair works, however slowly: only a synchronized node with a responsive disk will do.
@@ -37,6 +38,9 @@ class ClusterView {
                                                            const std::string& excluded_node = {}) const;
   /// Returns the best healthy partner for `primary` that is not a member, or null.
   [[nodiscard]] const NodeView* find_spare(const NodeView& primary) const;
+  /// Returns the best partner for this node, which is not the primary, or null. After timeouts it returns
+  /// another.
+  [[nodiscard]] const NodeView* select_takeover_partner() const;
   /// Returns the nodes whose log would be selected, in the order in which they should try.
   [[nodiscard]] std::vector<const NodeView*> rank_candidates() const;
   /// Returns true if a peer leads or follows an epoch change that can still succeed.
@@ -54,6 +58,8 @@ class ClusterView {
 
 /// Returns true if the heartbeats between the two nodes arrive in both directions.
 bool are_connected(const NodeView& first, const NodeView& second);
+/// Returns how many epoch changes of `candidate` have timed out since the last activation.
+uint64_t count_timeouts(const NodeView& candidate);
 /// Returns why `ClusterView::can_serve` is false for `node`.
 std::string_view describe_retirement(const NodeView& node);
 

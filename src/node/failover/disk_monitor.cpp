@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kAveragingTime = std::chrono::milliseconds(150);
 constexpr Duration kMaxLatencySample = std::chrono::milliseconds(250);
+/// Well below the 3 s without a flush after which the log is not writable.
+constexpr Duration kMaxDiskProbeInterval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -32,7 +34,8 @@ void DiskMonitor::record_flush_duration(Duration duration) {
 }
 
 void DiskMonitor::probe_if_idle() {
-  if (pending_count_ == 0 && now_ - completion_time_ >= options_.failure_timeout / 4) {
+  if (pending_count_ == 0 &&
+      now_ - completion_time_ >= std::min(options_.failure_timeout / 4, kMaxDiskProbeInterval)) {
     submit_command(ProbeDisk{});
   }
 }
@@ -41,8 +44,11 @@ DiskHealth DiskMonitor::get_health() const {
   const Duration timeout = options_.failure_timeout;
   // The gap between the two thresholds keeps disks that stall or recover together from replacing each other.
   return {.is_stalled = pending_count_ > 0 && now_ - flush_start_time_ >= timeout,
-          .is_responsive = now_ - completion_time_ < timeout * 3 / 5 && flush_latency_ < timeout / 4,
-          .flush_latency = flush_latency_};
+          .is_responsive = now_ - completion_time_ < timeout * 3 / 5 &&
+                                   flush_latency_<timeout / 4, .flush_latency = flush_latency_,
+                                                  .time_without_flush = pending_count_> 0
+                               ? now_ - completion_time_
+                               : Duration{}};
 }
 
 TimePoint DiskMonitor::get_stall_deadline() const {

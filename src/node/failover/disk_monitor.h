@@ -16,7 +16,7 @@ class DiskMonitor final : public CommandQueue {
   /// `duration` is measured where the flush runs, so it excludes the time that the node's loop needed to
   /// receive the completion. Call it before `record_completions`.
   void record_flush_duration(Duration duration);
-  /// Submits `ProbeDisk` after `failure_timeout / 4` without a completed flush.
+  /// Submits `ProbeDisk` after `failure_timeout / 4`, at most 1 s, without a completed flush.
   void probe_if_idle();
 
   [[nodiscard]] uint64_t get_pending_count() const override { return pending_count_; }

@@ -17,9 +17,27 @@ constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 /// Nothing is confirmed during these delays, so they end after 32 times `failure_timeout`.
 constexpr int kMaxAcknowledgmentDelayFactor = 8;
 constexpr int kMaxStallDelayFactor = 32;
+constexpr std::string_view kStalledDescription = "has a stalled disk";
 
 EpochPlan create_plan(std::string cause, const std::vector<const NodeView*>& partners) {
   return {std::move(cause), partners.empty() ? Member{} : partners.front()->member};
+}
+
+/// Returns true if `spare` and another spare could form a pair, and both have faster disks than `member`.
+bool has_faster_pair(const ClusterView& view, const NodeView& member, const NodeView& spare) {
+  const NodeView* second_spare = view.find_spare(spare);
+  return second_spare != nullptr && has_slower_disk(member, *second_spare);
+}
+
+/// Returns the spares that could replace the standby, and then those that could replace only the primary.
+std::vector<const NodeView*> rank_trial_spares(const ClusterView& view, const NodeView& standby) {
+  const NodeView& primary = view.get_self();
+  auto spares = view.rank_partners(primary, StandbyRequirement::kResponsive, standby.member.node);
+  for (const NodeView* spare :
+       view.rank_partners(standby, StandbyRequirement::kResponsive, primary.member.node)) {
+    if (spare->rack == primary.rack) spares.push_back(spare);
+  }
+  return spares;
 }
 
 }  // namespace
@@ -34,6 +52,9 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   }
   update_backoffs(view);
   feed_policy_.evaluate(view);
+  // After a timeout the delay starts again, so that the other candidate can go first.
+  const uint64_t timeout_count = count_timeouts(view.get_self());
+  if (std::exchange(timeout_count_, timeout_count) < timeout_count) cause_.clear();
 
   std::optional<Proposal> proposal;
   if (role != Role::kStopped && !view.has_foreign_epoch_change()) {
@@ -64,17 +85,29 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
 Result<std::string> FailoverPolicy::select_switchover_target(const ClusterView& view,
                                                              const std::string& node) const {
   const std::string& name = node.empty() ? membership_.active->get_standby().node : node;
-  if (name == options_.node) return name;
-  const NodeView* target = view.find_node(name);
+  if (name != options_.node) RWAL_RETURN_IF_ERROR(check_switchover_target(view, name));
+  return name;
+}
+
+Result<void> FailoverPolicy::check_switchover_target(const ClusterView& view, const std::string& node) const {
+  const NodeView* target = view.find_node(node);
+  if (target != nullptr && target->state.disk.is_stalled)
+    return make_error(ErrorCode::kInvalidArgument, "node={} has a stalled disk", node);
   if (target == nullptr || !view.meets_requirement(*target, StandbyRequirement::kCaughtUp)) {
-    return make_error(ErrorCode::kInvalidArgument, "node={:?} is not a connected, synchronized node", name);
+    return make_error(ErrorCode::kInvalidArgument, "node={:?} is not a connected, synchronized node", node);
   }
   if (target->rack == options_.rack) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "node={} shares rack={} with the primary; switch over to the standby first", name,
+                      "node={} shares rack={} with the primary; switch over to the standby first", node,
                       target->rack);
   }
-  return name;
+  for (const NodeView* partner : view.rank_partners(view.get_self(), StandbyRequirement::kHealthy)) {
+    if (target->state.disk.has_space || !partner->state.disk.has_space) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node={} lacks space, so node={} would replace it; free space in its file system", node,
+                      partner->member.node);
+  }
+  return {};
 }
 
 void FailoverPolicy::start_switchover(const std::string& target) {
@@ -86,21 +119,24 @@ void FailoverPolicy::start_shutdown() {
   if (!shutdown_deadline_) shutdown_deadline_ = now_ + kHandoverTimeout;
 }
 
+bool FailoverPolicy::is_stall_overdue(const NodeView& member) const {
+  // A stall is reported after one `failure_timeout`.
+  return member.state.disk.is_stalled &&
+         stalled_disk_backoff_.get_symptom_duration(member) >=
+             (std::min(stalled_disk_backoff_.get_delay_factor(), kMaxStallDelayFactor) - 1) *
+                 options_.failure_timeout;
+}
+
 std::optional<FailoverPolicy::DiskFault> FailoverPolicy::find_disk_fault(const NodeView& member,
                                                                          const NodeView& spare,
                                                                          bool is_spare_link_slow) const {
   // The backoff is not part of the delay, because a pending proposal hides those of a lower priority.
-  // A stall is reported after one `failure_timeout`.
-  if (member.state.disk.is_stalled &&
-      stalled_disk_backoff_.get_symptom_duration(member) >=
-          (std::min(stalled_disk_backoff_.get_delay_factor(), kMaxStallDelayFactor) - 1) *
-              options_.failure_timeout)
-    return DiskFault{"has a stalled disk", {}};
-  if (!member.state.disk.has_space) return DiskFault{"lacks space", {}};
+  if (is_stall_overdue(member)) return DiskFault{FaultSeverity::kStalled, kStalledDescription, {}};
+  if (!member.state.disk.has_space) return DiskFault{FaultSeverity::kNoSpace, "lacks space", {}};
   if (has_slower_disk(member, spare) && !is_spare_link_slow &&
       slow_disk_backoff_.get_symptom_duration(member) >=
           (slow_disk_backoff_.get_delay_factor() - 1) * kSlowMemberDelay)
-    return DiskFault{"has a slow disk", kSlowMemberDelay};
+    return DiskFault{FaultSeverity::kSlow, "has a slow disk", kSlowMemberDelay};
   return std::nullopt;
 }
 
@@ -155,6 +191,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_as_primary(const
   if (auto proposal = propose_standby_replacement(view, active.get_standby())) return proposal;
   if (auto proposal = propose_switchover(view)) return proposal;
   if (auto proposal = propose_handover(view)) return proposal;
+  if (auto proposal = propose_degraded_pair(view)) return proposal;
 
   for (const NodeView* node : view.get_nodes()) {
     if (node->state.fence_epoch > active.epoch && view.can_serve(*node)) {
@@ -189,15 +226,15 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_standby_replacem
   if (standby->member != member) return propose("restarted", StandbyRequirement::kCaughtUp, {}, {});
   if (!view.can_serve(*standby))
     return propose(describe_retirement(*standby), StandbyRequirement::kCaughtUp, {}, {});
-  const NodeView* spare = view.find_spare(view.get_self());
-  // With two bad disks among three, no pair is better than the current one.
-  if (spare == nullptr || view.get_self().state.disk.is_stalled || has_slower_disk(view.get_self(), *spare)) {
+  const NodeView& self = view.get_self();
+  const NodeView* spare = view.find_spare(self);
+  if (spare == nullptr || self.state.disk.is_stalled) return std::nullopt;
+  const auto fault = find_disk_fault(*standby, *spare, has_slower_link(self, *spare, *standby));
+  // With two slow disks among three, no pair is faster than the current one.
+  if (!fault || (fault->severity == FaultSeverity::kSlow && has_slower_disk(self, *spare) &&
+                 !has_faster_pair(view, self, *spare)))
     return std::nullopt;
-  }
-  const auto fault = find_disk_fault(*standby, *spare, has_slower_link(view.get_self(), *spare, *standby));
-  return fault ? std::optional(
-                     propose(fault->description, StandbyRequirement::kHealthy, member.node, fault->delay))
-               : std::nullopt;
+  return propose(fault->description, StandbyRequirement::kHealthy, member.node, fault->delay);
 }
 
 std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_handover(const ClusterView& view) const {
@@ -206,25 +243,43 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_handover(const C
   const StandbyRequirement requirement =
       is_retiring ? StandbyRequirement::kCaughtUp : StandbyRequirement::kHealthy;
   for (const NodeView* standby : view.rank_partners(self, requirement)) {
-    auto partners = view.rank_partners(*standby, requirement, self.member.node);
-    const bool needs_catch_up = partners.empty() && self.state.disk.is_stalled;
-    if (needs_catch_up)
-      partners = view.rank_partners(*standby, StandbyRequirement::kResponsive, self.member.node);
+    const auto partners = view.rank_partners(*standby, requirement, self.member.node);
     if (!view.is_continuous(*standby) || partners.empty()) continue;
+    const auto propose = [&](std::string_view fault, Duration delay) {
+      return Proposal{{fmt::format("primary {} {}", self.member.node, fault)}, delay, standby->member.node};
+    };
+    if (is_retiring) return propose(describe_retirement(self), {});
     const NodeView& partner = *partners.front();
     const bool is_link_slow = has_slower_link(self, partner, *standby);
-    const auto fault =
-        is_retiring ? DiskFault{describe_retirement(self), {}} : find_disk_fault(self, partner, is_link_slow);
-    if (fault && (is_retiring ||
-                  (partner.state.disk.has_space && !find_disk_fault(*standby, partner, is_link_slow)))) {
-      // A short stall ends before the catch-up would.
-      return Proposal{{fmt::format("primary {} {}", self.member.node, fault->description),
-                       needs_catch_up ? partner.member : Member{}},
-                      needs_catch_up ? kSlowMemberDelay : fault->delay,
-                      standby->member.node};
-    }
+    const auto fault = find_disk_fault(self, partner, is_link_slow);
+    const auto standby_fault = find_disk_fault(*standby, partner, is_link_slow);
+    if (fault && partner.state.disk.has_space &&
+        (!standby_fault || standby_fault->severity < fault->severity))
+      return propose(fault->description, fault->delay);
   }
   return std::nullopt;
+}
+
+std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_degraded_pair(const ClusterView& view) const {
+  const NodeView& self = view.get_self();
+  const NodeView& standby = *view.find_node(membership_.active->get_standby().node);
+  const NodeView& stalled = self.state.disk.is_stalled ? self : standby;
+  const NodeView& survivor = self.state.disk.is_stalled ? standby : self;
+  // A working primary brings the spare up to date first, and keeps its role meanwhile.
+  const auto partners = view.rank_partners(
+      survivor, &stalled == &self ? StandbyRequirement::kNotStalled : StandbyRequirement::kCaughtUp,
+      stalled.member.node);
+  if (!is_stall_overdue(stalled) || survivor.state.disk.is_stalled || partners.empty()) return std::nullopt;
+  const NodeView& partner = *partners.front();
+  // A short stall costs less than such a pair. A slow disk differs from one that has stalled too only in that
+  // it reports no stall for longer than `failure_timeout`.
+  const bool are_responsive = survivor.state.disk.is_responsive && partner.state.disk.is_responsive;
+  return Proposal{
+      {fmt::format("{} {} {}", &stalled == &self ? "primary" : "standby", stalled.member.node,
+                   kStalledDescription),
+       partner.member},
+      are_responsive ? kSlowMemberDelay : std::max(kSlowMemberDelay, 2 * options_.failure_timeout),
+      &stalled == &self ? standby.member.node : ""};
 }
 
 std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const ClusterView& view) const {
@@ -236,15 +291,15 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const
   const auto describe_cause = [](const NodeView& suspect) {
     return fmt::format("{} {} has a slow link", get_role_name(suspect.state.role), suspect.member.node);
   };
-  for (const NodeView* spare :
-       view.rank_partners(self, StandbyRequirement::kResponsive, standby.member.node)) {
+  for (const NodeView* spare : rank_trial_spares(view, standby)) {
     const LinkHealth link = self.get_link(spare->member.node);
     // A catch-up congests the primary's link only until it ends.
     if (!spare->state.disk.has_space || !(link.was_synchronized || link.is_falling_behind)) continue;
     // The link to such a spare is idle now, but was slow under load.
     const bool is_shedding = feed_policy_.is_shedding(spare->member.node);
-    if (!is_shedding && has_slower_link(self, standby, *spare) && spare->state.is_synchronized &&
-        standby_backoff_.allows_trial(epoch) && allows_probe(describe_cause(standby))) {
+    if (!is_shedding && spare->rack != self.rack && has_slower_link(self, standby, *spare) &&
+        spare->state.is_synchronized && standby_backoff_.allows_trial(epoch) &&
+        allows_probe(describe_cause(standby))) {
       const Duration probe_duration =
           has_two_slow_links(self, standby, *spare)
               ? Duration{}
@@ -270,10 +325,10 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const
 }
 
 std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_switchover(const ClusterView& view) const {
+  // Since the request, the target may have restarted with another rack or an old log, or its disk may have
+  // failed.
+  if (switchover_target_.empty() || !check_switchover_target(view, switchover_target_)) return std::nullopt;
   const NodeView* target = view.find_node(switchover_target_);
-  // The target may have restarted since the request, and commits must not wait for its catch-up.
-  if (target == nullptr || !view.meets_requirement(*target, StandbyRequirement::kCaughtUp))
-    return std::nullopt;
   const std::string cause = fmt::format("switchover to {}", switchover_target_);
   // A spare first becomes the standby.
   if (!view.is_continuous(*target)) return Proposal{.plan = {cause, target->member}};
@@ -314,9 +369,12 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_takeover(const C
       std::any_of(view.get_nodes().begin(), view.get_nodes().end(), [&](const NodeView* node) {
         return node->state.has_leader && node->state.fence_epoch >= self.state.fence_epoch;
       });
+  const NodeView* partner = view.select_takeover_partner();
+  if (partner == nullptr) return std::nullopt;
   return Proposal{
-      create_plan(describe_missing_primary(view), view.rank_partners(self, StandbyRequirement::kRunning)),
-      (position - candidates.begin() + (may_primary_work ? 2 : 0)) * options.failure_timeout};
+      {describe_missing_primary(view), partner->member},
+      ((position - candidates.begin()) * (timeout_count_ > 0 ? 2 : 1) + (may_primary_work ? 2 : 0)) *
+          options.failure_timeout};
 }
 
 std::string FailoverPolicy::describe_missing_primary(const ClusterView& view) const {

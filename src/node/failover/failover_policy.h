@@ -54,7 +54,11 @@ class FailoverPolicy {
     Duration probe_duration{};
   };
 
+  /// In ascending order. A lesser fault never blocks the replacement of a worse one.
+  enum class FaultSeverity : uint8_t { kSlow, kNoSpace, kStalled };
+
   struct DiskFault {
+    FaultSeverity severity;
     std::string_view description;
     Duration delay;
   };
@@ -67,6 +71,8 @@ class FailoverPolicy {
   void advance_probe(const ClusterView& view, Proposal& proposal);
   [[nodiscard]] Duration get_acknowledgment_timeout() const { return 4 * options_.failure_timeout; }
   [[nodiscard]] bool is_acknowledgment_overdue(const NodeView& member) const;
+  [[nodiscard]] Result<void> check_switchover_target(const ClusterView& view, const std::string& node) const;
+  [[nodiscard]] bool is_stall_overdue(const NodeView& member) const;
   /// Returns why `spare` would be a better member than `member`.
   [[nodiscard]] std::optional<DiskFault> find_disk_fault(const NodeView& member, const NodeView& spare,
                                                          bool is_spare_link_slow) const;
@@ -74,6 +80,8 @@ class FailoverPolicy {
   [[nodiscard]] std::optional<Proposal> propose_standby_replacement(const ClusterView& view,
                                                                     const Member& member) const;
   [[nodiscard]] std::optional<Proposal> propose_handover(const ClusterView& view) const;
+  /// Replaces a stalled member although the remaining nodes are slow, behind or without space.
+  [[nodiscard]] std::optional<Proposal> propose_degraded_pair(const ClusterView& view) const;
   [[nodiscard]] std::optional<Proposal> propose_link_trial(const ClusterView& view) const;
   [[nodiscard]] std::optional<Proposal> propose_switchover(const ClusterView& view) const;
   [[nodiscard]] std::optional<Proposal> propose_takeover(const ClusterView& view) const;
@@ -87,6 +95,7 @@ class FailoverPolicy {
   std::optional<TimePoint> start_time_;
   std::string cause_;
   TimePoint cause_time_;
+  uint64_t timeout_count_ = 0;
   std::optional<EpochPlan> plan_;
   std::optional<Handover> handover_;
   TrialBackoff standby_backoff_{now_};

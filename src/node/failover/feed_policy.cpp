@@ -73,8 +73,9 @@ SpareFeed FeedPolicy::select_feed(const ClusterView& view, const NodeView& stand
   };
   Spare& spare = spares_[name];
   const BatchIndex index = get_committed_index(node);
+  spare.progress_time += compute_disk_allowance(node, now_ - std::exchange(spare.evaluation_time, now_));
   if (std::exchange(spare.committed_index, index) != index || index >= get_committed_index(standby) ||
-      !had_feed(SpareFeed::kRelayed) || !node.state.disk.is_responsive) {
+      !had_feed(SpareFeed::kRelayed)) {
     spare.progress_time = now_;
   }
   if (!node.state.is_synchronized || !are_connected(standby, node)) spare.disturbance_time = now_;

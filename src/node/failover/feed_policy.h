@@ -46,6 +46,7 @@ class FeedPolicy {
     Backoff shedding;
     BatchIndex committed_index;
     TimePoint progress_time;
+    TimePoint evaluation_time;
     TimePoint disturbance_time;
   };
 

@@ -5,6 +5,8 @@
 namespace rwal {
 namespace {
 
+constexpr size_t kMinPaddingBytes = 1500;
+constexpr Duration kPaddingInterval = std::chrono::seconds(2);
 /// A rejected process keeps connecting.
 constexpr Duration kDuplicateTimeout = 2 * ReconnectBackoff::kMaxRetryDelay;
 
@@ -212,9 +214,16 @@ bool PeerTable::handle_disconnect(ConnectionId connection) {
 void PeerTable::broadcast_heartbeat(Heartbeat heartbeat) {
   heartbeat.send_time = now_.time_since_epoch();
   heartbeat.name_holder_addresses = name_holder_addresses_;
-  const Message message = std::move(heartbeat);
-  for (const auto& [node, peer] : peers_) {
-    if (peer.control_connection != 0) network_.send(peer.control_connection, message);
+  Message message = std::move(heartbeat);
+  for (auto& [node, peer] : peers_) {
+    if (peer.control_connection == 0) continue;
+    // A path that drops large packets carries no batches, so it must not carry heartbeats either.
+    const bool is_padded =
+        std::exchange(peer.padded_connection, peer.control_connection) != peer.control_connection ||
+        now_ - peer.padding_time >= kPaddingInterval;
+    if (is_padded) peer.padding_time = now_;
+    std::get<Heartbeat>(message).padding.resize(is_padded ? kMinPaddingBytes : 0);
+    network_.send(peer.control_connection, message);
   }
 }
 

@@ -50,6 +50,8 @@ struct Peer : NodeView {
   std::optional<DuplicateProcess> duplicate;
   std::string recorded_address;  ///< Of the last node record that was applied to this peer.
   ReconnectBackoff backoff;
+  ConnectionId padded_connection = 0;  ///< The last one on which a padded heartbeat was sent.
+  TimePoint padding_time;
 
   /// Returns the open connections to the peer.
   [[nodiscard]] std::vector<ConnectionId> list_connections() const;

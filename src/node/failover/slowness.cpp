@@ -85,12 +85,17 @@ bool do_primary_links_exceed(const NodeView& primary, const NodeView& standby, c
 }  // namespace
 
 bool has_only_stalled_disk(const NodeView& node, const NodeView& other) {
-  return node.state.disk.is_stalled && other.state.disk.is_responsive;
+  return node.state.disk.is_stalled && !other.state.disk.is_stalled;
 }
 
 bool has_slower_disk(const NodeView& node, const NodeView& other) {
   return node.state.disk.flush_latency >
          std::max(kMinSlowLatency, kSlowRatio * other.state.disk.flush_latency);
+}
+
+Duration compute_disk_allowance(const NodeView& node, Duration elapsed) {
+  if (node.state.disk.is_stalled) return elapsed;
+  return node.state.disk.is_responsive ? Duration{} : elapsed / 2;
 }
 
 Duration get_link_delay(const NodeView& primary, const NodeView& node) {

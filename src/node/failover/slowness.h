@@ -6,11 +6,15 @@
 
 namespace rwal {
 
-/// Returns true if the disk of `node` is stalled and that of `other` is responsive.
+/// Returns true if the disk of `node` is stalled and that of `other` is not.
 bool has_only_stalled_disk(const NodeView& node, const NodeView& other);
 /// Returns true if the flushes of `node` are so much slower than those of `other` that `other` should replace
 /// it.
 bool has_slower_disk(const NodeView& node, const NodeView& other);
+
+/// Returns the part of `elapsed` that does not count toward the timeout of a stream to `node`, because its
+/// disk may be the cause of the delay.
+Duration compute_disk_allowance(const NodeView& node, Duration elapsed);
 
 /// Returns the lasting round trip from `primary` to `node`, with queueing and retransmissions.
 Duration get_link_delay(const NodeView& primary, const NodeView& node);

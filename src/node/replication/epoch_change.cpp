@@ -12,6 +12,7 @@ constexpr int kMaxTimeoutMultiplier = 16;
 void EpochChange::advance(const std::optional<EpochPlan>& plan) {
   const std::optional<MetadataReply> current = std::exchange(current_record_, std::nullopt);
   if (attempt_) {
+    if (attempt_->step == Step::kSynchronize && is_overdue()) handle_synchronization_timeout();
     if (const std::string abort_reason = find_abort_reason(); !abort_reason.empty())
       return abandon_attempt(abort_reason);
     if (attempt_->step == Step::kSynchronize) activate_if_synchronized();
@@ -22,7 +23,7 @@ void EpochChange::advance(const std::optional<EpochPlan>& plan) {
   const bool has_space =
       estimate_remaining_space(log_.get_storage().get_writable_bytes(), log_.get_durable_end(),
                                log_.get_end()) >= retention_.get_required_space(SpaceClass::kEpochStart);
-  if (plan && has_space && now_ >= attempt_time_)
+  if (plan && has_space && !is_in_own_rack(plan->standby) && now_ >= attempt_time_)
     return current ? reserve_epoch(*current, *plan) : read_record();
   if (replica_.is_primary() || replica_.find_leader() != nullptr) {
     refresh_time_ = now_ + options_.failure_timeout;
@@ -230,6 +231,30 @@ std::string EpochChange::find_abort_reason() const {
 
 bool EpochChange::is_overdue() const {
   return now_ - attempt_->progress_time > 2 * timeout_multiplier_ * options_.failure_timeout;
+}
+
+bool EpochChange::is_in_own_rack(const Member& standby) const {
+  // A process keeps its rack, and `find_abort_reason` requires that the process stays the same.
+  const Peer* peer = peers_.find_connected_peer(standby.node);
+  return peer != nullptr && peer->rack == options_.rack;
+}
+
+void EpochChange::handle_synchronization_timeout() {
+  const Shipper* shipper = replica_.find_shipper();
+  if (shipper == nullptr) return;
+  const std::string& standby = attempt_->plan.standby.node;
+  if (const auto stream = shipper->get_streams().find(standby); stream != shipper->get_streams().end())
+    attempt_->progress_time =
+        now_ - std::min(now_ - attempt_->progress_time, stream->second.measure_send_idle_time());
+  if (!is_overdue()) return;
+  timeout_counts_ = get_timeout_counts();
+  timeout_epoch_ = membership_.get_active_epoch();
+  ++timeout_counts_[standby];
+}
+
+std::map<std::string, uint64_t> EpochChange::get_timeout_counts() const {
+  if (timeout_epoch_ != membership_.get_active_epoch()) return {};
+  return timeout_counts_;
 }
 
 void EpochChange::abandon_attempt(std::string_view reason) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <random>
 #include <vector>
@@ -36,6 +37,8 @@ class EpochChange {
 
   /// Returns true from the reservation until the activation.
   [[nodiscard]] bool is_candidate() const { return attempt_ && attempt_->step != Step::kReserve; }
+  /// See `Heartbeat::timeout_counts`.
+  [[nodiscard]] std::map<std::string, uint64_t> get_timeout_counts() const;
   [[nodiscard]] Role get_role() const {
     return replica_.is_running() && is_candidate() ? Role::kCandidate : replica_.get_role();
   }
@@ -73,6 +76,9 @@ class EpochChange {
   /// Returns why the attempt cannot succeed, or an empty string.
   [[nodiscard]] std::string find_abort_reason() const;
   [[nodiscard]] bool is_overdue() const;
+  [[nodiscard]] bool is_in_own_rack(const Member& standby) const;
+  /// Extends an overdue synchronization while a batch is in transit, and otherwise counts the timeout.
+  void handle_synchronization_timeout();
   void abandon_attempt(std::string_view reason);
   void delay_next_attempt(Duration delay);
 
@@ -101,6 +107,8 @@ class EpochChange {
   std::optional<Attempt> attempt_;
   /// Doubles with each consecutive failure, so that an attempt can outlast slow disks.
   int timeout_multiplier_ = 1;
+  std::map<std::string, uint64_t> timeout_counts_;
+  Epoch timeout_epoch_;  ///< The epoch that was active during `timeout_counts_`.
 };
 
 }  // namespace rwal

@@ -134,21 +134,26 @@ bool OutboundStream::should_collect_more(BatchIndex commit_index) {
          now_ - send_time_ < options_.get_tick_interval() / 16;
 }
 
-bool OutboundStream::check_timeout(bool restarts_timeout, unsigned timeout_count) {
+bool OutboundStream::check_timeout(unsigned timeout_count) {
   const bool is_fully_acknowledged = ack_ && !has_unacknowledged_batch() && ack_->barrier == sent_barrier_;
   // A follower also acknowledges each disk probe. Otherwise a half-open stream would go unnoticed while the
   // follower's last report leaves no space to send into.
   if (is_fully_acknowledged) progress_time_ = std::max(progress_time_, ack_time_);
   const bool is_handshake_pending = !ack_ && network_.get_idle_time(connection_) == Duration{};
-  if (restarts_timeout || is_handshake_pending) progress_time_ = now_;
+  if (is_handshake_pending) progress_time_ = now_;
   const Duration timeout = (2U << std::min(timeout_count, kMaxTimeoutDoublings)) * options_.failure_timeout;
   if (now_ - progress_time_ <= timeout) return false;
   // On a slow link, a message can take longer than the timeout. The window bounds how long this lasts.
-  Duration idle_time = now_ - progress_time_;
-  for (const ConnectionId connection : connections_)
-    idle_time = std::min(idle_time, network_.get_send_idle_time(connection));
+  const Duration idle_time = std::min(now_ - progress_time_, measure_send_idle_time());
   progress_time_ = now_ - idle_time;
   return idle_time > timeout;
+}
+
+Duration OutboundStream::measure_send_idle_time() const {
+  Duration idle_time = Duration::max();
+  for (const ConnectionId connection : connections_)
+    idle_time = std::min(idle_time, network_.get_send_idle_time(connection));
+  return idle_time;
 }
 
 void OutboundStream::update_rate() {

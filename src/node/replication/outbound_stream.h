@@ -34,10 +34,12 @@ class OutboundStream {
   /// spare has caught up.
   void send_batches(uint64_t barrier, bool needs_standby);
   /// Returns true after twice `failure_timeout` without progress. While nothing is in flight, any
-  /// acknowledgment counts as progress. So do a TLS handshake and a call with `restarts_timeout`. The timeout
+  /// acknowledgment counts as progress. So does a TLS handshake. The timeout
   /// doubles with `timeout_count`, so that a large batch eventually crosses a slow link.
-  bool check_timeout(bool restarts_timeout, unsigned timeout_count = 0);
-  /// Excludes a `pause` of this node from the timeout.
+  bool check_timeout(unsigned timeout_count = 0);
+  /// Returns the time since a message in transit last advanced, or `Duration::max()`.
+  [[nodiscard]] Duration measure_send_idle_time() const;
+  /// Excludes a `pause` of this node or of the follower's disk from the timeout.
   void extend_timeout(Duration pause) { progress_time_ = std::min(now_, progress_time_ + pause); }
   /// Returns the longest round trip since the last call, without the time on the follower.
   Duration take_max_delay() { return std::exchange(max_delay_, {}); }

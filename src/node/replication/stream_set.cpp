@@ -11,7 +11,8 @@ constexpr size_t kParallelConnectionCount = 3;
 }  // namespace
 
 void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(const Peer&)>& select_target) {
-  const Duration pause = options_.compute_pause(now_ - std::exchange(update_time_, now_));
+  const Duration elapsed = now_ - std::exchange(update_time_, now_);
+  const Duration pause = options_.compute_pause(elapsed);
   std::erase_if(streams_, [&](const auto& entry) {
     const auto peer = peers_.get_peers().find(entry.first);
     return peer == peers_.get_peers().end() ||
@@ -25,9 +26,8 @@ void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(con
       }
       unsigned& timeout_count = timeout_counts_[node];
       if (stream->second.has_delivered_batch()) timeout_count = 0;
-      stream->second.extend_timeout(pause);
-      if (!stream->second.check_timeout(/*restarts_timeout=*/!peer.state.disk.is_responsive, timeout_count))
-        continue;
+      stream->second.extend_timeout(std::max(pause, compute_disk_allowance(peer, elapsed)));
+      if (!stream->second.check_timeout(timeout_count)) continue;
       // A stream that never started was not slow, but broken.
       if (stream->second.get_ack() && !stream->second.has_delivered_batch()) ++timeout_count;
       observer_.log(Severity::kWarning, "node={} does not answer on its stream; reconnecting", node);

@@ -11,8 +11,7 @@ void CommitReporter::handle_tick() {
 }
 
 void CommitReporter::add_status(NodeStatus& status) const {
-  status.is_ready =
-      replica_.is_synchronized() && !disk_.get_health().is_stalled && !progress_.are_commits_stalled();
+  status.is_ready = replica_.is_synchronized() && !disk_.get_health().is_stalled && !are_commits_stalled();
   status.confirmed_count = primary_.get_counters().confirmed_count;
   status.refusal_counts = primary_.get_counters().refusal_counts;
 }
@@ -21,16 +20,24 @@ void CommitReporter::add_primary_status(NodeStatus& status) const {
   const PrimaryServices& services = *primary_.find_services();
   const bool has_standby = replica_.find_shipper()->has_standby_stream();
   const Result<void> space = services.sequencer.check_log_space(SpaceClass::kCommit);
-  status.is_writable = has_standby && space && !progress_.are_commits_stalled();
+  status.is_writable = has_standby && space && !are_commits_stalled();
   status.intake_bytes = services.writers.get_intake_bytes();
   status.writer_count = services.writers.get_writer_count();
   if (!has_standby) {
     status.problems.push_back(
         {fmt::format("commits are refused: no standby is reachable outside rack={}", options_.rack),
          "start or reconnect a node in another rack", "no_standby"});
-  } else if (progress_.are_commits_stalled()) {
+  } else if (are_commits_stalled()) {
     status.problems.push_back(describe_commit_stall());
   }
+}
+
+bool CommitReporter::are_commits_stalled() const {
+  if (!replica_.is_primary()) return progress_.are_commits_stalled({});
+  const Peer* standby = peers_.find_connected_peer(membership_.active->get_standby().node);
+  return progress_.are_commits_stalled(
+      std::max(disk_.get_health().time_without_flush,
+               standby != nullptr ? standby->state.disk.time_without_flush : Duration{}));
 }
 
 std::vector<std::string> CommitReporter::list_stalled_members() const {

@@ -27,6 +27,7 @@ class CommitReporter {
   void add_primary_status(NodeStatus& status) const;
 
  private:
+  [[nodiscard]] bool are_commits_stalled() const;
   /// On the primary. Returns the members whose disk is stalled.
   [[nodiscard]] std::vector<std::string> list_stalled_members() const;
   [[nodiscard]] Problem describe_commit_stall() const;

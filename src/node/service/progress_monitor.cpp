@@ -31,8 +31,9 @@ void ProgressMonitor::handle_tick(bool is_synchronized, bool is_commit_waiting) 
               std::exchange(archived_lsn_, state.archived.lsn) != state.archived.lsn);
 }
 
-bool ProgressMonitor::are_commits_stalled() const {
-  return now_ - commit_wait_time_.value_or(now_) >= std::min(4 * options_.failure_timeout, kMaxCommitWait);
+bool ProgressMonitor::are_commits_stalled(Duration time_without_flush) const {
+  return std::max(now_ - commit_wait_time_.value_or(now_), time_without_flush) >=
+         std::min(4 * options_.failure_timeout, kMaxCommitWait);
 }
 
 bool ProgressMonitor::is_archive_stalled() const {

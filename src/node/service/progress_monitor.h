@@ -17,7 +17,8 @@ class ProgressMonitor {
   /// Returns the segment space that the log consumes per second, with framing and padding.
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   /// Returns true if commits have waited for longer than it takes to replace a member.
-  [[nodiscard]] bool are_commits_stalled() const;
+  /// A member has completed no flush for `time_without_flush`, so a commit could have waited that long.
+  [[nodiscard]] bool are_commits_stalled(Duration time_without_flush) const;
   [[nodiscard]] bool is_archive_stalled() const;
 
  private:

@@ -197,6 +197,8 @@ Result<ResponseBody> RequestService::change_node(NodeRecord record) {
     std::set<std::string> remaining_racks;
     for (const auto& [node, address] : peers_.list_addresses()) {
       const Peer* peer = peers_.find_connected_peer(node);
+      if (peer != nullptr && (peer->state.disk.is_stalled || peer->state.role == Role::kStopped))
+        peer = nullptr;
       if (node == record.node) {
         record.address = address;
       } else if (!tail.is_node_removed(node) && (peer != nullptr || node == options_.node)) {
@@ -206,9 +208,10 @@ Result<ResponseBody> RequestService::change_node(NodeRecord record) {
     if (record.address.empty())
       return make_error(ErrorCode::kNotFound, "node={} does not exist", record.node);
     if (remaining_racks.size() < 2) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "removing node={} leaves running nodes in rack_count={}, expected at least 2",
-                        record.node, remaining_racks.size());
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "removing node={} leaves running nodes with working disks in rack_count={}, expected at least 2",
+          record.node, remaining_racks.size());
     }
   }
   RWAL_RETURN_IF_ERROR(validate_name("address", record.address));

@@ -69,6 +69,7 @@ Heartbeat StatePublisher::create_heartbeat() const {
   const StorageState& storage = log_.get_storage();
   heartbeat.disk.has_space =
       !storage.is_file_system_full && retention_.has_space_for(SpaceClass::kRelease, storage.free_bytes);
+  heartbeat.timeout_counts = epoch_change_.get_timeout_counts();
   archiver_.fill_heartbeat(heartbeat);
   heartbeat.unix_time = clock_.get_unix_time();
   heartbeat.is_tail_stale = !replica_.is_tail_current();

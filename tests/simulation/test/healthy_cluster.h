@@ -12,8 +12,11 @@ namespace rwal::simulation {
 struct HealthyCluster {
   HealthyCluster(uint64_t seed, Duration commit_interval, size_t node_count = 3, uint64_t record_bytes = 500,
                  uint64_t log_budget = 8 * kMiB)
-      : world(seed, create_trace_sink(), create_scenario(node_count, log_budget)),
-        writer(world, commit_interval, record_bytes) {
+      : HealthyCluster(seed, create_scenario(node_count, log_budget), commit_interval, record_bytes) {}
+
+  HealthyCluster(uint64_t seed, const Scenario& scenario, Duration commit_interval,
+                 uint64_t record_bytes = 500)
+      : world(seed, create_trace_sink(), scenario), writer(world, commit_interval, record_bytes) {
     observe_swaps(world);
     cluster.wait_until("health: the log cannot fail over", [&] { return get_status().can_fail_over; });
     world.scheduler.run_for(2s);

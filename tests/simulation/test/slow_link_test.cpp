@@ -155,8 +155,12 @@ TEST(SpareFeedTest, PrimaryFeedsTheSpareWhileTheRelayIsSlow) {
   }
 }
 
-TEST(SpareFeedTest, PrimaryWithAFullLinkStopsFeedingTheSpare) {
-  HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
+class FullLinkTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullLinkTest, testing::Range<uint64_t>(1, 13));
+
+TEST_P(FullLinkTest, PrimaryWithAFullLinkStopsFeedingTheSpare) {
+  HealthyCluster simulation(GetParam(), kCommitInterval, 3, kRecordBytes, kLogBudget);
   const size_t primary_index = simulation.get_host(Role::kPrimary).get_index();
   simulation.world.network.set_link_fault(simulation.get_host(Role::kStandby).get_index(),
                                           simulation.get_host(Role::kSpare).get_index(), {.delay = 10ms});

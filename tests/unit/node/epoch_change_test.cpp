@@ -36,6 +36,17 @@ TEST_F(EpochChangeTest, ReservesAtOnceIfTheLastReservationPrecedesItsStart) {
   EXPECT_EQ(record_.reserved_epoch, Epoch{2});
 }
 
+TEST_F(EpochChangeTest, ReservesNoEpochWithAStandbyInItsOwnRack) {
+  for (const std::string& rack : {node_.options.rack, std::string("other")}) {
+    const PeerHello hello{
+        .sender = {"n2", 1}, .rack = rack, .receiver = "n1", .log_name = node_.options.log_name};
+    ASSERT_TRUE(node_.peers.handle_hello(1, hello));
+    node_.peers.handle_heartbeat(1, hello, {.role = Role::kSpare, .reachable_nodes = {"n1"}});
+    propose_epoch(EpochPlan{.standby = hello.sender});
+    EXPECT_EQ(record_.reserved_epoch, rack == "other" ? Epoch{2} : Epoch{1});
+  }
+}
+
 TEST_F(EpochChangeTest, BacksOffIfAnotherNodesUnfinishedEpochHasFencedIt) {
   record_.reserved_epoch = Epoch{2};
   node_.replica.handle_fence(1, {Epoch{2}});

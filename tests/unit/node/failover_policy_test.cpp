@@ -73,6 +73,49 @@ TEST_F(FailoverPolicyTest, DefersSwitchoverWhileTargetIsBehind) {
   EXPECT_EQ(policy_.get_plan().value_or(EpochPlan{}).standby.node, "n3");
 }
 
+TEST_F(FailoverPolicyTest, DefersSwitchoverWhileTargetIsInTheRackOfThePrimary) {
+  policy_.start_switchover(policy_.select_switchover_target(create_view(), "n3").value());
+  peers_.handle_heartbeat(1, {.sender = {"n3", 2}, .rack = "n1"},
+                          {.role = Role::kSpare, .log = {state_.end}, .reachable_nodes = {"n1"}});
+  policy_.evaluate(create_view());
+  EXPECT_FALSE(policy_.get_plan());
+}
+
+TEST_F(FailoverPolicyTest, RefusesSwitchoverToANodeWithoutSpaceUnlessNoPartnerHasSpace) {
+  receive_heartbeat("n3", Role::kSpare, state_.end, {.is_responsive = true, .has_space = false});
+  for (const bool has_space : {true, false}) {
+    receive_heartbeat("n2", Role::kStandby, state_.end, {.is_responsive = true, .has_space = has_space});
+    EXPECT_NE(policy_.select_switchover_target(create_view(), "n3").has_value(), has_space);
+  }
+}
+
+TEST_F(FailoverPolicyTest, NodeWithoutSpaceOutranksAndReplacesAStalledNode) {
+  receive_heartbeat("n2", Role::kStandby, state_.end, {.is_stalled = true});
+  receive_heartbeat("n3", Role::kSpare, state_.end, {.is_responsive = true, .has_space = false});
+  const ClusterView view = create_view();
+  EXPECT_EQ(view.rank_partners(view.get_self(), StandbyRequirement::kRunning).front()->member.node, "n3");
+  policy_.evaluate(view);
+  now_ += 1s;
+  policy_.evaluate(view);
+  EXPECT_EQ(policy_.get_plan().value_or(EpochPlan{}).standby.node, "n3");
+
+  receive_heartbeat("n2", Role::kStandby, state_.end, {.is_responsive = true});
+  own_disk_.is_stalled = true;
+  policy_.evaluate(create_view());
+  now_ += 1s;
+  policy_.evaluate(create_view());
+  EXPECT_TRUE(policy_.get_handover());
+}
+
+TEST_F(FailoverPolicyTest, RemovedStandbyStaysWhileTheSpareIsStalled) {
+  state_.nodes["n2"] = {.node = "n2", .is_removed = true};
+  for (const bool is_stalled : {true, false}) {
+    receive_heartbeat("n3", Role::kSpare, state_.end, {.is_stalled = is_stalled});
+    policy_.evaluate(create_view());
+    EXPECT_NE(policy_.get_plan().has_value(), is_stalled);
+  }
+}
+
 TEST_F(FailoverPolicyTest, BacksOffWhileEachNewStandbyHasTheSameDiskSymptom) {
   for (const auto& [disk, expected_delays] :
        {std::pair(DiskHealth{.flush_latency = 20ms}, std::array<Duration, 3>{1s, 4s, 16s}),

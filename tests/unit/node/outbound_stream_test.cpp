@@ -28,10 +28,10 @@ TEST_F(OutboundStreamTest, TimeoutRestartsWhileAnyConnectionSendsABacklog) {
   stream.handle_joined(2);
   for (const ConnectionId connection : {1, 2}) {
     send_times[connection] = node.now += 3 * node.options.failure_timeout;
-    EXPECT_FALSE(stream.check_timeout(/*restarts_timeout=*/false));
+    EXPECT_FALSE(stream.check_timeout());
   }
   node.now += 3 * node.options.failure_timeout;
-  EXPECT_TRUE(stream.check_timeout(/*restarts_timeout=*/false));
+  EXPECT_TRUE(stream.check_timeout());
 }
 
 TEST_F(OutboundStreamTest, TimesOutWithoutAcknowledgmentsEvenIfNothingIsInFlight) {
@@ -39,11 +39,12 @@ TEST_F(OutboundStreamTest, TimesOutWithoutAcknowledgmentsEvenIfNothingIsInFlight
   for (int ack_index = 0; ack_index < 4; ++ack_index) {
     ASSERT_TRUE(stream.handle_ack({}));
     node.now += node.options.failure_timeout;
-    EXPECT_FALSE(stream.check_timeout(/*restarts_timeout=*/false));
+    EXPECT_FALSE(stream.check_timeout());
   }
   node.now += 2 * node.options.failure_timeout;
-  EXPECT_TRUE(stream.check_timeout(/*restarts_timeout=*/false));
-  EXPECT_FALSE(stream.check_timeout(/*restarts_timeout=*/true));
+  EXPECT_TRUE(stream.check_timeout());
+  stream.extend_timeout(node.options.failure_timeout);
+  EXPECT_FALSE(stream.check_timeout());
 }
 
 /// Each message adds one unacknowledged byte to its connection.

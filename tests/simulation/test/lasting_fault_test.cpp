@@ -1,0 +1,174 @@
+#include <gtest/gtest.h>
+
+#include "simulation/test/healthy_cluster.h"
+
+namespace rwal::simulation {
+namespace {
+
+constexpr Duration kFaultDuration = 1000s;
+constexpr Duration kLowRateInterval = 50ms;
+
+bool is_above_mtu(const Message& /*message*/, size_t byte_count) { return byte_count > 1400; }
+
+bool has_batches(const Message& message, size_t /*byte_count*/) {
+  return std::holds_alternative<StreamBatches>(message);
+}
+
+void set_fault_between(HealthyCluster& simulation, Role first, Role second, const LinkFault& fault) {
+  simulation.world.network.set_link_fault(simulation.get_host(first).get_index(),
+                                          simulation.get_host(second).get_index(), fault);
+}
+
+class LastingFaultTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(LastingFaultTest, CommitsResumeWhileAMemberOfUnequalNodesHasFailed) {
+  const uint64_t seed = GetParam();
+  HealthyCluster simulation(seed, kLowRateInterval, /*node_count=*/3 + seed % 2);
+  Random& random = simulation.world.random;
+  for (NodeHost& host : simulation.cluster.hosts)
+    host.get_disk().set_flush_latency(random.draw_element<Duration>({100us, 5ms, 20ms, 50ms}));
+  simulation.world.scheduler.run_for(random.draw_duration(500ms, 4s));
+  NodeHost& member = simulation.get_host(random.draw_element({Role::kPrimary, Role::kStandby}));
+  if (random.draw_bool(0.7)) {
+    member.get_disk().stall_for(kFaultDuration);
+  } else {
+    member.pause_process(kFaultDuration);
+  }
+  simulation.world.scheduler.run_for(3s);
+  const uint64_t change_count = simulation.world.counters["epoch.changed"];
+  for (int second = 0; second < 4; ++second) EXPECT_TRUE(simulation.wait_for_confirmation(1s));
+  // A slow member may still be replaced by the fourth node.
+  EXPECT_LE(simulation.world.counters["epoch.changed"], change_count + seed % 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LastingFaultTest, testing::Range<uint64_t>(0, 60));
+
+TEST(UnequalDiskTest, StalledMemberIsReplacedBesideASlowMember) {
+  for (const Role role : {Role::kPrimary, Role::kStandby}) {
+    HealthyCluster simulation(1, kLowRateInterval);
+    for (const Role member : {Role::kPrimary, Role::kStandby})
+      simulation.get_host(member).get_disk().set_flush_latency(10ms);
+    simulation.world.scheduler.run_for(3s);
+    ASSERT_TRUE(simulation.get_status().can_fail_over);
+    simulation.get_host(role).get_disk().stall_for(kFaultDuration);
+    EXPECT_TRUE(simulation.wait_for_confirmation(1s));
+    simulation.world.scheduler.run_for(5s);
+    EXPECT_EQ(simulation.world.counters["epoch.changed"], 1);
+  }
+}
+
+TEST(UnequalDiskTest, TwoSlowMembersAreReplacedOnlyByTwoFastSpares) {
+  for (const size_t node_count : {3, 4}) {
+    HealthyCluster simulation(1, kLowRateInterval, node_count);
+    for (const Role member : {Role::kPrimary, Role::kStandby})
+      simulation.get_host(member).get_disk().set_flush_latency(20ms);
+    simulation.world.scheduler.run_for(10s);
+    EXPECT_EQ(simulation.world.counters["epoch.changed"], node_count == 4 ? 2 : 0);
+  }
+}
+
+TEST(UnequalDiskTest, SilentStreamIsReplacedWhileAllDisksAreSlow) {
+  for (const Duration latency : {40ms, 150ms}) {
+    HealthyCluster simulation(1, kLowRateInterval);
+    for (NodeHost& host : simulation.cluster.hosts) host.get_disk().set_flush_latency(latency);
+    simulation.world.scheduler.run_for(3s);
+    set_fault_between(simulation, Role::kPrimary, Role::kStandby, {.drops_frame = has_batches});
+    simulation.world.scheduler.run_for(500ms);
+    set_fault_between(simulation, Role::kPrimary, Role::kStandby, {});
+    EXPECT_TRUE(simulation.wait_for_confirmation(10s));
+  }
+}
+
+TEST(DroppedFrameTest, PathThatDropsLargePacketsIsReportedUntilItIsRepaired) {
+  HealthyCluster simulation(1, /*commit_interval=*/kFaultDuration);
+  simulation.cluster.consumer.terminate();
+  for (const bool is_repaired : {false, true}) {
+    set_fault_between(simulation, Role::kStandby, Role::kSpare,
+                      {.drops_frame = is_repaired ? nullptr : is_above_mtu});
+    simulation.world.scheduler.run_for(3s);
+    for (int sample_index = 0; sample_index < 50; ++sample_index) {
+      simulation.world.scheduler.run_for(100ms);
+      ASSERT_EQ(simulation.get_status().can_fail_over, is_repaired);
+      ASSERT_NE(simulation.has_problem("nodes_disconnected"), is_repaired);
+    }
+  }
+}
+
+TEST(DroppedFrameTest, StandbyTakesOverFromACandidateThatCannotSendBatches) {
+  for (const Duration failure_timeout : {250ms, 2000ms}) {
+    Scenario scenario = HealthyCluster::create_scenario(3, 8 * kMiB);
+    scenario.node_options.failure_timeout = failure_timeout;
+    HealthyCluster simulation(1, scenario, failure_timeout);
+    for (const Role role : {Role::kStandby, Role::kSpare})
+      set_fault_between(simulation, Role::kPrimary, role, {.drops_frame = has_batches});
+    EXPECT_TRUE(simulation.wait_for_confirmation(20 * failure_timeout));
+  }
+}
+
+TEST(DroppedFrameTest, CandidateTriesAnotherStandbyAfterTimeouts) {
+  for (const size_t spare_index : {0, 1}) {
+    HealthyCluster simulation(1, kLowRateInterval, /*node_count=*/4);
+    std::vector<size_t> spares;
+    for (const NodeHost& host : simulation.cluster.hosts) {
+      if (host.get_status().role == Role::kSpare) spares.push_back(host.get_index());
+    }
+    const size_t standby_index = simulation.get_host(Role::kStandby).get_index();
+    simulation.get_host(Role::kPrimary).cut_power(kFaultDuration);
+    simulation.world.scheduler.run_for(100ms);
+    simulation.world.network.set_link_fault(standby_index, spares.at(spare_index),
+                                            {.drops_frame = has_batches});
+    EXPECT_TRUE(simulation.wait_for_confirmation(5s));
+  }
+}
+
+TEST(SlowTransferTest, EpochChangeWaitsForABatchThatIsInTransit) {
+  Scenario scenario = HealthyCluster::create_scenario(3, 32 * kMiB);
+  scenario.node_options.max_commit_bytes = kMiB;
+  HealthyCluster simulation(1, scenario, /*commit_interval=*/kFaultDuration);
+  simulation.get_host(Role::kSpare).cut_power(kFaultDuration);
+  set_fault_between(simulation, Role::kPrimary, Role::kStandby, {.bytes_per_second = 80'000});
+  const Lsn start_lsn = simulation.get_status().commit_lsn;
+  const SteadyWriter writer(simulation.world, kFaultDuration, /*record_bytes=*/1'000'000);
+  simulation.world.scheduler.run_for(1s);
+  simulation.get_host(Role::kStandby).kill_process(100ms);
+  simulation.world.scheduler.run_for(30s);
+  EXPECT_EQ(simulation.get_status().role, Role::kPrimary);
+  EXPECT_EQ(simulation.get_status().commit_lsn, start_lsn + 1);
+}
+
+TEST(TwoRackTest, LossyPrimaryIsReplacedByTheSpareInItsRack) {
+  Scenario scenario = HealthyCluster::create_scenario(0, 96 * kMiB);
+  add_nodes(scenario, /*node_count=*/4, /*rack_count=*/2);
+  HealthyCluster simulation(1, scenario, /*commit_interval=*/4ms);
+  const NodeHost& primary = simulation.get_host(Role::kPrimary);
+  for (const NodeHost& host : simulation.cluster.hosts)
+    simulation.world.network.set_link_fault(primary.get_index(), host.get_index(),
+                                            {.loss_probability = 0.04});
+  simulation.world.scheduler.run_for(5s);
+  EXPECT_EQ(primary.get_status().role, Role::kSpare);
+}
+
+TEST(WritableTest, IdleLogIsNotWritableThreeSecondsIntoAStallOfAMember) {
+  for (const Duration failure_timeout : {1s, 10s}) {
+    for (const Role role : {Role::kPrimary, Role::kStandby}) {
+      Scenario scenario = HealthyCluster::create_scenario(3, 8 * kMiB);
+      scenario.node_options.failure_timeout = failure_timeout;
+      HealthyCluster simulation(1, scenario, /*commit_interval=*/kFaultDuration);
+      simulation.cluster.consumer.terminate();
+      simulation.cluster.operator_client.terminate();
+      simulation.cluster.time_client.terminate();
+      for (int sample_index = 0; sample_index < 50; ++sample_index) {
+        simulation.world.scheduler.run_for(100ms);
+        ASSERT_TRUE(simulation.get_status().is_writable);
+      }
+      for (const Role stalled_role : {role, Role::kSpare})
+        simulation.get_host(stalled_role).get_disk().stall_for(kFaultDuration);
+      simulation.world.scheduler.run_for(3s + 2 * scenario.node_options.get_tick_interval());
+      EXPECT_FALSE(simulation.get_status().is_writable);
+      EXPECT_TRUE(simulation.has_problem("commits_stalled"));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rwal::simulation
