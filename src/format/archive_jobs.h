@@ -66,9 +66,6 @@ struct StoreCheckJob {
   ArchiveView view;
   LogPosition live_start;                   ///< Later batches can be uploaded again.
   std::optional<BatchIndex> suspect_index;  ///< A live batch that another node did not find.
-  /// The objects after `checked_end` that start before `check_end_offset` are checked too.
-  LogPosition checked_end;
-  uint64_t check_end_offset = 0;
   bool skips_older_ends = false;  ///< Of the four ends only the head is checked, which needs no search.
   LossScan loss_scan;             ///< Is continued unless `skips_older_ends`.
   std::vector<EpochHistoryEntry> epochs;
@@ -78,8 +75,23 @@ struct StoreCheck {
   std::optional<BatchIndex> missing_live_index;
   Lsn lost_lsn;  ///< If nonzero, the store lacks recycled history, at least this commit.
   bool has_other_branch = false;
-  LogPosition checked_end;
+  /// The last batch of an object beyond the head. 0 if there is none, or if `has_other_branch`.
+  BatchIndex unrecorded_index;
   LossScan loss_scan;
+};
+
+/// A `RecyclingCheckJob` downloads this many full objects at once.
+inline constexpr uint64_t kObjectsPerRecyclingCheck = 8;
+
+/// Downloads the recorded objects with the batches after `start` through `end`, and verifies every byte.
+struct RecyclingCheckJob {
+  ArchiveView view;
+  LogPosition start;
+  ChainPoint end;
+};
+
+struct RecyclingCheck {
+  std::optional<BatchIndex> missing_index;  ///< A batch that no intact object holds.
 };
 
 /// Extends `view.extent.legacy_digested` by a bounded number of bytes.
@@ -96,22 +108,28 @@ struct HistoryCopyJob {
   std::vector<EpochHistoryEntry> epochs;
 };
 
-enum class HistoryOwnership : uint8_t { kOwned, kCopying, kShared };
+enum class HistoryOwnership : uint8_t {
+  kOwned,
+  kCopying,
+  kShared,
+  kUnknown,  ///< The log's marker is unreadable.
+};
 
 struct HistoryCopyProgress {
   HistoryOwnership ownership = HistoryOwnership::kOwned;
   Lsn copied_lsn;  ///< The end of the prefix that the log's own store has.
   Lsn inherited_lsn;
-  BatchIndex resume_index;     ///< For the next job. 0 unless it must continue beyond a lost object.
-  BatchIndex lost_index;       ///< If nonzero, the first batch that the job found in neither store.
-  std::optional<Error> error;  ///< The cause of that loss, or of the job's early end.
+  bool has_other_marker = false;  ///< With `kUnknown`: the parent of the log may be in its own store.
+  BatchIndex resume_index;        ///< For the next job. 0 unless it must continue beyond a lost object.
+  BatchIndex lost_index;          ///< If nonzero, the first batch that the job found in neither store.
+  std::optional<Error> error;     ///< The cause of that loss, or of the job's early end.
 };
 
 using ArchiveJob = std::variant<UploadJob, PutJob, IndexJob, VerificationJob, StoreCheckJob, LegacyDigestJob,
-                                HistoryCopyJob>;
+                                HistoryCopyJob, RecyclingCheckJob>;
 /// Has the same index as its job.
-using ArchiveJobResult =
-    std::variant<Result<PreparedObject>, Result<IndexJob>, Result<void>, Result<ArchiveRecord>,
-                 Result<StoreCheck>, Result<LegacyDigestRecord>, Result<HistoryCopyProgress>>;
+using ArchiveJobResult = std::variant<Result<PreparedObject>, Result<IndexJob>, Result<void>,
+                                      Result<ArchiveRecord>, Result<StoreCheck>, Result<LegacyDigestRecord>,
+                                      Result<HistoryCopyProgress>, Result<RecyclingCheck>>;
 
 }  // namespace rwal

@@ -18,6 +18,7 @@ struct Node::Components : NodeComponents {
     retention.set_archive_health(archiver.get_coordinator().evaluate_health());
     if (replica.is_primary()) {
       Sequencer& sequencer = primary.find_services()->sequencer;
+      archiver.request_recycling_check(sequencer.find_requested_trim().batch_index);
       // A refused record is selected again.
       if (const auto record = archiver.get_coordinator().select_record(sequencer.get_tail_state()))
         std::ignore = sequencer.append_record(*record, SpaceClass::kRelease);

@@ -10,7 +10,8 @@ namespace rwal {
 /// What a node last found in its store.
 struct StoreReport {
   std::optional<BatchIndex> missing_live_index;
-  Lsn lost_lsn;  ///< If nonzero, the store lacks recycled history, at least this commit.
+  Lsn lost_lsn;                 ///< If nonzero, the store lacks recycled history, at least this commit.
+  BatchIndex unrecorded_index;  ///< See `StoreCheck`.
 };
 
 /// Consecutive uploads of one node.
@@ -24,6 +25,13 @@ struct UploadRun {
 struct VerifiedRange {
   ChainPoint start;
   ArchiveRecord record;
+};
+
+/// A node's progress in the check that precedes the recycling of archived batches.
+struct RecyclingCheckReport {
+  /// The sender has just found intact objects for all live batches through here.
+  BatchIndex checked_index;
+  uint64_t progress_count = 0;  ///< Grows while a check advances.
 };
 
 /// The archiver's part of a heartbeat.
@@ -40,6 +48,10 @@ struct ArchiveReport {
   std::optional<VerifiedRange> verified;
   uint64_t rejected_run_id = 0;  ///< This run failed its verification, so its uploader starts again.
   uint64_t progress_count = 0;   ///< Grows while an upload or a verification of the sender advances.
+  std::optional<RecyclingCheckReport> recycling_check;  ///< Absent without a store, and before release 0.4.
+  /// The sender asks to recycle the batches through here. The primary's value covers all requests.
+  BatchIndex requested_check_index;
+  std::string checker;  ///< From the primary: the node that checks their objects.
 };
 
 }  // namespace rwal

@@ -61,7 +61,7 @@ Result<ObjectName> store_object(ObjectStore& store, const ObjectHeader& header, 
 Result<void> store_index_entry(ObjectStore& store, const ObjectName& name);
 Result<void> delete_object_and_index_entry(ObjectStore& store, const ObjectName& name);
 
-/// Objects overlap only where uploaders competed, so this many include each one that holds a given batch.
+/// This many include each object that holds a given batch, unless a second upload has merged small objects.
 inline constexpr size_t kObjectsPerListing = 32;
 
 /// Returns the first objects that end at or after `target`, ordered by their end.

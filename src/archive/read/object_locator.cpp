@@ -37,15 +37,28 @@ Result<void> add_matching_object(const ArchivedLog& log, const ObjectName& name,
   return {};
 }
 
+/// Returns all objects that hold batch `index`, however many others end before them.
+Result<std::vector<ObjectName>> list_covering_objects(const ArchivedLog& log, BatchIndex index) {
+  constexpr uint64_t kMaxBatchesPerObject = 16 * kMiB / sizeof(BatchHeader);
+  std::vector<ObjectName> names;
+  RWAL_RETURN_IF_ERROR(visit_objects(*log.store, log.log_id, index, [&](const ObjectName& name) {
+    if (!name.starts_after(index)) names.push_back(name);
+    return name.last_batch_index - index < kMaxBatchesPerObject;
+  }));
+  return names;
+}
+
 Result<std::vector<LocatedObject>> list_log_objects_at(const ArchivedLog& log, const ChainPoint& point,
-                                                       DamagedObjects& damaged) {
+                                                       DamagedObjects& damaged, KeyScope scope) {
   const BatchIndex index = point.get_index();
   std::vector<LocatedObject> objects;
-  RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(*log.store, log.log_id, index));
+  RWAL_ASSIGN_OR_RETURN(const auto names, scope == KeyScope::kAllCovering
+                                              ? list_covering_objects(log, index)
+                                              : list_objects(*log.store, log.log_id, index));
   for (const ObjectName& name : names) {
     const bool may_pass_through =
         !name.is_format1() && name.first_batch_index <= index && index < name.last_batch_index;
-    if (name.ends_at(point) || (may_pass_through && objects.empty()))
+    if (name.ends_at(point) || (may_pass_through && (objects.empty() || scope == KeyScope::kAllCovering)))
       RWAL_RETURN_IF_ERROR(add_matching_object(log, name, point, damaged, objects));
   }
   if (!objects.empty() || names.empty()) return objects;
@@ -190,6 +203,22 @@ Result<std::optional<LocatedObject>> ObjectLocator::search_chain(const ChainPoin
                                                                  DamagedObjects& damaged) {
   if (known_links_.size() > kMaxKnownLinkCount) known_links_.clear();
   known_links_[head.get_index()].end = head;
+  RWAL_ASSIGN_OR_RETURN(auto object, follow_links(is_reached, damaged));
+  if (object) return object;
+  // A second upload merges a lost object with its successors. Links can still lead to the first upload.
+  const auto links = std::exchange(known_links_, {});
+  const auto first =
+      std::ranges::find_if(links, [&](const auto& entry) { return is_reached(entry.second.end); });
+  if (first == links.end()) return std::nullopt;
+  RWAL_ASSIGN_OR_RETURN(auto objects, list_objects_at(first->second.end, damaged, KeyScope::kAllCovering));
+  for (LocatedObject& merged : objects) {
+    if (!is_reached(merged.header.get_previous())) return std::move(merged);
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<LocatedObject>> ObjectLocator::follow_links(const PointPredicate& is_reached,
+                                                                 DamagedObjects& damaged) {
   for (std::set<BatchIndex> visited; visited.size() < kMaxSearchStepCount;) {
     const auto next = std::ranges::find_if(known_links_, [&](const auto& entry) {
       return is_reached(entry.second.end) && !visited.contains(entry.first);
@@ -205,7 +234,6 @@ Result<std::optional<LocatedObject>> ObjectLocator::search_chain(const ChainPoin
       if (!is_reached(object.header.get_previous())) return std::move(object);
     }
   }
-  known_links_.clear();
   return std::nullopt;
 }
 
@@ -238,14 +266,14 @@ Result<ChainBoundary> ObjectLocator::bisect_objects(const ArchiveView& view, con
 }
 
 Result<std::vector<LocatedObject>> ObjectLocator::list_objects_at(const ChainPoint& point,
-                                                                  DamagedObjects& damaged) {
+                                                                  DamagedObjects& damaged, KeyScope scope) {
   if (lineage_.empty()) {
     RWAL_ASSIGN_OR_RETURN(lineage_, load_lineage(store_, log_id_, LineageScope::kReadableMarkers));
   }
   std::vector<LocatedObject> objects;
   for (size_t index = 0; objects.empty() && index < lineage_.size(); ++index) {
     if (point.get_index() > lineage_[index].end.batch_index) break;
-    RWAL_ASSIGN_OR_RETURN(objects, list_log_objects_at(lineage_[index], point, damaged));
+    RWAL_ASSIGN_OR_RETURN(objects, list_log_objects_at(lineage_[index], point, damaged, scope));
     if (objects.empty() && lineage_.back().has_cold_marker && index + 1 == lineage_.size())
       RWAL_RETURN_IF_ERROR(extend_lineage());
   }

@@ -22,6 +22,9 @@ struct ChainBoundary {
   std::optional<LocatedObject> object;  ///< Follows `previous`. Empty if it is lost.
 };
 
+/// The keys among which a search looks for the objects with a batch.
+enum class KeyScope : uint8_t { kOneListing, kAllCovering };
+
 /// Finds the objects of one branch among those of a log and its ancestors. It follows the links from the head
 /// of the branch, which takes a logarithmic number of requests and never leads to another branch. Legacy
 /// history has no links, and is found by its keys.
@@ -51,10 +54,14 @@ class ObjectLocator {
   Result<ChainBoundary> find_boundary(const ArchiveView& view, const PointPredicate& is_reached,
                                       DamagedObjects& damaged);
   /// Returns the objects that end at `point`, or else those that pass through it.
-  Result<std::vector<LocatedObject>> list_objects_at(const ChainPoint& point, DamagedObjects& damaged);
+  Result<std::vector<LocatedObject>> list_objects_at(const ChainPoint& point, DamagedObjects& damaged,
+                                                     KeyScope scope = KeyScope::kOneListing);
 
  private:
   [[nodiscard]] bool accepts_unlinked_objects() const { return allows_unlinked_objects_ || !epochs_.empty(); }
+  /// Starts at the first of `known_links_` that satisfies `is_reached`, and takes a bounded number of steps.
+  Result<std::optional<LocatedObject>> follow_links(const PointPredicate& is_reached,
+                                                    DamagedObjects& damaged);
   /// Needs no links: bisects the batch indexes, and skips lost objects.
   Result<ChainBoundary> bisect_objects(const ArchiveView& view, const PointPredicate& is_reached,
                                        DamagedObjects& damaged);

@@ -100,6 +100,8 @@ class FileObjectStore : public ObjectStore {
     const path file_path = root_ / key;
     const File file(std::fopen(file_path.c_str(), "re"));
     if (!file) return make_file_error("open", file_path);
+    // A verification must read the store, not pages that this machine has cached.
+    posix_fadvise(fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED);
     std::string buffer(kTransferStepBytes, '\0');
     while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get()))
       RWAL_RETURN_IF_ERROR(sink({buffer.data(), size}));

@@ -2,6 +2,7 @@
 
 #include "archive/read/legacy_digest.h"
 #include "archive/upload/history_copy.h"
+#include "archive/upload/recycling_check.h"
 #include "archive/upload/store_check.h"
 #include "archive/upload/upload_verification.h"
 
@@ -37,6 +38,9 @@ ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job,
           },
           [&](const HistoryCopyJob& copy) {
             return copy_inherited_history(store, log_id, copy, uses_threads);
+          },
+          [&](const RecyclingCheckJob& check) {
+            return check_recorded_objects(store, log_id, check, uses_threads, report_progress);
           },
       },
       job);

@@ -5,7 +5,7 @@
 
 namespace rwal {
 
-/// Reads a bounded number of headers, and the chunks of aged or suspect objects that overlap another one.
+/// Reads a bounded number of headers, and the whole object with `job.suspect_index`.
 /// Fails if the store is unusable, which proves nothing about its objects.
 Result<StoreCheck> check_store(ObjectStore& store, LogId log_id, const StoreCheckJob& job);
 

@@ -51,7 +51,17 @@ void ArchiveState::apply_expiry(const ArchiveExpiryRecord& record, BatchIndex ba
 }
 
 void ArchiveState::remove_points_before(const LogPosition& position) {
-  while (points.size() > 1 && points.front().get_index() < position.batch_index) points.erase(points.begin());
+  while (points.size() > 1 && points[1].get_index() <= position.batch_index) points.erase(points.begin());
+}
+
+LogPosition ArchiveState::find_live_start(const LogPosition& trimmed) const {
+  if (points.empty()) return {};
+  return select_later(points.front().position, select_earlier(trimmed, points.back().position));
+}
+
+LogPosition ArchiveState::find_last_point(BatchIndex index) const {
+  const auto next = std::ranges::upper_bound(points, index, {}, &ChainPoint::get_index);
+  return next == points.begin() ? LogPosition{} : std::prev(next)->position;
 }
 
 LogPosition ArchiveState::align_trim(const LogPosition& position) const {

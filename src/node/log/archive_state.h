@@ -21,9 +21,13 @@ struct ArchiveState {
   void apply_rewind(const ArchiveRewindRecord& record, const LogPosition& legacy_end);
   void apply_legacy_digest(const LegacyDigestRecord& record);
   void apply_expiry(const ArchiveExpiryRecord& record, BatchIndex batch_index);
-  /// Keeps the head.
+  /// Keeps the last point at or before `position`, so that a rewind can reach each later batch.
   void remove_points_before(const LogPosition& position);
 
+  /// Returns the position after which the archived batches can be uploaded again.
+  [[nodiscard]] LogPosition find_live_start(const LogPosition& trimmed) const;
+  /// Returns the last point at or before `index`, or the default position if there is none.
+  [[nodiscard]] LogPosition find_last_point(BatchIndex index) const;
   /// Returns the first point at or after `position`, or else `position`. A trim ends there, because an upload
   /// needs the digest at its start.
   [[nodiscard]] LogPosition align_trim(const LogPosition& position) const;

@@ -59,6 +59,17 @@ bool Retention::is_released(const LogState& state, const LogPosition& end) const
              : end.lsn <= std::max(get_released_lsn(state), state.trimmed.lsn);
 }
 
+LogPosition Retention::select_trim_end(const LogState& state, const LogPosition& requested) const {
+  // Checked batches are recycled at once, because the result of their check ages.
+  const LogPosition checked_end =
+      select_later(state.trimmed, state.archive.find_last_point(archive_health_.checked_index));
+  if (is_archive_required(state) || requested.batch_index <= checked_end.batch_index) return checked_end;
+  for (const LogPosition& end : {state.archive.align_trim(requested), requested}) {
+    if (end.lsn <= std::max(get_checkpoint_lsn(state), state.trimmed.lsn)) return end;
+  }
+  return checked_end;
+}
+
 Result<void> Retention::check_new_consumer(const LogState& state, Lsn lsn) const {
   const ArchiveExtent extent = state.get_archive_view().extent;
   const Lsn missing_lsn =
@@ -101,8 +112,11 @@ Result<void> Retention::check_expiry(const LogState& state, const ChainPoint& en
 
 Problem Retention::describe_holder(const LogState& state, bool is_archive_stalled) const {
   if (is_archive_required(state)) {
-    return {fmt::format("the archive holds the log at archived_lsn={} of {}", state.archived.lsn,
-                        log_.get_committed_end().lsn),
+    return {fmt::format("the archive holds the log at archived_lsn={} of {}{}", state.archived.lsn,
+                        log_.get_committed_end().lsn,
+                        get_released_lsn(state) < state.archived.lsn
+                            ? ", and the archived commits wait for a check of their objects"
+                            : ""),
             is_archive_stalled
                 ? "restore access to archive_url, or accept a gap in the archive with `rwal archive override`"
                 : "wait: archiving is in progress, and releases the log as archived_lsn advances"};

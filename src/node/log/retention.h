@@ -31,9 +31,11 @@ uint64_t estimate_remaining_space(uint64_t free_bytes, const LogPosition& durabl
 /// What the connected nodes report about their stores.
 struct ArchiveHealth {
   bool has_peer_with_store = false;
-  /// Most of them have not found the archived part of the live log there, so it is not released.
+  /// Most of them have not found the archived part of the live log there, or the check that precedes its
+  /// recycling is overdue. That part is then not released.
   bool is_unconfirmed = false;
-  Lsn lost_lsn;  ///< If nonzero, a recycled commit that all of them lack.
+  Lsn lost_lsn;              ///< If nonzero, a recycled commit that all of them lack.
+  BatchIndex checked_index;  ///< The objects of the live batches through here have just been verified.
 };
 
 /// Returns the space that a store must provide even beyond `log_budget`. Epoch starts and releases then
@@ -57,7 +59,10 @@ class Retention {
   /// A log that was ever archived needs its archive, even on a node whose configuration lacks `archive_url`.
   [[nodiscard]] bool is_archive_required(const LogState& state) const;
   [[nodiscard]] Lsn get_released_lsn(const LogState& state) const;
+  /// Returns true if nothing holds the batches through `end`, except a pending check of their objects.
   [[nodiscard]] bool is_released(const LogState& state, const LogPosition& end) const;
+  /// Returns the end of the next trim, or `state.trimmed` if none is due. `requested` must be released.
+  [[nodiscard]] LogPosition select_trim_end(const LogState& state, const LogPosition& requested) const;
   /// Fails with kTrimmed unless every commit after `lsn` can be read.
   [[nodiscard]] Result<void> check_new_consumer(const LogState& state, Lsn lsn) const;
   [[nodiscard]] Result<void> check_expiry(const LogState& state, const ChainPoint& end) const;

@@ -6,9 +6,15 @@
 #include "node/log/time_table.h"
 
 namespace rwal {
+namespace {
 
-std::pair<std::string, std::string> ArchiveCoordinator::assign_roles() {
+constexpr unsigned kMaxTimeoutExponent = 2;
+
+}  // namespace
+
+ArchiveRoles ArchiveCoordinator::assign_roles() {
   exclude_stalled_node();
+  exclude_stalled_checker();
   // Spares sort before standbys and the primary, which are on the commit path.
   std::vector<std::tuple<bool, TimePoint, Role, std::string>> ranking;
   const auto add_node = [&](const std::string& node, Role role, const ArchiveReport& report) {
@@ -20,8 +26,74 @@ std::pair<std::string, std::string> ArchiveCoordinator::assign_roles() {
     if (peer.is_connected && peer.state.is_synchronized) add_node(node, peer.state.role, peer.state.archive);
   }
   std::ranges::sort(ranking);
+  std::string checker;
+  for (const auto& [is_faulty, time, role, node] : ranking) {
+    if (checker.empty() && get_report(node).recycling_check) checker = node;
+  }
   ranking.resize(2);
-  return {std::get<std::string>(ranking[0]), std::get<std::string>(ranking[1])};
+  return {std::get<std::string>(ranking[0]), std::get<std::string>(ranking[1]), checker};
+}
+
+BatchIndex ArchiveCoordinator::find_aged_index() const {
+  const StorageState& storage = log_.get_storage();
+  if (storage.segment_ends.empty()) return {};
+  const uint64_t segment_count = storage.capacity_bytes / storage.segment_bytes;
+  // Each trim costs every node a snapshot, so it frees several segments.
+  const uint64_t step_count = std::max<uint64_t>(segment_count / 16, 1);
+  const uint64_t aged_count =
+      subtract_saturating(storage.segment_ends.size(), segment_count / 2 + 1) / step_count * step_count;
+  if (aged_count == 0) return {};
+  return log_.get_state()
+      .archive.find_last_point(storage.segment_ends[aged_count - 1].batch_index)
+      .batch_index;
+}
+
+BatchIndex ArchiveCoordinator::find_requested_check_index() const {
+  BatchIndex index = find_aged_index();
+  for (const auto& [node, peer] : peers_.get_peers()) {
+    if (peer.is_connected) index = std::max(index, peer.state.archive.requested_check_index);
+  }
+  return index;
+}
+
+BatchIndex ArchiveCoordinator::find_checked_index() const {
+  const LogState& state = log_.get_state();
+  std::optional<BatchIndex> index;
+  for (const ArchiveReport* report : list_reports()) {
+    if (!report->recycling_check) continue;
+    const bool is_current = report->rewind_count == state.archive.rewind_count;
+    index = std::max(index.value_or(BatchIndex{}),
+                     is_current ? report->recycling_check->checked_index : BatchIndex{});
+  }
+  // Nodes of release 0.3 report only their periodic checks, and a rolling upgrade must not fill the log.
+  return index.value_or(state.archived.batch_index);
+}
+
+void ArchiveCoordinator::exclude_stalled_checker() {
+  const LogState& state = log_.get_state();
+  const BatchIndex index =
+      std::max(state.trimmed.batch_index, state.archive.find_last_point(find_checked_index()).batch_index);
+  if (std::exchange(check_progress_index_, index) < index ||
+      index >= std::min(own_report_.requested_check_index, state.archived.batch_index)) {
+    check_wait_time_ = check_progress_time_ = now_;
+    check_timeout_count_ = 0;
+  }
+  const std::string& node = own_report_.checker;
+  const uint64_t progress_count =
+      get_report(node).recycling_check.value_or(RecyclingCheckReport{}).progress_count;
+  // A node that reports its failure already ranks last.
+  if (std::exchange(check_progress_counts_[node], progress_count) != progress_count || node.empty() ||
+      get_report(node).is_store_unusable)
+    check_progress_time_ = now_;
+  const Duration timeout =
+      options_.archive_interval * (1U << std::min(check_timeout_count_, 2 * kMaxTimeoutExponent)) +
+      options_.failure_timeout;
+  if (now_ - check_progress_time_ <= timeout) return;
+  observer_.log(Severity::kWarning, "checker={} downloaded nothing for {}s; replacing it", node,
+                to_seconds(timeout));
+  excluded_until_[node] = now_ + 12 * timeout;
+  check_progress_time_ = now_;
+  ++check_timeout_count_;
 }
 
 const ArchiveReport& ArchiveCoordinator::get_report(const std::string& node) const {
@@ -32,7 +104,6 @@ const ArchiveReport& ArchiveCoordinator::get_report(const std::string& node) con
 }
 
 void ArchiveCoordinator::exclude_stalled_node() {
-  constexpr unsigned kMaxTimeoutExponent = 2;
   const LogState& state = log_.get_state();
   const LogPosition& start = select_later(state.archived, state.trimmed);
   const uint64_t rejected_run_id = get_report(own_report_.verifier).rejected_run_id;
@@ -97,10 +168,14 @@ ArchiveHealth ArchiveCoordinator::evaluate_health() const {
   for (const ArchiveReport* report : list_reports()) {
     if (report->store) lost_lsn = std::min(lost_lsn.value_or(Lsn{UINT64_MAX}), report->store->lost_lsn);
   }
+  const bool is_confirmed = counts.complete_count > counts.incomplete_count;
+  const bool is_check_overdue =
+      now_ - check_wait_time_ > 2 * options_.archive_interval + options_.failure_timeout;
   return {.has_peer_with_store = std::ranges::any_of(
               peers_.get_peers(), [](const auto& entry) { return entry.second.state.archive.has_store; }),
-          .is_unconfirmed = counts.complete_count <= counts.incomplete_count,
-          .lost_lsn = lost_lsn.value_or(Lsn{})};
+          .is_unconfirmed = !is_confirmed || is_check_overdue,
+          .lost_lsn = lost_lsn.value_or(Lsn{}),
+          .checked_index = is_confirmed ? find_checked_index() : BatchIndex{}};
 }
 
 std::vector<const ArchiveReport*> ArchiveCoordinator::list_reports() const {
@@ -115,7 +190,8 @@ std::vector<const ArchiveReport*> ArchiveCoordinator::list_reports() const {
 ArchiveCoordinator::StoreCounts ArchiveCoordinator::count_stores(const LogState& state) const {
   StoreCounts counts;
   for (const ArchiveReport* report : list_reports()) {
-    if (!report->store || report->rewind_count != state.archive.rewind_count) continue;
+    if (!report->store || report->is_store_unusable || report->rewind_count != state.archive.rewind_count)
+      continue;
     const std::optional<BatchIndex>& index = report->store->missing_live_index;
     ++(index ? counts.incomplete_count : counts.complete_count);
     if (index) counts.missing_index = std::min(counts.missing_index.value_or(*index), *index);

@@ -7,6 +7,13 @@
 
 namespace rwal {
 
+/// A role is empty if too few nodes have a store.
+struct ArchiveRoles {
+  std::string uploader;
+  std::string verifier;
+  std::string checker;
+};
+
 /// Combines the archive reports of all connected nodes. `own_report` is that of this node.
 class ArchiveCoordinator {
  public:
@@ -19,12 +26,17 @@ class ArchiveCoordinator {
         peers_(peers),
         own_report_(own_report) {}
 
-  /// On the primary. Returns the uploader and the verifier, which are empty if too few nodes have a store.
-  std::pair<std::string, std::string> assign_roles();
+  /// On the primary.
+  ArchiveRoles assign_roles();
   /// Call while this node is not the primary.
-  void reset_timeout() { progress_time_ = now_; }
+  void reset_timeout() { progress_time_ = check_progress_time_ = check_wait_time_ = now_; }
   /// On the primary. Returns the record that the reports call for.
   [[nodiscard]] std::optional<ControlRecord> select_record(const LogState& tail) const;
+
+  /// Returns the end of the archived batches that precede the newest half of this node's capacity.
+  [[nodiscard]] BatchIndex find_aged_index() const;
+  /// On the primary. Returns the highest `find_aged_index` of all nodes.
+  [[nodiscard]] BatchIndex find_requested_check_index() const;
 
   [[nodiscard]] ArchiveHealth evaluate_health() const;
   /// Returns the first live batch that some node did not find in its store.
@@ -45,6 +57,8 @@ class ArchiveCoordinator {
   [[nodiscard]] const ArchiveReport& get_report(const std::string& node) const;
   /// Ranks the node for which the archive waits last, if it has made no progress for some time.
   void exclude_stalled_node();
+  void exclude_stalled_checker();
+  [[nodiscard]] BatchIndex find_checked_index() const;
 
   const NodeOptions& options_;
   const TimePoint& now_;
@@ -61,6 +75,11 @@ class ArchiveCoordinator {
   bool has_rejection_ = false;
   std::map<std::string, uint64_t> rejected_run_ids_;  ///< The last one of each verifier.
   std::map<std::string, TimePoint> excluded_until_;
+  BatchIndex check_progress_index_;  ///< The end of the batches that are checked or recycled.
+  TimePoint check_wait_time_;        ///< Since then a check is pending, and that index is the same.
+  TimePoint check_progress_time_;
+  std::map<std::string, uint64_t> check_progress_counts_;  ///< The last one of each checker.
+  unsigned check_timeout_count_ = 0;
 };
 
 }  // namespace rwal

@@ -16,6 +16,7 @@ Archiver::Archiver(const NodeOptions& options, const TimePoint& now, ArchivePort
       log_(log),
       peers_(peers),
       report_{.has_store = archive != nullptr} {
+  if (archive != nullptr) report_.recycling_check.emplace();
   problems.add_source([this](std::vector<Problem>& list) { add_problems(list); });
 }
 
@@ -36,13 +37,19 @@ void Archiver::submit_job(ArchiveJob job) {
 
 void Archiver::advance(Role role, const Peer* primary) {
   discard_outdated_results();
+  ArchiveRoles roles;
   if (role == Role::kPrimary) {
-    std::tie(report_.uploader, report_.verifier) = coordinator_.assign_roles();
+    request_recycling_check(coordinator_.find_requested_check_index());
+    roles = coordinator_.assign_roles();
   } else {
-    report_.uploader = primary != nullptr ? primary->state.archive.uploader : "";
-    report_.verifier = primary != nullptr ? primary->state.archive.verifier : "";
+    report_.requested_check_index = coordinator_.find_aged_index();
+    if (primary != nullptr)
+      roles = {primary->state.archive.uploader, primary->state.archive.verifier,
+               primary->state.archive.checker};
     coordinator_.reset_timeout();
   }
+  std::tie(report_.uploader, report_.verifier, report_.checker) =
+      std::tie(roles.uploader, roles.verifier, roles.checker);
   const LogState& state = log_.get_state();
   if (archive_ == nullptr) return;
   publish_epoch_history();
@@ -51,18 +58,22 @@ void Archiver::advance(Role role, const Peer* primary) {
   advance_upload();
   advance_verification();
   report_.progress_count = uploads_.get_progress_count() + verifications_.get_progress_count();
+  advance_recycling_check(primary);
   advance_legacy_digest();
   // Until it has committed the start of the current epoch, a restarted node may not know the archive's head.
   const bool is_state_current =
       role == Role::kPrimary || (primary != nullptr && state.end.epoch >= primary->state.fence_epoch);
   if (is_state_current && can_submit<StoreCheckJob>()) {
-    if (auto job = monitor_.plan_check(coordinator_.find_missing_index())) {
-      // The roles depend on this result, so after an outage it does not wait for the check of many older
-      // objects.
-      if (report_.is_store_unusable && report_.store) job->check_end_offset = 0;
+    const auto reported_index = coordinator_.find_missing_index();
+    if (auto job =
+            monitor_.plan_check(reported_index ? reported_index : recycling_checks_.find_missing_index()))
       submit_job(*job);
-    }
   }
+}
+
+void Archiver::request_recycling_check(BatchIndex index) {
+  report_.requested_check_index =
+      std::max(report_.requested_check_index, std::min(index, log_.get_state().archived.batch_index));
 }
 
 void Archiver::discard_outdated_results() {
@@ -76,6 +87,7 @@ void Archiver::discard_outdated_results() {
   tasks_.fill({});
   uploads_.restart_run();
   verifications_.cancel_jobs();
+  recycling_checks_.cancel_jobs();
   monitor_.restart_checks();
 }
 
@@ -108,6 +120,17 @@ void Archiver::advance_verification() {
   report_.rejected_run_id = verifications_.get_rejected_run_id();
 }
 
+void Archiver::advance_recycling_check(const Peer* primary) {
+  // A result from before a failure of the store says nothing about the objects that it has now.
+  if (report_.checker == options_.node && report_.store && !report_.is_store_unusable) {
+    const ArchiveReport& request = primary != nullptr ? primary->state.archive : report_;
+    recycling_checks_.submit_jobs(log_.get_state(), request.requested_check_index);
+  } else {
+    recycling_checks_.cancel_jobs();
+  }
+  report_.recycling_check = recycling_checks_.create_report();
+}
+
 void Archiver::advance_legacy_digest() {
   ArchiveView view = log_.get_state().get_archive_view();
   std::optional<LegacyDigestRecord>& result = report_.legacy_digest;
@@ -135,6 +158,7 @@ void Archiver::handle_job_result(uint64_t job_id, const ArchiveJobResult& result
   jobs_.remove_job(result);
   uploads_.handle_job_result(job_id, result);
   verifications_.handle_job_result(job_id, result);
+  recycling_checks_.handle_job_result(job_id, result);
   if (ArchiveTask& task = tasks_.at(result.index());
       task.job_id == job_id && jobs_.finish_job(task, result)) {
     std::visit(
@@ -156,6 +180,7 @@ void Archiver::handle_success(const LegacyDigestRecord& record) { report_.legacy
 void Archiver::add_problems(std::vector<Problem>& problems) const {
   std::optional<Error> error = uploads_.find_error();
   if (!error) error = verifications_.find_error();
+  if (!error) error = recycling_checks_.find_error();
   for (const ArchiveTask& task : tasks_) {
     if (!error) error = task.error;
   }

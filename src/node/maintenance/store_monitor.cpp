@@ -5,7 +5,6 @@ namespace {
 
 // A search takes dozens of requests, which a cloud store bills.
 constexpr int kIntervalsPerFullCheck = 12;
-constexpr uint64_t kChecksPerCapacity = 16;
 
 std::string format_lost_ranges(const StoreCheck& check) {
   constexpr size_t kMaxListedRangeCount = 100;
@@ -29,21 +28,16 @@ std::string format_lost_ranges(const StoreCheck& check) {
 
 std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> suspect_index) {
   const LogState& state = log_.get_state();
-  const LogPosition live_start =
-      state.archive.points.empty() ? LogPosition{} : state.archive.points.front().position;
-  const LogPosition& checked_end = select_later(last_check_.checked_end, live_start);
-  const uint64_t capacity_bytes = log_.get_storage().capacity_bytes;
-  const uint64_t end_offset = subtract_saturating(state.end.offset, capacity_bytes / 2);
-  const bool has_aged_object = checked_end.offset + capacity_bytes / kChecksPerCapacity < end_offset &&
-                               planned_head_index_ != state.archived.batch_index;
-  if (now_ < check_time_ && suspect_index == suspect_index_ && !has_aged_object) return std::nullopt;
+  if (now_ < check_time_ && suspect_index == suspect_index_) return std::nullopt;
   suspect_index_ = suspect_index;
-  planned_head_index_ = state.archived.batch_index;
   is_full_check_ =
       now_ >= full_check_time_ || suspect_index || last_check_.lost_lsn != Lsn{} || !has_scanned_history_;
-  return StoreCheckJob{
-      state.get_archive_view(), live_start,   suspect_index, checked_end, end_offset, !is_full_check_,
-      last_check_.loss_scan,    state.history};
+  return StoreCheckJob{state.get_archive_view(),
+                       state.archive.find_live_start(state.trimmed),
+                       suspect_index,
+                       !is_full_check_,
+                       last_check_.loss_scan,
+                       state.history};
 }
 
 void StoreMonitor::record_success(const StoreCheck& check) {
@@ -54,7 +48,6 @@ void StoreMonitor::record_success(const StoreCheck& check) {
 }
 
 void StoreMonitor::restart_checks() {
-  last_check_.checked_end = {};
   last_check_.missing_live_index.reset();
   check_time_ = full_check_time_ = now_;
 }

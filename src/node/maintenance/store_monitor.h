@@ -5,8 +5,8 @@
 
 namespace rwal {
 
-/// Checks that this node's store holds what the log has recorded: at the start, periodically, and for each
-/// object once more before its segments are recycled.
+/// Checks that this node's store holds what the log has recorded: at the start, periodically, and when
+/// some node misses a live batch.
 class StoreMonitor {
  public:
   StoreMonitor(const NodeOptions& options, const TimePoint& now, const LocalLog& log)
@@ -29,7 +29,6 @@ class StoreMonitor {
   bool is_full_check_ = false;
   bool has_scanned_history_ = false;  ///< The first pass of the loss scan has ended.
   std::optional<BatchIndex> suspect_index_;
-  BatchIndex planned_head_index_;
 };
 
 }  // namespace rwal

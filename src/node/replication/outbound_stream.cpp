@@ -183,9 +183,21 @@ void OutboundStream::start_at(const LogPosition& position) {
   cursor_.emplace(log_, loader_, position);
 }
 
+void OutboundStream::schedule_reseed() {
+  // A trim of archived batches follows a download of their objects, and would overtake an earlier reseed.
+  constexpr int kIntervalsPerCheckedTrim = 6;
+  reseed_time_ = now_ + options_.failure_timeout;
+  if (log_.get_state().was_archived()) *reseed_time_ += kIntervalsPerCheckedTrim * options_.archive_interval;
+  if (!is_standby_ || !log_.get_state().was_archived()) awaited_trim_ = retention_.find_trim_position();
+}
+
 void OutboundStream::reseed_if_due() {
-  if (!is_standby_ && now_ < *reseed_time_ && retention_.find_trim_position()) return;
+  const LogState& state = log_.get_state();
+  if (!is_standby_ && now_ < *reseed_time_ && awaited_trim_ &&
+      awaited_trim_->batch_index > state.trimmed.batch_index && retention_.is_released(state, *awaited_trim_))
+    return;
   reseed_time_.reset();
+  awaited_trim_.reset();
   send_snapshot();
 }
 
@@ -209,7 +221,7 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority) {
   while (sent_end_.offset < end_offset && now_ >= read_retry_time_) {
     const auto batch = cursor_->peek_batch(is_standby_ ? log_.get_end() : log_.get_committed_end(), priority);
     if (!batch && batch.error().code == ErrorCode::kTrimmed && !is_relay_) {
-      reseed_time_ = now_ + options_.failure_timeout;
+      schedule_reseed();
     } else if (!batch) {
       observer_.log(Severity::kWarning, "cannot read batch_index={} for a follower: {}",
                     sent_end_.batch_index + 1, batch.error().message);

@@ -52,7 +52,7 @@ class OutboundStream {
   [[nodiscard]] bool is_standby() const { return is_standby_; }
   [[nodiscard]] const std::optional<StreamAck>& get_ack() const { return ack_; }
   /// A reseed waits briefly for a trim, so that it copies only what is not released.
-  [[nodiscard]] bool is_waiting_for_trim() const { return reseed_time_.has_value(); }
+  [[nodiscard]] const std::optional<LogPosition>& get_awaited_trim() const { return awaited_trim_; }
 
  private:
   void update_rate();
@@ -62,6 +62,7 @@ class OutboundStream {
   /// Returns true if a spare can wait for the commits of further flushes.
   bool should_collect_more(BatchIndex commit_index);
   void start_at(const LogPosition& position);
+  void schedule_reseed();
   void reseed_if_due();
   void send_snapshot();
   std::vector<Batch> collect_batches(ReadPriority priority);
@@ -110,6 +111,7 @@ class OutboundStream {
   TimePoint progress_time_;
   TimePoint read_retry_time_;
   std::optional<TimePoint> reseed_time_;
+  std::optional<LogPosition> awaited_trim_;
 };
 
 }  // namespace rwal

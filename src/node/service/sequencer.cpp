@@ -96,7 +96,7 @@ void Sequencer::seal_batch() {
                           log_.get_uncommitted_bytes(), arrival_time_, now_, drain_start_time_});
 }
 
-void Sequencer::trim_if_requested() {
+LogPosition Sequencer::find_requested_trim() const {
   LogPosition end = tail_.trimmed;
   const auto extend_trim = [&](const std::optional<LogPosition>& requested) {
     if (requested && requested->batch_index > end.batch_index && retention_.is_released(tail_, *requested)) {
@@ -112,11 +112,16 @@ void Sequencer::trim_if_requested() {
         extend_trim(ack->space.oldest_segment_end);
       }
     }
-    if (stream.is_waiting_for_trim()) extend_trim(retention_.find_trim_position());
+    extend_trim(stream.get_awaited_trim());
   }
+  return end;
+}
+
+void Sequencer::trim_if_requested() {
+  const LogPosition end = retention_.select_trim_end(tail_, find_requested_trim());
   // A refused record is requested again by the next report.
-  if (end != tail_.trimmed)
-    std::ignore = append_record(TrimRecord{tail_.archive.align_trim(end)}, SpaceClass::kRelease);
+  if (end.batch_index > tail_.trimmed.batch_index)
+    std::ignore = append_record(TrimRecord{end}, SpaceClass::kRelease);
 }
 
 void Sequencer::defer_action(std::function<void()> action) {

@@ -34,6 +34,8 @@ class Sequencer {
   Result<void> reset_time(const TimeResetRecord& record);
   /// Appends the open batch, if it has an entry, to the log.
   void seal_batch();
+  /// Returns the last released position through which some node needs a trim, or else the last trim.
+  [[nodiscard]] LogPosition find_requested_trim() const;
   /// Appends the trim record that the nodes need, if consumers and archive allow it.
   void trim_if_requested();
 

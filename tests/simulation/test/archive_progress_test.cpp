@@ -1,64 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "archive/format/archive_marker.h"
-#include "simulation/test/healthy_cluster.h"
+#include "simulation/test/archiving_cluster.h"
 
 namespace rwal::simulation {
 namespace {
-
-/// A cluster with an archive under a steady load of about 50 kB/s. Each commit occupies a block of the log.
-class ArchivingCluster {
- protected:
-  /// The primary replaces a node after three intervals without progress.
-  static constexpr Duration kArchiveInterval = 100ms;
-
-  ArchivingCluster(uint64_t seed, uint32_t format_version, uint64_t log_budget = 32 * kMiB,
-                   uint64_t object_bytes = 64 * kKiB)
-      : world_(
-            seed,
-            [this](std::string_view line) {
-              replacement_count_ += line.find("archived nothing") != std::string_view::npos ? 1 : 0;
-            },
-            create_scenario(log_budget, object_bytes)) {
-    const LogId log_id = world_.scenario.node_options.log_id;
-    world_.etcd.overwrite_record({.log_id = log_id, .initial_format_version = format_version});
-    EXPECT_TRUE(write_archive_marker(store_, {log_id}));
-    observe_swaps(world_);
-    world_.scheduler.run_for(3s);
-  }
-
-  static Scenario create_scenario(uint64_t log_budget, uint64_t object_bytes) {
-    Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, log_budget);
-    scenario.has_archive = true;
-    scenario.node_options.archive_object_bytes = object_bytes;
-    scenario.node_options.archive_interval = kArchiveInterval;
-    return scenario;
-  }
-
-  NodeStatus get_status() { return cluster_.hosts.front().get_status(); }
-
-  uint64_t measure_required_bandwidth() {
-    const uint64_t initial_bytes = store_.get_transferred_bytes();
-    world_.scheduler.run_for(4s);
-    return (store_.get_transferred_bytes() - initial_bytes) / 4;
-  }
-
-  /// Returns true if the archive gets within 2 s of the log before `timeout`.
-  bool wait_for_catch_up(Duration timeout) {
-    for (const TimePoint deadline = world_.get_time() + timeout; world_.get_time() < deadline;) {
-      const Lsn commit_lsn = get_status().commit_lsn;
-      world_.scheduler.run_for(2s);
-      if (get_status().archive.head.position.lsn >= commit_lsn) return true;
-    }
-    return false;
-  }
-
-  size_t replacement_count_ = 0;
-  World world_;
-  Cluster cluster_{world_};
-  SteadyWriter writer_{world_, 10ms, 500};
-  SimulatedObjectStore& store_ = world_.object_store;
-};
 
 /// The parameter is the seed, which selects the format version, the store's bandwidth and its outages.
 class ArchiveCatchUpTest : public testing::TestWithParam<uint64_t>, protected ArchivingCluster {
@@ -124,6 +69,10 @@ class ArchivePacingTest : public testing::Test, protected ArchivingCluster {
     const Lsn outage_lsn = get_archived_lsn();
     for (size_t count = 0; count < 100 && get_archived_lsn() == outage_lsn; ++count)
       world_.scheduler.run_for(50ms);
+    return measure_archive_ratio();
+  }
+
+  double measure_archive_ratio() {
     const Lsn start_lsn = get_archived_lsn();
     world_.scheduler.run_for(4s);
     return static_cast<double>(get_archived_lsn() - start_lsn) * to_seconds(10ms) / 4;
@@ -137,7 +86,9 @@ TEST_F(ArchivePacingTest, DoesNotDelayACatchUpOnIdleCores) { EXPECT_GT(measure_c
 
 TEST_F(ArchivePacingTest, CatchesUpAThirdFasterThanTheLogOnSaturatedCores) {
   store_.core_wait_time = 1s;
-  EXPECT_NEAR(measure_catch_up_ratio(8s), 4.0 / 3, 0.15);
+  // The nodes notice the end of the outage one by one, and each new uploader starts without a delay.
+  EXPECT_GT(measure_catch_up_ratio(8s), 4.0 / 3 - 0.15);
+  for (size_t count = 0; count < 2; ++count) EXPECT_NEAR(measure_archive_ratio(), 4.0 / 3, 0.15);
 }
 
 TEST_F(ArchivePacingTest, DoesNotDelayACatchUpOfANearlyFullLog) {

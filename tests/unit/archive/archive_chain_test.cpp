@@ -1,5 +1,6 @@
 #include "archive/audit/archive_branches.h"
 #include "archive/format/archive_snapshot.h"
+#include "archive/upload/recycling_check.h"
 #include "archive/upload/store_check.h"
 #include "support/temporary_directory.h"
 #include "unit/archive/archive_fixture.h"
@@ -18,10 +19,22 @@ class ArchiveChainTest : public ArchiveTest {
     return view;
   }
 
-  StoreCheck run_check(size_t trimmed_count, size_t archived_count, uint64_t check_end_offset = 0) {
-    const LogPosition start = get_position(log_, trimmed_count);
-    return check_store(store_, log_id_, {{get_point(archived_count)}, start, {}, start, check_end_offset})
+  StoreCheck run_check(size_t trimmed_count, size_t archived_count,
+                       std::optional<BatchIndex> suspect_index = {}) {
+    return check_store(store_, log_id_,
+                       {{get_point(archived_count)}, get_position(log_, trimmed_count), suspect_index})
         .value();
+  }
+
+  /// Returns the batch that the check before recycling misses, which the check of the store must confirm.
+  std::optional<BatchIndex> find_missing_index(size_t trimmed_count, size_t archived_count) {
+    const RecyclingCheckJob job{
+        {get_point(archived_count)}, get_position(log_, trimmed_count), get_point(archived_count)};
+    const auto index = check_recorded_objects(store_, log_id_, job, /*uses_threads=*/true, ignore_progress)
+                           .value()
+                           .missing_index;
+    EXPECT_EQ(run_check(trimmed_count, archived_count, index).missing_live_index, index);
+    return index;
   }
 
   bool is_own_batch_served(ArchiveReader& reader, size_t index) {
@@ -102,13 +115,13 @@ TEST_F(ArchiveChainTest, CheckFindsAMissingLiveObjectAmongObjectsInColdStorage) 
   upload_range(0, 100);
   for (const auto& [key, bytes] : store_.get_objects()) store_.cold_keys.insert(key);
   upload_range(100, 300);
-  EXPECT_EQ(run_check(0, 300, UINT64_MAX).missing_live_index, std::nullopt);
+  EXPECT_EQ(find_missing_index(0, 300), std::nullopt);
   EXPECT_THAT(create_node_reader(300).read_batches({BatchIndex{1}}).error().message,
               testing::HasSubstr(list_names().front().format_data_key()));
-  for (const uint64_t index : {200, 50}) {
+  for (const uint64_t index : {50, 200}) {
     const ObjectName lost = list_objects(store_, log_id_, BatchIndex{index}).value().at(0);
     ASSERT_TRUE(store_.delete_object(lost.format_data_key()));
-    EXPECT_EQ(run_check(0, 300, UINT64_MAX).missing_live_index, lost.first_batch_index);
+    EXPECT_EQ(find_missing_index(0, 300), lost.last_batch_index);
   }
 }
 
@@ -131,10 +144,10 @@ TEST_F(ArchiveChainTest, UploadsADamagedObjectAgainUnderAnotherKey) {
 TEST_F(ArchiveChainTest, CheckFindsLiveBatchesThatTheStoreLacks) {
   upload_range(0, 100);
   upload_range(100, 300);
-  EXPECT_EQ(run_check(100, 300, UINT64_MAX).missing_live_index, std::nullopt);
+  EXPECT_EQ(find_missing_index(100, 300), std::nullopt);
   const ObjectName lost = list_objects(store_, log_id_, BatchIndex{200}).value().at(0);
   ASSERT_TRUE(delete_object_and_index_entry(store_, lost));
-  EXPECT_EQ(run_check(100, 300, UINT64_MAX).missing_live_index, lost.first_batch_index);
+  EXPECT_EQ(find_missing_index(100, 300), lost.last_batch_index);
   reset_store();
   EXPECT_EQ(run_check(100, 300).missing_live_index, BatchIndex{101});
 }
@@ -149,9 +162,39 @@ TEST_F(ArchiveChainTest, DamagedUploadDoesNotHideTheLossOfAnOverlappingObject) {
   upload_range(2, 3);
   const ObjectName lost = list_names().back();
   store_.get_objects().merge(damaged_upload);
-  EXPECT_EQ(run_check(0, 3, UINT64_MAX).missing_live_index, std::nullopt);
+  EXPECT_EQ(find_missing_index(0, 3), std::nullopt);
   ASSERT_TRUE(delete_object_and_index_entry(store_, lost));
-  EXPECT_NE(run_check(0, 3, UINT64_MAX).missing_live_index, std::nullopt);
+  EXPECT_NE(find_missing_index(0, 3), std::nullopt);
+}
+
+TEST_F(ArchiveChainTest, CheckFindsDamageBehindAnIntactHeader) {
+  upload_range(0, 300);
+  for (const ObjectName& name : list_names()) {
+    char& last_byte = store_.get_objects().at(name.format_data_key()).back();
+    last_byte ^= 1;
+    EXPECT_EQ(find_missing_index(0, 300), name.last_batch_index);
+    last_byte ^= 1;
+  }
+  EXPECT_EQ(find_missing_index(0, 300), std::nullopt);
+}
+
+TEST_F(ArchiveChainTest, CheckRequestsEachIntactObjectOnce) {
+  upload_range(0, 300);
+  const size_t object_count = list_names().size();
+  store_.request_count = 0;
+  ASSERT_TRUE(check_recorded_objects(store_, log_id_, {{get_point(300)}, {}, get_point(300)},
+                                     /*uses_threads=*/false, ignore_progress));
+  EXPECT_LE(store_.request_count, object_count + 2);
+}
+
+TEST_F(ArchiveChainTest, FindsASecondUploadThatMergesManySmallObjects) {
+  options_.object_bytes = 16 * kMiB;
+  for (size_t count = 0; count < 300; ++count) upload_range(count, count + 1);
+  ASSERT_TRUE(store_.delete_object(list_names().at(2).format_data_key()));
+  upload_range(2, 290);
+  ArchiveReader reader = create_node_reader(300);
+  EXPECT_TRUE(is_own_batch_served(reader, 3));
+  EXPECT_EQ(find_missing_index(0, 100), std::nullopt);
 }
 
 TEST_F(ArchiveChainTest, FindsTheFirstBatchOfEachTime) {

@@ -31,6 +31,19 @@ TEST_F(ArchiveStateTest, RewindsToTheTrimPositionAfterThinningItsPoints) {
   EXPECT_EQ(state_.get_archive_view().head, create_point(trim.batch_index.value));
 }
 
+TEST_F(ArchiveStateTest, RewindsBelowTheFirstRangeAfterALateStartOrAGap) {
+  for (const uint64_t trim_index : {40, 200}) {
+    const ChainPoint head = state_.get_archive_view().head;
+    apply_record(TrimRecord{create_point(trim_index).position});
+    record_archived(trim_index + 10);
+    record_archived(trim_index + 20);
+    EXPECT_EQ(state_.archive.find_live_start(state_.trimmed), state_.trimmed);
+    apply_record(ArchiveRewindRecord{BatchIndex{trim_index}});
+    EXPECT_EQ(state_.get_archive_view().head, head);
+    record_archived(trim_index + 20);
+  }
+}
+
 TEST_F(ArchiveStateTest, StartsTheChainOfALegacyArchiveAtTheTrimPosition) {
   apply_record(ArchiveRecord{create_point(90).position});
   apply_record(TrimRecord{create_point(40).position});

@@ -1,0 +1,117 @@
+#include "archive/upload/recycling_check.h"
+
+#include <algorithm>
+#include <atomic>
+#include <map>
+
+#include "archive/read/object_stream.h"
+#include "archive/upload/batch_probe.h"
+#include "platform/worker_pool.h"
+
+namespace rwal {
+namespace {
+
+/// An object that is intact, or in cold storage.
+struct PresentObject {
+  ObjectName name;
+  std::optional<ChainPoint> previous;  ///< Unknown in cold storage.
+};
+
+class RecordedRangeChecker {
+ public:
+  RecordedRangeChecker(ObjectStore& store, LogId log_id, const RecyclingCheckJob& job,
+                       const ProgressHandler& report_progress)
+      : store_(store), log_id_(log_id), job_(job), report_progress_(report_progress) {}
+
+  /// Verifies each object that ends within the range.
+  Result<void> download_objects(bool uses_threads) {
+    std::vector<ObjectName> names;
+    RWAL_RETURN_IF_ERROR(
+        visit_objects(store_, log_id_, job_.start.batch_index + 1, [&](const ObjectName& name) {
+          if (name.last_batch_index > job_.end.get_index()) return false;
+          names.push_back(name);
+          return true;
+        }));
+    WorkerPool workers("rwal-archive", uses_threads ? select_thread_count(names.size()) : 0,
+                       Urgency::kBackground);
+    std::vector<std::future<Result<PresentObject>>> downloads;
+    downloads.reserve(names.size());
+    for (const ObjectName& name : names)
+      downloads.push_back(workers.submit_call([this, &name] { return download_object(name); }));
+    for (auto& download : downloads) {
+      const Result<PresentObject> object = download.get();
+      if (is_damage(object)) continue;
+      RWAL_RETURN_IF_ERROR(object);
+      objects_.emplace(object->name.last_batch_index, *object);
+    }
+    return {};
+  }
+
+  /// Follows the recorded chain backward, so that an object of another branch cannot replace a lost one.
+  Result<RecyclingCheck> follow_chain() {
+    BatchProbe probe(store_, log_id_, job_.view);
+    std::optional<ChainPoint> point = job_.end;
+    for (BatchIndex index = job_.end.get_index(); index > job_.start.batch_index;) {
+      const PresentObject* object = find_object(index, point);
+      std::optional<BatchIndex> start_index;
+      if (object != nullptr) {
+        start_index = object->name.first_batch_index;
+        point = object->previous;
+      } else {
+        RWAL_ASSIGN_OR_RETURN(start_index, probe.find_object_start(index, ProbeDepth::kAllBytes));
+        if (!start_index) return RecyclingCheck{index};
+        report_progress_(++downloaded_bytes_);
+        point.reset();
+      }
+      index = std::min(index, *start_index) - 1;
+    }
+    return RecyclingCheck{};
+  }
+
+ private:
+  /// A download holds one chunk in memory, so more small objects fit.
+  [[nodiscard]] size_t select_thread_count(size_t object_count) const {
+    constexpr size_t kSmallObjectFactor = 4;
+    constexpr uint64_t kSmallObjectBytes = 512 * kKiB;
+    const bool are_objects_small =
+        job_.end.position.offset - job_.start.offset < object_count * kSmallObjectBytes;
+    return kObjectsPerRecyclingCheck * (are_objects_small ? kSmallObjectFactor : 1);
+  }
+
+  Result<PresentObject> download_object(const ObjectName& name) {
+    const auto ignore_chunk = [](const Chunk&) {};
+    uint64_t reported_bytes = 0;
+    const auto object = stream_chunks(store_, name, ignore_chunk, [&](uint64_t byte_count) {
+      report_progress_(downloaded_bytes_ += byte_count - std::exchange(reported_bytes, byte_count));
+    });
+    RWAL_RETURN_IF_ERROR(ignore_cold_storage(object));
+    return PresentObject{name, object ? std::optional(object->header.get_previous()) : std::nullopt};
+  }
+
+  /// Returns an object that ends with batch `index`, and at `point` if that is known.
+  [[nodiscard]] const PresentObject* find_object(BatchIndex index,
+                                                 const std::optional<ChainPoint>& point) const {
+    const auto [first, last] = objects_.equal_range(index);
+    const auto match = std::find_if(
+        first, last, [&](const auto& entry) { return !point || entry.second.name.ends_at(*point); });
+    return match == last ? nullptr : &match->second;
+  }
+
+  ObjectStore& store_;
+  LogId log_id_;
+  const RecyclingCheckJob& job_;
+  const ProgressHandler& report_progress_;
+  std::atomic<uint64_t> downloaded_bytes_ = 0;
+  std::multimap<BatchIndex, PresentObject> objects_;  ///< By their last batch.
+};
+
+}  // namespace
+
+Result<RecyclingCheck> check_recorded_objects(ObjectStore& store, LogId log_id, const RecyclingCheckJob& job,
+                                              bool uses_threads, const ProgressHandler& report_progress) {
+  RecordedRangeChecker checker(store, log_id, job, report_progress);
+  RWAL_RETURN_IF_ERROR(checker.download_objects(uses_threads));
+  return checker.follow_chain();
+}
+
+}  // namespace rwal

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+
+#include "node/log/log_state.h"
+#include "node/maintenance/archive_job_table.h"
+#include "protocol/archive_report.h"
+
+namespace rwal {
+
+/// On the checker: verifies concurrently the objects whose batches the primary is about to recycle.
+class RecyclingCheckPipeline {
+ public:
+  RecyclingCheckPipeline(const NodeOptions& options, const TimePoint& now, ArchiveJobTable& jobs)
+      : options_(options), now_(now), jobs_(jobs) {}
+
+  /// Checks the live batches of `state` through the first archive point at or after `requested_index`.
+  void submit_jobs(const LogState& state, BatchIndex requested_index);
+  /// Ignores the jobs of other components.
+  void handle_job_result(uint64_t job_id, const ArchiveJobResult& result);
+  /// Also discards the results.
+  void cancel_jobs() { ranges_.clear(); }
+
+  [[nodiscard]] RecyclingCheckReport create_report() const;
+  /// Returns a live batch for which the last check found no intact object.
+  [[nodiscard]] std::optional<BatchIndex> find_missing_index() const;
+  [[nodiscard]] std::optional<Error> find_error() const;
+
+ private:
+  struct Range {
+    LogPosition start;
+    ChainPoint end;
+    TimePoint expiry_time;  ///< Its objects count as intact until then.
+    std::optional<BatchIndex> missing_index;
+    ArchiveTask task;
+  };
+
+  /// Returns false if the ranges already reach `requested_index`, or the head of the archive.
+  bool add_range(const LogState& state, BatchIndex requested_index);
+
+  const NodeOptions& options_;
+  const TimePoint& now_;
+  ArchiveJobTable& jobs_;
+  std::deque<Range> ranges_;  ///< Consecutive. The first one starts with the live log.
+  uint64_t progress_count_ = 0;
+};
+
+}  // namespace rwal

@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include "archive/format/object_catalog.h"
+#include "simulation/recycled_history.h"
+#include "simulation/test/archiving_cluster.h"
+
+namespace rwal::simulation {
+namespace {
+
+/// The padding of small flushes takes most of the log, which wraps in about 20 s.
+class RecyclingCheckTest : public testing::Test, protected ArchivingCluster {
+ protected:
+  RecyclingCheckTest() : ArchivingCluster(/*seed=*/1, /*format_version=*/3, /*log_budget=*/8 * kMiB) {
+    // The periodic checks read only the first and the last live object.
+    const Lsn lsn{get_status().archived_lsn.value / 2};
+    object_ = list_objects(store_, world_.scenario.node_options.log_id, lsn).value().at(0);
+  }
+
+  void delete_object() { ASSERT_TRUE(store_.delete_object(object_.format_data_key())); }
+
+  void expect_recycled_and_readable() {
+    world_.scheduler.run_for(25s);
+    ASSERT_GT(get_status().first_lsn, object_.last_lsn);
+    EXPECT_NO_THROW(check_recycled_history(cluster_));
+  }
+
+  ObjectName object_;
+};
+
+TEST_F(RecyclingCheckTest, UploadsALostObjectAgain) {
+  delete_object();
+  expect_recycled_and_readable();
+  EXPECT_EQ(writer_.get_unconfirmed_count(), 0);
+}
+
+TEST_F(RecyclingCheckTest, UploadsAnObjectWithADamagedBodyAgain) {
+  store_.get_objects().at(object_.format_data_key()).back() ^= 1;
+  expect_recycled_and_readable();
+}
+
+TEST_F(RecyclingCheckTest, RecyclesNothingDuringAnOutage) {
+  delete_object();
+  store_.set_outage(25s, /*success_probability=*/0);
+  world_.scheduler.run_for(25s);
+  EXPECT_EQ(get_status().first_lsn, Lsn{1});
+  expect_recycled_and_readable();
+}
+
+TEST_F(RecyclingCheckTest, OverrideRecyclesNoUncheckedCommitThatNoConsumerHasPassed) {
+  cluster_.consumer.hold_checkpoint(60s);
+  const Lsn commit_lsn = get_status().commit_lsn;
+  world_.scheduler.run_for(4s);
+  cluster_.operator_client.override_archive_for(60s);
+  store_.set_outage(30s, /*success_probability=*/0);
+  world_.scheduler.run_for(30s);
+  ASSERT_TRUE(get_status().is_archive_overridden);
+  EXPECT_LE(get_status().first_lsn, commit_lsn + 1);
+}
+
+TEST_F(RecyclingCheckTest, RecyclesNothingWhileTheStoreIsEmpty) {
+  store_.get_objects().clear();
+  world_.scheduler.run_for(25s);
+  EXPECT_EQ(get_status().first_lsn, Lsn{1});
+  ASSERT_TRUE(write_archive_marker(store_, {world_.scenario.node_options.log_id}));
+  expect_recycled_and_readable();
+}
+
+TEST_F(RecyclingCheckTest, ChecksBeforeTheTrimOfAReseed) {
+  world_.scheduler.run_for(25s);
+  object_ = list_objects(store_, object_.log_id, get_status().archived_lsn - 300).value().at(0);
+  delete_object();
+  NodeHost& spare = *std::ranges::find(cluster_.hosts, Role::kSpare,
+                                       [](const NodeHost& host) { return host.get_status().role; });
+  spare.cut_power(100ms);
+  spare.get_disk().erase_files();
+  world_.scheduler.run_for(4s);
+  EXPECT_EQ(spare.get_status().reseed_count, 1);
+  expect_recycled_and_readable();
+}
+
+TEST_F(RecyclingCheckTest, RefusesCommitsWithLogFullWhileAllChecksHang) {
+  store_.drops_job = [](size_t, const ArchiveJob& job) {
+    return std::holds_alternative<RecyclingCheckJob>(job);
+  };
+  world_.scheduler.run_for(25s);
+  EXPECT_EQ(get_status().first_lsn, Lsn{1});
+  EXPECT_TRUE(std::ranges::any_of(cluster_.hosts, [](const NodeHost& host) {
+    return std::ranges::count(host.get_status().problems, "log_full", &Problem::kind) > 0;
+  }));
+}
+
+TEST_F(RecyclingCheckTest, ReplacesACheckerWhoseDownloadsHang) {
+  store_.drops_job = [checker = std::optional<size_t>()](size_t host_index, const ArchiveJob& job) mutable {
+    return std::holds_alternative<RecyclingCheckJob>(job) &&
+           (checker = checker.value_or(host_index)) == host_index;
+  };
+  expect_recycled_and_readable();
+  EXPECT_EQ(writer_.get_unconfirmed_count(), 0);
+}
+
+}  // namespace
+}  // namespace rwal::simulation
