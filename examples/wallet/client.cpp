@@ -114,9 +114,15 @@ class WalletClient::Impl : public std::enable_shared_from_this<Impl> {
   void connect(const std::string& text) {
     const Result<Address> address = parse_address(text);
     if (!address) return disconnect(address.error());
+    // The log has published the address, so its id is known.
+    const Result<LogId> log_id = log_.get_log_id({});
+    if (!log_id) return disconnect(log_id.error());
     // The handlers keep this object alive until the connection is closed.
     connection_ = network_.connect(*address, {std::bind_front(&Impl::handle_data, shared_from_this()),
                                               std::bind_front(&Impl::handle_close, shared_from_this())});
+    const RequestHeader selection{
+        .request_id = UINT64_MAX, .transaction = {.id = log_id->value}, .operation = Operation::kSelectLog};
+    connection_->send_bytes(*encode_request(selection, {}));
     send_requests();
   }
 

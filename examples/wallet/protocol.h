@@ -15,7 +15,9 @@ namespace rwal::wallet {
 inline constexpr const char* kEngineName = "wallet";
 inline constexpr size_t kMaxDocumentCount = 6;
 
-enum class Operation : uint32_t { kTransaction = 1, kReadBalance = 2 };
+/// kSelectLog may be the first request of a connection, with the log_id in `Transaction::id`. It has no
+/// response. The wallet of another log closes the connection, and executes none of its requests.
+enum class Operation : uint32_t { kTransaction = 1, kReadBalance = 2, kSelectLog = 100 };
 
 /// The body is the concatenation of the documents.
 struct RequestHeader {

@@ -29,7 +29,8 @@ void refuse_requests(const std::shared_ptr<Connection>& connection, std::string_
 /// The host's threads queue each response on its connection when the log confirms it.
 class Server {
  public:
-  Server(Database database, Timeout poll_duration) : engine_(std::move(database)), poller_(poll_duration) {}
+  Server(LogId log_id, Database database, Timeout poll_duration)
+      : log_id_(log_id), engine_(std::move(database)), poller_(poll_duration) {}
 
   Result<void> run_instance(const Client& client, const InstanceOptions& options) {
     RWAL_ASSIGN_OR_RETURN(EngineHost host, start_host(client, engine_, options));
@@ -49,6 +50,13 @@ class Server {
 
   void handle_data(const std::shared_ptr<Connection>& connection, std::string_view& bytes) {
     std::string_view requests = bytes;
+    if (const auto first = take_request(requests);
+        first && first->header.operation == Operation::kSelectLog) {
+      // Another log's selection stays at the start of `bytes` until the connection is closed.
+      if (LogId{first->header.transaction.id} != log_id_) return connection->close();
+      bytes = requests;
+    }
+    requests = bytes;
     while (take_request(bytes)) {
     }
     requests.remove_suffix(bytes.size());
@@ -109,11 +117,14 @@ class Server {
         return engine_.submit_transaction(host, transaction, documents, std::move(callback));
       case Operation::kReadBalance:
         return engine_.read_balance(host, transaction.player, std::move(callback));
+      case Operation::kSelectLog:
+        break;
     }
     callback(format_failure(ErrorCode::kInvalidArgument, "operation={} must be 1 or 2",
                             static_cast<uint32_t>(request.header.operation)));
   }
 
+  const LogId log_id_;
   WalletEngine engine_;
   Poller poller_;
   RequestQueue queue_;
@@ -132,7 +143,8 @@ Result<void> run_server(const Client& client, InstanceOptions instance, const Ne
     return format_failure(ErrorCode::kInvalidArgument, "--listen {:?} needs --advertise", listen_address);
   }
   RWAL_ASSIGN_OR_RETURN(Database database, Database::open_for_writing(instance.database_path));
-  Server server(std::move(database), network_options.poll_duration);
+  RWAL_ASSIGN_OR_RETURN(const LogId log_id, Client(client).get_log_id(instance.engine.timeout));
+  Server server(log_id, std::move(database), network_options.poll_duration);
   RWAL_ASSIGN_OR_RETURN(Network network, Network::start(network_options));
   RWAL_ASSIGN_OR_RETURN(const uint16_t port,
                         network.listen(local, {std::bind_front(&Server::handle_data, &server),

@@ -56,8 +56,27 @@ Result<void> assign_value(const Setting& setting, const toml::node& value) {
   return {};
 }
 
+/// A client skips the tables of nodes, to which TOML assigns a key that is appended to the file.
+Result<void> check_top_level_keys(const toml::table& document) {
+  for (std::vector tables{&document}; !tables.empty();) {
+    const toml::table* table = tables.back();
+    tables.pop_back();
+    for (const auto& [name, value] : *table) {
+      if (value.is_table()) {
+        tables.push_back(value.as_table());
+      } else if (table != &document && (name.str() == "deny_list_file" || name.str() == "log_name")) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "{} at line {} is inside a table; put it before the first table", name.str(),
+                          name.source().begin.line);
+      }
+    }
+  }
+  return {};
+}
+
 Result<ClusterConfig> convert_document(const toml::table& document,
                                        const std::filesystem::path& base_directory, ConfigScope scope) {
+  if (scope == ConfigScope::kClient) RWAL_RETURN_IF_ERROR(check_top_level_keys(document));
   ClusterConfig config;
   std::vector<std::pair<std::string, const toml::table*>> tables = {{"", &document}};
   for (size_t index = 0; index < tables.size(); ++index) {

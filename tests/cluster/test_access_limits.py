@@ -112,3 +112,19 @@ def test_metrics_endpoint_does_not_buffer_an_endless_chunk_header(deployment):
         with suppress(ConnectionError):
             connection.sendall(b"x" * 100_000 + b"\r\n\r\n")
             assert connection.recv(100) == b""
+
+
+def test_client_rejects_a_top_level_key_inside_a_table(deployment):
+    (deployment.directory / "client.toml").write_text(
+        f'[nodes.n1]\naddress = "127.0.0.1:{deployment.base_port}"\n[nodes.n1.tls]\ndeny_list_file = "a"\n')
+    result = deployment.run_executable("history", "--config=client.toml", expected_status=2)
+    assert "deny_list_file at line 4" in result.stderr
+
+
+def test_bench_without_the_admin_role_changes_nothing(deployment):
+    deployment.start_cluster("--tls")
+    bench = "bench --rate=10 --duration=100ms --connections=1"
+    assert_denied(deployment, bench, issue_certificate(deployment, "write", "engine"), "requires role=admin")
+    status = deployment.get_status()
+    assert (status["consumers"], status["commit_lsn"]) == ([], 0)
+    run_client(deployment, bench, list_tls_options("admin"))

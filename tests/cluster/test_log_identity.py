@@ -7,9 +7,11 @@ import signal
 import socket
 
 from deployment import NODES, format_commit_line, has_problem, list_members
+from engine_instances import WALLET
 from etcd_control import read_record, write_record
 from test_one_history import (append_at_other_site, format_other_servers, get_other_address,
                               list_other_addresses, list_other_site, list_restored_site, start_nodes)
+from wallet_servers import WalletServer
 
 
 def get_port(deployment, node):
@@ -112,6 +114,26 @@ def test_client_with_nodes_of_two_logs_needs_a_name_or_an_id(deployment, monkeyp
     monkeypatch.setenv("RWAL_LOG_ID", deployment.get_status()["log_id"])
     deployment.run_executable(*append, input_text=line)
     assert deployment.read_records() == ["own", "own"]
+    monkeypatch.delenv("RWAL_LOG_ID")
+    deployment.run_command("bench", "--rate=10", "--duration=100ms", "--connections=1", *append[1:])
+    assert append_at_other_site(deployment, "other") == 2
+
+
+def test_wallet_of_another_log_executes_nothing_for_a_game_server(deployment):
+    deployment.start_cluster()
+    deployment.run_command("init", *list_restored_site(deployment))
+    start_nodes(deployment, *list_restored_site(deployment))
+    assert append_at_other_site(deployment, "other") == 1
+    own_config_path, deployment.config_path = deployment.config_path, deployment.directory / "other.toml"
+    deployment.config_path.write_text(
+        f'log_name = "restored"\nnodes.n1.address = "{get_other_address(deployment, "n1")}"\n')
+    other_address = WalletServer(deployment, "other", "--timeout=30s").wait_for_state("active")
+    deployment.config_path = own_config_path
+    WalletServer(deployment, "own", "--timeout=30s", f"--advertise={other_address}").wait_for_state("active")
+    first_lsn = append_at_other_site(deployment, "other")
+    bench = deployment.run_program(WALLET, "bench", f"--config={own_config_path}", "--rate=100",
+                                   "--duration=200ms", "--timeout=2s", expected_status=None)
+    assert append_at_other_site(deployment, "other") == first_lsn + 1, bench.stdout
 
 
 def test_etcd_backup_with_a_cancelled_mark_stops_no_working_pair(deployment, file_url):

@@ -134,4 +134,12 @@ std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t
   return plans;
 }
 
+Result<Client> connect_bench_client(const ClientOptions& options, Duration timeout) {
+  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options, timeout));
+  RWAL_ASSIGN_OR_RETURN(const LogId log_id, client.get_log_id(timeout));
+  if (options.log_id == LogId{} || options.log_id == log_id) return client;
+  return make_error(ErrorCode::kLogMismatch, "the servers have log_id={:016x}, expected log_id={:016x}",
+                    log_id, options.log_id);
+}
+
 }  // namespace rwal

@@ -54,4 +54,8 @@ struct GeneratorPlan {
 /// Gives the writers Zipf weights and divides them evenly among threads. Requires valid `options`.
 std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t core_count);
 
+/// Fails with kLogMismatch if `options.log_id`, the log that allows the benchmark, is set and not the
+/// client's.
+Result<Client> connect_bench_client(const ClientOptions& options, Duration timeout);
+
 }  // namespace rwal

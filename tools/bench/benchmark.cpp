@@ -143,7 +143,8 @@ Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
   ClientOptions reader_options = options.client;
   reader_options.poll_duration = {};
   reader_options.thread_count = select_reader_count(options, core_count);
-  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(reader_options, options.get_request_timeout()));
+  RWAL_ASSIGN_OR_RETURN(Client client, connect_bench_client(reader_options, options.get_request_timeout()));
+  RWAL_RETURN_IF_ERROR(TailReader::check_permission(options, client));
   TailReader reader(options, client);
   RWAL_RETURN_IF_ERROR(reader.catch_up(first_lsn, reader_options.thread_count));
 
@@ -160,7 +161,7 @@ Result<BenchSummary> run_benchmark(const BenchOptions& options, Lsn first_lsn,
 
 Result<ReplaySummary> measure_replay(const BenchOptions& options) {
   const Duration timeout = options.get_request_timeout();
-  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options.client, timeout));
+  RWAL_ASSIGN_OR_RETURN(Client client, connect_bench_client(options.client, timeout));
   RWAL_ASSIGN_OR_RETURN(const Lsn end_lsn, client.get_commit_lsn(timeout));
   const RunClock clock;
   RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader());

@@ -38,7 +38,7 @@ Result<std::unique_ptr<LoadGenerator>> LoadGenerator::connect(const BenchOptions
   client_options.max_buffered_bytes = kClientBufferBytes;
   client_options.thread_count = plan.network_thread_count;
   client_options.connections_per_thread = (plan.connection_count - 1) / plan.network_thread_count + 1;
-  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(client_options, options.get_request_timeout()));
+  RWAL_ASSIGN_OR_RETURN(Client client, connect_bench_client(client_options, options.get_request_timeout()));
   auto generator = std::make_unique<LoadGenerator>(options, plan, std::move(client));
   RWAL_RETURN_IF_ERROR(run_in_parallel(plan.writer_weights.size(),
                                        [&](size_t index) { return generator->open_connection(index); }));

@@ -12,12 +12,22 @@ constexpr Duration kStripePollInterval = std::chrono::microseconds(200);
 /// Several times the read credit, which a reader can receive in vain beyond the end of its stripe.
 constexpr uint64_t kStripeCommitCount = 65'536;
 
+std::string format_consumer_name(const BenchOptions& options) {
+  return fmt::format("bench-{:016x}", options.payload.run_id);
+}
+
 }  // namespace
 
+Result<void> TailReader::check_permission(const BenchOptions& options, Client& client) {
+  if (!options.client.tls) return {};
+  const auto removed = client.remove_consumer(format_consumer_name(options), options.get_request_timeout());
+  if (removed || removed.error().code != ErrorCode::kPermissionDenied) return {};
+  return make_error(ErrorCode::kPermissionDenied, "the benchmark must be able to remove its consumer: {}",
+                    removed.error().message);
+}
+
 TailReader::TailReader(const BenchOptions& options, Client client)
-    : options_(options),
-      consumer_(fmt::format("bench-{:016x}", options.payload.run_id)),
-      client_(std::move(client)) {}
+    : options_(options), consumer_(format_consumer_name(options)), client_(std::move(client)) {}
 
 TailReader::~TailReader() {
   is_stopping_ = true;

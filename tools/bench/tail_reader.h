@@ -14,6 +14,9 @@ namespace rwal {
 /// benchmark wrote.
 class TailReader {
  public:
+  /// Fails unless `client` may remove the consumer after the run, which would otherwise hold the log.
+  static Result<void> check_permission(const BenchOptions& options, Client& client);
+
   TailReader(const BenchOptions& options, Client client);
   ~TailReader();
 

@@ -88,6 +88,7 @@ class BenchCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const auto status,
                           query_cluster_status(bench_.client, bench_.get_request_timeout()));
     RWAL_RETURN_IF_ERROR(check_benchmark_allowed(status));
+    bench_.client.log_id = status.log.log_id;
 
     install_interruption_handler();
     ClusterStatus initial_status;
@@ -115,6 +116,7 @@ class BenchCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const ClientOptions client, connection_.get_client_options());
     bench_.client.servers = client.servers;
     bench_.client.tls = client.tls;
+    bench_.client.log_name = client.log_name;
     bench_.timeout = connection_.get_timeout();
     bench_.payload.run_id = generate_random_id();
     RWAL_RETURN_IF_ERROR(validate_bench_options(bench_));
