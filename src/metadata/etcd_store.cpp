@@ -114,9 +114,21 @@ Result<MetadataReply> EtcdStore::probe_write(Duration timeout) {
 }
 
 Result<RecordMap> EtcdStore::list_records(Duration timeout) {
-  const json request = {{"key", encode_base64(kKeyPrefix)}, {"range_end", encode_base64(kKeyRangeEnd)}};
-  RWAL_ASSIGN_OR_RETURN(const auto response, session_->post_request("/v3/kv/range", request.dump(), timeout));
-  return decode_records(response, std::nullopt);
+  // A record has at most a few KiB, and the transport limits a response to 1 MiB.
+  constexpr size_t kRecordsPerPage = 64;
+  RecordMap records;
+  for (std::string first_key(kKeyPrefix);;
+       first_key = std::string(kKeyPrefix) + records.rbegin()->first + '\0') {
+    const json request = {{"key", encode_base64(first_key)},
+                          {"range_end", encode_base64(kKeyRangeEnd)},
+                          {"limit", kRecordsPerPage}};
+    RWAL_ASSIGN_OR_RETURN(const auto response,
+                          session_->post_request("/v3/kv/range", request.dump(), timeout));
+    RWAL_ASSIGN_OR_RETURN(RecordMap page, decode_records(response, std::nullopt));
+    const size_t previous_count = records.size();
+    records.merge(page);
+    if (records.size() - previous_count < kRecordsPerPage) return records;
+  }
 }
 
 Result<MetadataReply> read_record_if_present(EtcdStore& etcd) {

@@ -49,7 +49,7 @@ class EtcdStore {
   Result<MetadataReply> create_record(const EpochRecord& record, Duration timeout = kEtcdTimeout);
   /// Like `read_record`, but also fails if a swap would. Does not change etcd's revision.
   Result<MetadataReply> probe_write(Duration timeout = kEtcdTimeout);
-  /// Returns the records of all logs.
+  /// Returns the records of all logs. `timeout` applies to each page of them.
   Result<RecordMap> list_records(Duration timeout = kEtcdTimeout);
 
  private:

@@ -1,5 +1,10 @@
 #include "recovery/archived_state.h"
 
+#include <algorithm>
+
+#include "archive/format/archive_lineage.h"
+#include "archive/format/archive_snapshot.h"
+
 namespace rwal {
 namespace {
 
@@ -20,6 +25,61 @@ void replay_batch(const Batch& batch, LogState& state) {
   }
 }
 
+/// An upload stores the snapshot of the live log's end, which may not be archived.
+Result<std::optional<Snapshot>> find_next_snapshot(const ArchivedLog& log, BatchIndex index) {
+  std::optional<Snapshot> next;
+  for (uint64_t low = index.value, high = UINT64_MAX; low < high;) {
+    const uint64_t max_index = next ? high - (high - low) / 2 : high;
+    RWAL_ASSIGN_OR_RETURN(const auto snapshot,
+                          find_stored_snapshot(*log.store, log.log_id, BatchIndex{max_index},
+                                               [](const LogPosition&) { return Result<bool>(true); }));
+    if (snapshot && snapshot->applied.batch_index > index) {
+      next = snapshot;
+      high = std::min(max_index, snapshot->applied.batch_index.value) - 1;
+    } else {
+      low = max_index;
+    }
+  }
+  return next;
+}
+
+/// Takes from `later` what the records in the gap that ends at `gap_lsn` may have set.
+void merge_later_state(const LogState& later, Lsn gap_lsn, LogState& state) {
+  state.format_version = std::max(state.format_version, later.format_version);
+  // Every consumer had passed the gap when it was recycled.
+  std::erase_if(state.consumers, [&](const auto& entry) { return entry.second < gap_lsn; });
+  for (const auto& [name, lsn] : later.consumers) state.consumers.try_emplace(name, gap_lsn);
+  const auto is_removed = [&](const auto& entry) { return !state.consumers.contains(entry.first); };
+  std::erase_if(state.consumer_owners, is_removed);
+  std::erase_if(state.engines.engines_by_consumer, is_removed);
+  for (const auto& [name, owner] : later.consumer_owners) state.consumer_owners[name] = owner;
+  for (const auto& [name, engine] : later.engines.engines_by_consumer)
+    state.engines.engines_by_consumer[name] = engine;
+  for (const auto& [name, node] : later.nodes) state.nodes[name] = node;
+  for (auto [engine, periods] : later.engines.periods) {
+    std::erase_if(periods, [&](const PrefixPeriod& period) { return period.first_lsn > state.end.lsn + 1; });
+    if (!periods.empty()) state.engines.periods[engine] = std::move(periods);
+  }
+  std::vector<EpochHistoryEntry> history = later.history;
+  std::erase_if(history, [&](const EpochHistoryEntry& entry) { return entry.epoch > state.end.epoch; });
+  if (history.empty() || history.back().epoch != state.end.epoch) return;
+  state.history = std::move(history);
+  state.lineage = later.lineage;
+}
+
+Result<void> merge_state_of_gap(ArchiveReader& reader, Lsn gap_lsn, LogState& state) {
+  RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(reader.get_store(), reader.get_log_id()));
+  for (auto log = lineage.rbegin(); log != lineage.rend(); ++log) {
+    if (log->end.batch_index < state.end.batch_index) continue;
+    RWAL_ASSIGN_OR_RETURN(const auto snapshot, find_next_snapshot(*log, state.end.batch_index));
+    if (!snapshot) continue;
+    RWAL_ASSIGN_OR_RETURN(const LogState later, decode_log_state(snapshot->state));
+    merge_later_state(later, gap_lsn, state);
+    break;
+  }
+  return {};
+}
+
 }  // namespace
 
 void prepare_restored_state(const ArchiveView& view, LogState& state) {
@@ -36,6 +96,7 @@ Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchI
                         last_index ? reader.get_view_at(*last_index) : reader.get_view());
   RWAL_ASSIGN_OR_RETURN(const auto snapshot, reader.find_snapshot(view.head.get_index()));
   RWAL_ASSIGN_OR_RETURN(LogState state, snapshot ? decode_log_state(snapshot->state) : LogState());
+  const bool crosses_gap = state.end.batch_index < view.extent.gap_end.batch_index;
   RWAL_RETURN_IF_ERROR(reader.scan_batches(
       state.end.batch_index + 1,
       [&](const Batch& batch) {
@@ -45,6 +106,7 @@ Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchI
       view.head.get_index()));
   if (state.history.empty())
     return make_error(ErrorCode::kNotFound, "the archive holds no batch of this log");
+  if (crosses_gap) RWAL_RETURN_IF_ERROR(merge_state_of_gap(reader, view.extent.gap_end.lsn, state));
   prepare_restored_state(view, state);
   return state;
 }

@@ -3,6 +3,7 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <set>
 
 #include "archive/audit/archive_branches.h"
 #include "archive/format/archive_head.h"
@@ -105,6 +106,23 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
   return make_error(ErrorCode::kInvalidArgument,
                     "the archive holds several logs{}; --log-id must be one of:{}",
                     has_branches ? ", or its history has forked" : "", descriptions);
+}
+
+Result<void> check_no_archived_successor(ObjectStore& store, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(auto supersession, read_supersession(store, log_id));
+  for (std::set visited{log_id}; supersession && visited.insert(supersession->successor_log_id).second;) {
+    const LogId successor_id = supersession->successor_log_id;
+    RWAL_ASSIGN_OR_RETURN(const auto objects, list_objects(store, successor_id, BatchIndex{1}));
+    if (!objects.empty()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "log_id={0:016x} was replaced by log_id={1:016x}, whose archived commits a restore would "
+          "give up; use a token of the current log, or pass --log-id {0:016x}",
+          log_id, successor_id);
+    }
+    RWAL_ASSIGN_OR_RETURN(supersession, read_supersession(store, successor_id));
+  }
+  return {};
 }
 
 }  // namespace rwal

@@ -9,4 +9,8 @@ namespace rwal {
 /// A log whose creation has failed replaces no other.
 Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text);
 
+/// Fails with kInvalidArgument if a log that has replaced `log_id`, directly or through others, has an
+/// object.
+Result<void> check_no_archived_successor(ObjectStore& store, LogId log_id);
+
 }  // namespace rwal

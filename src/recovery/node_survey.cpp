@@ -53,6 +53,14 @@ bool is_witness(const NodeProbe& probe, Epoch epoch) {
          probe.status->fence_epoch <= epoch;
 }
 
+/// A later epoch would have fenced the primary or the standby of `epoch`.
+bool has_unfenced_members(std::span<const NodeProbe> probes, Epoch epoch) {
+  return std::ranges::count_if(probes, [&](const NodeProbe& probe) {
+           return probe.status && probe.status->fence_epoch == epoch &&
+                  (probe.status->role == Role::kPrimary || probe.status->role == Role::kStandby);
+         }) >= 2;
+}
+
 bool reports_stale_record(const NodeProbe& probe) {
   return probe.status && std::ranges::count(probe.status->problems, "etcd_record_stale", &Problem::kind) > 0;
 }
@@ -113,8 +121,9 @@ Result<EpochRecord> rebuild_epoch_record(const EpochRecord& current, std::span<c
   // A restarted node knows only from its log that the last epoch was activated.
   const bool lacks_activation =
       current.get_active_epoch() < last_epoch && std::ranges::any_of(probes, reports_stale_record);
-  if (log_id != LogId{} && !lacks_activation && !find_record_problem(MetadataReply{current}, summary.known))
-    return current;
+  const bool is_uncontradicted =
+      log_id != LogId{} && !lacks_activation && !find_record_problem(MetadataReply{current}, summary.known);
+  if (is_uncontradicted && has_unfenced_members(probes, last_epoch)) return current;
 
   // An activated epoch has two members, and at most one of them has lost its disk.
   const auto witness_count =
@@ -125,6 +134,7 @@ Result<EpochRecord> rebuild_epoch_record(const EpochRecord& current, std::span<c
                       "if it is lost: {}",
                       fmt::join(summary.failures, "; "));
   }
+  if (is_uncontradicted) return current;
   EpochRecord record = current.log_id == log_id ? current : EpochRecord{log_id};
   std::erase_if(record.supersessions, [&](const Supersession& entry) { return entry.log_id == log_id; });
   record.reserved_epoch = std::max(record.reserved_epoch, summary.known.reserved_epoch) + kSkippedEpochCount;

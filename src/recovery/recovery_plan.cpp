@@ -98,11 +98,19 @@ struct TailDivision {
 
 TailDivision divide_tail(const StoredLog& log, const std::vector<EpochBoundary>& recorded,
                          const ArchivedSuffix& archived) {
-  // The log of the active epoch, or of a later candidate, has lost nothing to another epoch.
-  if (!recorded.empty() && log.end.epoch >= recorded.back().epoch) return {log.end, log.end};
+  // The log of the active epoch, or of a later candidate, has lost nothing to another epoch. But a record
+  // from a backup omits later epochs, so it verifies nothing after the start of its last one.
+  const bool has_last_epoch = !recorded.empty() && log.end.epoch >= recorded.back().epoch;
   TailDivision division{log.committed_end, log.committed_end};
   for (const LogPosition& end : log.uncommitted_ends) {
-    const auto& boundaries = end.batch_index <= archived.end.batch_index ? archived.boundaries : recorded;
+    const bool is_archived = end.batch_index <= archived.end.batch_index;
+    if (has_last_epoch && !is_archived) {
+      if (end.batch_index <= recorded.back().start_batch_index || end.lsn == division.verified_end.lsn)
+        division.verified_end = end;
+      division.unverified_end = end;
+      continue;
+    }
+    const auto& boundaries = is_archived ? archived.boundaries : recorded;
     if (is_in_history(end, boundaries)) {
       division.verified_end = end;
     } else if (!boundaries.empty() && end.batch_index >= boundaries.front().start_batch_index) {
@@ -123,7 +131,7 @@ std::string format_loss(const StoredLog& log, const TailDivision& tail, const Lo
   add_range("trimmed", log.state.trimmed.lsn, kept.trimmed.lsn, "which are recyclable");
   add_range("lost", kept.end.lsn, tail.verified_end.lsn, "which are not in this node's intact prefix");
   add_range("unverified", tail.verified_end.lsn, tail.unverified_end.lsn,
-            "which a later epoch may have replaced; they are kept only with --keep-unverified");
+            "which may have been confirmed, unless a later epoch replaced them");
   add_range("discarded", tail.unverified_end.lsn, log.end.lsn,
             "which were never confirmed: a later epoch replaced them");
   text += fmt::format("may be lost: every commit after lsn={}, confirmed or not; their lsns will be reused\n",
@@ -150,6 +158,8 @@ Result<RecoveryPlan> plan_recovery(FileSystem& files, const StoredLog& log, cons
   const LogPosition& end = options.keeps_unverified ? tail.unverified_end : tail.verified_end;
   RWAL_ASSIGN_OR_RETURN(const StoredLog prefix, read_stored_log(files, end.batch_index));
   RWAL_ASSIGN_OR_RETURN(plan.state, select_recovered_state(prefix, damages, options.archive != nullptr));
+  plan.has_unverified_commits =
+      tail.verified_end.lsn < tail.unverified_end.lsn && plan.state.end.lsn >= tail.verified_end.lsn;
   plan.report += format_loss(log, tail, plan.state, archived.end.lsn);
   return plan;
 }

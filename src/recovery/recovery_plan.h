@@ -8,7 +8,7 @@ namespace rwal {
 struct RecoveryOptions {
   EpochRecord record;              ///< Empty if etcd has none.
   ObjectStore* archive = nullptr;  ///< Null without `archive_url`.
-  /// Keeps the batches for which neither etcd nor the archive shows whether a later epoch replaced them.
+  /// Keeps the commits that may have been confirmed, or else replaced by a later epoch.
   bool keeps_unverified = false;
   Epoch probed_epoch;  ///< The highest epoch on the disk of another node that answered.
 };
@@ -16,6 +16,8 @@ struct RecoveryOptions {
 struct RecoveryPlan {
   LogState state;      ///< Of the recovered log. Through its end, it equals the log that clients have seen.
   std::string report;  ///< What is kept and what may be lost, as lines of text.
+  /// `RecoveryOptions::keeps_unverified` decides whether some commits are kept.
+  bool has_unverified_commits = false;
 };
 
 /// Decides which part of `log`, read from `files`, `rwal recover` keeps. Writes nothing.

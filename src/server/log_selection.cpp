@@ -12,7 +12,8 @@ namespace {
 Result<void> check_no_other_log_name(EtcdStore& etcd, LogId log_id, const NodeConfig& node) {
   for (const auto& [log_name, reply] : etcd.list_records().value_or(RecordMap{})) {
     if (!reply || reply->record.log_id != log_id) continue;
-    if (etcd.read_record()) break;  // `rwal etcd rebuild` has run since the first read.
+    // `rwal etcd rebuild` has run since the first read.
+    if (const auto own = etcd.read_record(); own && own->record.log_id == log_id) break;
     return make_error(ErrorCode::kLogMismatch,
                       "data_directory={} with log_id={:016x} belongs to log_name={}; correct log_name",
                       node.data_directory.string(), log_id, log_name);
@@ -20,9 +21,24 @@ Result<void> check_no_other_log_name(EtcdStore& etcd, LogId log_id, const NodeCo
   return {};
 }
 
+/// Returns nothing if the directory cannot be opened, or holds no log.
+Result<std::optional<StoreIdentity>> read_directory_identity(const NodeConfig& node) {
+  const auto files = open_data_directory(node.data_directory, AccessMode::kReadOnly);
+  if (!files) return std::nullopt;
+  return read_identity(**files);
+}
+
 }  // namespace
 
 Result<LogId> select_log_id(EtcdStore& etcd, const Result<MetadataReply>& reply, const NodeConfig& node) {
+  // `rwal etcd rebuild` replaces a record without an active epoch, and needs this node's answer.
+  if (reply && !reply->record.active) {
+    RWAL_ASSIGN_OR_RETURN(const auto identity, read_directory_identity(node));
+    if (identity && identity->log_id != reply->record.log_id) {
+      RWAL_RETURN_IF_ERROR(check_no_other_log_name(etcd, identity->log_id, node));
+      return identity->log_id;
+    }
+  }
   if (reply) {
     const EpochRecord& record = reply->record;
     const auto exclusion = find_exclusion(record, record.log_id, {node.name}, node.address);
@@ -31,13 +47,10 @@ Result<LogId> select_log_id(EtcdStore& etcd, const Result<MetadataReply>& reply,
     return record.log_id;
   }
   if (reply.error().code != ErrorCode::kNotFound) return make_error(reply.error());
-  if (const auto files = open_data_directory(node.data_directory, AccessMode::kReadOnly)) {
-    RWAL_ASSIGN_OR_RETURN(const auto identity, read_identity(**files));
-    if (!identity) return make_error(reply.error());
-    RWAL_RETURN_IF_ERROR(check_no_other_log_name(etcd, identity->log_id, node));
-    return identity->log_id;
-  }
-  return make_error(reply.error());
+  RWAL_ASSIGN_OR_RETURN(const auto identity, read_directory_identity(node));
+  if (!identity) return make_error(reply.error());
+  RWAL_RETURN_IF_ERROR(check_no_other_log_name(etcd, identity->log_id, node));
+  return identity->log_id;
 }
 
 }  // namespace rwal

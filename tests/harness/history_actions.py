@@ -113,7 +113,14 @@ class HistoryActions(OperatorActions):
         reports: list[str] = []
 
         def try_recovery() -> bool:
+            nonlocal options
             plan = self.run_command("recover", f"--node={node}", *options, must_succeed=False)
+            if node_epoch := parse_field(r"no epoch after epoch=(\d+)", plan.stderr):
+                # No recovery step follows a restore of etcd, so a record names the last epoch.
+                last_epoch = parse_field(r"according to etcd: .* in epoch=(\d+)", plan.stdout)
+                is_last = last_epoch and int(last_epoch) <= int(node_epoch)
+                options = [*options, "--keep-unverified" if is_last else "--discard-unverified"]
+                return try_recovery()
             if not (acceptance := parse_field(r"(--accept-loss-after=\d+)", plan.stderr)):
                 return False
             reports.append(plan.stdout)

@@ -10,17 +10,20 @@ class ArchiveInitCommand : public Command {
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml");
     config_options_.declare_options(options);
+    options.add_flag("--abandon-archive", abandons_archive_,
+                     "Give up the archived history from before a recovery or a restore");
   }
 
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config());
-    RWAL_ASSIGN_OR_RETURN(const LogId log_id, add_archive(config));
+    RWAL_ASSIGN_OR_RETURN(const LogId log_id, add_archive(config, abandons_archive_));
     fmt::print("added the archive to log_id={:016x}; restart each node with this archive_url\n", log_id);
     return ExitStatus::kSuccess;
   }
 
  private:
   ConfigOptions config_options_;
+  bool abandons_archive_ = false;
 };
 
 class ArchiveOverrideCommand : public Command {

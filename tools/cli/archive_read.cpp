@@ -122,6 +122,9 @@ Result<void> ArchiveRead::print_range(const ReadRange& range) const {
   RWAL_ASSIGN_OR_RETURN(ArchiveReader reader,
                         digest_.open_reader(*store, log_id == LogId{} ? "" : format_log_id(log_id)));
   RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
+  if (!tokens.empty() || range.to_lsn)
+    RWAL_RETURN_IF_ERROR(
+        select_readable_prefix(reader, tokens.empty() ? Lsn{*range.to_lsn} : select_last_token(tokens).lsn));
   if (!tokens.empty()) return print_proved_range(reader, range, tokens);
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
   if (view.head == ChainPoint{})

@@ -3,6 +3,7 @@
 #include "archive/audit/archive_branches.h"
 #include "archive/audit/restore_proof.h"
 #include "archive/audit/token_matcher.h"
+#include "archive/format/archive_head.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "platform/thread.h"
@@ -66,6 +67,18 @@ Result<AuditReport> print_audit(ArchiveReader& reader, AuditOptions options) {
   bar.reset();
   RWAL_RETURN_IF_ERROR(write_output(format_audit_report(report)));
   return report;
+}
+
+Result<void> select_readable_prefix(ArchiveReader& reader, Lsn last_lsn) {
+  const Result<ArchiveView> last_view = reader.get_view();
+  if (!is_damage(last_view)) return {};
+  RWAL_ASSIGN_OR_RETURN(const auto view,
+                        find_last_readable_view(reader.get_store(), reader.get_log_id(), last_lsn));
+  if (!view) return make_error(last_view.error());
+  fmt::print(stderr, "warning: the archive is unreadable after lsn={}: {}\n", view->head.position.lsn,
+             last_view.error().message);
+  reader.set_view(*view);
+  return {};
 }
 
 }  // namespace rwal

@@ -27,4 +27,7 @@ class DigestOption {
 /// Runs `audit_archive` with a progress bar, and prints its findings.
 Result<AuditReport> print_audit(ArchiveReader& reader, AuditOptions options);
 
+/// If the last objects are lost and follow `last_lsn`, ends the history of `reader` before them.
+Result<void> select_readable_prefix(ArchiveReader& reader, Lsn last_lsn);
+
 }  // namespace rwal

@@ -140,7 +140,7 @@ class DevCluster {
     }
     RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
     RWAL_RETURN_IF_ERROR(etcd.read_record());
-    if (layout_.is_archive_new) RWAL_RETURN_IF_ERROR(add_archive(config));
+    if (layout_.is_archive_new) RWAL_RETURN_IF_ERROR(add_archive(config, /*abandons_archive=*/true));
     return {};
   }
 

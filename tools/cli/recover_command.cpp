@@ -19,12 +19,16 @@ class RecoverCommand : public Command {
                     "Confirms the last kept lsn. Without it, only prints what may be lost")
         .set_value_name("LSN");
     declare_assume_stopped(options, request_.assumed_stopped);
-    options.add_flag(
-        "--keep-unverified", request_.keeps_unverified,
-        "Keep the node's last commits although etcd cannot show that no later epoch replaced them");
+    options.add_flag("--keep-unverified", request_.keeps_unverified,
+                     "Keep the node's last commits, which nothing shows to be confirmed or replaced");
+    options.add_flag("--discard-unverified", request_.discards_unverified, "Discard those commits");
+    options.add_flag("--abandon-archive", request_.abandons_archive,
+                     "Recover without archive_url, and give up the archived history");
   }
 
   Result<ExitStatus> run() override {
+    if (request_.keeps_unverified && request_.discards_unverified)
+      return make_error(ErrorCode::kInvalidArgument, "--keep-unverified excludes --discard-unverified");
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config());
     RWAL_ASSIGN_OR_RETURN(const ContinuedLog log, recover_stored_log(config, request_));
     fmt::print(

@@ -20,6 +20,8 @@ class ReinstateCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const ReinstatedLog log, reinstate_log(config, request_));
     fmt::print("log {:?} with log_id={:016x} {} superseded\n", config.log_name, log.log_id,
                log.was_superseded ? "is no longer" : "was not");
+    if (!log.has_record)
+      fmt::print("etcd has no record of it: start its nodes, and run `rwal etcd rebuild`\n");
     return ExitStatus::kSuccess;
   }
 

@@ -1,8 +1,10 @@
+#include "archive/format/archive_head.h"
 #include "cli/archive_selection.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "recovery/archived_state.h"
+#include "recovery/branch_selection.h"
 #include "recovery/operations/log_restore.h"
 
 namespace rwal {
@@ -51,6 +53,9 @@ class RestoreCommand : public Command {
       RWAL_ASSIGN_OR_RETURN(log_id_text_, find_unfinished_restore_source(*node, *store));
     }
     RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(*store, log_id_text_));
+    if (request_.target.lsn) RWAL_RETURN_IF_ERROR(select_readable_prefix(reader, Lsn{*request_.target.lsn}));
+    if (log_id_text_.empty() && request_.source_url.empty() && digest_.is_given())
+      RWAL_RETURN_IF_ERROR(check_no_archived_successor(*store, reader.get_log_id()));
     if (is_dry_run_) {
       RWAL_RETURN_IF_ERROR(load_point(reader));
     } else {
@@ -86,7 +91,35 @@ class RestoreCommand : public Command {
         "not covered by the token: consumers and other metadata, which come from a snapshot\n");
   }
 
+  static Result<void> print_last_gap(ArchiveReader& reader, const LogState& state) {
+    const LogPosition& gap_end = state.archive.extent.gap_end;
+    if (gap_end.lsn == Lsn{}) return {};
+    fmt::print("its last gap ends at lsn={}\n", gap_end.lsn);
+    RWAL_ASSIGN_OR_RETURN(const auto snapshot, reader.find_snapshot(state.end.batch_index));
+    if (snapshot && snapshot->applied.batch_index >= gap_end.batch_index) return {};
+    return write_output(
+        "consumers, format_version and other metadata that changed in that gap are restored only as far as a "
+        "later snapshot shows them\n");
+  }
+
+  /// A crash or a copy of the store can leave the last objects without index keys.
+  Result<void> complete_index(ArchiveReader& reader) const {
+    RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+    RWAL_ASSIGN_OR_RETURN(const auto objects,
+                          list_continuing_objects(reader.get_store(), reader.get_log_id(), view.head));
+    if (objects.empty()) return {};
+    const bool may_write = !is_dry_run_ && request_.source_url.empty();
+    fmt::print("the last objects, through lsn={}, lack their index keys; {}\n", objects.back().name.last_lsn,
+               may_write ? "adding them" : "only a restore without --dry-run and --source adds them");
+    if (!may_write) return {};
+    for (const StoredObject& object : objects)
+      RWAL_RETURN_IF_ERROR(store_index_entry(reader.get_store(), object.name));
+    reader.set_view(create_object_view(objects.back().header));
+    return {};
+  }
+
   Result<RestorePoint> load_point(ArchiveReader& reader) const {
+    RWAL_RETURN_IF_ERROR(complete_index(reader));
     if (is_dry_run_ || first_lsn_) RWAL_RETURN_IF_ERROR(verify_history(reader));
     RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_restore_point(reader, request_.target));
     RWAL_RETURN_IF_ERROR(digest_.prove_restore_point(reader, request_.target, point));
@@ -95,8 +128,7 @@ class RestoreCommand : public Command {
     const Lsn end_lsn = view.head.position.lsn;
     fmt::print("the history of log_id={:016x} ends at lsn={}; later commits are not in the archive\n",
                reader.get_log_id(), end_lsn);
-    if (const Lsn gap_lsn = point.state.archive.extent.gap_end.lsn; gap_lsn != Lsn{})
-      fmt::print("its last gap ends at lsn={}\n", gap_lsn);
+    RWAL_RETURN_IF_ERROR(print_last_gap(reader, point.state));
     RWAL_ASSIGN_OR_RETURN(const bool is_expired, has_expired_state(reader, point.state.end.batch_index));
     if (is_expired) {
       fmt::print(

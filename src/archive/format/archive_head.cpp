@@ -49,4 +49,35 @@ Result<BatchIndex> find_last_archived_index(ObjectStore& store, LogId log_id) {
   return name ? name->last_batch_index : BatchIndex{};
 }
 
+Result<std::optional<ArchiveView>> find_last_readable_view(ObjectStore& store, LogId log_id, Lsn min_lsn) {
+  RWAL_ASSIGN_OR_RETURN(const ArchiveMarker marker, read_archive_marker(store, log_id));
+  RWAL_ASSIGN_OR_RETURN(auto name, find_last_object(store, log_id));
+  while (name && name->last_lsn >= min_lsn) {
+    const Result<StoredObject> object = StoredObject::open(store, *name);
+    if (object) return create_object_view(object->header);
+    if (!is_damage(object)) return make_error(object.error());
+    const BatchIndex index = name->first_batch_index - 1;
+    RWAL_ASSIGN_OR_RETURN(const auto page, list_objects(store, log_id, index));
+    name =
+        !page.empty() && page.front().last_batch_index == index ? std::optional(page.front()) : std::nullopt;
+  }
+  if (!marker.parent || marker.parent->end.lsn < min_lsn) return std::nullopt;
+  return marker.parent->view.value_or(create_legacy_view(marker.parent->end));
+}
+
+Result<std::vector<StoredObject>> list_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint head) {
+  std::vector<StoredObject> objects;
+  RWAL_RETURN_IF_ERROR(
+      visit_objects(store, log_id, head.position.lsn, [&](const ObjectName& name) -> Result<bool> {
+        if (name.first_batch_index <= head.get_index()) return true;
+        Result<StoredObject> object = StoredObject::open(store, name);
+        if (is_damage(object)) return true;
+        RWAL_RETURN_IF_ERROR(object);
+        if (object->header.get_previous() == head)
+          head = objects.emplace_back(std::move(*object)).header.get_end();
+        return true;
+      }));
+  return objects;
+}
+
 }  // namespace rwal

@@ -82,11 +82,35 @@ EpochRecord create_recovered_record(const EpochRecord& current, const NodeConfig
   return record;
 }
 
+/// Only the marker that this command writes links the new log to the archived history.
+Result<void> check_history_reachable(ObjectStore* archive, const StoredLog& log,
+                                     const RecoveryRequest& request) {
+  if (archive != nullptr) {
+    if (request.abandons_archive)
+      return make_error(ErrorCode::kInvalidArgument, "--abandon-archive excludes archive_url");
+    RWAL_RETURN_IF_ERROR(read_archive_marker(*archive, log.identity.log_id));
+  } else if (log.state.was_archived() && !request.abandons_archive) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "archive_url is not set, so the recovered log could never read its history through "
+                      "archived_lsn={}; set it and wait for the store, or pass --abandon-archive if that is "
+                      "permanently lost",
+                      log.state.archived.lsn);
+  }
+  return {};
+}
+
 /// Reports what may be lost, and fails unless the operator has accepted exactly that.
 Result<LogState> confirm_plan(FileSystem& files, const StoredLog& log, const RecoveryOptions& options,
                               const RecoveryRequest& request) {
   RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, plan_recovery(files, log, options));
   RWAL_RETURN_IF_ERROR(request.report_plan(plan.report + "\n"));
+  if (plan.has_unverified_commits && !request.keeps_unverified && !request.discards_unverified) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "nothing was changed; pass --keep-unverified if the log had no epoch after epoch={}, or else "
+        "--discard-unverified. etcd's record names the last epoch unless it is from a backup",
+        log.end.epoch);
+  }
   if (request.accepted_lsn == plan.state.end.lsn.value) return plan.state;
   return make_error(ErrorCode::kInvalidArgument,
                     "nothing was changed; to continue, pass --accept-loss-after={}", plan.state.end.lsn);
@@ -113,7 +137,7 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   for (const LogId log_id : log_ids)
     RWAL_RETURN_IF_ERROR(check_no_other_successor(config, current.record, archive.get(), log_id));
 
-  if (archive) RWAL_RETURN_IF_ERROR(read_archive_marker(*archive, log.identity.log_id));
+  RWAL_RETURN_IF_ERROR(check_history_reachable(archive.get(), log, request));
 
   RecoveryOptions options{current.record, archive.get(), request.keeps_unverified};
   std::map<LogId, OldLog> old_logs;

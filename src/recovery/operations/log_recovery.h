@@ -11,6 +11,8 @@ struct RecoveryRequest {
   std::optional<uint64_t> accepted_lsn;
   std::vector<std::string> assumed_stopped;
   bool keeps_unverified = false;
+  bool discards_unverified = false;
+  bool abandons_archive = false;
   /// Receives the description of what is kept and what may be lost, before any change.
   std::function<Result<void>(std::string_view)> report_plan;
 };

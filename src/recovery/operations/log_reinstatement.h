@@ -12,6 +12,7 @@ struct ReinstatementRequest {
 struct ReinstatedLog {
   LogId log_id;
   bool was_superseded = false;
+  bool has_record = false;
 };
 
 /// Ends the successor of a superseded log, and cancels the marks that prevent that log from starting.

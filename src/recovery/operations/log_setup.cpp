@@ -1,7 +1,10 @@
 #include "recovery/operations/log_setup.h"
 
+#include <algorithm>
+
 #include "archive/audit/archive_branches.h"
 #include "archive/format/archive_marker.h"
+#include "client/runtime/admin_client.h"
 #include "metadata/etcd_store.h"
 
 namespace rwal {
@@ -31,6 +34,42 @@ Result<void> check_no_archived_history(const ClusterConfig& config) {
   return {};
 }
 
+Result<bool> query_inherits_archive(const ClusterConfig& config, LogId log_id) {
+  constexpr std::chrono::seconds kQueryTimeout{10};
+  ClientOptions options{.tls = config.client_tls};
+  for (const NodeConfig& node : config.nodes) options.servers.push_back(node.address);
+  RWAL_ASSIGN_OR_RETURN(Client connection, Client::connect(options, kQueryTimeout));
+  AdminClient client(std::move(connection));
+  RWAL_ASSIGN_OR_RETURN(const NodeStatus status, client.get_primary_status(kQueryTimeout));
+  RWAL_ASSIGN_OR_RETURN(const auto history, extract_response<std::vector<EpochHistoryEntry>>(
+                                                client.call_primary(GetHistory{}, kQueryTimeout)));
+  return status.archived_lsn != Lsn{} && std::ranges::any_of(history, [&](const EpochHistoryEntry& entry) {
+           return entry.start.log_id != log_id;
+         });
+}
+
+Result<void> check_no_inherited_archive(const ClusterConfig& config, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto store, open_configured_archive(config));
+  const auto marker = read_archive_marker(*store, log_id);
+  if (marker) return {};
+  if (marker.error().code != ErrorCode::kLogMismatch) return make_error(marker.error());
+  const Result<bool> inherits_archive = query_inherits_archive(config, log_id);
+  if (!inherits_archive) {
+    return make_error(
+        inherits_archive.error().code,
+        "cannot ask the primary whether the log inherits archived history; pass --abandon-archive "
+        "if the log was never recovered or restored: {}",
+        inherits_archive.error().message);
+  }
+  if (!*inherits_archive) return {};
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      "log_id={:016x} was recovered or restored, and only its marker in the previous store links it to "
+      "its earlier history; copy that store to archive_url instead, or pass --abandon-archive if it is "
+      "permanently lost",
+      log_id);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ObjectStore>> open_configured_archive(const ClusterConfig& config) {
@@ -56,10 +95,11 @@ Result<LogId> create_log(const ClusterConfig& config, uint32_t format_version) {
                     reply->record.log_id);
 }
 
-Result<LogId> add_archive(const ClusterConfig& config) {
+Result<LogId> add_archive(const ClusterConfig& config, bool abandons_archive) {
   if (config.archive_url.empty()) return make_error(ErrorCode::kInvalidArgument, "archive_url is not set");
   RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
   RWAL_ASSIGN_OR_RETURN(const MetadataReply reply, etcd.read_record());
+  if (!abandons_archive) RWAL_RETURN_IF_ERROR(check_no_inherited_archive(config, reply.record.log_id));
   RWAL_RETURN_IF_ERROR(write_marker(config, reply.record.log_id));
   return reply.record.log_id;
 }

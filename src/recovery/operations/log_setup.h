@@ -18,7 +18,8 @@ Result<std::unique_ptr<ObjectStore>> open_configured_archive(const ClusterConfig
 /// Creates the log in etcd and, if `archive_url` is set, its archive marker. Fails with kAlreadyExists.
 Result<LogId> create_log(const ClusterConfig& config, uint32_t format_version = kMaxFormatVersion);
 
-/// Writes the marker of the existing log to `archive_url`.
-Result<LogId> add_archive(const ClusterConfig& config);
+/// Writes the marker of the existing log to `archive_url`. That marker names no parent, so a log that may
+/// inherit archived history requires `abandons_archive`.
+Result<LogId> add_archive(const ClusterConfig& config, bool abandons_archive);
 
 }  // namespace rwal

@@ -199,6 +199,15 @@ TEST_F(EtcdStoreTest, ProbesWriteWithoutNewRevisionAndListsAllLogs) {
               testing::ElementsAre(testing::Key("default"), testing::Key("other")));
 }
 
+TEST_F(EtcdStoreTest, ListsRecordsThatExceedOneResponse) {
+  EtcdStore store = open_store(start_etcd(1));
+  EpochRecord record = make_record(1);
+  record.removed_nodes.assign(120, std::string(60, 'n'));
+  for (int index = 0; index < 130; ++index)
+    ASSERT_TRUE(store.open_log(fmt::format("drill{}", index)).create_record(record, kTestTimeout));
+  EXPECT_EQ(store.list_records(kTestTimeout).value().size(), 130);
+}
+
 TEST_F(EtcdStoreTest, RejectsValueOfAnotherFormat) {
   const ClusterConfig config = start_etcd(1);
   const auto read_after_put = [&](std::string_view value) {

@@ -73,6 +73,23 @@ TEST_F(ArchiveRestoreTest, ReportsAGapAndKeepsTheEpochThatStartedInIt) {
   EXPECT_TRUE(audit_archive(reader_, {.first_index = {3}}).value().gaps.empty());
 }
 
+TEST_F(ArchiveRestoreTest, TakesTheMetadataOfAGapFromTheNextSnapshot) {
+  LogState live;
+  for (const ControlRecord& record : std::vector<ControlRecord>{EpochStartRecord{}, FormatVersionRecord{3},
+                                                                CheckpointRecord{"engine", Lsn{3}}})
+    live.apply_batch(append_batch(record), 1);
+  archive_batch(TimeResetRecord{});
+  live.end = end_;
+  for (const ControlRecord& record :
+       std::vector<ControlRecord>{CheckpointRecord{"engine", Lsn{5}}, ConsumerRemovalRecord{"engine"}}) {
+    live.apply_batch(append_batch(record), 1);
+    ASSERT_TRUE(store_snapshot(store_, kLogId, create_snapshot(live)));
+  }
+  const LogState state = load_archived_state(reader_).value();
+  EXPECT_EQ(state.format_version, 3);
+  EXPECT_EQ(state.consumers, (decltype(state.consumers){{"engine", Lsn{3}}}));
+}
+
 TEST_F(ArchiveRestoreTest, ReadsOnlyTheBatchesFromTheLastSnapshotOn) {
   archive_batch(EpochStartRecord{});
   archive_batch(CheckpointRecord{"early", Lsn{1}});

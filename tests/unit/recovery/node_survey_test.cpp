@@ -78,6 +78,16 @@ TEST(RebuildTest, NeedsEveryNodeIfOneHasRestartedOrIsFencedHigher) {
   EXPECT_EQ(rebuild_record(probes).value().active, create_epoch(4, 0));
 }
 
+TEST(RebuildTest, CallsRecordCurrentOnlyWithEnoughWitnesses) {
+  const EpochRecord record{kSurveyedLogId, Epoch{3}, create_epoch(3, 5)};
+  std::vector probes{create_probe("n1", Role::kStarting, 3), create_silent_probe("n2"),
+                     create_silent_probe("n3"), create_silent_probe("n4")};
+  EXPECT_EQ(get_error_code(rebuild_record(probes, record)), ErrorCode::kUnavailable);
+  probes[0] = create_probe("n1", Role::kPrimary, 3);
+  probes[1] = create_probe("n2", Role::kStandby, 3);
+  EXPECT_TRUE(rebuild_record(probes, record).value() == record);
+}
+
 TEST(RebuildTest, ReplacesOnlyAnUnusedRecordOfAnotherLog) {
   std::vector probes{create_probe("n1", Role::kPrimary, 3), create_probe("n2", Role::kStandby, 3)};
   EXPECT_EQ(rebuild_record(probes, {LogId{8}}).value().log_id, kSurveyedLogId);

@@ -44,7 +44,19 @@ class RecoveryPlanTest : public testing::Test {
   MemoryFileSystem files_{1};
 };
 
-TEST_F(RecoveryPlanTest, KeepsWholeLogOfActiveEpoch) { expect_plan({create_record(1)}, 4, "after lsn=4,"); }
+TEST_F(RecoveryPlanTest, RecordAloneDoesNotVerifyTailOfItsActiveEpoch) {
+  EXPECT_TRUE(
+      plan_recovery(files_, read_stored_log(files_).value(), {create_record(1)})->has_unverified_commits);
+  expect_plan({create_record(1)}, 1, "unverified: lsn=2 to lsn=4");
+  expect_plan({.record = create_record(1), .keeps_unverified = true}, 4, "after lsn=4,");
+}
+
+TEST_F(RecoveryPlanTest, ArchiveVerifiesTailOfActiveEpoch) {
+  MemoryObjectStore archive;
+  ASSERT_TRUE(write_archive_marker(archive, {kOriginalLogId}));
+  ASSERT_TRUE(archive_batches(archive, kOriginalLogId, {}, batches_));
+  expect_plan({create_record(1), &archive}, 4, "after lsn=4,");
+}
 
 TEST_F(RecoveryPlanTest, EndsWhereNextEpochStarts) {
   const EpochRecord record = create_record(5, {{Epoch{1}, BatchIndex{1}}, {Epoch{5}, BatchIndex{4}}});
@@ -96,7 +108,7 @@ TEST_F(RecoveryPlanTest, KeepsWholeLogAndWarnsIfArchiveIsDamaged) {
   for (auto& [key, bytes] : archive.get_objects()) {
     if (key.find("/data/") != std::string::npos) ++bytes.at(30);
   }
-  expect_plan({create_record(1), &archive}, 4, "warning: the archive is damaged");
+  expect_plan({create_record(1), &archive, /*keeps_unverified=*/true}, 4, "warning: the archive is damaged");
 }
 
 }  // namespace
