@@ -58,6 +58,7 @@ void Node::finish_events() {
   if (std::exchange(node.is_control_path_due, false) || node.epoch_change.is_candidate())
     node.advance_control_path();
   node.replica.advance_follower();
+  node.request_router.serve_queries();
   if (Shipper* shipper = node.replica.find_shipper())
     node.primary.advance_commit_path(*shipper, node.replica.is_primary());
   node.readers.send_batches(node.replica.is_tail_current());
@@ -96,6 +97,7 @@ void Node::handle_message(ConnectionId connection, Message message) {
 }
 
 void Node::handle_disconnect(ConnectionId connection) {
+  components_->request_router.handle_disconnect(connection);
   components_->is_control_path_due |= components_->router.handle_disconnect(connection);
 }
 
@@ -161,7 +163,8 @@ Duration Node::get_tick_delay() const {
 }
 
 TimePoint Node::get_next_deadline() const {
-  if (components_->readers.has_ready_reader()) return components_->now;
+  if (components_->readers.has_ready_reader() || components_->request_router.has_ready_query())
+    return components_->now;
   const PrimaryServices* services = components_->primary.find_services();
   return services != nullptr ? services->writers.get_refusal_time() : TimePoint::max();
 }

@@ -3,9 +3,40 @@
 #include "node/routing/message_checks.h"
 
 namespace rwal {
+namespace {
+
+/// The listings that have waited for the standby are all answered in one group of events.
+constexpr int64_t kMaxPendingListingCount = 64;
+
+}  // namespace
 
 Result<void> RequestRouter::route_request(ConnectionId connection, const ClientHello& client,
                                           const Request& request) {
+  if (holds_any_of<GetStatus, GetHistory, GetAdminHistory, ListClients, ListConsumers, ListWriters>(
+          request.body))
+    return queue_.push_request(connection, request);
+  return execute_request(connection, client, request);
+}
+
+void RequestRouter::serve_queries() {
+  queue_.serve_requests([this](ConnectionId connection, const Request& request) {
+    return try_start_query(connection, request);
+  });
+}
+
+bool RequestRouter::try_start_query(ConnectionId connection, const Request& request) {
+  PrimaryServices* services = primary_.find_services();
+  if (services != nullptr && holds_any_of<ListConsumers, ListWriters>(request.body)) {
+    if (pending_listings_.use_count() > kMaxPendingListingCount) return false;
+    services->sequencer.defer_action([reference = pending_listings_] {});
+  }
+  if (const auto result = execute_request(connection, {}, request); !result)
+    network_.send(connection, Response{request.request_id, result.error()});
+  return true;
+}
+
+Result<void> RequestRouter::execute_request(ConnectionId connection, const ClientHello& client,
+                                            const Request& request) {
   if (replica_.is_running()) RWAL_RETURN_IF_ERROR(check_log_id(options_, request.log_id));
   PrimaryServices* services = primary_.find_services();
   if (std::optional<ResponseBody> answer = queries_.answer_query(request.body, services)) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+
+#include "node/routing/query_queue.h"
 #include "node/service/query_service.h"
 #include "node/service/switchover_service.h"
 
@@ -21,8 +24,15 @@ class RequestRouter {
 
   /// The caller sends a returned error as the `Response`.
   Result<void> route_request(ConnectionId connection, const ClientHello& client, const Request& request);
+  void handle_disconnect(ConnectionId connection) { queue_.remove_connection(connection); }
+  /// Call once in each group of events, before the commit path advances.
+  void serve_queries();
+  [[nodiscard]] bool has_ready_query() const { return queue_.has_ready_request(); }
 
  private:
+  Result<void> execute_request(ConnectionId connection, const ClientHello& client, const Request& request);
+  /// Returns false if the request must wait.
+  bool try_start_query(ConnectionId connection, const Request& request);
   /// Returns an empty function if `RequestService` implements `body` itself.
   RequestExecutor select_executor(const RequestBody& body, PrimaryServices& services);
 
@@ -33,6 +43,9 @@ class RequestRouter {
   PrimaryRole& primary_;
   const QueryService& queries_;
   SwitchoverService& switchover_;
+  QueryQueue queue_;
+  /// Each listing that waits for the standby holds a reference.
+  const std::shared_ptr<bool> pending_listings_ = std::make_shared<bool>();
 };
 
 }  // namespace rwal
