@@ -105,7 +105,7 @@ Result<EpochRecord> rebuild_epoch_record(const EpochRecord& current, std::span<c
   const LogId log_id = summary.known.log_id;
   const bool is_mark_cancelled =
       is_record_outdated(current, summary.known) && std::ranges::any_of(probes, [&](const NodeProbe& probe) {
-        return is_witness(probe, summary.known.reserved_epoch);
+        return is_witness(probe, summary.known.reserved_epoch) && reports_stale_record(probe);
       });
   if (const Supersession* supersession = current.find_supersession(log_id);
       supersession != nullptr && !is_mark_cancelled)

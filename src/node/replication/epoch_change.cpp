@@ -88,10 +88,16 @@ Result<MetadataReply> EpochChange::accept_reply(const Result<MetadataReply>& rep
   const std::optional<Problem> contradiction = find_record_problem(reply, known_epochs_);
   std::optional<Problem> stop_cause =
       find_exclusion(reply->record, options_.log_id, options_.get_self(), options_.get_address());
+  // `RecordMonitor` decides whether the supersession in such a record still applies.
+  if (replica_.has_started() && is_record_outdated(reply->record, known_epochs_)) stop_cause.reset();
   // A running node keeps its role in both of these cases.
   if (!replica_.has_started()) {
     if (!stop_cause) stop_cause = contradiction;
-    if (!stop_cause && !has_continuous_peer(reply->record)) stop_cause = monitor_.get_archive_mark();
+    if (!stop_cause && !has_continuous_peer(reply->record)) {
+      if (monitor_.is_archive_mark_unknown())
+        return make_error({ErrorCode::kUnavailable, "the archive's supersession mark has not been read"});
+      stop_cause = monitor_.get_archive_mark();
+    }
   }
   if (stop_cause) replica_.stop_node(*stop_cause);
   if (!stop_cause && !contradiction) return reply;
@@ -199,6 +205,10 @@ void EpochChange::request_activation() {
   EpochRecord record = attempt_->record;
   set_active_epoch(record, replica_.find_shipper()->get_epoch(), peers_.list_addresses(),
                    log_.list_epoch_boundaries());
+  // An earlier release may have removed a node without etcd.
+  for (const std::string& node : log_.get_state().list_removed_nodes()) {
+    if (std::ranges::count(record.removed_nodes, node) == 0) record.removed_nodes.push_back(node);
+  }
   swap_record(attempt_->revision, record);
 }
 

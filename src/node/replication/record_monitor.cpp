@@ -87,27 +87,26 @@ void RecordMonitor::handle_archive_mark_result(const Result<std::optional<Supers
   mark_read_time_ = now_ + (archive_mark_ || first_mark_error_ ? kMarkedReadInterval : kUnmarkedReadInterval);
 }
 
-bool RecordMonitor::is_archive_mark_pending() const {
-  return first_mark_error_ && now_ < mark_deadline_ && get_archive_mark() && !peers_.has_continuous_member();
-}
-
-std::optional<Problem> RecordMonitor::get_archive_mark() const {
-  if (!options_.has_archive || !first_mark_error_) return archive_mark_;
+bool RecordMonitor::is_archive_mark_unknown() const {
+  if (!options_.has_archive || !first_mark_error_) return false;
   // A store without the log's marker is a missing mount, unless the log has never had an archive.
   const bool is_archive_new = first_mark_error_->code == ErrorCode::kLogMismatch && !state_.was_archived();
-  if (is_log_new_ || is_archive_new || options_.allows_start_without_archive) return std::nullopt;
-  return Problem{
-      fmt::format("the archive cannot be read, so a restore at another site may have replaced log_id={:016x}",
-                  options_.log_id),
-      "repair the archive, and the node starts by itself; if the log was not restored, you can instead "
-      "restart "
-      "the nodes with allow_start_without_archive=true",
-      "start_requires_archive"};
+  return !is_log_new_ && !is_archive_new && !options_.allows_start_without_archive;
 }
 
 void RecordMonitor::add_problems(std::vector<Problem>& problems) const {
   if (record_problem_ && record_problem_->description != replica_.get_stop_cause().description)
     problems.push_back(*record_problem_);
+  if (replica_.get_role() == Role::kStarting && now_ >= mark_deadline_ && is_archive_mark_pending()) {
+    problems.push_back(
+        {fmt::format(
+             "the archive cannot be read, so a restore at another site may have replaced log_id={:016x}",
+             options_.log_id),
+         "repair the archive, and the node starts by itself; if the log was not restored, you can instead "
+         "restart "
+         "the nodes with allow_start_without_archive=true",
+         "start_requires_archive"});
+  }
   if (!replica_.is_running()) return;
   if (archive_mark_) problems.push_back(*archive_mark_);
   if (!assigned_address_.empty() && assigned_address_ != options_.get_address()) {

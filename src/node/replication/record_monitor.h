@@ -19,11 +19,13 @@ class RecordMonitor {
   void handle_check_result(const Result<MetadataReply>& reply);
   void handle_archive_mark_result(const Result<std::optional<Supersession>>& mark);
 
-  /// Returns true while a starting node waits, briefly, for the archive's mark or for a continuous member.
-  [[nodiscard]] bool is_archive_mark_pending() const;
-  /// Returns what prevents a start without a continuous member: the archive's mark, or the failure to read
-  /// it.
-  [[nodiscard]] std::optional<Problem> get_archive_mark() const;
+  /// Returns true while the archive may have a mark that this node has not read.
+  [[nodiscard]] bool is_archive_mark_unknown() const;
+  /// Returns true while a starting node waits for the archive's mark, or for a continuous member.
+  [[nodiscard]] bool is_archive_mark_pending() const {
+    return is_archive_mark_unknown() && !peers_.has_continuous_member();
+  }
+  [[nodiscard]] const std::optional<Problem>& get_archive_mark() const { return archive_mark_; }
 
  private:
   void add_problems(std::vector<Problem>& problems) const;
