@@ -87,7 +87,8 @@ void prepare_restored_state(const ArchiveView& view, LogState& state) {
   state.archive = {};
   if (view.head.get_index() > view.extent.legacy_end.batch_index) state.archive = {{view.head}, view.extent};
   state.is_archive_overridden = false;
-  state.nodes.clear();
+  // A removal also ends the rights of the node's certificate.
+  std::erase_if(state.nodes, [](const auto& entry) { return !entry.second.is_removed; });
   state.writers = {.next_generation = state.writers.next_generation};
 }
 

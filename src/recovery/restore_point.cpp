@@ -111,8 +111,8 @@ Result<SharedLsns> load_shared_lsns(ObjectStore& store, LogId log_id, Lsn last_l
   for (size_t known_count = 0; std::exchange(known_count, shared_lsns.size()) != shared_lsns.size();) {
     for (const ArchiveMarker& marker : markers) {
       if (marker.parent && shared_lsns.contains(marker.parent->log_id))
-        shared_lsns.emplace(marker.log_id,
-                            std::min(marker.parent->end.lsn, shared_lsns.at(marker.parent->log_id)));
+        shared_lsns.emplace(marker.log_id, std::min(std::max(marker.parent->end.lsn, marker.shared_lsn),
+                                                    shared_lsns.at(marker.parent->log_id)));
     }
   }
   return shared_lsns;

@@ -4,10 +4,12 @@
 
 #include "archive/audit/range_proof.h"
 #include "archive/audit/token_matcher.h"
+#include "archive/format/supersession_mark.h"
 #include "cli/time_run_read.h"
 #include "client/runtime/default_log_id.h"
 #include "format/commit_decoder.h"
 #include "recovery/archive_time_search.h"
+#include "recovery/restore_point.h"
 
 namespace rwal {
 namespace {
@@ -105,6 +107,18 @@ Result<void> print_proved_range(ArchiveReader& reader, const ReadRange& range,
   return check_last_time_has_passed(reader, range);
 }
 
+/// Returns the last lsn that the log shares with its ancestors, and with restores that `rwal reinstate` has
+/// undone.
+Result<Lsn> find_first_fork(ObjectStore& store, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(store, log_id));
+  Lsn fork_lsn = lineage.back().end.lsn;
+  RWAL_ASSIGN_OR_RETURN(const auto mark, read_supersession_mark(store, log_id));
+  if (!mark && lineage.size() == 1) return fork_lsn;
+  RWAL_ASSIGN_OR_RETURN(const SharedLsns shared_lsns, load_shared_lsns(store, log_id, fork_lsn));
+  for (const auto& [branch_id, shared_lsn] : shared_lsns) fork_lsn = std::min(fork_lsn, shared_lsn);
+  return fork_lsn;
+}
+
 }  // namespace
 
 void ArchiveRead::declare_options(OptionList& options) {
@@ -135,10 +149,9 @@ Result<void> ArchiveRead::print_range(const ReadRange& range) const {
     return make_error(ErrorCode::kNotFound, "the archive ends at lsn={}, before lsn={}", end_lsn, lsn);
   const bool has_bound = range.from_lsn || range.to_lsn || range.from_time || range.to_time;
   if (!has_bound && view.extent.expired.position.lsn == end_lsn) return {};
-  RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(*store, reader.get_log_id()));
+  RWAL_ASSIGN_OR_RETURN(const Lsn fork_lsn, find_first_fork(*store, reader.get_log_id()));
   // As in a cluster, an lsn above a fork is ambiguous.
-  if (const Lsn fork_lsn = lineage.back().end.lsn;
-      log_id == LogId{} && range.from_lsn && lsns.first - 1 > fork_lsn) {
+  if (log_id == LogId{} && range.from_lsn && lsns.first - 1 > fork_lsn) {
     return make_error(
         ErrorCode::kLogMismatch,
         "the history forks after lsn={}, so --from {} needs --log-id; the current one is {:016x}", fork_lsn,

@@ -10,7 +10,7 @@ namespace rwal {
 
 RWAL_DEFINE_FIELDS(ParentLog, (1, log_id), (2, end), (3, source_url), (4, view), (5, shares_history));
 RWAL_DEFINE_FIELDS(ArchiveMarker, (1, log_id), (2, parent), (3, log_name), (4, is_inherited),
-                   (5, needs_completion));
+                   (5, needs_completion), (6, addresses), (7, shared_lsn));
 
 // Format 1.
 RWAL_DEFINE_LAYOUT(ParentLog, log_id, end);

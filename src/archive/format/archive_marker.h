@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "archive/store/object_store.h"
@@ -30,6 +32,11 @@ struct ArchiveMarker {
   bool is_inherited = false;
   /// The marker precedes the creation of its log, which may fail. See completion_mark.h.
   bool needs_completion = false;
+  /// With `parent`: HOST:PORT by node, as configured when the log was created. Empty from release 0.3.
+  std::map<std::string, std::string> addresses;
+  /// With `parent`: the last commit that both logs have, which can be after `ParentLog::end`. Zero if
+  /// unknown.
+  Lsn shared_lsn;
 };
 
 std::string encode_archive_marker(const ArchiveMarker& marker);

@@ -99,6 +99,21 @@ Result<void> check_history_reachable(ObjectStore* archive, const StoredLog& log,
   return {};
 }
 
+/// Adds the restores of `source_id` that `rwal reinstate` has undone, which a lost or an old record lacks.
+Result<void> add_ended_branches(ObjectStore* archive, LogId source_id, const LogState& state,
+                                EpochRecord& record) {
+  if (archive == nullptr) return {};
+  EpochRecord source{source_id};
+  RWAL_RETURN_IF_ERROR(set_related_branches(*archive, source));
+  for (const RelatedBranch& branch : source.related_branches) {
+    if (std::ranges::count(record.related_branches, branch.log_id, &RelatedBranch::log_id) > 0) continue;
+    RWAL_ASSIGN_OR_RETURN(const bool is_created, has_created_log(*archive, branch.log_id));
+    if (is_created)
+      record.related_branches.push_back({branch.log_id, std::min(branch.shared_lsn, state.end.lsn)});
+  }
+  return {};
+}
+
 /// Reports what may be lost, and fails unless the operator has accepted exactly that.
 Result<LogState> confirm_plan(FileSystem& files, const StoredLog& log, const RecoveryOptions& options,
                               const RecoveryRequest& request) {
@@ -151,6 +166,7 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   RWAL_ASSIGN_OR_RETURN(const LogState state, confirm_plan(*files, log, options, request));
 
   EpochRecord record = create_recovered_record(current.record, node, log, state);
+  RWAL_RETURN_IF_ERROR(add_ended_branches(archive.get(), source_id, state, record));
   for (auto& [log_id, old_log] : old_logs) {
     add_supersession(record, {log_id, record.log_id, config.log_name});
     RWAL_RETURN_IF_ERROR(old_log.mark_superseded(record.log_id, state.archived.batch_index));
@@ -161,7 +177,9 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
         *archive, {.log_id = record.log_id,
                    .parent = ParentLog{source_id, state.archived, "", state.get_archive_view()},
                    .log_name = config.log_name,
-                   .needs_completion = true}));
+                   .needs_completion = true,
+                   .addresses = list_configured_addresses(config),
+                   .shared_lsn = state.end.lsn}));
   }
   const uint64_t segment_bytes = log.identity.segment_bytes;
   RWAL_RETURN_IF_ERROR(

@@ -6,6 +6,7 @@
 #include "recovery/archived_state.h"
 #include "recovery/forced_recovery.h"
 #include "recovery/operations/replaced_logs.h"
+#include "recovery/operations/restored_removals.h"
 #include "recovery/restore_directory.h"
 
 namespace rwal {
@@ -113,7 +114,8 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
   RWAL_ASSIGN_OR_RETURN(const MetadataReply existing, read_record_if_present(etcd));
   RWAL_RETURN_IF_ERROR(check_unused_record(config, node, existing));
 
-  RWAL_ASSIGN_OR_RETURN(const RestorePoint point, load_point());
+  RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_point());
+  RWAL_RETURN_IF_ERROR(restore_node_removals(config, node, reader, point.state));
   const LogState& state = point.state;
   // The old log may have had other nodes after the restore point.
   RWAL_ASSIGN_OR_RETURN(const LogState last_state,
@@ -134,7 +136,9 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
                              .parent = ParentLog{source_id, state.end, request.source_url,
                                                  state.get_archive_view(), request.shares_history},
                              .log_name = config.log_name,
-                             .needs_completion = true};
+                             .needs_completion = true,
+                             .addresses = list_configured_addresses(config),
+                             .shared_lsn = point.get_last_lsn()};
   if (request.source_url.empty()) {
     RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
     RWAL_RETURN_IF_ERROR(write_archive_marker(store, marker));

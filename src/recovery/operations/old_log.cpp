@@ -5,6 +5,7 @@
 #include "archive/audit/archive_branches.h"
 #include "archive/format/archive_head.h"
 #include "archive/format/archive_marker.h"
+#include "archive/format/completion_mark.h"
 #include "archive/format/supersession_mark.h"
 #include "archive/read/archive_reader.h"
 #include "node/log/record_check.h"
@@ -34,7 +35,8 @@ struct KnownNodes {
 };
 
 KnownNodes list_known_nodes(LogId log_id, const LogState& state,
-                            const std::map<std::string, MetadataReply>& records) {
+                            const std::map<std::string, MetadataReply>& records,
+                            const std::optional<AddressMap>& initial_addresses, const ClusterConfig& config) {
   KnownNodes nodes;
   Epoch last_epoch;
   if (!state.history.empty() && state.history.back().start.log_id == log_id) {
@@ -53,10 +55,31 @@ KnownNodes list_known_nodes(LogId log_id, const LogState& state,
     nodes.add_addresses(record.member_addresses);
     nodes.add_addresses(record.assigned_addresses);
   }
+  if (!nodes.members.empty() || !initial_addresses) return nodes;
+  // The log has another etcd and has archived no epoch, but it may run. Without addresses its nodes are
+  // silent.
+  nodes.add_addresses(*initial_addresses);
+  if (!initial_addresses->empty()) return nodes;
+  for (const NodeConfig& node : config.nodes) {
+    nodes.members.insert(node.name);
+    nodes.addresses.try_emplace(node.name);
+  }
   return nodes;
 }
 
+Result<std::optional<AddressMap>> find_initial_addresses(ObjectStore& archive, const ArchiveMarker& marker) {
+  if (!marker.parent) return std::nullopt;
+  RWAL_ASSIGN_OR_RETURN(const bool is_created, is_log_created(archive, marker));
+  return is_created ? std::optional(marker.addresses) : std::nullopt;
+}
+
 }  // namespace
+
+AddressMap list_configured_addresses(const ClusterConfig& config) {
+  AddressMap addresses;
+  for (const NodeConfig& node : config.nodes) addresses[node.name] = node.address;
+  return addresses;
+}
 
 Result<void> validate_assumed_nodes(const std::vector<std::string>& assumed_stopped,
                                     const std::set<std::string>& nodes) {
@@ -78,6 +101,7 @@ Result<OldLog> OldLog::open(const ClusterConfig& config, EtcdStore& etcd, Object
       log.archive_ = archive;
       RWAL_ASSIGN_OR_RETURN(log.supersession_, read_supersession(*archive, log_id));
       log.lacks_archive_mark_ = !log.supersession_;
+      RWAL_ASSIGN_OR_RETURN(log.initial_addresses_, find_initial_addresses(*archive, *marker));
       if (!marker->log_name.empty()) log_names.insert(marker->log_name);
     }
   }
@@ -123,7 +147,8 @@ Result<LogState> OldLog::load_last_archived_state() const {
 
 std::set<std::string> OldLog::list_nodes(const LogState& state) const {
   std::set<std::string> names;
-  for (const auto& [node, addresses] : list_known_nodes(log_id_, state, records_).addresses)
+  for (const auto& [node, addresses] :
+       list_known_nodes(log_id_, state, records_, initial_addresses_, config_).addresses)
     names.insert(node);
   for (const NodeConfig& node : config_.nodes) names.insert(node.name);
   return names;
@@ -132,7 +157,7 @@ std::set<std::string> OldLog::list_nodes(const LogState& state) const {
 Result<Epoch> OldLog::check_stopped(const LogState& state, const std::optional<TlsOptions>& tls,
                                     bool probes_configured_nodes,
                                     const std::vector<std::string>& assumed_stopped) const {
-  const KnownNodes recorded = list_known_nodes(log_id_, state, records_);
+  const KnownNodes recorded = list_known_nodes(log_id_, state, records_, initial_addresses_, config_);
   auto addresses_by_node = recorded.addresses;
   for (const NodeConfig& node : config_.nodes) {
     if (probes_configured_nodes || recorded.lacks_address(node.name))

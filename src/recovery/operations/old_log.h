@@ -53,8 +53,13 @@ class OldLog {
   LogId log_id_;
   std::map<std::string, MetadataReply> records_;  ///< By log_name. Empty if etcd has none.
   std::optional<Supersession> supersession_;
+  /// From the marker, if a recovery or a restore has created the log.
+  std::optional<AddressMap> initial_addresses_;
   bool lacks_archive_mark_ = false;
 };
+
+/// Returns the value of `ArchiveMarker::addresses` for a new log.
+AddressMap list_configured_addresses(const ClusterConfig& config);
 
 /// Fails with kLogMismatch if `archive`, which may be null, marks the log as superseded.
 Result<void> check_archive_mark(ObjectStore* archive, LogId log_id);

@@ -44,12 +44,13 @@ class ArchiveRestoreTest : public testing::Test {
   LogPosition end_;
 };
 
-TEST_F(ArchiveRestoreTest, KeepsEpochsAndConsumersButNoNodesWritersOrOverride) {
+TEST_F(ArchiveRestoreTest, KeepsEpochsAndConsumersButNoAddressesWritersOrOverride) {
   ArchiveReader empty_reader(store_, kLogId);
   EXPECT_FALSE(load_archived_state(empty_reader));
   archive_batch(EpochStartRecord{.cause = "first start"});
   archive_batch(CheckpointRecord{"engine", Lsn{1}});
   archive_batch(NodeRecord{.node = "n1", .is_removed = true});
+  archive_batch(NodeRecord{.node = "n2", .address = "a:1"});
   archive_batch(WriterOpenRecord{.writer_id = 1, .generation = 1});
   archive_batch(ArchiveOverrideRecord{.is_enabled = true});
   const LogState state = load_archived_state(reader_).value();
@@ -58,7 +59,8 @@ TEST_F(ArchiveRestoreTest, KeepsEpochsAndConsumersButNoNodesWritersOrOverride) {
   EXPECT_TRUE(state.end == end_ && state.trimmed == end_ && state.archived == end_);
   EXPECT_EQ(state.history.at(0).start.cause, "first start");
   EXPECT_EQ(state.consumers.at("engine"), Lsn{1});
-  EXPECT_TRUE(state.nodes.empty() && state.writers.generations.empty() && !state.is_archive_overridden);
+  EXPECT_TRUE(state.nodes.size() == 1 && state.is_node_removed("n1"));
+  EXPECT_TRUE(state.writers.generations.empty() && !state.is_archive_overridden);
 }
 
 TEST_F(ArchiveRestoreTest, ReportsAGapAndKeepsTheEpochThatStartedInIt) {
