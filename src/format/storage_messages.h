@@ -58,6 +58,10 @@ struct DamagedRange {
 struct SpaceReserve {
   uint64_t min_free_bytes = 0;
   uint64_t initial_free_bytes = 0;  ///< Applies when the store opens, and shrinks by the size of each flush.
+  /// The space that the largest batch needs. With less, the store removes padding and adds a segment.
+  uint64_t batch_bytes = 0;
+  /// The store adds no segment that makes its files exceed the budget by more than 5% plus this.
+  uint64_t max_excess_bytes = UINT64_MAX / 2;
 
   [[nodiscard]] uint64_t get_bytes() const { return std::max(min_free_bytes, initial_free_bytes); }
 };
@@ -78,6 +82,10 @@ struct StorageState {
   uint64_t extra_free_bytes =
       0;  ///< The part of `free_bytes` that is beyond the budget. Commits never use it.
   bool has_unprepared_segment = false;  ///< Also one beyond the budget, or on a full file system.
+  /// Prewritten space for batches that another node already has. It can be beyond the budget.
+  uint64_t catch_up_bytes = 0;
+  /// The budget is used up, and padding takes a segment. Only batches that a snapshot covers are compacted.
+  bool needs_compaction = false;
 
   /// Returns the part of `free_bytes` that is prewritten, and can be used even if the file system becomes
   /// full.

@@ -23,6 +23,8 @@ struct Node::Components : NodeComponents {
       if (const auto record = archiver.get_coordinator().select_record(sequencer.get_tail_state()))
         std::ignore = sequencer.append_record(*record, SpaceClass::kRelease);
     }
+    retention.set_min_checkpoint_lsn(
+        replica.is_primary() ? primary.find_services()->sequencer.find_min_checkpoint_lsn() : Lsn{});
     publisher.publish_changes();
   }
 

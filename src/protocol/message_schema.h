@@ -56,7 +56,8 @@ RWAL_DEFINE_FIELDS(LinkTrial, (1, epoch), (2, suspect), (3, trial_count), (4, ag
 RWAL_DEFINE_FIELDS(Handover, (1, successor), (2, cause), (3, standby));
 RWAL_DEFINE_FIELDS(EpochBoundary, (1, epoch), (2, start_batch_index));
 RWAL_DEFINE_FIELDS(SpaceReport, (1, free_bytes), (2, writable_bytes), (3, oldest_segment_end),
-                   (4, requested_trim), (5, is_file_system_full), (6, extra_free_bytes));
+                   (4, requested_trim), (5, is_file_system_full), (6, extra_free_bytes), (7, catch_up_bytes),
+                   (8, min_checkpoint_lsn));
 
 RWAL_DEFINE_FIELDS(ConnectionRejected, (1, reason));
 RWAL_DEFINE_FIELDS(Topology, (1, log_id), (2, node), (3, role), (4, is_synchronized),

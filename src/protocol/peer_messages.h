@@ -160,6 +160,8 @@ struct SpaceReport {
   std::optional<LogPosition> requested_trim;
   bool is_file_system_full = false;
   uint64_t extra_free_bytes = 0;  ///< See `StorageState`.
+  uint64_t catch_up_bytes = 0;    ///< See `StorageState`.
+  Lsn min_checkpoint_lsn;         ///< A consumer below it holds more than half of the node's space.
 };
 
 struct StreamAck {

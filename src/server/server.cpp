@@ -156,7 +156,7 @@ class Server final : private NodeObserver {
     RWAL_RETURN_IF_ERROR(storage_.recover_log(disk_, {.log_id = options_.log_id,
                                                       .log_budget = options_.log_budget,
                                                       .random_seed = generate_random_seed(),
-                                                      .reserve = derive_space_reserve(options_.log_budget)}));
+                                                      .reserve = derive_space_reserve(options_)}));
     // Until here connections are refused, so clients and peers do not wait for a node that is recovering.
     RWAL_RETURN_IF_ERROR(transport_->listen(node.listen_address));
     if (!node.metrics_address.empty()) {

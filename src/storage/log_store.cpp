@@ -60,6 +60,16 @@ uint64_t derive_file_count(uint64_t log_budget, uint64_t segment_bytes) {
   return subtract_saturating((log_budget - std::min(8 * kMiB, log_budget / 32)) / segment_bytes, 1);
 }
 
+/// The minimum applies only to the budgets of tests.
+uint64_t derive_max_extra_count(const LogStoreOptions& options, uint64_t segment_bytes) {
+  const uint64_t log_budget = options.log_budget;
+  // With the file of a repair, the snapshots, the identity and the probe.
+  const uint64_t base_bytes = (derive_file_count(log_budget, segment_bytes) + 1) * segment_bytes +
+                              2 * derive_snapshot_file_bytes(log_budget) + 3 * kBlockBytes;
+  const uint64_t max_bytes = log_budget + log_budget / 20 + options.reserve.max_excess_bytes;
+  return std::max<uint64_t>(2, subtract_saturating(max_bytes, base_bytes) / segment_bytes);
+}
+
 }  // namespace
 
 void postpone_snapshot(std::span<StorageCommand> commands, uint64_t max_bytes) {
@@ -85,7 +95,9 @@ LogStore::LogStore(FileSystem& files, const LogStoreOptions& options, uint64_t s
     : files_(files),
       log_id_(options.log_id),
       segment_bytes_(segment_bytes),
-      pool_(files, segment_bytes, derive_file_count(options.log_budget, segment_bytes)),
+      budget_segment_count_(derive_file_count(options.log_budget, segment_bytes)),
+      max_extra_segment_count_(derive_max_extra_count(options, segment_bytes)),
+      pool_(files, segment_bytes, budget_segment_count_),
       random_(options.random_seed),
       snapshot_files_(derive_snapshot_file_bytes(options.log_budget)) {}
 
@@ -128,7 +140,7 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   store->update_reserve();
   // Two segments exceed the space that a node reserves, so it can take commits as soon as it starts.
   for (bool has_progress = true; has_progress && store->pool_.list_ready_files().size() < 2;) {
-    RWAL_ASSIGN_OR_RETURN(has_progress, store->prepare_step(kMaxIoBytes));
+    RWAL_ASSIGN_OR_RETURN(has_progress, store->pool_.prepare_step(kMaxIoBytes));
   }
   return store;
 }
@@ -143,7 +155,12 @@ StorageState LogStore::get_state() const {
   const uint64_t unused_bytes = state.free_bytes + get_current_segment_space();
   // One block stays free for a truncation.
   state.free_bytes = subtract_saturating(is_current_extra ? state.free_bytes : unused_bytes, kBlockBytes);
-  add_extra_space(state, unused_bytes, pool_.get_extra_space(), reserve_.get_bytes());
+  const SegmentPool::Space extra = pool_.get_extra_space();
+  state.catch_up_bytes = subtract_saturating(
+      std::min(unused_bytes - state.unprepared_bytes + extra.ready_bytes, get_max_catch_up_bytes()),
+      kBlockBytes);
+  add_extra_space(state, unused_bytes, extra, get_reserve_bytes());
+  state.needs_compaction = select_padded_segment(end_.batch_index).has_value();
   state.segment_ends.reserve(segments_.size());
   for (size_t index = 0; index + 1 < segments_.size(); ++index) {
     state.segment_ends.push_back(get_segment_end(index));
@@ -245,8 +262,34 @@ Result<void> LogStore::add_segment(Segment segment) {
 }
 
 void LogStore::update_reserve() {
-  if (reserve_.get_bytes() > 0)
-    pool_.set_min_space(subtract_saturating(reserve_.get_bytes() + kBlockBytes, get_current_segment_space()));
+  if (reserve_.get_bytes() == 0) return;
+  const uint64_t byte_count =
+      std::max(get_reserve_bytes() + kBlockBytes,
+               std::min(reserve_.batch_bytes + kBlockBytes, get_max_catch_up_bytes()));
+  pool_.set_min_space(subtract_saturating(byte_count, get_current_segment_space()));
+}
+
+uint64_t LogStore::get_space_within(uint64_t segment_count) const {
+  return subtract_saturating(segment_count * segment_bytes_ + get_current_segment_space(),
+                             segments_.size() * segment_bytes_);
+}
+
+uint64_t LogStore::get_reserve_bytes() const {
+  uint64_t base_count = segments_.size();
+  while (base_count > 0 && segments_[base_count - 1].start.lsn == end_.lsn) --base_count;
+  // Only a higher budget can have admitted commits beyond the space of a catch-up. The reserve then follows
+  // them.
+  if (base_count <= budget_segment_count_ + max_extra_segment_count_ / 2) base_count = budget_segment_count_;
+  const uint64_t max_bytes =
+      subtract_saturating(get_space_within(base_count + max_extra_segment_count_), kBlockBytes);
+  // Restarts leave the last third for epoch starts and releases.
+  const uint64_t max_initial_bytes = subtract_saturating(max_bytes, reserve_.max_excess_bytes / 3);
+  return std::max(std::min(reserve_.min_free_bytes, max_bytes),
+                  std::min(reserve_.initial_free_bytes, max_initial_bytes));
+}
+
+uint64_t LogStore::get_max_catch_up_bytes() const {
+  return get_space_within(budget_segment_count_ + max_extra_segment_count_ / 2);
 }
 
 uint64_t LogStore::get_current_segment_space() const {

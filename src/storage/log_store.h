@@ -51,8 +51,9 @@ class LogStore {
 
   // Maintenance.
 
-  /// Prewrites up to `max_bytes` of an unused segment. Returns false if there is nothing to do for now.
-  Result<bool> prepare_step(uint64_t max_bytes) { return pool_.prepare_step(max_bytes); }
+  /// Prewrites up to `max_bytes` of an unused segment, or else compacts one segment if the log needs that.
+  /// Returns false if there is nothing to do for now.
+  Result<bool> prepare_step(uint64_t max_bytes);
   /// Looks for deleted files, and verifies the identity, the snapshot and the next log extent in a cycle.
   Result<void> scrub_step();
   /// See `StoragePort::repair_range`.
@@ -83,6 +84,14 @@ class LogStore {
   /// Reads whole extents of the segment that holds `request.start`.
   Result<SegmentRead> read_segment(ReadRequest request);
   Result<void> replace_segment(const DamagedRange& range, std::span<const Batch> batches);
+  /// Writes `batches` as the only flush of a file that is not yet part of the log.
+  Result<Segment> write_replacement(SegmentRecord record, std::span<const Batch> batches);
+  /// Rewrites one segment without padding, and with as many batches of its predecessor as fit.
+  Result<bool> compact_segment();
+  /// Returns the longest suffix of the batches after `start` through `end` that fits in one segment.
+  Result<std::vector<Batch>> read_fitting_suffix(const LogPosition& start, const LogPosition& end,
+                                                 LogPosition& suffix_start);
+  Result<void> install_compacted_segment(Segment compacted, const SegmentId& old_id, const LogPosition& end);
   Result<void> scrub_snapshot();
   Result<void> find_deleted_files();
   Result<void> restore_metadata_files();
@@ -92,6 +101,14 @@ class LogStore {
   /// Adds or cancels segments beyond the budget, as `reserve_` requires.
   void update_reserve();
   [[nodiscard]] uint64_t get_current_segment_space() const;
+  /// Returns the space that remains if the log may have `segment_count` segments.
+  [[nodiscard]] uint64_t get_space_within(uint64_t segment_count) const;
+  /// Returns the part of `reserve_` that the bound on the directory's size allows.
+  [[nodiscard]] uint64_t get_reserve_bytes() const;
+  [[nodiscard]] uint64_t get_max_catch_up_bytes() const;
+  /// If the budget is used up, returns the index of the last segment of the shortest run whose padding takes
+  /// a whole segment. That segment starts at or before `max_start_index`.
+  [[nodiscard]] std::optional<size_t> select_padded_segment(BatchIndex max_start_index) const;
   Result<void> release_segments(std::span<const Segment> released);
   [[nodiscard]] const LogPosition& get_segment_end(size_t index) const;
   /// Returns the part of a segment that a repair restores. Other nodes may have recycled the trimmed part.
@@ -101,6 +118,8 @@ class LogStore {
   FileSystem& files_;
   const LogId log_id_;
   const uint64_t segment_bytes_;
+  const uint64_t budget_segment_count_;
+  const uint64_t max_extra_segment_count_;
   SegmentPool pool_;
   std::optional<TailDamage> tail_damage_;
 

@@ -111,6 +111,17 @@ Result<void> LogStore::repair_range(const DamagedRange& range, std::span<const B
   return result;
 }
 
+Result<Segment> LogStore::write_replacement(SegmentRecord record, std::span<const Batch> batches) {
+  Segment segment{std::move(record)};
+  const std::vector<SegmentFrame> flush = plan_flush(segment.id, 0, segment_bytes_, segment.start, batches);
+  RWAL_ASSERT(flush.back().get_end() == batches.back().get_end(),
+              "batch_index={} does not fit in its segment", batches.back().get_index());
+  segment.index_flush(flush, segment.start);
+  RWAL_ASSIGN_OR_RETURN(segment.file, create_empty_file(files_, kRepairName));
+  RWAL_RETURN_IF_ERROR(write_segment(*segment.file, flush, segment_bytes_));
+  return segment;
+}
+
 Result<void> LogStore::replace_segment(const DamagedRange& range, std::span<const Batch> batches) {
   // Requires `write_mutex_`, which keeps the result valid.
   const auto find_damaged_segment = [&]() -> Result<Segment*> {
@@ -129,15 +140,10 @@ Result<void> LogStore::replace_segment(const DamagedRange& range, std::span<cons
   };
   std::unique_lock write_lock(write_mutex_);
   RWAL_ASSIGN_OR_RETURN(Segment * damaged, find_damaged_segment());
-  Segment repaired{{damaged->file_number, {damaged->id.sequence, random_()}, range.start}};
+  const SegmentRecord record{damaged->file_number, {damaged->id.sequence, random_()}, range.start};
   write_lock.unlock();
 
-  const std::vector<SegmentFrame> flush = plan_flush(repaired.id, 0, segment_bytes_, range.start, batches);
-  RWAL_ASSERT(flush.back().get_end() == range.end, "batch_index={} does not fit in its segment",
-              range.end.batch_index);
-  repaired.index_flush(flush, range.start);
-  RWAL_ASSIGN_OR_RETURN(repaired.file, create_empty_file(files_, kRepairName));
-  RWAL_RETURN_IF_ERROR(write_segment(*repaired.file, flush, segment_bytes_));
+  RWAL_ASSIGN_OR_RETURN(Segment repaired, write_replacement(record, batches));
 
   write_lock.lock();
   RWAL_ASSIGN_OR_RETURN(damaged, find_damaged_segment());

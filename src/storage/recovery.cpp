@@ -68,6 +68,13 @@ Result<void> find_hidden_segment(std::span<File* const> candidates, uint64_t seg
   return {};
 }
 
+/// `segment` supersedes all that do not start before it.
+void append_segment(std::deque<Segment>& segments, Segment segment) {
+  while (!segments.empty() && segments.back().start.batch_index >= segment.start.batch_index)
+    segments.pop_back();
+  segments.push_back(std::move(segment));
+}
+
 /// Returns the snapshot's segments followed by those that were started later.
 Result<RecoveredLog> list_segments(FileSystem& files, const StoredSnapshot& stored, uint64_t segment_bytes) {
   RecoveredLog log{.last_segment_sequence = stored.last_segment_sequence};
@@ -93,21 +100,19 @@ Result<RecoveredLog> list_segments(FileSystem& files, const StoredSnapshot& stor
     }
   }
   for (const SegmentRecord& record : stored.segments) {
-    Segment& segment = log.segments.emplace_back(Segment{record});
+    Segment segment{record};
     if (const auto file = log.unused_files.find(record.file_number); file != log.unused_files.end()) {
       segment.file = file->second;
     }
     const auto header = headers.find(record.id.sequence);
     segment.is_damaged = header == headers.end();
-    // A repair has rewritten the file with another nonce and layout, and without trimmed batches.
+    // A repair or a compaction has rewritten the file with another nonce, layout and start.
     if (!segment.is_damaged && segment.id != header->second.id) segment = {header->second, segment.file};
+    append_segment(log.segments, std::move(segment));
   }
   for (auto header = headers.upper_bound(stored.last_segment_sequence); header != headers.end(); ++header) {
     const SegmentRecord& record = header->second;
-    while (!log.segments.empty() && log.segments.back().start.batch_index >= record.start.batch_index) {
-      log.segments.pop_back();
-    }
-    log.segments.push_back({record, log.unused_files[record.file_number]});
+    append_segment(log.segments, {record, log.unused_files[record.file_number]});
     log.last_segment_sequence = record.id.sequence;
   }
   for (Segment& segment : log.segments) segment.is_damaged |= segment.file == nullptr;

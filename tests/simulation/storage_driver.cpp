@@ -8,7 +8,7 @@ namespace rwal::simulation {
 LogStoreOptions draw_store_options(World& world) {
   const NodeOptions& options = world.scenario.node_options;
   return {options.log_id, options.log_budget, world.scenario.segment_bytes, world.random.draw_seed(),
-          derive_space_reserve(options.log_budget)};
+          derive_space_reserve(options)};
 }
 
 void StorageDriver::start_node() {

@@ -97,6 +97,7 @@ void LocalLog::handle_storage_progress(uint64_t command_count, StorageState stor
   if (commands_until_truncated_ == 0) durable_end_ = storage_.durable_end;
   remove_segment_ends_after(durable_end_, storage_);
   evict_batches();
+  if (storage_.needs_compaction) save_snapshot_if_due();
 }
 
 bool LocalLog::is_committed(const LogPosition& position) const {
@@ -169,9 +170,9 @@ void LocalLog::reset_cache(const LogPosition& end) {
 
 void LocalLog::save_snapshot_if_due() {
   const std::vector<LogPosition>& ends = storage_.segment_ends;
-  const BatchIndex due_index = ends.size() < kSegmentsPerSnapshot
-                                   ? BatchIndex{}
-                                   : ends[ends.size() - kSegmentsPerSnapshot].batch_index;
+  const size_t segment_count = storage_.needs_compaction ? 2 : kSegmentsPerSnapshot;
+  const BatchIndex due_index =
+      ends.size() < segment_count ? BatchIndex{} : ends[ends.size() - segment_count].batch_index;
   const bool is_outdated = snapshot_applied_index_ < due_index && state_.end.batch_index >= due_index;
   if (!is_outdated && snapshot_trimmed_index_ == state_.trimmed.batch_index) return;
   snapshot_applied_index_ = state_.end.batch_index;

@@ -18,11 +18,18 @@ uint64_t compute_required_space(uint64_t log_budget, SpaceClass space_class, uin
 
 }  // namespace
 
-SpaceReserve derive_space_reserve(uint64_t log_budget) {
+SpaceReserve derive_space_reserve(const NodeOptions& options) {
+  const uint64_t log_budget = options.log_budget;
   const auto compute_bound = [&](SpaceClass space_class) {
     return compute_required_space(log_budget, space_class, kKiB) + get_unit_bytes(log_budget) / 2;
   };
-  return {compute_bound(SpaceClass::kRelease), compute_bound(SpaceClass::kResolution)};
+  // A batch has one commit and its records, or else is smaller than half a unit.
+  const uint64_t batch_bytes =
+      std::max<uint64_t>(options.max_commit_bytes + kKiB, get_unit_bytes(log_budget) / 2);
+  // Only tests have a budget below 256 MiB.
+  const uint64_t max_excess_bytes = log_budget < 256 * kMiB ? 5 * get_unit_bytes(log_budget) : 40 * kMiB;
+  return {compute_bound(SpaceClass::kRelease), compute_bound(SpaceClass::kResolution),
+          estimate_segment_usage(batch_bytes, 1), max_excess_bytes};
 }
 
 uint64_t estimate_remaining_space(uint64_t free_bytes, const LogPosition& durable_end,
@@ -163,6 +170,8 @@ SpaceReport Retention::create_space_report() const {
                      .writable_bytes = storage.get_writable_bytes(),
                      .is_file_system_full = storage.is_file_system_full};
   report.extra_free_bytes = storage.extra_free_bytes;
+  report.catch_up_bytes = storage.catch_up_bytes;
+  report.min_checkpoint_lsn = find_min_checkpoint_lsn();
   if (!storage.segment_ends.empty()) report.oldest_segment_end = storage.segment_ends.front();
   const uint64_t low_bytes =
       std::max(storage.capacity_bytes / 8, 3 * get_required_space(SpaceClass::kCommit));
@@ -202,7 +211,16 @@ std::vector<std::string> Retention::list_lagging_consumers() const {
 }
 
 bool Retention::is_lagging(Lsn lsn) const {
-  return get_bytes_after(lsn) > log_.get_storage().capacity_bytes / 2;
+  return lsn < min_checkpoint_lsn_ || get_bytes_after(lsn) > log_.get_storage().capacity_bytes / 2;
+}
+
+Lsn Retention::find_min_checkpoint_lsn() const {
+  const StorageState& storage = log_.get_storage();
+  const uint64_t missing_bytes = subtract_saturating(storage.capacity_bytes / 2, storage.free_bytes);
+  if (missing_bytes == 0 || storage.segment_ends.empty()) return {};
+  return storage
+      .segment_ends[std::min((missing_bytes - 1) / storage.segment_bytes, storage.segment_ends.size() - 1)]
+      .lsn;
 }
 
 }  // namespace rwal

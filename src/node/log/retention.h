@@ -41,7 +41,7 @@ struct ArchiveHealth {
 /// Returns the space that a store must provide even beyond `log_budget`. Epoch starts and releases then
 /// always fit. After a restart, which may have lowered the budget, a bounded number of other control records
 /// fit too.
-SpaceReserve derive_space_reserve(uint64_t log_budget);
+SpaceReserve derive_space_reserve(const NodeOptions& options);
 
 /// The rules for how much of the log may be recycled and how much space must stay free.
 class Retention {
@@ -50,6 +50,8 @@ class Retention {
       : options_(options), membership_(membership), log_(log) {}
 
   void set_archive_health(const ArchiveHealth& health) { archive_health_ = health; }
+  /// Sets the highest `SpaceReport::min_checkpoint_lsn` of the nodes that can make this primary's log full.
+  void set_min_checkpoint_lsn(Lsn lsn) { min_checkpoint_lsn_ = lsn; }
 
   /// Returns the free space below which entries of `space_class` are not appended.
   [[nodiscard]] uint64_t get_required_space(SpaceClass space_class) const;
@@ -81,11 +83,13 @@ class Retention {
  private:
   [[nodiscard]] Problem describe_consumer(const LogState& state, const Consumer& slowest) const;
   [[nodiscard]] bool is_lagging(Lsn lsn) const;
+  [[nodiscard]] Lsn find_min_checkpoint_lsn() const;
 
   const NodeOptions& options_;
   const Membership& membership_;
   const LocalLog& log_;
   ArchiveHealth archive_health_;
+  Lsn min_checkpoint_lsn_;
 };
 
 }  // namespace rwal

@@ -118,9 +118,10 @@ void StorageScheduler::start_read(uint64_t read_id, ReadRequest request) {
 
 void StorageScheduler::start_maintenance(const StorageState& state) {
   if (step_) return;
-  const uint64_t prewrite_bytes = state.has_unprepared_segment && now_ >= prewrite_retry_time_
-                                      ? sizes_.get_prewrite_bytes(state, get_commit_load())
-                                      : 0;
+  const uint64_t prewrite_bytes =
+      (state.has_unprepared_segment || state.needs_compaction) && now_ >= prewrite_retry_time_
+          ? sizes_.get_prewrite_bytes(state, get_commit_load())
+          : 0;
   if (prewrite_bytes > 0) {
     step_ = {now_, prewrite_bytes};
     disk_.prewrite_segment(prewrite_bytes);

@@ -249,8 +249,9 @@ bool OutboundStream::has_space_for(const Batch& batch) const {
   if (batch.get_index() <= ack_->durable_end.batch_index) return true;
   const SpaceReport& space = ack_->space;
   const uint64_t excluded_bytes = batch.get_header().commit_count > 0 ? space.extra_free_bytes : 0;
-  return estimate_remaining_space(subtract_saturating(space.writable_bytes, excluded_bytes),
-                                  ack_->durable_end, batch.get_end()) > 0;
+  const uint64_t writable_bytes =
+      std::max(subtract_saturating(space.writable_bytes, excluded_bytes), space.catch_up_bytes);
+  return estimate_remaining_space(writable_bytes, ack_->durable_end, batch.get_end()) > 0;
 }
 
 }  // namespace rwal

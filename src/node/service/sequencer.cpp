@@ -184,6 +184,17 @@ Result<void> Sequencer::check_log_space(SpaceClass space_class) const {
   return result;
 }
 
+Lsn Sequencer::find_min_checkpoint_lsn() const {
+  Lsn lsn;
+  visit_space_reports([&](const std::string& /*node*/, const SpaceReport& space) {
+    lsn = std::max(lsn, space.min_checkpoint_lsn);
+    // A small log is full before half of it is used, and earlier releases report no lsn.
+    if (space.oldest_segment_end && !retention_.has_space_for(SpaceClass::kCommit, space.free_bytes))
+      lsn = std::max(lsn, space.oldest_segment_end->lsn);
+  });
+  return std::min(lsn, log_.get_committed_end().lsn);
+}
+
 bool Sequencer::is_segment_passed(Lsn old_lsn, Lsn new_lsn) const {
   bool is_passed = false;
   visit_space_reports([&](const std::string& /*node*/, const SpaceReport& space) {

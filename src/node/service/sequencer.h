@@ -55,6 +55,8 @@ class Sequencer {
   [[nodiscard]] Result<void> check_log_space(SpaceClass space_class) const;
   /// Returns true if a consumer that moves from `old_lsn` to `new_lsn` passes some node's oldest segment.
   [[nodiscard]] bool is_segment_passed(Lsn old_lsn, Lsn new_lsn) const;
+  /// Returns the lsn below which a consumer holds more than half of any node's space, or keeps the log full.
+  [[nodiscard]] Lsn find_min_checkpoint_lsn() const;
 
   [[nodiscard]] const BatchClock& get_clock() const { return clock_; }
   [[nodiscard]] const LogState& get_tail_state() const { return tail_; }

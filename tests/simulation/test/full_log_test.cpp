@@ -1,0 +1,81 @@
+#include <gtest/gtest.h>
+
+#include "simulation/test/healthy_cluster.h"
+
+namespace rwal::simulation {
+namespace {
+
+void wait_until_log_full(HealthyCluster& healthy) {
+  healthy.cluster.wait_until("the log is not full", [&] { return healthy.has_problem("log_full"); });
+}
+
+void replace_host_disk(HealthyCluster& healthy, NodeHost& host) {
+  host.kill_process(10ms);
+  host.get_disk().erase_files();
+  healthy.world.scheduler.run_for(3s);
+}
+
+/// Fills the members' logs without padding. Returns the third node, which is stopped, and whose budget is
+/// used up by the padded flushes of a short prefix.
+NodeHost& fill_log_beside_padded_node(HealthyCluster& healthy, std::optional<SteadyWriter>& large_writer) {
+  healthy.cluster.consumer.hold_checkpoint(3600s);
+  wait_until_log_full(healthy);
+  NodeHost& padded = healthy.get_host(Role::kPrimary);
+  padded.kill_process(3600s);
+  healthy.world.scheduler.run_for(3s);
+  large_writer.emplace(healthy.world, 2ms, 7000);
+  for (NodeHost& host : healthy.cluster.hosts) {
+    if (&host != &padded) replace_host_disk(healthy, host);
+  }
+  wait_until_log_full(healthy);
+  return padded;
+}
+
+void expect_catch_up_and_release(HealthyCluster& healthy, NodeHost& padded, Lsn commit_lsn) {
+  padded.heal();
+  healthy.cluster.wait_until("the padded node lacks commits, or no primary exists", [&] {
+    return padded.get_status().commit_lsn >= commit_lsn && healthy.get_status().role == Role::kPrimary;
+  });
+  healthy.cluster.consumer.hold_checkpoint({});
+  EXPECT_TRUE(healthy.wait_for_confirmation(5s));
+}
+
+TEST(FullLogTest, PaddedNodeReplacesLostPrimary) {
+  HealthyCluster healthy(1, 10ms, 3, 500, 2 * kMiB);
+  std::optional<SteadyWriter> large_writer;
+  NodeHost& padded = fill_log_beside_padded_node(healthy, large_writer);
+  const Lsn commit_lsn = healthy.get_status().commit_lsn;
+  healthy.get_host(Role::kPrimary).kill_process(3600s);
+  expect_catch_up_and_release(healthy, padded, commit_lsn);
+}
+
+TEST(FullLogTest, GetsPrimaryAfterAllNodesRestartAndOneDiskIsEmpty) {
+  HealthyCluster healthy(1, 10ms, 3, 500, 2 * kMiB);
+  std::optional<SteadyWriter> large_writer;
+  NodeHost& padded = fill_log_beside_padded_node(healthy, large_writer);
+  const Lsn commit_lsn = healthy.get_status().commit_lsn;
+  NodeHost& primary = healthy.get_host(Role::kPrimary);
+  healthy.get_host(Role::kStandby).kill_process(100ms);
+  primary.kill_process(100ms);
+  primary.get_disk().erase_files();
+  expect_catch_up_and_release(healthy, padded, commit_lsn);
+}
+
+TEST(FullLogTest, RequestsCheckpointAtHalfOfSmallerStandby) {
+  HealthyCluster healthy(1, 10ms);
+  for (const Role role : {Role::kSpare, Role::kStandby}) {
+    NodeHost& host = healthy.get_host(role);
+    host.get_disk().get_files().set_capacity(4 * kMiB);
+    replace_host_disk(healthy, host);
+  }
+  healthy.cluster.consumer.hold_checkpoint(3600s);
+  healthy.cluster.wait_until("no checkpoint is requested",
+                             [&] { return healthy.get_status().is_checkpoint_requested; });
+  EXPECT_FALSE(healthy.has_problem("log_full"));
+  EXPECT_TRUE(healthy.has_problem("log_half_full"));
+  EXPECT_FALSE(healthy.get_status().lagging_consumers.empty());
+  EXPECT_LT(healthy.get_status().held_bytes, 3 * kMiB);
+}
+
+}  // namespace
+}  // namespace rwal::simulation
