@@ -174,7 +174,8 @@ bool plan_recoveries(Cluster& cluster) {
     FileSystem& files = host.get_disk().get_files();
     const StoredLog log = read_stored_log(files).value();
     ObjectStore* archive = world.scenario.has_archive ? &world.object_store : nullptr;
-    const auto plan = plan_recovery(files, log, {world.etcd.get_record(), archive});
+    const bool keeps_unverified = log.end.epoch >= world.etcd.get_record().get_active_epoch();
+    const auto plan = plan_recovery(files, log, {world.etcd.get_record(), archive, keeps_unverified});
     require(plan.has_value(), "recover: node={} has no plan: {}", host.get_node(),
             plan ? "" : plan.error().message);
     const LogPosition end = plan->state.end;
