@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/failover/slowness.h"
+
 namespace rwal {
 namespace {
 
