@@ -19,11 +19,16 @@ from engine_instances import Instance, check_wallet
 PREVIOUS_BUILD_DIRECTORY = os.environ.get("RWAL_PREVIOUS_BUILD_DIRECTORY")
 
 
+def get_previous_format_version():
+    version = subprocess.check_output([Path(PREVIOUS_BUILD_DIRECTORY) / "bin/rwal", "--version"], text=True)
+    return 2 if " 0.2." in version else 3
+
+
 @pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
 def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, file_url):
     build_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
     old_executable, new_executable = build_directory / "bin/rwal", BUILD_DIRECTORY / "bin/rwal"
-    old_release, new_release = (old_executable, 2), (new_executable, 3)
+    old_release, new_release = (old_executable, get_previous_format_version()), (new_executable, 3)
     deployment.executable = old_executable
     deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
     bench = rolling_upgrade.start_bench(deployment)
@@ -38,12 +43,14 @@ def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, f
     rolling_upgrade.upgrade_and_roll_back(deployment, old_release, new_release)
     token = deployment.run_command("archive", "digest").strip()
     deployment.run_executable("verify", file_url, f"--digest={token}")
-    rolling_upgrade.install_on_all_nodes(deployment, new_release, format_version=2)
-    rolling_upgrade.raise_format_version(deployment, new_release)
+    rolling_upgrade.install_on_all_nodes(deployment, new_release, format_version=old_release[1])
+    has_new_format = old_release[1] < new_release[1]
+    if has_new_format:
+        rolling_upgrade.raise_format_version(deployment, new_release)
 
     wallet.wait_for_results()
     report = wallet.stop_load()
-    assert report["confirmed_count"] == report["offered_count"]
+    assert report["confirmed_count"] == report["offered_count"], report
     output = python_load.communicate(timeout=TIMEOUT_SECONDS)[0]
     assert python_load.returncode == 0 and int(output) > 0
     print(f"confirmed: bench={rolling_upgrade.stop_bench(bench)} wallet={report['confirmed_count']} "
@@ -52,11 +59,14 @@ def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, f
     assert commits.count("\n") == deployment.get_status()["commit_lsn"]
     check_wallet(deployment, "a.db")
     deployment.run_program(new_executable, "verify", file_url, f"--digest={token}")
-    rolling_upgrade.assert_release_is_excluded(deployment, old_release)
+    if has_new_format:
+        rolling_upgrade.assert_release_is_excluded(deployment, old_release)
 
 
 @pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
 def test_discovery_starts_once_primary_is_upgraded(deployment):
+    if get_previous_format_version() > 2:
+        pytest.skip("only release 0.2 lacks discovery")
     build_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
     deployment.executable = build_directory / "bin/rwal"
     deployment.start_cluster()
@@ -96,7 +106,8 @@ def test_each_release_verifies_the_objects_of_the_other(deployment, file_url):
     new_node = nodes["spare"]
     rolling_upgrade.install_release(deployment, new_node, (new_executable, 3))
     archive_objects("spare")
-    rolling_upgrade.install_release(deployment, nodes["standby"], (old_executable, 2))
+    rolling_upgrade.install_release(deployment, nodes["standby"],
+                                    (old_executable, get_previous_format_version()))
     archive_objects("standby")
     deployment.run_command("switchover", f"--to={new_node}", "--timeout=60s")
     archive_objects("primary")

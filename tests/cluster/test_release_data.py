@@ -1,4 +1,4 @@
-"""Opens what releases 0.1 and 0.2 wrote. fixtures/create_release_fixture.py describes the data."""
+"""Opens what releases 0.1 to 0.3 wrote. fixtures/create_release_fixture.py describes the data."""
 
 import json
 import shutil
@@ -15,9 +15,9 @@ from node_faults import restart_all_nodes, wipe_disk
 from release_data import append_until_recycled, query_log_state, read_commit_digests
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
-with_each_release = pytest.mark.parametrize("release", ["0.1", "0.2"])
+with_each_release = pytest.mark.parametrize("release", ["0.1", "0.2", "0.3"])
 with_release_0_1 = pytest.mark.parametrize("release", ["0.1"])
-with_release_0_2 = pytest.mark.parametrize("release", ["0.2"])
+with_release_0_2_or_later = pytest.mark.parametrize("release", ["0.2", "0.3"])
 
 
 @pytest.fixture
@@ -105,7 +105,8 @@ def test_reads_writes_and_recycles_a_log_of_an_earlier_release(deployment, relea
     for node in NODES:
         deployment.start_node(node)
     assert_log_content(deployment, expected)
-    assert deployment.run_command("upgrade", "--timeout=60s") == "raised format_version from 2 to 3\n"
+    assert deployment.run_command("upgrade", "--timeout=60s") == (
+        "format_version is already 3\n" if release == "0.3" else "raised format_version from 2 to 3\n")
 
     expected["digests"] += append_until_recycled(deployment, get_last_lsn(expected))
     restart_all_nodes(deployment)
@@ -144,7 +145,7 @@ def test_unused_configured_addresses_do_not_show_that_a_log_of_release_0_1_is_st
         assert "address is not recorded" in output and "--assume-stopped" in output
 
 
-@with_release_0_2
+@with_release_0_2_or_later
 def test_wallet_and_time_search_continue_on_a_log_of_release_0_2(deployment, expected):
     for node in NODES:
         deployment.start_node(node)
@@ -180,8 +181,8 @@ def test_restores_from_an_archive_of_an_earlier_release(deployment, release, exp
         shutil.rmtree(deployment.get_data_directory(node))
     delete_record(deployment)
     output = deployment.run_command("restore", "--node=n1", *options)
-    # Only the fixture of 0.2 has an expiry.
-    assert ("not covered by the token" in output) == (has_token and release == "0.2")
+    # The fixture of 0.1 has no expiry.
+    assert ("not covered by the token" in output) == (has_token and release != "0.1")
     for node in NODES:
         deployment.start_node(node)
     deployment.wait_until_synchronized()
