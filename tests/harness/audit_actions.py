@@ -164,8 +164,9 @@ class AuditActions(HistoryActions):
                     self.clients.wait_for_confirmations()
                     status = deployment.restart_until(is_redundant)
                 deployment.run_command("archive", "override", "--end", "--timeout=60s")
-            gap_lsn = deployment.restart_until(is_redundant)["commit_lsn"]
-            deployment.restart_until(lambda status: status["archived_lsn"] > gap_lsn)
+            status = deployment.restart_until(is_redundant)
+            gap_lsn, commit_lsn = max(list_first_lsns(status)) - 1, status["commit_lsn"]
+            deployment.restart_until(lambda status: status["archived_lsn"] > commit_lsn)
             self.history.add_event("override", first_lsn=first_lsn, lsn=gap_lsn, start=start)
             self.expired_lsn, self.token = gap_lsn, ""
 
