@@ -53,6 +53,7 @@ class Connection {
   [[nodiscard]] ConnectionKind get_kind() const { return kind_; }
   [[nodiscard]] const std::string& get_remote_address() const { return remote_address_; }
   [[nodiscard]] size_t get_unsent_bytes() const { return output_.size(); }
+  [[nodiscard]] const FrameReader& get_frame_reader() const { return frame_reader_; }
   [[nodiscard]] size_t get_partial_frame_bytes() const { return frame_reader_.get_partial_frame_bytes(); }
 
  private:

@@ -41,6 +41,7 @@ Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& 
       return make_error({ErrorCode::kOverloaded, "out of memory"});  // Too short to need an allocation.
     }
     missing_ = {body_.get(), body_size_};
+    if (input.size() < body_size_) start_time_ = TimePoint::clock::now();
   }
   const size_t size = std::min(input.size(), missing_.size());
   if (input.data() != missing_.data()) input.copy(missing_.data(), size);

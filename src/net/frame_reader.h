@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/types.h"
 
 namespace rwal {
 
@@ -21,6 +22,9 @@ class FrameReader {
   Result<std::optional<SharedBytes>> consume_frame(std::string_view& input, size_t max_frame_bytes);
   /// Returns the size of the allocation for the incomplete frame, or 0.
   [[nodiscard]] size_t get_partial_frame_bytes() const { return body_ ? body_size_ : 0; }
+  /// These two describe the incomplete frame.
+  [[nodiscard]] size_t get_received_bytes() const { return body_size_ - missing_.size(); }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] bool has_preamble() const { return has_preamble_; }
 
  private:
@@ -32,6 +36,7 @@ class FrameReader {
   std::string header_;
   std::shared_ptr<char[]> body_;  // NOLINT(*-avoid-c-arrays): the only uninitialized standard buffer.
   size_t body_size_ = 0;
+  TimePoint start_time_;
   std::span<char> missing_;  ///< The suffix of `body_` that has not arrived.
 };
 

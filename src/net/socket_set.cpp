@@ -48,6 +48,25 @@ bool receives_payload(const Socket& socket) {
          socket.connection.get_kind() != ConnectionKind::kOutgoing;
 }
 
+/// The highest score is closed first: stalled frames by their silence, then large frames by their lack of
+/// progress. If a new frame displaced an advanced one, its sender's retry would displace the next.
+int64_t score_partial_frame(const Socket& socket) {
+  constexpr Duration kStallTimeout = std::chrono::seconds(1);
+  constexpr double kMinBytesPerSecond = 16 * kKiB;
+  constexpr size_t kMaxSmallFrameBytes = 256 * kKiB;
+  if (socket.counted_partial_frame_bytes == 0) return 0;
+  const FrameReader& reader = socket.connection.get_frame_reader();
+  const TimePoint now = TimePoint::clock::now();
+  const Duration idle_time = now - std::max(socket.gauge->read_time.load(), reader.get_start_time());
+  const auto received_bytes = static_cast<int64_t>(reader.get_received_bytes());
+  const auto max_bytes = static_cast<int64_t>(kMaxClientFrameBytes);
+  if (idle_time >= kStallTimeout ||
+      static_cast<double>(received_bytes) <
+          kMinBytesPerSecond * to_seconds(now - reader.get_start_time() - kStallTimeout))
+    return 2 * max_bytes + idle_time.count();
+  return (socket.counted_partial_frame_bytes > kMaxSmallFrameBytes ? 2 : 1) * max_bytes - received_bytes;
+}
+
 }  // namespace
 
 void SocketSet::add_socket(const std::shared_ptr<Socket>& socket) {
@@ -161,11 +180,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
   if (is_list_full(ready)) read_peer_sockets();
   run_timers();
   enforce_limit(partial_frame_bytes_, limits_.max_partial_frame_bytes, "partial_frame_bytes",
-                [](const Socket& socket) -> int64_t {
-                  return socket.counted_partial_frame_bytes == 0
-                             ? 0
-                             : (TimePoint::max() - socket.gauge->read_time.load()).count();
-                });
+                score_partial_frame);
 }
 
 InputBacklog SocketSet::get_input_backlog() const {

@@ -23,6 +23,7 @@ class DiskModel::ModelledFile final : public File {
                         [&] { return file_->write_parts_durably(offset, parts); });
   }
   Result<uint64_t> get_size() override { return file_->get_size(); }
+  Result<bool> is_linked_as(const std::string& name) override { return file_->is_linked_as(name); }
 
  private:
   DiskModel& model_;

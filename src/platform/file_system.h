@@ -45,6 +45,8 @@ class File {
     return write_durably(offset, concatenate_into_blocks(parts).view());
   }
   virtual Result<uint64_t> get_size() = 0;
+  /// Returns true if opening `name` in the data directory would return this file.
+  virtual Result<bool> is_linked_as(const std::string& name) = 0;
 };
 
 /// The files of one data directory. All calls block. Names are durable only after `sync_directory`.

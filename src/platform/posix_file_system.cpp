@@ -20,9 +20,10 @@ namespace fs = std::filesystem;
 
 tl::unexpected<Error> make_system_error(std::string_view operation, const fs::path& path,
                                         int number = errno) {
-  return make_error(number == ENOSPC || number == EDQUOT ? ErrorCode::kNoSpace : ErrorCode::kIoError,
-                    "cannot {} path={}: {}", operation, path.string(),
-                    std::generic_category().message(number));
+  // A lack of descriptors is as temporary as a lack of space.
+  const bool is_temporary = number == ENOSPC || number == EDQUOT || number == EMFILE || number == ENFILE;
+  return make_error(is_temporary ? ErrorCode::kNoSpace : ErrorCode::kIoError, "cannot {} path={}: {}",
+                    operation, path.string(), std::generic_category().message(number));
 }
 
 class PosixFile final : public File {
@@ -74,6 +75,22 @@ class PosixFile final : public File {
     const off_t size = lseek(descriptor_, 0, SEEK_END);
     if (size < 0) return make_system_error("seek in", path_);
     return size;
+  }
+
+  Result<bool> is_linked_as(const std::string& name) override { return has_path(path_.parent_path() / name); }
+
+  Result<bool> has_path(const fs::path& path) {
+    // A query of the timestamps would make the next write update the inode.
+    struct statx opened {};
+    struct statx named {};
+    if (statx(descriptor_, "", AT_EMPTY_PATH, STATX_INO, &opened) != 0)
+      return make_system_error("stat", path_);
+    if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO, &named) != 0) {
+      if (errno == ENOENT) return false;
+      return make_system_error("stat", path);
+    }
+    return opened.stx_ino == named.stx_ino && opened.stx_dev_major == named.stx_dev_major &&
+           opened.stx_dev_minor == named.stx_dev_minor;
   }
 
   Result<void> sync() {
@@ -128,7 +145,9 @@ class PosixFileSystem final : public FileSystem {
   Result<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
     std::error_code error;
-    for (const auto& entry : fs::directory_iterator(path_, error)) names.push_back(entry.path().filename());
+    for (fs::directory_iterator entry(path_, error); !error && entry != fs::directory_iterator();
+         entry.increment(error))
+      names.push_back(entry->path().filename());
     // A removed directory is empty: the store must notice that its open files have no names.
     if (error && error != std::errc::no_such_file_or_directory)
       return make_system_error("list", path_, error.value());
@@ -136,6 +155,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {
+    RWAL_RETURN_IF_ERROR(check_directory());
     const int flags = mode_ == AccessMode::kReadWrite ? O_RDWR | O_CREAT : O_RDONLY;
     RWAL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path_ / name, flags, mode_));
     RWAL_RETURN_IF_ERROR(file->acquire_lock(LOCK_SH));  // For the next process's `wait_for_pending_writes`.
@@ -144,11 +164,13 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
+    RWAL_RETURN_IF_ERROR(check_directory());
     if (rename((path_ / old_name).c_str(), (path_ / new_name).c_str()) == 0) return {};
     return make_system_error("rename", path_ / old_name);
   }
 
   Result<void> remove_file(const std::string& name) override {
+    RWAL_RETURN_IF_ERROR(check_directory());
     if (unlink((path_ / name).c_str()) == 0 || errno == ENOENT) return {};
     return make_system_error("remove", path_ / name);
   }
@@ -171,6 +193,14 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
+  /// The lock and `sync_directory` do not cover another directory at the same path.
+  Result<void> check_directory() {
+    RWAL_ASSIGN_OR_RETURN(const bool is_original, directory_->has_path(path_));
+    if (is_original) return {};
+    return make_error(ErrorCode::kIoError, "data_directory={} was removed or replaced while it was open",
+                      path_.string());
+  }
+
   fs::path path_;
   std::shared_ptr<PosixFile> directory_;
   AccessMode mode_;

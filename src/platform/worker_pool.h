@@ -4,6 +4,7 @@
 #include <deque>
 #include <future>
 #include <mutex>
+#include <system_error>
 #include <utility>
 #include <vector>
 
@@ -28,15 +29,21 @@ class WorkerPool {
     for (std::thread& thread : threads_) thread.join();
   }
 
-  /// Thread-safe.
+  /// Thread-safe. At the system's thread limit, `task` waits for a thread of the pool. If the pool has none,
+  /// it runs on the calling thread.
   void submit_task(std::function<void()> task) {
-    {
-      const std::lock_guard lock(mutex_);
-      tasks_.push_back(std::move(task));
-      if (!is_stopped_ && threads_.size() < std::min(max_thread_count_, running_count_ + tasks_.size()))
-        threads_.push_back(start_thread(
-            name_, [this] { run_tasks(); }, urgency_));
+    std::unique_lock lock(mutex_);
+    try {
+      if (!is_stopped_ && threads_.size() < std::min(max_thread_count_, running_count_ + tasks_.size() + 1))
+        add_thread();
+    } catch (const std::system_error&) {
+      if (threads_.empty()) {
+        lock.unlock();
+        return task();
+      }
     }
+    tasks_.push_back(std::move(task));
+    lock.unlock();
     condition_.notify_one();
   }
 
@@ -49,6 +56,12 @@ class WorkerPool {
     auto result = task->get_future();
     submit_task([task = std::move(task)] { (*task)(); });
     return result;
+  }
+
+ protected:
+  void add_thread() {
+    threads_.push_back(start_thread(
+        name_, [this] { run_tasks(); }, urgency_));
   }
 
  private:
@@ -74,6 +87,16 @@ class WorkerPool {
   size_t running_count_ = 0;
   bool is_stopped_ = false;
   std::vector<std::thread> threads_;
+};
+
+/// For tasks that must never block their submitter. Throws `std::system_error` unless it can start a thread.
+class PrestartedWorkerPool : public WorkerPool {
+ public:
+  explicit PrestartedWorkerPool(std::string name, size_t max_thread_count = 1,
+                                Urgency urgency = Urgency::kDefault)
+      : WorkerPool(std::move(name), max_thread_count, urgency) {
+    add_thread();
+  }
 };
 
 }  // namespace rwal

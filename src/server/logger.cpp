@@ -4,6 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include <future>
+#include <thread>
 
 namespace rwal {
 namespace {
@@ -57,8 +58,10 @@ void Logger::exit_process(int exit_status, std::string_view message) {
   log_event(exit_status == EXIT_SUCCESS ? Severity::kInfo : Severity::kError, message);
   const std::lock_guard lock(exit_mutex_);
   // Destroying the pool writes the queued lines, which takes forever if standard error is a full pipe.
-  const auto drained = std::async(std::launch::async, [this] { thread_pool_.reset(); });
-  drained.wait_for(1s);
+  const auto drained =
+      std::async(std::launch::async | std::launch::deferred, [this] { thread_pool_.reset(); });
+  // At the thread limit, the pool's own thread gets the same time.
+  if (drained.wait_for(1s) == std::future_status::deferred) std::this_thread::sleep_for(1s);
   std::_Exit(exit_status);
 }
 

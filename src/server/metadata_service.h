@@ -85,10 +85,10 @@ class MetadataService final : public MetadataPort {
   ObjectStore* archive_;
   LogId log_id_;
   NodeDriver& driver_;
-  WorkerPool thread_{"rwal-metadata"};
-  WorkerPool check_thread_{"rwal-etcd-check"};
-  WorkerPool member_thread_{"rwal-etcd-probe"};
-  WorkerPool mark_thread_{"rwal-mark-check"};
+  PrestartedWorkerPool thread_{"rwal-metadata"};
+  PrestartedWorkerPool check_thread_{"rwal-etcd-check"};
+  PrestartedWorkerPool member_thread_{"rwal-etcd-probe"};
+  PrestartedWorkerPool mark_thread_{"rwal-mark-check"};
 };
 
 }  // namespace rwal

@@ -53,8 +53,8 @@ class StorageService final : public DiskPort {
   WorkerThread<StorageCommand> flush_thread_{
       "rwal-flush", std::bind_front(&StorageService::execute_commands, this), Urgency::kHighest};
   /// Enough that a read for which commits wait never waits for a thread.
-  WorkerPool read_threads_{"rwal-read", 2 * kMaxStartedReads};
-  WorkerPool maintenance_thread_{"rwal-maintain"};
+  PrestartedWorkerPool read_threads_{"rwal-read", 2 * kMaxStartedReads};
+  PrestartedWorkerPool maintenance_thread_{"rwal-maintain"};
 };
 
 }  // namespace rwal

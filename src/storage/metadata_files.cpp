@@ -27,6 +27,9 @@ namespace {
 
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kNewIdentityName = "identity.new";
+constexpr const char* kLostIdentityRemedy =
+    "; the directory's log is unknown: if the other nodes run, move the directory away and start this node, "
+    "which then copies the log from them";
 constexpr std::array kSnapshotNames{"snapshot-0", "snapshot-1"};
 
 bool has_name(const std::vector<std::string>& names, std::string_view name) {
@@ -88,8 +91,10 @@ Result<std::array<IdentityCopy, 2>> read_identity_copies(File& file) {
 Result<Envelope<StoreIdentity>> read_intact_identity(FileSystem& files) {
   RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(kIdentityName));
   RWAL_ASSIGN_OR_RETURN(const auto copies, read_identity_copies(*file));
-  if (!copies[0].envelope) return make_read_error(kIdentityName, copies[0].envelope.error());
-  return copies[0].envelope;
+  if (copies[0].envelope) return copies[0].envelope;
+  Error cause = copies[0].envelope.error();
+  cause.message += kLostIdentityRemedy;
+  return make_read_error(kIdentityName, cause);
 }
 
 std::string encode_identity_block(const StoreIdentity& identity) {
@@ -104,7 +109,8 @@ Result<std::optional<StoreIdentity>> read_identity(FileSystem& files) {
   RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
   if (!has_name(names, kIdentityName)) {
     if (std::none_of(names.begin(), names.end(), parse_segment_name)) return std::nullopt;
-    return make_error(ErrorCode::kCorruption, "the data directory has segments but no identity file");
+    return make_error(ErrorCode::kCorruption, "the data directory has segments but no identity file{}",
+                      kLostIdentityRemedy);
   }
   RWAL_ASSIGN_OR_RETURN(const auto envelope, read_intact_identity(files));
   return envelope.value;

@@ -18,3 +18,29 @@ def test_node_restores_deleted_metadata_files_and_exits_without_its_directory(de
     directory.rename(directory.with_name("moved"))
     assert process.wait(TIMEOUT_SECONDS) == 1
     deployment.append_records(["second"])
+
+
+def test_node_without_intact_identity_names_a_remedy_that_works(deployment):
+    deployment.start_cluster()
+    deployment.append_records(["first"])
+    deployment.kill_node("n3")
+    directory = deployment.get_data_directory("n3")
+    (directory / "identity").write_bytes(bytes(8192))
+    assert deployment.start_node("n3").wait(TIMEOUT_SECONDS) == 1
+    assert "move the directory away" in deployment.read_node_logs()
+    directory.rename(directory.with_name("moved"))
+    deployment.start_node("n3")
+    assert deployment.read_records("--node=n3") == ["first"]
+
+
+def test_node_survives_an_error_in_the_middle_of_a_directory_listing(deployment):
+    deployment.start_cluster("--nodes=2", "--set=failure_timeout=30s")
+    deployment.append_records(["first"])
+    deployment.kill_node("n2")
+    # Each listing takes two calls, and strace counts them for each thread. The start needs fewer than 14.
+    process = deployment.start_node("n2", launcher=[
+        "strace", "--daemonize", "--follow-forks", "--output=/dev/null", "--trace=getdents64",
+        f"--trace-path={deployment.get_data_directory('n2')}", "--inject=getdents64:error=EIO:when=14"])
+    wait_until(lambda: process.poll() is not None or "cannot scrub the log" in deployment.read_node_logs())
+    assert process.poll() is None
+    deployment.append_records(["second"])

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <system_error>
 #include <thread>
 
 #include "client/runtime/client_thread.h"
@@ -15,7 +16,11 @@ template <typename Impl, typename... Arguments>
 std::shared_ptr<Impl> make_shared_impl(Arguments&&... arguments) {
   const auto delete_impl = [fork_detector = ForkDetector()](Impl* impl) {
     if (fork_detector.is_inherited()) return;
-    if (is_on_network_thread()) return std::thread([impl] { delete impl; }).detach();
+    try {
+      if (is_on_network_thread()) return std::thread([impl] { delete impl; }).detach();
+    } catch (const std::system_error&) {
+      return;  // At the thread limit, the object leaks. An exception in a deleter would end the process.
+    }
     const CancellationBlocker blocker;
     delete impl;
   };

@@ -1,5 +1,8 @@
 #include "node/maintenance/repairer.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace rwal {
 
 void Repairer::advance() {
@@ -17,6 +20,9 @@ void Repairer::advance() {
     handle_batches(std::move(**read).value_or(std::vector<Batch>{}));
   } else if (!repair_->fetch_deadline || now_ >= *repair_->fetch_deadline) {
     if (repair_->fetch_deadline) ++source_index_;
+    constexpr int kMaxFetchTimeoutFactor = 256;
+    if (std::exchange(repair_->is_awaiting_peer, false))
+      repair_->fetch_timeout_factor = std::min(2 * repair_->fetch_timeout_factor, kMaxFetchTimeoutFactor);
     fetch_batches();
   }
 }
@@ -27,6 +33,9 @@ void Repairer::handle_fetch(ConnectionId connection, const FetchBatches& fetch) 
 
 void Repairer::handle_batches(std::vector<Batch> batches) {
   if (!repair_ || is_writing_) return;
+  // A second reply to a repeated fetch.
+  if (!batches.empty() && batches.front().get_index() != repair_->supplied_end.batch_index + 1) return;
+  repair_->is_awaiting_peer = false;
   std::erase_if(batches,
                 [&](const Batch& batch) { return batch.get_index() > repair_->range.end.batch_index; });
   if (batches.empty() || !batches.front().is_successor_of(repair_->supplied_end)) {
@@ -80,9 +89,10 @@ void Repairer::fetch_batches() {
   for (const auto& [node, peer] : peers_.get_peers()) {
     if (peer.is_connected && peer.control_connection != 0) connections.push_back(peer.control_connection);
   }
-  repair_->fetch_deadline = now_ + 8 * options_.failure_timeout;
+  repair_->fetch_deadline = now_ + repair_->fetch_timeout_factor * options_.failure_timeout;
   if (const size_t source = source_index_ % (connections.size() + 1); source < connections.size()) {
     network_.send(connections[source], FetchBatches{index});
+    repair_->is_awaiting_peer = true;
   } else if (!repair_->archive_read) {
     repair_->archive_read =
         loader_.read_archive({index, kTransferBytes}, log_.get_state().get_archive_view());

@@ -38,6 +38,10 @@ class Repairer {
     /// When to give up on the current source. Empty while no fetch is in progress.
     std::optional<TimePoint> fetch_deadline;
     BatchLoader::PendingRead archive_read;
+    bool is_awaiting_peer = false;
+    /// In units of `failure_timeout`. It doubles at each expiry, because repeated fetches congest a slow
+    /// link.
+    int fetch_timeout_factor = 8;
   };
 
   void answer_fetches();

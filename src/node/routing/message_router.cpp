@@ -5,8 +5,10 @@
 namespace rwal {
 
 Result<void> MessageRouter::route_message(ConnectionId connection, Message message) {
-  if (ClientConnection* client = clients_.find_connection(connection))
+  if (ClientConnection* client = clients_.find_connection(connection)) {
+    clients_.record_message(*client, message);
     return client_router_.route_message(connection, *client, std::move(message));
+  }
   if (holds_any_of<StreamAck, StreamStarted, Fenced, FetchedBatches, ConnectionRejected>(message)) {
     if (!peers_.is_outbound(connection)) return reject_message(message);
     peer_router_.route_reply(connection, std::move(message));

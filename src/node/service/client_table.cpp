@@ -3,9 +3,9 @@
 namespace rwal {
 namespace {
 
-/// A client needs one connection each for the topology, requests, writers and a reader. With fewer, an
-/// eviction would leave two clients that cannot work.
-constexpr uint64_t kMinConnectionShare = 4;
+/// An active engine instance needs five connections, and one more for a reader. With fewer, an eviction would
+/// leave two clients that cannot work.
+constexpr uint64_t kMinConnectionShare = 6;
 
 }  // namespace
 
@@ -30,9 +30,9 @@ Result<std::optional<ConnectionClosure>> ClientTable::add_connection(ConnectionI
   std::optional<ConnectionClosure> closure;
   if (limit.is_full()) {
     Error reason{ErrorCode::kOverloaded, describe_limit()};
-    const std::optional<ConnectionId> evicted = limit.find_eviction_candidate(hello);
+    const std::optional<ConnectionId> evicted = select_eviction(limit, hello);
     if (!evicted) return make_error(std::move(reason));
-    reason.message += ", and this client has the most connections";
+    reason.message += ", and this client has the most connections or only watches the topology";
     closure = {*evicted, std::move(reason)};
     remove_connection(*evicted);
   }
@@ -53,6 +53,27 @@ void ClientTable::remove_connection(ConnectionId connection) {
   }
   general_limit_.remove_connection(connection);
   reserved_limit_.remove_connection(connection);
+}
+
+void ClientTable::record_message(ClientConnection& client, const Message& message) {
+  if (std::holds_alternative<WatchTopology>(message)) return;
+  client.is_in_use = true;
+  const auto* open = std::get_if<OpenWriter>(&message);
+  if (std::holds_alternative<LeaseRequest>(message) || (open != nullptr && !open->name.empty()))
+    general_limit_.exempt_client(client.hello);
+}
+
+std::optional<ConnectionId> ClientTable::select_eviction(const SharedLimit& limit,
+                                                         const ClientHello& hello) const {
+  if (const auto connection = limit.find_eviction_candidate(hello)) return connection;
+  if (const auto connection = limit.find_candidate_for_exempt(hello)) return connection;
+  // Each client watches every node, so watchers can hold all connections of a node that becomes the primary.
+  if (hello.purpose == ConnectionPurpose::kControl && !limit.has_client(hello)) return std::nullopt;
+  if (hello.purpose == ConnectionPurpose::kReads) return std::nullopt;
+  return limit.find_idle_candidate(hello, [this](ConnectionId connection) {
+    const ClientConnection& other = connections_.at(connection);
+    return other.hello.purpose == ConnectionPurpose::kControl && !other.is_in_use;
+  });
 }
 
 ClientConnection* ClientTable::find_connection(ConnectionId connection) {

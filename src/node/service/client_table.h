@@ -12,8 +12,9 @@ namespace rwal {
 struct ClientConnection {
   ClientHello hello;
   RecentRate commit_rate;
-  RecentRate write_rate;  ///< In bytes.
-  RecentRate read_rate;   ///< In bytes.
+  RecentRate write_rate;   ///< In bytes.
+  RecentRate read_rate;    ///< In bytes.
+  bool is_in_use = false;  ///< It has carried another message than `WatchTopology`.
 };
 
 struct ConnectionClosure {
@@ -29,6 +30,8 @@ class ClientTable {
   /// Returns the connection that the new one replaces, which the caller must close. Fails with kOverloaded.
   Result<std::optional<ConnectionClosure>> add_connection(ConnectionId connection, ClientHello hello);
   void remove_connection(ConnectionId connection);
+  /// Records what `client` uses its connection for, which decides evictions.
+  void record_message(ClientConnection& client, const Message& message);
 
   [[nodiscard]] ClientConnection* find_connection(ConnectionId connection);
   [[nodiscard]] const std::unordered_map<ConnectionId, ClientConnection>& get_connections() const {
@@ -38,6 +41,8 @@ class ClientTable {
   [[nodiscard]] const auto& get_certificate_counts() const { return certificate_counts_; }
 
  private:
+  [[nodiscard]] std::optional<ConnectionId> select_eviction(const SharedLimit& limit,
+                                                            const ClientHello& hello) const;
   [[nodiscard]] std::string describe_limit() const;
 
   const NodeOptions& options_;

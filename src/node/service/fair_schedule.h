@@ -2,6 +2,7 @@
 
 #include <set>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/types.h"
 
@@ -29,6 +30,10 @@ class FairSchedule {
 
  private:
   uint64_t virtual_time_ = 0;
+  /// The lowest start tag of a new flow. It advances with the bytes that new flows are served, as if each
+  /// continued an earlier one. A sequence of short flows would otherwise keep the virtual time constant.
+  uint64_t new_flow_tag_ = 0;
+  std::unordered_set<uint64_t> new_flows_;  ///< They wait for their first turn.
   /// By flow: the virtual time, in bytes, at which it is due.
   std::unordered_map<uint64_t, uint64_t> start_tags_;
   std::set<std::pair<uint64_t, uint64_t>> waiting_;  ///< The start tag and the flow.

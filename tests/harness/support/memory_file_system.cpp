@@ -23,6 +23,10 @@ class MemoryFileSystem::MemoryFile final : public File {
     return files_.write(*content_, offset, bytes);
   }
   Result<uint64_t> get_size() override { return content_->size(); }
+  Result<bool> is_linked_as(const std::string& name) override {
+    const auto entry = files_.names_.back().find(name);
+    return entry != files_.names_.back().end() && entry->second == content_;
+  }
 
  private:
   MemoryFileSystem& files_;

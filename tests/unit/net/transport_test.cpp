@@ -205,6 +205,23 @@ TEST(TransportTest, ClosesStalledPartialFrameAndServesOtherClient) {
   expect_error(stalled_client.read_rejection(), ErrorCode::kOverloaded, "max_partial_frame_bytes");
 }
 
+TEST(TransportTest, NewPartialFrameDoesNotDisplaceAdvancingOne) {
+  TestEndpoint server({.client_limits = {.max_partial_frame_bytes = 3 * kMiB}});
+  const std::string header = encode_stream(WatchTopology{}) + encode_frame_header(2 * kMiB);
+  const TimePoint start_time = TimePoint::clock::now();
+  const RawClient advancing_client(server, header + std::string(32 * kKiB, 'x'));
+  const ConnectionId advancing_connection = server.take_event().connection;
+  const RawClient new_client(server, header);
+  server.take_message<WatchTopology>();
+  const RawClient further_client(server, header);
+  NetworkEvent event = server.take_event();
+  if (event.message) event = server.take_event();
+  ASSERT_FALSE(event.message);
+  if (TimePoint::clock::now() - start_time >= std::chrono::seconds(1))
+    GTEST_SKIP() << "the first frame has stalled";
+  EXPECT_NE(event.connection, advancing_connection);
+}
+
 TEST(TransportTest, ClosesClientThatNeverReadsAndServesOtherClient) {
   TestEndpoint server({.client_limits = {.max_unsent_bytes = 4 * kMiB}});
   const RawClient stalled_client(server, encode_stream(WatchTopology{}));

@@ -87,6 +87,25 @@ TEST(IntakeQueueTest, ChargesARefusedWriterForItsLastFrame) {
   for (int index = 0; index < 100; ++index) ASSERT_EQ(queue.pop().session.writer, 2);
 }
 
+TEST(IntakeQueueTest, GivesShortLivedClientsNoMoreThanTheirShare) {
+  for (const uint64_t concurrency : {1, 6}) {
+    IntakeQueue queue(64 * kMiB);
+    push_frames(queue, 1, 10'000, kKiB);
+    uint64_t last_client = 0;
+    while (last_client < concurrency) push_frames(queue, 1, 1, 100 * kKiB, ++last_client);
+    int steady_count = 0;
+    while (last_client < 51 * concurrency) {
+      if (const SessionId session = queue.pop().session; session.client == 0) {
+        ++steady_count;
+      } else {
+        queue.remove_session(session);
+        push_frames(queue, 1, 1, 100 * kKiB, ++last_client);
+      }
+    }
+    EXPECT_NEAR(steady_count, 50 * 100, 200) << "concurrency=" << concurrency;
+  }
+}
+
 /// Returns the latency and the rate in bytes per second at which a saturated window settles.
 std::pair<Duration, double> saturate_window(Duration base_latency, double bandwidth) {
   AdmissionWindow window(4 * kGiB);

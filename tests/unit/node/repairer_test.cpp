@@ -53,5 +53,19 @@ TEST_F(RepairerTest, RestartsAfterAcceptingUncommittedTailOfPeer) {
   EXPECT_EQ(run_ticks_until_fetch(), BatchIndex{1});
 }
 
+TEST_F(RepairerTest, IgnoresSecondReplyToRepeatedFetchAndExtendsItsTimeout) {
+  ASSERT_EQ(run_ticks_until_fetch(), BatchIndex{1});
+  const TimePoint first_fetch_time = now_;
+  ASSERT_EQ(run_ticks_until_fetch(), BatchIndex{1});
+  const Duration first_timeout = now_ - first_fetch_time;
+  node_.handle_message(kOutboundConnection, FetchedBatches{{first_batch_}});
+  node_.handle_repair_result({});
+  ASSERT_EQ(run_ticks_until_fetch(), BatchIndex{2});
+  const TimePoint fetch_time = now_;
+  node_.handle_message(kOutboundConnection, FetchedBatches{{first_batch_}});
+  EXPECT_EQ(run_ticks_until_fetch(), BatchIndex{2});
+  EXPECT_GT(now_ - fetch_time, first_timeout * 3 / 2);
+}
+
 }  // namespace
 }  // namespace rwal

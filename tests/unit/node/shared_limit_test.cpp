@@ -68,6 +68,45 @@ TEST_F(SharedLimitTest, OperatorsShareOnlyTheReservedConnectionsAtTheLimit) {
   EXPECT_NE(table_.find_connection(100), nullptr);
 }
 
+TEST_F(SharedLimitTest, WriterReplacesClientThatOnlyWatches) {
+  for (uint64_t process_id = 0; process_id < 100; ++process_id)
+    add_connections(create_hello("fleet", process_id), 1);
+  table_.record_message(*table_.find_connection(100), Request{});
+  EXPECT_EQ(add_connections(create_hello("fleet", 100), 1), 0);
+  ClientHello writer = create_hello("fleet", 100);
+  writer.purpose = ConnectionPurpose::kCommits;
+  EXPECT_EQ(add_connections(writer, 1), 1);
+  EXPECT_EQ(add_connections(create_hello("fleet", 0), 100), 5);
+  EXPECT_EQ(add_connections(create_hello("fleet", 98), 1), 0);
+  EXPECT_NE(table_.find_connection(100), nullptr);
+  EXPECT_EQ(table_.get_connections().size(), 100);
+}
+
+TEST_F(SharedLimitTest, EngineKeepsAndRegainsItsConnections) {
+  const ClientHello engine = create_hello("fleet", 0);
+  add_connections(engine, 5);
+  table_.record_message(*table_.find_connection(2), LeaseRequest{});
+  add_connections(create_hello("fleet", 0, /*client_index=*/1), 4);
+  for (uint64_t process_id = 1; process_id < 200; ++process_id) {
+    if (add_connections(create_hello("fleet", process_id), 1) == 1)
+      table_.record_message(*table_.find_connection(connection_), Request{});
+  }
+  for (ConnectionId connection = 1; connection <= 5; ++connection)
+    EXPECT_NE(table_.find_connection(connection), nullptr);
+  table_.remove_connection(5);
+  ASSERT_EQ(add_connections(create_hello("fleet", 200), 1), 1);
+  table_.record_message(*table_.find_connection(connection_), Request{});
+  EXPECT_EQ(add_connections(engine, 100), 2);
+}
+
+TEST_F(SharedLimitTest, NamedWritersCannotTakeAllConnections) {
+  for (uint64_t index = 0; index < 100; ++index) {
+    add_connections(create_hello("report", 1, index), 1);
+    table_.record_message(*table_.find_connection(connection_), OpenWriter{.name = "report"});
+  }
+  EXPECT_EQ(add_connections(create_hello("engine", 1), 100), 25);
+}
+
 TEST(RecentRateTest, FollowsSteadyRateAndDecaysToZero) {
   TimePoint now;
   RecentRate rate(now);
