@@ -48,13 +48,15 @@ def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, f
     if has_new_format:
         rolling_upgrade.raise_format_version(deployment, new_release)
 
-    wallet.wait_for_results()
-    report = wallet.stop_load()
-    assert report["confirmed_count"] == report["offered_count"], report
     output = python_load.communicate(timeout=TIMEOUT_SECONDS)[0]
     assert python_load.returncode == 0 and int(output) > 0
-    print(f"confirmed: bench={rolling_upgrade.stop_bench(bench)} wallet={report['confirmed_count']} "
-          f"python={int(output)}")
+    bench_count = rolling_upgrade.stop_bench(bench)
+    # Beside another writer, the engine host of 0.3 reports its last commits as unknown when it stops.
+    deployment.wait_for_commits(1000)
+    wallet.wait_for_results()
+    report = wallet.stop_load()
+    assert report["confirmed_count"] == report["offered_count"], str(report)
+    print(f"confirmed: bench={bench_count} wallet={report['confirmed_count']} python={int(output)}")
     commits = deployment.run_command("read", "--from=1", "--timeout=60s")
     assert commits.count("\n") == deployment.get_status()["commit_lsn"]
     check_wallet(deployment, "a.db")
