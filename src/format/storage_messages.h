@@ -62,6 +62,8 @@ struct SpaceReserve {
   uint64_t batch_bytes = 0;
   /// The store adds no segment that makes its files exceed the budget by more than 5% plus this.
   uint64_t max_excess_bytes = UINT64_MAX / 2;
+  uint64_t control_free_bytes = 0;  ///< Applies while at most half of the extra segments are in use.
+  uint64_t commit_free_bytes = 0;   ///< The space that a commit needs. No segment is added for it.
 
   [[nodiscard]] uint64_t get_bytes() const { return std::max(min_free_bytes, initial_free_bytes); }
 };

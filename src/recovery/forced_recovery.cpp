@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "node/log/node_options.h"
+#include "node/log/retention.h"
 #include "storage/log_store.h"
 
 namespace rwal {
@@ -96,6 +97,23 @@ Result<LogState> select_recovered_state(const StoredLog& log, std::span<const Se
                       "the log has no intact prefix; use another node, or `rwal restore`");
   }
   return state;
+}
+
+Result<void> check_recovered_size(const StoredLog& log, const LogState& state, uint64_t log_budget) {
+  const uint64_t segment_count = std::ranges::count_if(log.segments, [&](const StoredSegment& stored) {
+    return stored.segment.start.lsn < state.end.lsn && stored.end.batch_index > state.trimmed.batch_index;
+  });
+  // Batches of the default maximum size can leave an eighth of each segment unused.
+  const uint64_t byte_count =
+      std::min(segment_count * log.identity.segment_bytes, (state.end.offset - state.trimmed.offset) * 8 / 7);
+  const uint64_t capacity_bytes = derive_catch_up_capacity(
+      {.log_budget = log_budget, .reserve = derive_space_reserve({.log_budget = log_budget})});
+  if (byte_count <= capacity_bytes) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "nothing was changed; the log needs byte_count={}, but an empty node with log_budget={} holds "
+      "only {}; raise log_budget on all nodes until a checkpoint has released the log",
+      byte_count, log_budget, capacity_bytes);
 }
 
 Result<void> rewrite_stored_log(FileSystem& files, const StoreIdentity& identity, uint64_t log_budget,

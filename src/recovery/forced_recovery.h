@@ -13,6 +13,9 @@ namespace rwal {
 Result<LogState> select_recovered_state(const StoredLog& log, std::span<const SegmentDamage> damages,
                                         bool has_archive);
 
+/// Fails with kInvalidArgument if an empty node with `log_budget` may be unable to hold the log of `state`.
+Result<void> check_recovered_size(const StoredLog& log, const LogState& state, uint64_t log_budget);
+
 /// Gives the data directory `identity`, and makes its log the committed log that `state` describes.
 /// The identity changes first, so no node starts on a partly rewritten directory. Fails with kCorruption
 /// unless the reopened directory has exactly that log.

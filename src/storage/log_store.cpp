@@ -72,6 +72,13 @@ uint64_t derive_max_extra_count(const LogStoreOptions& options, uint64_t segment
 
 }  // namespace
 
+uint64_t derive_catch_up_capacity(const LogStoreOptions& options) {
+  const uint64_t segment_bytes = derive_segment_bytes(options.log_budget);
+  return (derive_file_count(options.log_budget, segment_bytes) +
+          derive_max_extra_count(options, segment_bytes) / 2) *
+         segment_bytes;
+}
+
 void postpone_snapshot(std::span<StorageCommand> commands, uint64_t max_bytes) {
   auto snapshot = commands.end();
   auto command = commands.begin();
@@ -159,7 +166,14 @@ StorageState LogStore::get_state() const {
   state.catch_up_bytes = subtract_saturating(
       std::min(unused_bytes - state.unprepared_bytes + extra.ready_bytes, get_max_catch_up_bytes()),
       kBlockBytes);
+  // Each extra segment in the log takes the place of an unused one, or another node could not hold the log.
+  const uint64_t excess_bytes = subtract_saturating(
+      state.free_bytes, subtract_saturating(get_space_within(budget_segment_count_), kBlockBytes));
+  state.free_bytes -= excess_bytes;
+  state.capacity_bytes -= excess_bytes;
   add_extra_space(state, unused_bytes, extra, get_reserve_bytes());
+  if (state.extra_free_bytes == 0)
+    state.unprepared_bytes = subtract_saturating(state.unprepared_bytes, excess_bytes);
   state.needs_compaction = select_padded_segment(end_.batch_index).has_value();
   state.segment_ends.reserve(segments_.size());
   for (size_t index = 0; index + 1 < segments_.size(); ++index) {
@@ -180,6 +194,7 @@ Result<size_t> LogStore::execute_commands(std::span<const StorageCommand> comman
   RWAL_RETURN_IF_ERROR(make_error_fatal(failure_));
   if (std::holds_alternative<ProbeDisk>(commands.front())) {
     if (is_modified_ && must_leave_current_segment()) RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
+    if (is_modified_ && must_recycle_current_segment()) RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
     if (is_modified_ && has_damaged_trimmed_segment()) RWAL_RETURN_IF_ERROR(save_snapshot());
     RWAL_RETURN_IF_ERROR(write_padded(*probe_file_, 0, {}, kBlockBytes));
     return 1;
@@ -215,7 +230,7 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
   std::vector<SegmentFrame> flush;
   if (!segments_.empty() && segments_.back().start.batch_index <= start.batch_index &&
       segments_.back().end_offset < segment_bytes_ && !segments_.back().is_sealed &&
-      !must_leave_current_segment()) {
+      !(batches.empty() && must_recycle_current_segment()) && !must_leave_current_segment()) {
     flush = plan_in(segments_.back());
   }
   std::optional<Segment> new_segment;
@@ -284,8 +299,9 @@ uint64_t LogStore::get_reserve_bytes() const {
       subtract_saturating(get_space_within(base_count + max_extra_segment_count_), kBlockBytes);
   // Restarts leave the last third for epoch starts and releases.
   const uint64_t max_initial_bytes = subtract_saturating(max_bytes, reserve_.max_excess_bytes / 3);
-  return std::max(std::min(reserve_.min_free_bytes, max_bytes),
-                  std::min(reserve_.initial_free_bytes, max_initial_bytes));
+  return std::max(
+      {std::min(reserve_.min_free_bytes, max_bytes), std::min(reserve_.initial_free_bytes, max_initial_bytes),
+       std::min(reserve_.control_free_bytes, subtract_saturating(get_max_catch_up_bytes(), kBlockBytes))});
 }
 
 uint64_t LogStore::get_max_catch_up_bytes() const {
@@ -304,6 +320,13 @@ bool LogStore::must_leave_current_segment() const {
   StorageState space;
   pool_.describe_space(space);
   return segments_.back().file == nullptr || space.free_bytes >= 2 * segment_bytes_;
+}
+
+bool LogStore::must_recycle_current_segment() const {
+  const StorageState state = get_state();
+  const uint64_t min_bytes = reserve_.commit_free_bytes;
+  return state.is_file_system_full && state.segment_ends.empty() && state.free_bytes < min_bytes &&
+         state.free_bytes >= segment_bytes_ && state.capacity_bytes > min_bytes + segment_bytes_ / 8;
 }
 
 bool LogStore::has_damaged_trimmed_segment() const {

@@ -19,6 +19,9 @@ struct LogStoreOptions {
   SpaceReserve reserve;
 };
 
+/// Returns the space that a new data directory has for the commits of another node.
+uint64_t derive_catch_up_capacity(const LogStoreOptions& options);
+
 /// Moves a snapshot that splits the leading appends of `commands` behind those within `max_bytes`.
 void postpone_snapshot(std::span<StorageCommand> commands, uint64_t max_bytes);
 
@@ -75,6 +78,8 @@ class LogStore {
   /// With its first flush, the new segment supersedes all that start at or after `start`.
   Result<Segment> create_segment(const LogPosition& start);
   [[nodiscard]] bool must_leave_current_segment() const;
+  /// Returns true if a full file system leaves room for commits only after the current segment is recycled.
+  [[nodiscard]] bool must_recycle_current_segment() const;
   [[nodiscard]] bool has_damaged_trimmed_segment() const;
   Result<void> save_snapshot();
   Result<void> discard_unrecovered_tail();

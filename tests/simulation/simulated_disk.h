@@ -45,7 +45,10 @@ class SimulatedDisk {
   /// Returns true from a fault that loses durable data until `clear_damage`.
   [[nodiscard]] bool is_damaged() const { return condition_ == Condition::kDamaged; }
   [[nodiscard]] bool was_ever_damaged() const { return condition_ != Condition::kNeverDamaged; }
-  void clear_damage() { condition_ = Condition::kRestored; }
+  void clear_damage() {
+    condition_ = Condition::kRestored;
+    deleted_extra_names_.clear();
+  }
   /// Until the store has replaced a deleted file, it may flush to it through its open descriptor.
   bool has_deleted_file();
   /// Requires the documented disk usage. Only an exhausted reserve may add segments beyond the budget.

@@ -28,8 +28,13 @@ SpaceReserve derive_space_reserve(const NodeOptions& options) {
       std::max<uint64_t>(options.max_commit_bytes + kKiB, get_unit_bytes(log_budget) / 2);
   // Only tests have a budget below 256 MiB.
   const uint64_t max_excess_bytes = log_budget < 256 * kMiB ? 5 * get_unit_bytes(log_budget) : 40 * kMiB;
-  return {compute_bound(SpaceClass::kRelease), compute_bound(SpaceClass::kResolution),
-          estimate_segment_usage(batch_bytes, 1), max_excess_bytes};
+  return {compute_bound(SpaceClass::kRelease),
+          compute_bound(SpaceClass::kResolution),
+          estimate_segment_usage(batch_bytes, 1),
+          max_excess_bytes,
+          compute_bound(SpaceClass::kResolution),
+          compute_required_space(log_budget, SpaceClass::kCommit, options.max_commit_bytes) +
+              estimate_segment_usage(kKiB, 1)};
 }
 
 uint64_t estimate_remaining_space(uint64_t free_bytes, const LogPosition& durable_end,

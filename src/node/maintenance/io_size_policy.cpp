@@ -54,7 +54,8 @@ uint64_t IoSizePolicy::get_prewrite_bytes(const StorageState& state, double comm
   // Commits use only prewritten space, so this exceeds the reserved space plus the batches in flight.
   const uint64_t target_bytes = std::min(state.capacity_bytes / 8, 256 * kMiB) + 2 * state.segment_bytes;
   const uint64_t writable_bytes = state.get_writable_bytes();
-  if (writable_bytes >= target_bytes) return 0;
+  // Only a prewrite shows that a full file system has space again.
+  if (writable_bytes >= target_bytes) return state.is_file_system_full ? kMinPrewriteBytes : 0;
   // A flush waits behind one step, so steps are small. But a busy device serves at most one step per flush,
   // so they grow when more is missing than the segment in progress.
   const uint64_t low_bytes = target_bytes - state.segment_bytes;

@@ -164,6 +164,7 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   }
   RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
   RWAL_ASSIGN_OR_RETURN(const LogState state, confirm_plan(*files, log, options, request));
+  RWAL_RETURN_IF_ERROR(check_recovered_size(log, state, config.log_budget));
 
   EpochRecord record = create_recovered_record(current.record, node, log, state);
   RWAL_RETURN_IF_ERROR(add_ended_branches(archive.get(), source_id, state, record));

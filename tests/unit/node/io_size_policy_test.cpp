@@ -74,5 +74,13 @@ TEST(PrewritePolicyTest, PrewritesBeyondTargetOnlyWithoutLoad) {
             kMaxIoBytes);
 }
 
+TEST(PrewriteSizeTest, LoadedMemberRetriesFullFileSystem) {
+  const IoSizePolicy policy(std::chrono::milliseconds(20));
+  StorageState state{.capacity_bytes = 128 * kMiB, .segment_bytes = 8 * kMiB, .free_bytes = 100 * kMiB};
+  EXPECT_EQ(policy.get_prewrite_bytes(state, /*commit_load=*/1000), 0);
+  state.is_file_system_full = true;
+  EXPECT_GT(policy.get_prewrite_bytes(state, /*commit_load=*/1000), 0);
+}
+
 }  // namespace
 }  // namespace rwal

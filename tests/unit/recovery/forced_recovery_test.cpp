@@ -141,6 +141,17 @@ TEST(ShortSegmentTest, IsReportedAsDamageUntilRecovery) {
   }
 }
 
+TEST(RecoveredStateTest, MustFitInLoweredBudget) {
+  StoredLog log{.identity = {kOldLogId, 10 * kMiB}};
+  LogPosition& end = log.state.end = {.batch_index = BatchIndex{9}, .lsn = Lsn{8}};
+  log.segments.resize(28, {.end = end});
+  end.offset = 270 * kMiB;
+  EXPECT_TRUE(check_recovered_size(log, log.state, 320 * kMiB));
+  EXPECT_FALSE(check_recovered_size(log, log.state, 256 * kMiB));
+  end.offset = 100 * kMiB;
+  EXPECT_TRUE(check_recovered_size(log, log.state, 256 * kMiB));
+}
+
 TEST(RecoveredStateTest, RefusesEmptyLog) {
   EXPECT_EQ(select_recovered_state({}, {}, /*has_archive=*/false).error().code, ErrorCode::kNotFound);
 }
