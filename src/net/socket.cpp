@@ -8,6 +8,8 @@
 #include <array>
 #include <cstring>
 
+#include "net/inherited_sockets.h"
+
 namespace rwal {
 namespace {
 
@@ -106,6 +108,7 @@ Result<AcceptedSocket> accept_socket(const FileDescriptor& listener) {
 Result<FileDescriptor> start_connect(const std::string& host, const std::string& port) {
   SocketAddress address;
   RWAL_ASSIGN_OR_RETURN(FileDescriptor descriptor, create_socket(host, port, address));
+  close_in_forked_children(descriptor);
   if (connect(descriptor.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)
     return make_socket_error("cannot connect: ");
   return descriptor;

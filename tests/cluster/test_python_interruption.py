@@ -10,6 +10,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from resource import RLIMIT_NOFILE, setrlimit
 
 import pytest
@@ -216,6 +217,20 @@ def test_forked_child_gets_errors_and_does_not_affect_parent(connect):
     run_in_child(use_resources)
     assert resources["writer"].commit_records([b"4"], TIMEOUT) == rwal.Confirmed(4)
     assert [commit.records for commit in resources["reader"]] == [[b"2"], [b"3"], [b"4"]]
+
+
+@isolate_process
+def test_forked_child_keeps_no_connection_of_its_parent(connect):
+    def count_sockets():
+        return sum(path.is_socket() for path in Path("/proc/self/fd").iterdir())
+
+    def check_socket_count():
+        assert count_sockets() == initial_count
+
+    initial_count = count_sockets()
+    with connect().open_writer(timeout=TIMEOUT):
+        assert count_sockets() > initial_count
+        run_in_child(check_socket_count)
 
 
 @isolate_process

@@ -2,12 +2,13 @@
 
 import json
 import signal
+import subprocess
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
 import rwal
-from deployment import NODES, TIMEOUT_SECONDS, has_problem, wait_until
+from deployment import BUILD_DIRECTORY, NODES, TIMEOUT_SECONDS, has_problem, wait_until
 from fake_clocks import restart_with_fake_clocks, set_clocks
 
 
@@ -24,6 +25,18 @@ def test_read_of_empty_period_ends(deployment, config_path):
     from_time = "2200-01-01T00:00:00Z"
     assert deployment.read_records(f"--from-time={from_time}", "--to=1", "--follow") == []
     assert list(connect_client(deployment).open_reader(from_time=from_time, to_lsn=1)) == []
+
+
+def test_follow_waits_through_an_outage_at_its_start(deployment, config_path):
+    deployment.append_records(["payout"])
+    deployment.signal_nodes(signal.SIGSTOP, *NODES)
+    process = deployment.start_process(
+        BUILD_DIRECTORY / "bin/rwal", "read", f"--config={config_path}", "--to=1", "--follow", "--timeout=1s",
+        stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    first_diagnostic = process.stderr.readline()
+    deployment.signal_nodes(signal.SIGCONT, *NODES)
+    assert "retrying" in first_diagnostic
+    assert "payout" in process.communicate(timeout=TIMEOUT_SECONDS)[0] and process.returncode == 0
 
 
 def test_primary_that_may_be_replaced_answers_only_queries_that_name_it(deployment, config_path):

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/engine_output.h"
 #include "cli/list_command.h"
+#include "cli/outage_retry.h"
 #include "client/runtime/engine_requests.h"
 
 namespace rwal {
@@ -40,9 +41,13 @@ class ActiveInstanceCommand : public Command {
 
   Result<ExitStatus> run() override {
     // A watch must not occupy the connections that nodes reserve for operators.
-    RWAL_ASSIGN_OR_RETURN(Client client,
-                          is_watching_ ? connect_client(connection_) : connect_operator_client(connection_));
-    RWAL_ASSIGN_OR_RETURN(auto active, client.get_active_instance(engine_, connection_.get_timeout()));
+    RWAL_ASSIGN_OR_RETURN(Client client, retry_during_outage(is_watching_, [&] {
+                            return is_watching_ ? connect_client(connection_)
+                                                : connect_operator_client(connection_);
+                          }));
+    RWAL_ASSIGN_OR_RETURN(auto active, retry_during_outage(is_watching_, [&] {
+                            return client.get_active_instance(engine_, connection_.get_timeout());
+                          }));
     if (const Result<void> checked = active ? Result<void>() : check_engine_exists(client); !checked) {
       if (!is_watching_) return make_error(checked.error());
       // A watch may start before the engine does.

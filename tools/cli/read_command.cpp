@@ -2,6 +2,7 @@
 #include "cli/archive_read.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/outage_retry.h"
 #include "cli/time_run_read.h"
 #include "client/runtime/default_log_id.h"
 
@@ -38,9 +39,10 @@ class ReadCommand : public Command {
 
  private:
   Result<void> read_cluster() const {
-    RWAL_ASSIGN_OR_RETURN(Client client, connect_client(connection_));
+    RWAL_ASSIGN_OR_RETURN(Client client,
+                          retry_during_outage(is_following_, [&] { return connect_client(connection_); }));
     if (!node_.empty()) RWAL_RETURN_IF_ERROR(find_node_address(AdminClient(client), node_));
-    RWAL_RETURN_IF_ERROR(check_branch_of_end(client));
+    RWAL_RETURN_IF_ERROR(retry_during_outage(is_following_, [&] { return check_branch_of_end(client); }));
     RWAL_ASSIGN_OR_RETURN(const ReadEnd end, find_end(client));
     const bool has_time_bound = range_.from_time || range_.to_time;
     if (has_time_bound && end.status.time_runs.size() > 1) {
@@ -49,7 +51,8 @@ class ReadCommand : public Command {
     }
     if (has_time_bound && end.certainty) {
       AdminClient admin(client);
-      const auto status = admin.get_primary_status(connection_.get_timeout());
+      const auto get_status = [&] { return admin.get_primary_status(connection_.get_timeout()); };
+      const auto status = range_.to_time ? retry_during_outage(is_following_, get_status) : get_status();
       if (status && status->time_runs.size() > 1) return read_time_runs(client, *status, end.lsn);
       // Without --to-time, one reader passes through all later runs.
       if (range_.to_time) RWAL_RETURN_IF_ERROR(status);
@@ -115,7 +118,8 @@ class ReadCommand : public Command {
     ReaderOptions options{.node = node_, .log_id = range_.log_id};
     if (first_lsn != Lsn{}) options = {first_lsn, node_, status.log_id};
     options.to_lsn = last_lsn;
-    RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
+    RWAL_ASSIGN_OR_RETURN(Reader reader,
+                          retry_during_outage(is_following_, [&] { return client.open_reader(options); }));
     CommitPrinter printer(range_, last_lsn);
     while (!printer.is_finished()) RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, last_lsn));
     return {};
@@ -125,7 +129,8 @@ class ReadCommand : public Command {
     ReaderOptions options{.node = node_, .log_id = range_.log_id, .from_time = range_.from_time};
     if (range_.from_lsn) options.from_lsn = Lsn{*range_.from_lsn};
     options.to_lsn = end.lsn;
-    RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
+    RWAL_ASSIGN_OR_RETURN(Reader reader,
+                          retry_during_outage(is_following_, [&] { return client.open_reader(options); }));
     // This also checks the branch of a start that is beyond the end.
     if (!is_following_ && (range_.from_lsn || range_.from_time)) {
       RWAL_ASSIGN_OR_RETURN(options.from_lsn, reader.get_start_lsn(connection_.get_timeout()));
@@ -179,8 +184,10 @@ class ReadCommand : public Command {
 
   Result<Lsn> find_start_lsn(Client& client, ReaderOptions options) const {
     options.to_lsn = Lsn{};
-    RWAL_ASSIGN_OR_RETURN(Reader reader, client.open_reader(options));
-    return reader.get_start_lsn(connection_.get_timeout());
+    RWAL_ASSIGN_OR_RETURN(Reader reader,
+                          retry_during_outage(is_following_, [&] { return client.open_reader(options); }));
+    return retry_during_outage(is_following_,
+                               [&] { return reader.get_start_lsn(connection_.get_timeout()); });
   }
 
   Result<void> check_to_time(Client& client, const ReadEnd& end) const {
@@ -188,8 +195,8 @@ class ReadCommand : public Command {
     const ReaderOptions options{
         .node = node_, .log_id = range_.log_id, .from_time = *range_.to_time + Duration(1)};
     const Result<Lsn> lsn = find_start_lsn(client, options);
-    // Only a primary confirms that a time is after the last commit, and these reads do not need one.
-    if (!lsn && lsn.error().code == ErrorCode::kUnavailable && (is_following_ || !end.certainty)) return {};
+    // Only a primary confirms that a time is after the last commit, and this read has none.
+    if (!lsn && lsn.error().code == ErrorCode::kUnavailable && !end.certainty) return {};
     RWAL_RETURN_IF_ERROR(lsn);
     return *lsn > Lsn{1} || is_following_ ? Result<void>() : make_early_end_error();
   }
@@ -207,11 +214,7 @@ class ReadCommand : public Command {
   Result<void> print_next_commits(Reader& reader, CommitPrinter& printer, Lsn last_lsn) const {
     const auto commits = reader.read_commits(connection_.get_timeout());
     if (!commits && commits.error().code == ErrorCode::kUnavailable && reader.is_receiving()) return {};
-    if (!commits && is_following_ &&
-        (commits.error().code == ErrorCode::kUnavailable || commits.error().code == ErrorCode::kOverloaded)) {
-      fmt::print(stderr, "rwal: retrying: {}\n", commits.error().message);
-      return {};
-    }
+    if (!commits && is_following_ && report_retry(commits.error())) return {};
     RWAL_RETURN_IF_ERROR(commits);
     if (commits->empty() && !is_following_) {
       return make_error(ErrorCode::kNotFound, "the committed log ends before lsn={}; --follow waits for it",

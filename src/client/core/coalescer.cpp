@@ -24,6 +24,11 @@ void Coalescer::request_dispatch(Source& source) {
   options_.wake_owner();
 }
 
+void Coalescer::limit_delay(Duration timeout) {
+  if (timeout < (kPostponedIntervalCount + 1) * options_.min_interval && !is_urgent_.exchange(true))
+    options_.wake_owner();
+}
+
 bool Coalescer::end_burst(TimePoint now) {
   if (!is_active_) return false;
   // Bursts at the rate of `min_interval` come as often slightly early as slightly late.
@@ -57,10 +62,12 @@ void Coalescer::dispatch_for_caller(TimePoint now) {
 }
 
 TimePoint Coalescer::get_due_time() const {
+  if (is_urgent_) return {};
   return dispatch_time_.load() + (is_postponed_ ? kPostponedIntervalCount * get_interval() : Duration{});
 }
 
 void Coalescer::dispatch_sources(TimePoint now) {
+  is_urgent_ = false;
   {
     const std::scoped_lock lock(mutex_);
     dispatched_sources_.swap(requested_sources_);

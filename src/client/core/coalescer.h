@@ -30,6 +30,8 @@ class Coalescer {
 
   /// Thread-safe.
   void request_dispatch(Source& source);
+  /// Thread-safe. Ends the current interval if a buffered commit with `timeout` could expire within it.
+  void limit_delay(Duration timeout);
   /// Thread-safe. Reports the end of a burst of submissions. Returns true if the caller should have the owner
   /// call `dispatch_for_caller`. Otherwise the commits pass at the end of the current interval.
   bool end_burst(TimePoint now);
@@ -53,6 +55,7 @@ class Coalescer {
   Duration interval_{};
   std::atomic<TimePoint> dispatch_time_;
   std::atomic<bool> is_postponed_ = false;
+  std::atomic<bool> is_urgent_ = false;
   std::vector<Source*> dispatched_sources_;
 
   AdaptiveMutex mutex_;

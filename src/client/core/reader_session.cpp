@@ -12,6 +12,7 @@ constexpr Duration kFailurePenalty = std::chrono::seconds(5);
 constexpr Duration kMinDeliveryTimeout = std::chrono::milliseconds(1500);
 /// A return to a stalled node costs another delivery timeout, so its penalty is this many of them.
 constexpr int kStallPenaltyFactor = 40;
+constexpr Duration kFirstAnswerProbeDelay = std::chrono::milliseconds(25);
 /// Above the resolution of `Network::get_idle_time`.
 constexpr Duration kMinTransferDuration = std::chrono::milliseconds(20);
 constexpr int64_t kMinGrantBytes = ReaderSession::kCreditBytes / 8;
@@ -65,6 +66,7 @@ bool ReaderSession::is_receiving_message() const {
 
 void ReaderSession::handle_message(Message& message) {
   message_time_ = get_time();
+  first_answer_deadline_ = kNoDeadline;
   if (auto* batches = std::get_if<ReadBatches>(&message)) {
     handle_batches(*batches);
   } else if (const auto* started = std::get_if<SubscriptionStarted>(&message)) {
@@ -92,6 +94,7 @@ TimePoint ReaderSession::advance() {
   // A transfer that fills the link also delays the topology's probes, so the node may appear to have failed.
   if (is_receiving_message()) return get_time() + kReadKeepaliveInterval;
   fail_on_receive_timeout();
+  check_first_answer();
   if (!is_in_backoff()) subscribe_to_best_node();
   const int64_t grant_bytes = static_cast<int64_t>(kCreditBytes - buffered_bytes_) - credit_bytes_;
   if (grant_bytes >= kMinGrantBytes) {
@@ -99,7 +102,7 @@ TimePoint ReaderSession::advance() {
     credit_bytes_ += grant_bytes;
   }
   set_message_expected(true);
-  return get_connection_deadline();
+  return std::min(get_connection_deadline(), first_answer_deadline_);
 }
 
 void ReaderSession::handle_started(const SubscriptionStarted& started) {
@@ -136,6 +139,18 @@ void ReaderSession::check_delivery(Lsn commit_lsn) {
   penalize_peer(kStallPenaltyFactor * delivery_timeout_);
   failures_[get_peer().node].ends_at_synchronization = false;
   delivery_timeout_ *= 2;
+}
+
+void ReaderSession::check_first_answer() {
+  if (get_time() < first_answer_deadline_) return;
+  first_answer_deadline_ = kNoDeadline;
+  if (!is_connected()) return;
+  if (!std::exchange(is_peer_probed_, true)) {
+    core_.get_watcher().suspect_node(get_peer());
+    first_answer_deadline_ = get_time() + kReaderPolicy.receive_timeout;
+  } else if (get_watcher().is_suspected(get_peer())) {
+    penalize_peer(kFailurePenalty);
+  }
 }
 
 void ReaderSession::penalize_peer(Duration penalty) {
@@ -210,6 +225,8 @@ void ReaderSession::subscribe_to_best_node() {
   message_time_.reset();
   was_peer_synchronized_ = best->second->is_synchronized;
   is_subscription_started_ = false;
+  is_peer_probed_ = false;
+  first_answer_deadline_ = get_time() + kFirstAnswerProbeDelay;
   delivery_time_ = get_time();
   connect({best->second->node, best->first});
   const uint64_t credit_bytes = kCreditBytes - std::min(buffered_bytes_, kCreditBytes);

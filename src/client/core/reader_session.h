@@ -58,6 +58,9 @@ class ReaderSession final : public Session {
   void fail_if_search_is_stale();
   /// Penalizes a node that owes the reader a result, and has sent only keepalives for `delivery_timeout_`.
   void check_delivery(Lsn commit_lsn);
+  /// Penalizes a node that answers neither `Subscribe` nor a probe. The receive timeout excludes a pending
+  /// TLS handshake.
+  void check_first_answer();
   void penalize_peer(Duration penalty);
   [[nodiscard]] NodeRank get_rank(const Topology& report) const;
   void subscribe_to_best_node();
@@ -78,6 +81,8 @@ class ReaderSession final : public Session {
   int64_t credit_bytes_ = 0;  ///< Granted on this connection and not used. A node may overdraw it.
   std::optional<TimePoint> message_time_;  ///< Of the last message on this connection.
   bool was_peer_synchronized_ = false;     ///< At the last `Subscribe`.
+  TimePoint first_answer_deadline_ = kNoDeadline;
+  bool is_peer_probed_ = false;
   bool is_subscription_started_ = false;
   TimePoint delivery_time_;  ///< When the node last delivered a result, or owed none.
   Duration delivery_timeout_;

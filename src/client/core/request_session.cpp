@@ -60,10 +60,17 @@ void RequestSession::handle_message(Message& message) {
 }
 
 void RequestSession::handle_connection_failure(const Error& cause) {
-  first_unsent_id_ = 0;
+  const uint64_t first_unsent_id = std::exchange(first_unsent_id_, 0);
   const uint64_t pending_count = std::exchange(pending_count_, 0);
   if (is_for_primary() && !is_permanent_error(cause)) return;
+  const bool is_request_denied =
+      is_for_primary() && cause.code == ErrorCode::kPermissionDenied && pending_count > 0;
+  if (is_request_denied) serial_end_id_ = next_request_id_;
   for (const auto& [request_id, call] : std::exchange(calls_, {})) {
+    if (is_request_denied && (request_id >= first_unsent_id || (pending_count > 1 && is_query(call.body)))) {
+      calls_.emplace(request_id, call);
+      continue;
+    }
     // `cause` refers to one copy of one request. Any other may have been applied.
     const bool is_unknown = is_for_primary() &&
                             (pending_count > 1 || call.sent_count > 1 || call.held_error) &&
@@ -104,9 +111,11 @@ void RequestSession::expire_calls() {
 void RequestSession::send_calls() {
   if (!is_for_primary() && !is_connected()) connect({.address = address_});
   if (!connect_to_primary()) return;
-  for (auto entry = calls_.lower_bound(first_unsent_id_); entry != calls_.end(); ++entry)
+  for (auto entry = calls_.lower_bound(first_unsent_id_); entry != calls_.end(); ++entry) {
+    if (pending_count_ > 0 && first_unsent_id_ <= serial_end_id_) return;
     send_call(entry->first, entry->second);
-  first_unsent_id_ = next_request_id_;
+    first_unsent_id_ = entry->first + 1;
+  }
 }
 
 void RequestSession::send_call(uint64_t request_id, Call& call) {

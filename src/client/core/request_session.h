@@ -43,6 +43,8 @@ class RequestSession final : public Session {
   uint64_t token_base_;
   std::map<uint64_t, Call> calls_;
   uint64_t next_request_id_ = 1;
+  /// The calls below this id are sent one at a time, to find the one for which a node closed the connection.
+  uint64_t serial_end_id_ = 0;
   uint64_t first_unsent_id_ = 0;  ///< On the current connection.
   uint64_t pending_count_ = 0;    ///< Unanswered copies on the current connection, also of expired calls.
 };

@@ -52,6 +52,7 @@ bool SubmissionBuffer::submit_commit(std::span<const Record> records, TimePoint 
   }
   lock.unlock();
   if (needs_dispatch) coalescer_.request_dispatch(source_);
+  if (admission) coalescer_.limit_delay(deadline - now);
   if (has_refusal && !is_deferred) {
     is_in_refusal_callback = true;
     callback({.kind = OutcomeKind::kRefused, .reason = std::move(admission.error())});

@@ -9,6 +9,9 @@ constexpr Duration kMinOpenBackoff = std::chrono::milliseconds(10);
 constexpr Duration kMaxOpenBackoff = std::chrono::milliseconds(250);
 /// Keeps a callback that resubmits after each refusal from occupying the network thread.
 constexpr Duration kDeferredRefusalDelay = std::chrono::milliseconds(1);
+/// With this many each, the most writers that a primary serves use half of the runs that the log keeps.
+constexpr uint64_t kMaxIdleRunCount = 8;
+constexpr Duration kIdleRenewalDelay = std::chrono::seconds(1);
 constexpr Duration kMaxProgressTimeout = std::chrono::hours(24);
 
 }  // namespace
@@ -76,13 +79,14 @@ TimePoint WriterSession::advance() {
   if (state_ == State::kClosed && !is_idle() && !fence_error_ && !is_in_backoff &&
       channel_.request_connection())
     send_open();
+  if (get_time() >= get_renewal_time()) send_open();
   if (state_ == State::kOpen && queue_.has_unsent() && !std::exchange(is_send_requested_, true))
     channel_.request_send(*this);
   set_waiting(state_ == State::kOpening || queue_.has_sent());
   release_bytes(0);
   if (get_time() >= refusal_time_) report_refusals();
   return std::min({is_in_backoff ? reopen_time_ : kNoDeadline, queue_.get_expiry_time(), refusal_time_,
-                   open_call_ ? open_call_->deadline : kNoDeadline});
+                   get_renewal_time(), open_call_ ? open_call_->deadline : kNoDeadline});
 }
 
 void WriterSession::handle_opened(const WriterOpened& opened) {
@@ -97,6 +101,7 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
   channel_.route_generation(*this, queue_.get_generation(), opened.generation);
   queue_.start_generation(opened.writer_id, opened.generation, opened.max_commit_bytes);
   window_bytes_ = opened.window_bytes;
+  unreleased_run_count_ = 0;
   state_ = State::kOpen;
   open_backoff_ = {};
   refusal_reason_.reset();
@@ -113,6 +118,9 @@ Duration WriterSession::handle_confirmed(const SequenceRun& run, uint64_t window
   schedule_advance();
   window_bytes_ = window_bytes;
   const Duration latency = queue_.sample_latency(get_time());
+  if (std::exchange(confirmed_lsn_, run.first_lsn + run.commit_count - 1) + 1 != run.first_lsn)
+    ++unreleased_run_count_;
+  confirmation_time_ = get_time();
   confirm_commits({&run, 1});
   return latency;
 }
@@ -154,6 +162,7 @@ std::optional<CommitRun> WriterSession::take_run() {
   is_send_requested_ = false;
   if (state_ != State::kOpen || open_call_) return std::nullopt;
   std::optional<CommitRun> run = queue_.take_run(get_time(), window_bytes_);
+  if (run) unreleased_run_count_ = 0;
   if (queue_.get_finished_bytes() != released_bytes_) schedule_advance();
   set_waiting(queue_.has_sent());
   is_send_requested_ = run && queue_.has_unsent();
@@ -185,6 +194,12 @@ void WriterSession::expire_calls() {
   const bool has_reason = refusal_reason_ && refusal_reason_->code != ErrorCode::kGenerationClosed &&
                           refusal_reason_->code != ErrorCode::kTooLarge;
   finish_open_call(make_error(has_reason ? *refusal_reason_ : channel_.get_primary_error()));
+}
+
+TimePoint WriterSession::get_renewal_time() const {
+  if (state_ != State::kOpen || !queue_.empty() || unreleased_run_count_ <= kMaxIdleRunCount)
+    return kNoDeadline;
+  return confirmation_time_ + kIdleRenewalDelay;
 }
 
 void WriterSession::report_refusals() {

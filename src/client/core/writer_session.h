@@ -67,6 +67,8 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   void confirm_commits(std::span<const SequenceRun> runs);
   void expire_calls();
   void report_refusals();
+  /// Returns when an idle writer replaces its generation, so that the log can forget that one's runs.
+  [[nodiscard]] TimePoint get_renewal_time() const;
   /// Returns the buffer space of the finished commits, and of `finishing_bytes` more.
   void release_bytes(uint64_t finishing_bytes);
   void send_open();
@@ -96,6 +98,10 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   bool is_waiting_ = false;
   TimePoint open_time_;  ///< When the last `OpenWriter` was sent.
   TimePoint reopen_time_;
+  uint64_t unreleased_run_count_ =
+      0;  ///< Confirmed since the last sent run, which releases the earlier ones.
+  Lsn confirmed_lsn_;
+  TimePoint confirmation_time_;
   Duration open_backoff_{};
   /// The next submission index when the last `OpenWriter` was sent. Its refusal applies to earlier commits.
   uint64_t open_submission_index_ = 0;

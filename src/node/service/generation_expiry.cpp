@@ -58,7 +58,8 @@ Result<uint64_t> GenerationExpiry::select_generation() const {
   // Neither frequent timeouts nor frequent disconnects can displace all generations of the other kind.
   const IdleQueue& queue = finished_.size() >= unfinished_.size() ? finished_ : unfinished_;
   const bool is_full = entries_.size() >= max_count_;
-  if (queue.size() > max_count_ / 8 && (is_full || now_ - queue.front().start_time >= kMinGenerationIdleTime))
+  if ((is_full && queue.size() > max_count_ / 8) ||
+      (!queue.empty() && now_ - queue.front().start_time >= kMinGenerationIdleTime))
     return queue.front().generation;
   if (!is_full) return 0;
   return make_error(ErrorCode::kOverloaded, "connected writers use most of max_generation_count={}",

@@ -158,11 +158,12 @@ TEST_F(ClientFaultTest, KeepsConnectionToPrimaryThatWaitsForItsDisks) {
 
 TEST_F(ClientFaultTest, IgnoresChangeThatArrivesAfterItsTimeout) {
   client_.hold_next_message<Request>();
-  ASSERT_FALSE(client_.call_primary(ConsumerRemovalRecord{"audit"}, 300ms));
-  ASSERT_TRUE(other_client_.call_primary(AdvanceCheckpoint{{"audit"}}));
+  ASSERT_FALSE(client_.call_primary(ConsumerRemovalRecord{"ledger"}, 300ms));
+  ASSERT_TRUE(other_client_.call_primary(AdvanceCheckpoint{{"ledger"}}));
   client_.deliver_held_message();
   run_for(1s);
-  EXPECT_EQ(find_host(Role::kPrimary)->get_status().consumers.size(), 1U);
+  EXPECT_EQ(std::ranges::count(find_host(Role::kPrimary)->get_status().consumers, "ledger", &Consumer::name),
+            1);
 }
 
 TEST_F(ClientFaultTest, IgnoresOpenThatArrivesAfterItsTimeout) {

@@ -31,6 +31,14 @@ TEST_F(CoalescerTest, OwnerDispatchesBurstThatCallerDoesNotEnd) {
   EXPECT_EQ(dispatch_count, 2);
 }
 
+TEST_F(CoalescerTest, DispatchesAtOnceOnlyIfACommitCouldExpireFirst) {
+  coalescer.limit_delay(10 * kTestInterval);
+  EXPECT_EQ(coalescer.get_deadline(now), now + 9 * kTestInterval);
+  coalescer.limit_delay(kTestInterval);
+  EXPECT_EQ(wakeup_count, 2);
+  EXPECT_EQ(coalescer.get_deadline(now), now);
+}
+
 TEST_F(CoalescerTest, EarlyEndOfBurstWaitsOnlyForTheInterval) {
   EXPECT_TRUE(coalescer.end_burst(now + kTestInterval));
   EXPECT_EQ(wakeup_count, 1);

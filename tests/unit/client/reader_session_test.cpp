@@ -36,6 +36,24 @@ TEST_F(ReaderSessionTest, ContinuesOnStandbyWhenSpareIsSilent) {
   EXPECT_EQ(take_message<Subscribe>().from_lsn, Lsn{5});
 }
 
+class HandshakingReaderTest : public ReaderSessionTest {
+ public:
+  Duration get_idle_time(ConnectionId connection) override {
+    return connection == session_connection ? Duration{} : Duration::max();
+  }
+};
+
+TEST_F(HandshakingReaderTest, LeavesPausedNode) {
+  topologies.erase("n3");
+  advance_time(400ms);
+  EXPECT_EQ(get_session_address(), "n2");
+}
+
+TEST_F(HandshakingReaderTest, WaitsForNodeThatAnswersProbes) {
+  advance_time(3s);
+  EXPECT_TRUE(messages.empty());
+}
+
 TEST_F(ReaderSessionTest, LeavesNodeThatIsNotSynchronized) {
   topologies.at("n3").is_synchronized = false;
   publish_topology("n3");

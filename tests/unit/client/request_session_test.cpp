@@ -86,6 +86,20 @@ TEST_F(RequestSessionTest, HoldsUnknownOutcomeWhileEarlierCopyCanBeApplied) {
   EXPECT_THAT(results, ElementsAre("outcome_unknown"));
 }
 
+TEST_F(RequestSessionTest, RepeatsQueriesOneAtATimeAfterDenial) {
+  const ConnectionRejected rejection{{ErrorCode::kPermissionDenied}};
+  send_request(primary_session, ListClients{});
+  send_request(primary_session, GetCommitLsn{});
+  for (int count = 0; count < 2; ++count) {
+    messages.clear();
+    deliver_message(rejection);
+    advance_time(100ms);
+    ASSERT_EQ(messages.size(), 1U);
+  }
+  deliver_message(Response{take_message<Request>().request_id, Lsn{3}});
+  EXPECT_THAT(results, ElementsAre("permission_denied", "ok"));
+}
+
 TEST_F(RequestSessionTest, MakesOneAttemptAtFixedAddress) {
   RequestSession session(core, "n3");
   send_request(session, GetStatus{});

@@ -121,6 +121,18 @@ TEST_F(BulkWriterSessionTest, ExpiresCommitsOnlyAfterProgressTimeoutWithoutNewCo
               ElementsAre("a lsn=1", "b lsn=2", testing::StartsWith("c outcome_unknown"), "d overloaded"));
 }
 
+TEST_F(WriterSessionTest, ReleasesManyRunsOnceItIsIdle) {
+  open_and_submit("abcdefghij");
+  for (uint64_t sequence = 1; sequence <= 10; ++sequence)
+    deliver_message(CommitsConfirmed{{{1, {sequence, 1, Lsn{2 * sequence}}}}, kMiB});
+  advance_time(1s);
+  EXPECT_EQ(take_message<OpenWriter>().previous_generation, 0U);
+  deliver_reopened(std::nullopt);
+  EXPECT_EQ(take_message<ReleaseWriter>().generation, 1U);
+  advance_time(3s);
+  EXPECT_TRUE(messages.empty());
+}
+
 TEST_F(WriterSessionTest, CallerSendsCommitsButLeavesCallbacksToNextGroup) {
   open_and_submit("");
   buffer_commit("a");
