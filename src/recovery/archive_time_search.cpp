@@ -9,10 +9,12 @@
 namespace rwal {
 namespace {
 
-/// Returns nothing if the batch has expired or is in a gap.
+/// Returns nothing if the batch has expired, is in a gap, or is lost or in cold storage.
 Result<std::optional<BatchHeader>> read_archived_header(ArchiveReader& reader, BatchIndex index) {
   const auto batches = reader.read_batches({index});
-  if (!batches && batches.error().code == ErrorCode::kTrimmed) return std::nullopt;
+  if (!batches &&
+      (batches.error().code == ErrorCode::kTrimmed || is_damage(batches) || is_in_cold_storage(batches)))
+    return std::nullopt;
   RWAL_RETURN_IF_ERROR(batches);
   return batches->front().get_header();
 }

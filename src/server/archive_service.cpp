@@ -14,7 +14,7 @@ ArchiveService::ArchiveService(std::unique_ptr<ObjectStore> store, const NodeOpt
               std::bind_front(&ReadAhead::read_batches, &read_ahead_),
               {.object_bytes = options.archive_object_bytes}},
       driver_(driver),
-      reader_(*store_, options.log_id) {}
+      reader_(*store_, options.log_id, /*max_cache_bytes=*/32 * kMiB, /*max_scan_count=*/4) {}
 
 void ArchiveService::submit_job(uint64_t job_id, ArchiveJob job) {
   job_threads_.submit_task(
@@ -32,20 +32,25 @@ void ArchiveService::submit_job(uint64_t job_id, ArchiveJob job) {
 }
 
 void ArchiveService::read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) {
-  download_thread_.submit_task([=, this] {
-    reader_.set_view(view);
-    auto batches = reader_.read_batches(request);
+  if (idle_readers_.empty()) idle_readers_.push_back(std::make_shared<ArchiveReader>(reader_));
+  const std::shared_ptr<ArchiveReader> reader = idle_readers_.back();
+  idle_readers_.pop_back();
+  download_threads_.submit_task([=, this, epochs = epochs_] {
+    reader->set_view(view);
+    if (epochs) reader->set_epoch_history(*epochs);
+    auto batches = reader->read_batches(request);
     // Each of many readers would otherwise keep a whole chunk in memory.
     if (batches && request.max_bytes < runner_.options.object_bytes / kChunksPerObject / 2)
       batches = compact_batches(*batches);
-    driver_.post_event([read_id, batches = std::move(batches)](Node& node) mutable {
+    driver_.post_event([this, reader, read_id, batches = std::move(batches)](Node& node) mutable {
+      idle_readers_.push_back(reader);
       node.handle_read_result(read_id, std::move(batches));
     });
   });
 }
 
 void ArchiveService::set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) {
-  download_thread_.submit_task([this, epochs] { reader_.set_epoch_history(epochs); });
+  epochs_ = std::make_shared<const std::vector<EpochHistoryEntry>>(epochs);
 }
 
 }  // namespace rwal

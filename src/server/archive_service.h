@@ -8,7 +8,7 @@
 
 namespace rwal {
 
-/// Runs each archive job on its own thread, and all archive reads on another.
+/// Runs each archive job and each archive read on its own thread.
 class ArchiveService final : public ArchivePort {
  public:
   ArchiveService(std::unique_ptr<ObjectStore> store, const NodeOptions& options,
@@ -26,12 +26,15 @@ class ArchiveService final : public ArchivePort {
   ReadAhead read_ahead_;  ///< The node runs one `UploadJob` at a time.
   const ArchiveJobRunner runner_;
   NodeDriver& driver_;
-  ArchiveReader reader_;
+  /// Only the node's loop uses them. Each read borrows one, or a new copy of `reader_`.
+  std::vector<std::shared_ptr<ArchiveReader>> idle_readers_;
+  const ArchiveReader reader_;
+  std::shared_ptr<const std::vector<EpochHistoryEntry>> epochs_;
   /// By job id. Only the node's loop changes the map, and each job's thread updates its value.
   std::map<uint64_t, std::atomic<uint64_t>> transferred_bytes_;
-  /// The node bounds the number of jobs.
-  WorkerPool job_threads_{"rwal-archive", SIZE_MAX, Urgency::kBackground};
-  WorkerPool download_thread_{"rwal-download", 1, Urgency::kBackground};
+  /// The node bounds the number of jobs and reads.
+  PrestartedWorkerPool job_threads_{"rwal-archive", SIZE_MAX, Urgency::kBackground};
+  PrestartedWorkerPool download_threads_{"rwal-download", SIZE_MAX, Urgency::kBackground};
 };
 
 }  // namespace rwal

@@ -39,7 +39,7 @@ def test_copy_resumes_after_a_restart_and_then_needs_no_source(deployment, file_
     deployment.append_and_archive(*RECORDS)
     token = deployment.run_command("archive", "digest")
     deployment.kill_nodes()
-    copy.run_command("restore", "--node=n1", f"--source={file_url}")
+    copy.run_command("restore", "--node=n1", f"--source={file_url}", "--copy-in-background")
     source = deployment.directory / "archive"
     unmounted_source = source.rename(deployment.directory / "unmounted")
     start_nodes(copy)
@@ -55,6 +55,15 @@ def test_copy_resumes_after_a_restart_and_then_needs_no_source(deployment, file_
     assert copy.read_records("--from=1") == [*RECORDS, "own"]
     copy.run_executable("verify", f"file://{copy.directory}/archive", f"--digest={token}")
     assert "ends at lsn=5" in copy.run_command("restore", "--node=n1", "--dry-run")
+
+
+def test_copy_needs_no_source_once_its_restore_has_exited(deployment, file_url, copy):
+    deployment.append_and_archive(*RECORDS)
+    deployment.kill_nodes()
+    copy.run_command("restore", "--node=n1", f"--source={file_url}")
+    shutil.rmtree(deployment.directory / "archive")
+    start_nodes(copy)
+    assert copy.read_records("--from=1") == RECORDS
 
 
 def test_moved_archive_serves_and_expires_the_history_below_its_missing_objects(deployment, file_url):

@@ -27,7 +27,11 @@ void ArchiveDriver::submit_job(uint64_t job_id, ArchiveJob job) {
 
 void ArchiveDriver::transfer_bytes(uint64_t job_id, uint64_t byte_count, const Action& finish) {
   const uint64_t step_bytes = std::min<uint64_t>(byte_count, 32);
-  const Duration delay = owner_.world.object_store.reserve_link(step_bytes);
+  SimulatedObjectStore& store = owner_.world.object_store;
+  Duration delay = store.reserve_link(step_bytes);
+  if (const auto link = store.host_bandwidths.find(owner_.process.get_host_index());
+      link != store.host_bandwidths.end())
+    delay += Duration(transferred_bytes_.size() * step_bytes * std::nano::den / link->second);
   if (step_bytes == 0 || delay == Duration{}) return finish();
   owner_.process.post_event_after(delay, [=, this] {
     transferred_bytes_.at(job_id) += step_bytes;
@@ -52,6 +56,8 @@ ArchiveJobResult ArchiveDriver::run_job(const ArchiveJob& job) {
   } else if (const auto* check = std::get_if<Result<StoreCheck>>(&result); check != nullptr && *check) {
     if ((*check)->missing_live_index) owner_.world.count_event("archive.live_batch_missing");
     if ((*check)->has_other_branch) owner_.world.count_event("archive.fork_reported");
+  } else if (const auto* recycling = std::get_if<RecyclingCheckJob>(&job)) {
+    owner_.world.max_checked_index = std::max(owner_.world.max_checked_index, recycling->end.get_index());
   }
   return result;
 }

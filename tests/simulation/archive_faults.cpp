@@ -17,7 +17,7 @@ void upload_other_branch(World& world) {
 }
 
 void delete_live_objects(World& world) {
-  // Under the override, the log is recycled without waiting for a check of the store.
+  // The override recycles commits that the consumers have passed without a check.
   if (world.was_archive_overridden) return;
   world.were_objects_deleted = true;
   world.object_store.set_outage({});
@@ -32,6 +32,20 @@ void delete_live_objects(World& world) {
           "archive: deleting the objects after batch_index={} failed", trim_index);
 }
 
+void damage_unchecked_object(World& world) {
+  // The override recycles commits that the consumers have passed without a check.
+  if (world.was_archive_overridden) return;
+  SimulatedObjectStore& store = world.object_store;
+  const BatchIndex index = std::max(world.log_checker.get_highest_trim_index(), world.max_checked_index);
+  const auto names = list_objects(store, world.scenario.node_options.log_id, index + 1);
+  if (!names || names->empty()) return;
+  const ObjectName& name = names->at(world.random.draw_index(names->size()));
+  if (!name.starts_after(index)) return;
+  world.were_objects_deleted = true;
+  if (world.random.draw_bool(0.5)) return store.damage_object(name.format_data_key());
+  std::ignore = store.delete_object(name.format_data_key());
+}
+
 void expire_archive(Cluster& cluster, NodeHost& host, Duration delay) {
   World& world = cluster.world;
   const NodeStatus status = host.get_status();
@@ -40,8 +54,7 @@ void expire_archive(Cluster& cluster, NodeHost& host, Duration delay) {
   world.scheduler.schedule(delay, [&cluster, &world, end] {
     cluster.operator_client.request_expiry(end, [&world, end] {
       world.count_event("archive.expired");
-      std::ignore =
-          delete_expired_objects(world.object_store, world.scenario.node_options.log_id, end.position);
+      std::ignore = delete_expired_objects(world.object_store, world.scenario.node_options.log_id, end);
     });
   });
 }

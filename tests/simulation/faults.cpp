@@ -147,6 +147,8 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"fault.archive_override", override_archive},
     {"fault.archive_damaged_upload", [](Target target) { target.world.object_store.damage_next_object(); }},
     {"fault.archive_lost_objects", lose_live_objects},
+    {"fault.archive_damaged_object", [](Target target) { damage_unchecked_object(target.world); }},
+    {"fault.archive_unmount", [](Target target) { target.world.object_store.unmount_briefly(); }},
     {"fault.archive_other_branch", [](Target target) { upload_other_branch(target.world); }},
     {"fault.archive_expiry",
      [](Target target) { expire_archive(target.cluster, target.host, target.duration); }},

@@ -34,6 +34,7 @@ struct World : Context {
   SimulatedObjectStore object_store{*this};
   bool was_archive_overridden = false;
   bool were_objects_deleted = false;
+  BatchIndex max_checked_index;  ///< Of the checks before recycling that have run.
   SimulatedClocks clocks;
   TimeChecker time_checker;
   HistoryChecker history;

@@ -49,7 +49,7 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
     RWAL_RETURN_IF_ERROR(verify_end(status, reader, plan.end));
     if (is_dry_run_) {
       RWAL_ASSIGN_OR_RETURN(const uint64_t object_count,
-                            count_expired_objects(reader.get_store(), status.log_id, end));
+                            count_expired_objects(reader.get_store(), status.log_id, plan.end));
       return fmt::format("the history through lsn={} would expire: would delete object_count={}{}", end.lsn,
                          object_count, plan.holder);
     }
@@ -59,19 +59,25 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
       if (!is_damage(result)) RWAL_RETURN_IF_ERROR(result);
     }
     RWAL_RETURN_IF_ERROR(client.call_primary(ArchiveExpiryRecord{plan.end}, get_timeout()));
-    RWAL_RETURN_IF_ERROR(wait_for_snapshot(client, reader, plan.end));
-    // The token is the evidence that the deletion is authorized, so it must survive an interruption.
-    RWAL_ASSIGN_OR_RETURN(const DigestToken token, create_digest_token(reader));
-    RWAL_RETURN_IF_ERROR(write_output(fmt::format("token: {}\n", format_digest_token(token))));
-    const Result<uint64_t> object_count = delete_expired_objects(reader.get_store(), status.log_id, end);
+    const Result<uint64_t> object_count = complete_expiry(client, reader, plan.end);
     if (!object_count) {
-      return make_error(object_count.error().code,
+      // Any other code would say that the command had no effect.
+      return make_error(ErrorCode::kOutcomeUnknown,
                         "the history through lsn={} has expired, but some of its objects remain; repeat the "
                         "command: {}",
                         end.lsn, object_count.error().message);
     }
     return fmt::format("the history through lsn={} has expired: deleted object_count={}{}", end.lsn,
                        *object_count, plan.holder);
+  }
+
+  /// Follows the expiry record. Returns the number of deleted data objects.
+  Result<uint64_t> complete_expiry(AdminClient& client, ArchiveReader& reader, const ChainPoint& end) const {
+    RWAL_RETURN_IF_ERROR(wait_for_snapshot(client, reader, end));
+    // The token is the evidence that the deletion is authorized, so it must survive an interruption.
+    RWAL_ASSIGN_OR_RETURN(const DigestToken token, create_digest_token(reader));
+    RWAL_RETURN_IF_ERROR(write_output(fmt::format("token: {}\n", format_digest_token(token))));
+    return delete_expired_objects(reader.get_store(), reader.get_log_id(), end);
   }
 
   [[nodiscard]] UtcTime get_cutoff() const { return before_time_.value_or(UtcTime()); }
@@ -98,8 +104,10 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
       return find_expiry_end(reader, [&](const ChainPoint& point) { return point.get_index() >= index; });
     };
     ExpiryPlan plan;
-    RWAL_ASSIGN_OR_RETURN(const auto recent_index,
-                          find_first_recent_object(reader, status.time_runs, cutoff));
+    RWAL_ASSIGN_OR_RETURN(const auto runs,
+                          remove_corrected_runs(reader, status.time_runs, cutoff,
+                                                std::chrono::system_clock::now().time_since_epoch()));
+    RWAL_ASSIGN_OR_RETURN(const auto recent_index, find_first_recent_object(reader, runs, cutoff));
     RWAL_ASSIGN_OR_RETURN(plan.end, find_end_before(recent_index.value_or(BatchIndex{UINT64_MAX})));
     for (const TimeRun& run : status.time_runs) {
       if (recent_index && run.first_batch_index > *recent_index && run.first_unix_time < cutoff)
@@ -112,9 +120,9 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
       const auto is_needed = [&](const ChainPoint& point) { return point.position.lsn > consumer.lsn; };
       RWAL_ASSIGN_OR_RETURN(plan.end, find_expiry_end(reader, is_needed));
     }
-    RWAL_ASSIGN_OR_RETURN(const auto locked, find_first_locked_object(reader.get_store(), status.log_id,
-                                                                      status.archive.extent.expired.position,
-                                                                      plan.end.position));
+    RWAL_ASSIGN_OR_RETURN(const auto locked,
+                          find_first_locked_object(reader.get_store(), status.log_id,
+                                                   status.archive.extent.expired.position, plan.end));
     if (locked) {
       RWAL_ASSIGN_OR_RETURN(plan.end, find_end_before(locked->name.first_batch_index));
       plan.holder = fmt::format("; the history after lsn={} is under {}", plan.end.position.lsn,
@@ -124,19 +132,28 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
   }
 
   /// `end` comes from a link in a header, and the primary compares its time with `min_archive_retention`.
-  static Result<void> verify_end(const NodeStatus& status, ArchiveReader& reader, const ChainPoint& end) {
+  Result<void> verify_end(const NodeStatus& status, ArchiveReader& reader, const ChainPoint& end) const {
     const Result<ArchiveView> view = reader.get_view_at(end.get_index());
     // An expiry is also the way to accept a reported loss.
     const auto is_loss = [](const Problem& problem) {
       return problem.kind == "archive_loss" || problem.kind == "history_copying";
     };
     if (is_damage(view) && std::ranges::any_of(status.problems, is_loss)) return {};
+    if (is_in_cold_storage(view) && is_bounded_by_successor(reader, end)) return {};
     RWAL_RETURN_IF_ERROR(view);
     if (view->head == end) return {};
     return make_error(
         ErrorCode::kCorruption,
         "an archive object links to lsn={} time={}, which differs from batch_index={}; run `rwal verify`",
         end.position.lsn, format_utc_time(UtcTime(end.unix_time)), end.get_index());
+  }
+
+  /// Returns true if the first retained batch shows that `end` precedes the cutoff.
+  bool is_bounded_by_successor(ArchiveReader& reader, const ChainPoint& end) const {
+    const auto batches = reader.read_batches({end.get_index() + 1});
+    if (!batches || !batches->front().is_successor_of(end.position)) return false;
+    const Duration unix_time(batches->front().get_header().unix_time_ns);
+    return end.unix_time <= unix_time && UtcTime(unix_time) < get_cutoff();
   }
 
   /// A restore to a point before the next snapshot starts from this one. It must precede the expiry record,
@@ -156,17 +173,16 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
       RWAL_ASSIGN_OR_RETURN(const NodeStatus status, query_status(client));
       reader.set_view(status.archive);
       auto found = reader.find_snapshot(status.archive.head.get_index());
-      // Until the new snapshot is stored, the last one can be that of a lost batch.
-      if (is_damage(found)) continue;
+      // Until the new snapshot is stored, the last one can be that of a lost or cold batch.
+      if (is_damage(found) || is_in_cold_storage(found)) continue;
       RWAL_ASSIGN_OR_RETURN(const auto snapshot, std::move(found));
       if (!snapshot) continue;
       RWAL_ASSIGN_OR_RETURN(const LogState state, decode_log_state(snapshot->state));
       if (state.archive.extent.expired.get_index() >= end.get_index()) return {};
     }
     return make_error(ErrorCode::kUnavailable,
-                      "the expiry through lsn={} is recorded but not archived yet, so nothing was deleted; "
-                      "check that the nodes write to this archive, and repeat the command",
-                      end.position.lsn);
+                      "the expiry is recorded but not archived yet, so nothing was deleted; check that the "
+                      "nodes write to this archive");
   }
 
   std::optional<UtcTime> before_time_;

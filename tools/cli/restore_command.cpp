@@ -28,6 +28,8 @@ class RestoreCommand : public Command {
         .set_value_name("URL");
     options.add_flag("--share-history", request_.shares_history,
                      "For drills: read the history from --source instead of copying its objects");
+    options.add_flag("--copy-in-background", request_.copies_in_background,
+                     "Leave copying the objects of --source to the new nodes");
     options
         .add_option("--to-lsn", request_.target.lsn,
                     "The last commit to restore (default: the last archived one)")
@@ -44,6 +46,9 @@ class RestoreCommand : public Command {
       return make_error(ErrorCode::kInvalidArgument, "--to-lsn excludes --to-time");
     if (request_.shares_history && request_.source_url.empty())
       return make_error(ErrorCode::kInvalidArgument, "--share-history requires --source");
+    if (request_.copies_in_background && (request_.source_url.empty() || request_.shares_history))
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--copy-in-background requires --source, and excludes --share-history");
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config());
     RWAL_ASSIGN_OR_RETURN(
         const auto store,
@@ -146,7 +151,7 @@ class RestoreCommand : public Command {
                           restore_archived_log(config, reader, request_, [&] { return load_point(reader); }));
     fmt::print("created log {:?} with log_id={:016x}, which continues at lsn={}; start all nodes now\n",
                config.log_name, log.log_id, log.next_lsn);
-    if (!request_.source_url.empty() && !request_.shares_history)
+    if (request_.copies_in_background)
       fmt::print(
           "the nodes copy the history in the background; keep --source while `rwal status` reports that\n");
     return {};

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "archive/audit/token_matcher.h"
 #include "cli/archive_selection.h"
 #include "cli/offline_command.h"
@@ -37,6 +39,11 @@ class VerifyCommand : public OfflineCommand {
         fmt::print("not checked: the token through lsn={} covers only expired history\n", token.lsn);
       }
     }
+    if (!tokens.empty() && report.expired != ChainPoint{} &&
+        std::ranges::all_of(tokens, &DigestToken::is_from_store))
+      fmt::print(
+          "not checked: no token of the live log shows that the expiry through lsn={} was authorized\n",
+          report.expired.position.lsn);
     if (has_gap || report.conflicting_key) return ExitStatus::kFailure;
     return report_intact_range(report.expired.position.lsn + 1, report.last_lsn);
   }

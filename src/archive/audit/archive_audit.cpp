@@ -42,7 +42,7 @@ Result<AuditReport> audit_view(ArchiveReader& reader, const ArchiveView& view, c
   report.expired = expiry.get_expired_point();
   if (options.first_index == BatchIndex{}) {
     if (report.expired != start) return report;
-    RWAL_RETURN_IF_ERROR(matcher.check_completion());
+    RWAL_RETURN_IF_ERROR(matcher.check_completion(reader));
     RWAL_RETURN_IF_ERROR(check_gap_end(view, report));
   }
   RWAL_ASSIGN_OR_RETURN(report.conflicting_key,

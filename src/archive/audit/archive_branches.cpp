@@ -1,6 +1,7 @@
 #include "archive/audit/archive_branches.h"
 
 #include <algorithm>
+#include <set>
 
 #include "archive/format/archive_head.h"
 #include "archive/format/fork_mark.h"
@@ -70,6 +71,46 @@ Result<std::vector<Branch>> group_objects(ObjectStore& store, LogId log_id) {
   return branches;
 }
 
+/// An uploader that is stopped after the upload of an object leaves it without an index entry.
+Result<std::vector<ObjectName>> list_unindexed_objects(ObjectStore& store, LogId log_id) {
+  std::set<std::pair<BatchIndex, std::string>> entries;
+  RWAL_RETURN_IF_ERROR(visit_objects(store, log_id, BatchIndex{}, [&](const ObjectName& name) {
+    entries.emplace(name.last_batch_index, name.suffix);
+    return true;
+  }));
+  std::vector<ObjectName> names;
+  RWAL_RETURN_IF_ERROR(visit_objects(store, log_id, Lsn{}, [&](const ObjectName& name) {
+    if (!entries.contains({name.last_batch_index, name.suffix})) names.push_back(name);
+    return true;
+  }));
+  return names;
+}
+
+Result<bool> is_of_other_branch(ObjectStore& store, const ObjectName& name, const ArchiveView& view,
+                                const std::vector<ObjectName>& names) {
+  RWAL_ASSIGN_OR_RETURN(const StoredObject object, StoredObject::open(store, name));
+  const auto is_predecessor = [&](const ObjectName& other) {
+    return other.ends_at(object.header.get_previous());
+  };
+  if (std::ranges::any_of(names, is_predecessor)) return true;
+  if (name.starts_after(view.head.get_index())) return false;
+  RWAL_ASSIGN_OR_RETURN(const ChainPoint point,
+                        object.read_point(std::min(name.last_batch_index, view.head.get_index())));
+  return is_contradicted(store, name.log_id, view, point.position);
+}
+
+/// Adds to `names` each object without an index entry that contradicts `view`, or continues one of `names`.
+Result<void> add_unindexed_objects(ObjectStore& store, LogId log_id, const ArchiveView& view,
+                                   std::vector<ObjectName>& names) {
+  RWAL_ASSIGN_OR_RETURN(const auto unindexed, list_unindexed_objects(store, log_id));
+  for (const ObjectName& name : unindexed) {
+    const Result<bool> is_other = is_of_other_branch(store, name, view, names);
+    if (!is_damage(is_other)) RWAL_RETURN_IF_ERROR(ignore_cold_storage(is_other));
+    if (is_other.value_or(false)) names.push_back(name);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<ArchiveView>> list_archive_branches(ObjectStore& store, LogId log_id) {
@@ -127,6 +168,7 @@ Result<uint64_t> prune_other_branches(ObjectStore& store, LogId log_id, const Ar
       names.push_back(name);
     }
   }
+  RWAL_RETURN_IF_ERROR(add_unindexed_objects(store, log_id, view, names));
   for (const ObjectName& name : names) RWAL_RETURN_IF_ERROR(delete_object_and_index_entry(store, name));
   RWAL_ASSIGN_OR_RETURN(const auto remaining, group_objects(store, log_id));
   if (remaining.size() > 1) {

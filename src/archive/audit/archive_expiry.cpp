@@ -1,9 +1,23 @@
 #include "archive/audit/archive_expiry.h"
 
+#include <algorithm>
+
 #include "archive/format/archive_snapshot.h"
+#include "archive/store/forwarding_store.h"
 
 namespace rwal {
 namespace {
+
+/// Also lists the keys behind a delete marker, whose earlier versions still hold commits.
+class VersionListingStore final : public ForwardingStore {
+ public:
+  using ForwardingStore::ForwardingStore;
+
+  Result<std::vector<std::string>> list_keys(const std::string& prefix, const std::string& start_after,
+                                             size_t max_count) override {
+    return list_versioned_keys(prefix, start_after, max_count);
+  }
+};
 
 /// Returns `log_id` and its ancestors in the same store, oldest first. None ends after `end`.
 Result<std::vector<ArchivedLog>> list_expiring_logs(ObjectStore& store, LogId log_id,
@@ -18,22 +32,51 @@ Result<std::vector<ArchivedLog>> list_expiring_logs(ObjectStore& store, LogId lo
   return logs;
 }
 
+/// The object of an ancestor that spans the fork also has batches of the ancestor's own branch. Returns true
+/// if none of them is later than `max_unix_time`.
+Result<bool> has_only_expired_times(ObjectStore& store, const ObjectName& name, Duration max_unix_time) {
+  const Result<StoredObject> object = StoredObject::open(store, name);
+  if (is_damage(object) || is_in_cold_storage(object)) return false;
+  RWAL_RETURN_IF_ERROR(object);
+  return object->header.get_end().unix_time <= max_unix_time &&
+         std::ranges::none_of(object->header.time_runs, [&](const TimeRunStart& run) {
+           return run.batch_index > name.first_batch_index && run.batch_index <= name.last_batch_index;
+         });
+}
+
+enum class ExpiryScope : uint8_t {
+  kDeletedObjects,
+  kAffectedObjects,  ///< Also those of which only a part expires.
+};
+
+Result<bool> is_object_in_scope(const ArchivedLog& log, const ObjectName& name, const ChainPoint& end,
+                                ExpiryScope scope) {
+  if (name.starts_after(log.end.batch_index)) return false;
+  if (name.last_batch_index <= log.end.batch_index || scope == ExpiryScope::kAffectedObjects) return true;
+  if (log.end == end.position) return false;
+  return has_only_expired_times(*log.store, name, end.unix_time);
+}
+
 /// Calls `visit` for each object of these logs through `end`, oldest first, until it returns false. Returns
 /// the number of calls.
-Result<uint64_t> visit_expiring_objects(ObjectStore& store, LogId log_id, const LogPosition& end,
+Result<uint64_t> visit_expiring_objects(ObjectStore& store, LogId log_id, const ChainPoint& end,
+                                        ExpiryScope scope,
                                         const std::function<Result<bool>(const ObjectName&)>& visit) {
-  RWAL_ASSIGN_OR_RETURN(const auto logs, list_expiring_logs(store, log_id, end));
+  RWAL_ASSIGN_OR_RETURN(const auto logs, list_expiring_logs(store, log_id, end.position));
   uint64_t object_count = 0;
   bool should_continue = true;
+  VersionListingStore versions(store);
   for (const ArchivedLog& log : logs) {
     if (!should_continue) break;
-    RWAL_RETURN_IF_ERROR(visit_objects(store, log.log_id, Lsn{}, [&](const ObjectName& name) -> Result<bool> {
-      if (name.last_batch_index <= log.end.batch_index) {
-        RWAL_ASSIGN_OR_RETURN(should_continue, visit(name));
-        ++object_count;
-      }
-      return should_continue && name.last_lsn <= log.end.lsn;
-    }));
+    RWAL_RETURN_IF_ERROR(
+        visit_objects(versions, log.log_id, Lsn{}, [&](const ObjectName& name) -> Result<bool> {
+          RWAL_ASSIGN_OR_RETURN(const bool is_in_scope, is_object_in_scope(log, name, end, scope));
+          if (is_in_scope) {
+            RWAL_ASSIGN_OR_RETURN(should_continue, visit(name));
+            ++object_count;
+          }
+          return should_continue && name.last_lsn <= log.end.lsn;
+        }));
   }
   return object_count;
 }
@@ -74,22 +117,43 @@ Result<std::optional<BatchIndex>> find_first_recent_object(ArchiveReader& reader
   return std::nullopt;
 }
 
+Result<std::vector<TimeRun>> remove_corrected_runs(ArchiveReader& reader, std::span<const TimeRun> runs,
+                                                   Duration cutoff, Duration current_time) {
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  std::vector<TimeRun> remaining;
+  for (; !runs.empty(); runs = runs.subspan(1)) {
+    const TimeRun& run = runs.front();
+    const bool is_reset_before_cutoff = std::ranges::any_of(
+        runs.subspan(1), [&](const TimeRun& later) { return later.first_unix_time < cutoff; });
+    if (run.last_unix_time > current_time && is_reset_before_cutoff) {
+      const BatchIndex first_index = std::max(run.first_batch_index, view.extent.expired.get_index() + 1);
+      const auto batch = reader.find_batch_at_time(cutoff, first_index, run.last_batch_index);
+      if (batch && *batch && Duration((*batch)->get_header().unix_time_ns) > current_time) continue;
+    }
+    remaining.push_back(run);
+  }
+  return remaining;
+}
+
 Result<std::optional<LockedObject>> find_first_locked_object(ObjectStore& store, LogId log_id,
                                                              const LogPosition& start,
-                                                             const LogPosition& end) {
+                                                             const ChainPoint& end) {
   std::optional<LockedObject> locked;
-  RWAL_RETURN_IF_ERROR(
-      visit_expiring_objects(store, log_id, end, [&](const ObjectName& name) -> Result<bool> {
+  RWAL_RETURN_IF_ERROR(visit_expiring_objects(
+      store, log_id, end, ExpiryScope::kAffectedObjects, [&](const ObjectName& name) -> Result<bool> {
         if (name.last_batch_index <= start.batch_index) return true;
-        RWAL_ASSIGN_OR_RETURN(const auto lock, store.find_object_lock(name.format_data_key()));
-        if (lock) locked = {name, *lock};
-        return !lock;
+        for (const std::string& key : {name.format_data_key(), name.format_index_key()}) {
+          RWAL_ASSIGN_OR_RETURN(const auto lock, store.find_object_lock(key));
+          if (lock && !locked) locked = {name, *lock};
+        }
+        return !locked;
       }));
   return locked;
 }
 
-Result<uint64_t> count_expired_objects(ObjectStore& store, LogId log_id, const LogPosition& expired) {
-  return visit_expiring_objects(store, log_id, expired, [](const ObjectName&) { return true; });
+Result<uint64_t> count_expired_objects(ObjectStore& store, LogId log_id, const ChainPoint& expired) {
+  return visit_expiring_objects(store, log_id, expired, ExpiryScope::kDeletedObjects,
+                                [](const ObjectName&) { return true; });
 }
 
 Result<void> store_expiry_snapshot(ObjectStore& store, LogId log_id, const Snapshot& snapshot) {
@@ -101,17 +165,19 @@ Result<void> store_expiry_snapshot(ObjectStore& store, LogId log_id, const Snaps
   return store_snapshot(store, log_id, snapshot);
 }
 
-Result<uint64_t> delete_expired_objects(ObjectStore& store, LogId log_id, const LogPosition& expired) {
+Result<uint64_t> delete_expired_objects(ObjectStore& store, LogId log_id, const ChainPoint& expired) {
   const auto delete_object = [&](const ObjectName& name) -> Result<bool> {
     RWAL_RETURN_IF_ERROR(delete_object_and_index_entry(store, name));
     return true;
   };
-  RWAL_ASSIGN_OR_RETURN(const uint64_t object_count,
-                        visit_expiring_objects(store, log_id, expired, delete_object));
-  RWAL_ASSIGN_OR_RETURN(const auto logs, list_expiring_logs(store, log_id, expired));
+  RWAL_ASSIGN_OR_RETURN(
+      const uint64_t object_count,
+      visit_expiring_objects(store, log_id, expired, ExpiryScope::kDeletedObjects, delete_object));
+  RWAL_ASSIGN_OR_RETURN(const auto logs, list_expiring_logs(store, log_id, expired.position));
+  VersionListingStore versions(store);
   for (const ArchivedLog& log : logs) {
-    RWAL_RETURN_IF_ERROR(
-        delete_snapshots_through(store, log.log_id, std::min(log.end.batch_index, expired.batch_index - 1)));
+    RWAL_RETURN_IF_ERROR(delete_snapshots_through(versions, log.log_id,
+                                                  std::min(log.end.batch_index, expired.get_index() - 1)));
   }
   return object_count;
 }

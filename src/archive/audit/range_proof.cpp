@@ -139,7 +139,7 @@ class RangeProver {
     };
     RWAL_RETURN_IF_ERROR(reader_.scan_chunks(start.get_index() + 1, end.batch_index, add_chunk));
     start_index_ = std::min(index, start.get_index() + 1);
-    return matcher.check_completion();
+    return matcher.check_completion(reader_);
   }
 
   /// Returns true if the query selects a commit of the batch.

@@ -44,7 +44,7 @@ Result<void> TokenMatcher::add_batch(const HashedBatch& hashed) {
   return {};
 }
 
-Result<void> TokenMatcher::check_completion() const {
+Result<void> TokenMatcher::check_completion(const ArchiveReader& reader) const {
   if (next_token_index_ < tokens_.size()) {
     const DigestToken& token = tokens_[next_token_index_];
     return make_error(
@@ -56,6 +56,11 @@ Result<void> TokenMatcher::check_completion() const {
   for (const DigestToken& token : tokens.first(skipped_count_)) {
     // Nothing proves that the token of another log belongs to the expired history.
     if (std::ranges::count(tokens.subspan(skipped_count_), token.log_id, &DigestToken::log_id) != 0) continue;
+    RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(reader.get_store(), reader.get_log_id()));
+    const auto ancestor = std::ranges::find(lineage, token.log_id, &ArchivedLog::log_id);
+    if (skipped_count_ < tokens.size() && ancestor != lineage.end() &&
+        token.batch_index <= ancestor->end.batch_index)
+      continue;
     return make_error(ErrorCode::kTrimmed,
                       "the token of log_id={:016x} ends at lsn={}, before the retained history", token.log_id,
                       token.lsn);

@@ -19,7 +19,8 @@ class TokenMatcher {
   /// Fails with kCorruption if the batch ends the history of a token that it does not match.
   Result<void> add_batch(const HashedBatch& hashed);
   /// Fails unless each token after `start` has matched. The caller must prove that the others have expired.
-  [[nodiscard]] Result<void> check_completion() const;
+  /// Those must be of a log with a later token, or of the inherited part of an ancestor of `reader`.
+  [[nodiscard]] Result<void> check_completion(const ArchiveReader& reader) const;
   /// Returns the token of the batches so far, in the chain of the supplied token `later`.
   [[nodiscard]] DigestToken create_prefix_token(const DigestToken& later) const;
 

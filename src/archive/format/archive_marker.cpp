@@ -54,6 +54,19 @@ Result<void> write_archive_marker(ObjectStore& store, const ArchiveMarker& marke
   return store.put_object(format_marker_key(marker.log_id), encode_archive_marker(marker));
 }
 
+Result<void> check_archive_marker(ObjectStore& store, LogId log_id) {
+  const Result<ArchiveMarker> marker = read_archive_marker(store, log_id);
+  if (!marker || !marker->is_inherited) return ignore_cold_storage(marker);
+  return make_error(
+      ErrorCode::kLogMismatch,
+      "the store is the archive of a copy of log_id={:016x}, not of that log: check archive_url", log_id);
+}
+
+Result<bool> has_several_markers(ObjectStore& store) {
+  RWAL_ASSIGN_OR_RETURN(const auto keys, list_matching_keys(store, kMarkerPrefix, {std::string(16, '#')}));
+  return keys.size() > 1;
+}
+
 Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id) {
   auto marker = read_marker_object(store, format_marker_key(log_id));
   if (marker || marker.error().code != ErrorCode::kNotFound) return marker;

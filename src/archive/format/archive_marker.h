@@ -48,9 +48,10 @@ Result<void> write_archive_marker(ObjectStore& store, const ArchiveMarker& marke
 /// Fails with kLogMismatch if `store` has no marker for `log_id`.
 Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id);
 /// Like `read_archive_marker`, but a marker in cold storage suffices: its key has the log_id.
-inline Result<void> check_archive_marker(ObjectStore& store, LogId log_id) {
-  return ignore_cold_storage(read_archive_marker(store, log_id));
-}
+/// Also fails with kLogMismatch for an inherited marker.
+Result<void> check_archive_marker(ObjectStore& store, LogId log_id);
+/// Returns true if `store` has several markers. Reads none of them.
+Result<bool> has_several_markers(ObjectStore& store);
 
 /// Returns the markers of all logs in `store`, except inherited ones.
 Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store);

@@ -25,8 +25,6 @@ std::string format_key(const ObjectName& name, const ReadStart& sort_key) {
                      name.suffix);
 }
 
-std::string format_index_key(const ObjectName& name) { return format_key(name, name.last_batch_index); }
-
 Result<ObjectName> parse_key(LogId log_id, std::string_view key) {
   ObjectName name{.log_id = log_id};
   std::string_view rest = key;
@@ -36,7 +34,7 @@ Result<ObjectName> parse_key(LogId log_id, std::string_view key) {
     std::from_chars(rest.begin(), rest.end(), *number);
   }
   name.suffix = rest.substr(std::min(rest.find('.'), rest.size()));
-  if (key != name.format_data_key() && key != format_index_key(name)) {
+  if (key != name.format_data_key() && key != name.format_index_key()) {
     return make_error(ErrorCode::kCorruption, "archive key={:?} is not the name of an object", key);
   }
   return name;
@@ -82,6 +80,8 @@ bool ObjectName::starts_after(const ReadStart& target) const {
 }
 
 std::string ObjectName::format_data_key() const { return format_key(*this, last_lsn); }
+
+std::string ObjectName::format_index_key() const { return format_key(*this, last_batch_index); }
 
 Result<StoredObject> StoredObject::open(ObjectStore& store, const ObjectName& name) {
   return read_and_decode(store, name, 0, kMaxHeaderBytes,
@@ -135,12 +135,12 @@ Result<ObjectName> store_object(ObjectStore& store, const ObjectHeader& header, 
 }
 
 Result<void> store_index_entry(ObjectStore& store, const ObjectName& name) {
-  return ignore_cold_storage(store.put_object(format_index_key(name), ""));
+  return ignore_cold_storage(store.put_object(name.format_index_key(), ""));
 }
 
 Result<void> delete_object_and_index_entry(ObjectStore& store, const ObjectName& name) {
   // A repeated deletion finds the name among the data keys.
-  RWAL_RETURN_IF_ERROR(store.delete_object(format_index_key(name)));
+  RWAL_RETURN_IF_ERROR(store.delete_object(name.format_index_key()));
   return store.delete_object(name.format_data_key());
 }
 

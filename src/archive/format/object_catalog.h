@@ -32,6 +32,7 @@ struct ObjectName {
   /// Returns true if `target` selects a batch before the first one of the object.
   [[nodiscard]] bool starts_after(const ReadStart& target) const;
   [[nodiscard]] std::string format_data_key() const;
+  [[nodiscard]] std::string format_index_key() const;
   friend bool operator==(const ObjectName&, const ObjectName&) = default;
 };
 

@@ -5,18 +5,16 @@
 #include "archive/format/archive_head.h"
 #include "archive/format/archive_snapshot.h"
 #include "archive/format/fork_mark.h"
-#include "archive/read/chunk_scanner.h"
+#include "archive/read/chunk_cache.h"
 
 namespace rwal {
-namespace {
 
-bool is_in_chunk(const ReadStart& start, const Chunk& chunk) {
-  const BatchHeader& first = chunk.front().batch.get_header();
-  return !is_within(start, {.batch_index = first.batch_index - 1, .lsn = first.first_lsn - 1}) &&
-         is_within(start, chunk.back().batch.get_end());
-}
-
-}  // namespace
+ArchiveReader::ArchiveReader(ObjectStore& store, LogId log_id, uint64_t max_cache_bytes,
+                             size_t max_scan_count)
+    : store_(store),
+      log_id_(log_id),
+      locator_(store, log_id),
+      cache_(std::make_shared<ChunkCache>(max_cache_bytes, max_scan_count)) {}
 
 Result<ArchiveView> ArchiveReader::get_view() {
   if (view_) return *view_;
@@ -55,7 +53,7 @@ Result<Chunk> ArchiveReader::read_chunk(const ReadStart& start) {
   return ChunkScanner(locator_, view, start, view.head.get_index(), 1).read_next_chunk();
 }
 
-Result<void> ArchiveReader::load_chunk(const ReadStart& start) {
+Result<std::shared_ptr<const Chunk>> ArchiveReader::load_chunk(const ReadStart& start) {
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, get_view());
   const bool selects_first_batch = start == ReadStart(Lsn{0});
   if (const LogPosition& expired = view.extent.expired.position;
@@ -63,27 +61,15 @@ Result<void> ArchiveReader::load_chunk(const ReadStart& start) {
     return make_error(ErrorCode::kTrimmed, "{} has expired: the archive continues at lsn={}",
                       format_read_start(start), expired.lsn + 1);
   }
-  const auto cached =
-      std::ranges::find_if(cache_, [&](const Chunk& chunk) { return is_in_chunk(start, chunk); });
-  if (cached != cache_.end()) {
-    cache_.splice(cache_.begin(), cache_, cached);
-    return {};
-  }
-  RWAL_ASSIGN_OR_RETURN(Chunk chunk, read_chunk(start));
-  if (chunk.empty())
+  RWAL_ASSIGN_OR_RETURN(auto chunk, cache_->load_chunk(locator_, view, start));
+  if (chunk->empty())
     return make_error(ErrorCode::kTrimmed, "the archive has no object at or after {}",
                       format_read_start(start));
-  if (!selects_first_batch && !is_in_chunk(start, chunk)) {
+  if (!selects_first_batch && !is_in_chunk(start, *chunk)) {
     return make_error(ErrorCode::kTrimmed, "{} is not in the archive, which continues at lsn={}",
-                      format_read_start(start), chunk.front().batch.get_header().first_lsn);
+                      format_read_start(start), chunk->front().batch.get_header().first_lsn);
   }
-  cache_.push_front(std::move(chunk));
-  uint64_t cache_bytes = 0;
-  cache_.remove_if([&](const Chunk& entry) {
-    cache_bytes += entry.back().batch.get_end().offset - entry.front().batch.get_header().start_offset;
-    return cache_bytes > max_cache_bytes_ && &entry != &cache_.front();
-  });
-  return {};
+  return chunk;
 }
 
 Result<std::vector<Batch>> ArchiveReader::read_batches(const ReadRequest& request) {
@@ -93,10 +79,10 @@ Result<std::vector<Batch>> ArchiveReader::read_batches(const ReadRequest& reques
                                              request.last_batch_index));
     return batch ? std::vector{*batch} : std::vector<Batch>{};
   }
-  RWAL_RETURN_IF_ERROR(load_chunk(request.start));
+  RWAL_ASSIGN_OR_RETURN(const auto chunk, load_chunk(request.start));
   std::vector<Batch> batches;
   uint64_t byte_count = 0;
-  for (const auto& [batch, hash] : cache_.front()) {
+  for (const auto& [batch, hash] : *chunk) {
     if (!is_within(request.start, batch.get_end())) continue;
     batches.push_back(batch);
     byte_count += batch.size();

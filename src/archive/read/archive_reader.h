@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
-#include <list>
+#include <memory>
 #include <vector>
 
 #include "archive/read/object_locator.h"
 
 namespace rwal {
+
+class ChunkCache;
 
 /// Reads the archived history of a log, including the part that it inherited from earlier log_ids. Verifies
 /// every checksum and digest. Blocks, and is not thread-safe. `store` must outlive it.
@@ -18,8 +20,10 @@ class ArchiveReader {
   using ChunkHandler = std::function<Result<void>(const LocatedObject&, const Chunk&)>;
 
   /// Until `set_view`, the history ends with the last object that the store has at the first call.
-  ArchiveReader(ObjectStore& store, LogId log_id, uint64_t max_cache_bytes = 32 * kMiB)
-      : store_(store), log_id_(log_id), max_cache_bytes_(max_cache_bytes), locator_(store, log_id) {}
+  /// `read_batches` downloads ahead of `max_scan_count` sequential readers. Copies share their chunks, and
+  /// may be used concurrently.
+  ArchiveReader(ObjectStore& store, LogId log_id, uint64_t max_cache_bytes = 32 * kMiB,
+                size_t max_scan_count = 0);
 
   /// Selects the branch and its end. All views of one reader must be of the same branch.
   void set_view(const ArchiveView& view) { view_ = view; }
@@ -64,16 +68,15 @@ class ArchiveReader {
   Result<std::optional<Snapshot>> find_snapshot(BatchIndex max_index);
 
  private:
-  /// Moves the chunk that holds `start` to the front of `cache_`.
-  Result<void> load_chunk(const ReadStart& start);
+  /// Returns the chunk that holds `start`.
+  Result<std::shared_ptr<const Chunk>> load_chunk(const ReadStart& start);
 
   ObjectStore& store_;
   LogId log_id_;
-  uint64_t max_cache_bytes_;
   size_t scan_concurrency_ = 1;
   ObjectLocator locator_;
   std::optional<ArchiveView> view_;
-  std::list<Chunk> cache_;  ///< Most recently used first. No chunk is empty.
+  std::shared_ptr<ChunkCache> cache_;
 };
 
 }  // namespace rwal

@@ -13,9 +13,10 @@ namespace rwal {
 /// Returns null if the batch precedes all `epochs`.
 const EpochHistoryEntry* find_epoch_of_batch(std::span<const EpochHistoryEntry> epochs, BatchIndex index);
 
-/// Returns true if the chain that ends at `end` holds the first batch of `epoch`, and that batch lacks its
-/// start record.
-Result<bool> has_other_epoch_start(ObjectStore& store, LogId log_id, const ChainPoint& end,
-                                   const EpochHistoryEntry& epoch);
+enum class EpochStartMatch : uint8_t { kEqual, kDifferent, kUnknown };
+
+/// Compares the start record of `epoch` with its batch in the chain that ends at `end`, if that is readable.
+Result<EpochStartMatch> compare_epoch_start(ObjectStore& store, LogId log_id, const ChainPoint& end,
+                                            const EpochHistoryEntry& epoch);
 
 }  // namespace rwal

@@ -155,8 +155,11 @@ Result<std::optional<LocatedObject>> ObjectLocator::find_unlinked_object(const R
       end == unlinked_end_ || object->header.get_previous() == unlinked_end_;
   if (epoch != nullptr &&
       (!continues_compared_chain || unlinked_end_.get_index() < epoch->start_batch_index)) {
-    RWAL_ASSIGN_OR_RETURN(const bool is_other_branch, has_other_epoch_start(store_, log_id_, end, *epoch));
-    if (is_other_branch) return std::nullopt;
+    RWAL_ASSIGN_OR_RETURN(const EpochStartMatch match, compare_epoch_start(store_, log_id_, end, *epoch));
+    // Another branch causes a fork mark unless it was written after the loss, and thus after the next link.
+    if (match == EpochStartMatch::kDifferent ||
+        (match == EpochStartMatch::kUnknown && end.unix_time > next_link_time_))
+      return std::nullopt;
   }
   unlinked_end_ = end;
   return object;
@@ -202,6 +205,7 @@ Result<std::optional<LocatedObject>> ObjectLocator::search_chain(const ChainPoin
                                                                  const PointPredicate& is_reached,
                                                                  DamagedObjects& damaged) {
   if (known_links_.size() > kMaxKnownLinkCount) known_links_.clear();
+  if (linked_objects_.size() > kMaxKnownLinkCount) linked_objects_.clear();
   known_links_[head.get_index()].end = head;
   RWAL_ASSIGN_OR_RETURN(auto object, follow_links(is_reached, damaged));
   if (object) return object;
@@ -210,6 +214,7 @@ Result<std::optional<LocatedObject>> ObjectLocator::search_chain(const ChainPoin
   const auto first =
       std::ranges::find_if(links, [&](const auto& entry) { return is_reached(entry.second.end); });
   if (first == links.end()) return std::nullopt;
+  next_link_time_ = first->second.end.unix_time;
   RWAL_ASSIGN_OR_RETURN(auto objects, list_objects_at(first->second.end, damaged, KeyScope::kAllCovering));
   for (LocatedObject& merged : objects) {
     if (!is_reached(merged.header.get_previous())) return std::move(merged);
@@ -226,7 +231,7 @@ Result<std::optional<LocatedObject>> ObjectLocator::follow_links(const PointPred
     if (next == known_links_.end()) break;
     visited.insert(next->first);
     const ObjectLink link = next->second;
-    RWAL_ASSIGN_OR_RETURN(auto objects, list_objects_at(link.end, damaged));
+    RWAL_ASSIGN_OR_RETURN(auto objects, list_linked_objects(link.end, damaged));
     // No link passes the point before the first object of a store.
     if (objects.empty() && link.object_number == 0) break;
     for (LocatedObject& object : objects) {
@@ -235,6 +240,16 @@ Result<std::optional<LocatedObject>> ObjectLocator::follow_links(const PointPred
     }
   }
   return std::nullopt;
+}
+
+Result<std::vector<LocatedObject>> ObjectLocator::list_linked_objects(const ChainPoint& end,
+                                                                      DamagedObjects& damaged) {
+  if (!caches_objects_ || !damaged.empty()) return list_objects_at(end, damaged);
+  std::vector<LocatedObject>& objects = linked_objects_[end.get_index()];
+  if (objects.empty()) {
+    RWAL_ASSIGN_OR_RETURN(objects, list_objects_at(end, damaged));
+  }
+  return objects;
 }
 
 Result<ChainBoundary> ObjectLocator::find_boundary(const ArchiveView& view, const PointPredicate& is_reached,

@@ -40,6 +40,8 @@ class ObjectLocator {
   /// Like `allow_unlinked_objects`, but accepts only objects that agree with `epochs`, the branch's last
   /// epochs.
   void set_epoch_history(std::vector<EpochHistoryEntry> epochs) { epochs_ = std::move(epochs); }
+  /// For a scan: keeps the headers that a search passes, so that each is read once.
+  void enable_object_cache() { caches_objects_ = true; }
 
   /// Returns the object that holds `target` or, if that is in a gap, the object after the gap, if any.
   /// `target` must be after the expired history and within `view`. Fails with kCorruption for a loss.
@@ -62,6 +64,7 @@ class ObjectLocator {
   /// Starts at the first of `known_links_` that satisfies `is_reached`, and takes a bounded number of steps.
   Result<std::optional<LocatedObject>> follow_links(const PointPredicate& is_reached,
                                                     DamagedObjects& damaged);
+  Result<std::vector<LocatedObject>> list_linked_objects(const ChainPoint& end, DamagedObjects& damaged);
   /// Needs no links: bisects the batch indexes, and skips lost objects.
   Result<ChainBoundary> bisect_objects(const ArchiveView& view, const PointPredicate& is_reached,
                                        DamagedObjects& damaged);
@@ -81,8 +84,11 @@ class ObjectLocator {
   ObjectStore& store_;
   LogId log_id_;
   bool allows_unlinked_objects_ = false;
+  bool caches_objects_ = false;
+  std::map<BatchIndex, std::vector<LocatedObject>> linked_objects_;  ///< At some of `known_links_`.
   std::vector<EpochHistoryEntry> epochs_;
-  ChainPoint unlinked_end_;  ///< Of the last unlinked object that agreed with `epochs_`.
+  ChainPoint unlinked_end_;    ///< Of the last unlinked object that agreed with `epochs_`.
+  Duration next_link_time_{};  ///< Of the first link after the target of the last failed search.
   std::vector<ArchivedLog> lineage_;
   /// Links that earlier searches passed, so that a sequential reader takes few steps for each object.
   std::map<BatchIndex, ObjectLink> known_links_;

@@ -9,11 +9,14 @@
 #include <cstdio>
 
 #include "archive/store/part_reader.h"
+#include "archive/store/timed_call_runner.h"
 
 namespace rwal {
 namespace {
 
 using std::filesystem::path;
+
+constexpr std::string_view kTemporaryPrefix = ".upload-";
 
 struct FileCloser {
   void operator()(std::FILE* file) const { static_cast<void>(std::fclose(file)); }
@@ -24,6 +27,7 @@ tl::unexpected<Error> make_file_error(std::string_view operation, const path& fi
                                       int error_number = errno) {
   ErrorCode code = ErrorCode::kIoError;
   if (error_number == ENOENT) code = ErrorCode::kNotFound;
+  if (error_number == EEXIST) code = ErrorCode::kAlreadyExists;
   if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::kNoSpace;
   return make_error(code, "cannot {} path={:?}: {}", operation, file_path.string(),
                     std::generic_category().message(error_number));
@@ -51,25 +55,118 @@ Result<std::vector<std::string>> list_directory(const path& directory) {
   return names;
 }
 
-/// Returns once `parts` are durable, or returns false and sets `errno`. Writeback proceeds in steps, so that
-/// a slow mount shows its progress and the device's queue stays short.
-bool write_parts(std::FILE* file, ObjectParts parts, const ProgressHandler& report_progress) {
+/// Fills a buffer with the next bytes of an object, and returns their number.
+using ByteSource = std::function<Result<size_t>(std::span<char>)>;
+
+/// Returns once the bytes are durable. Writeback proceeds in steps, so that a slow mount shows its progress
+/// and the device's queue stays short.
+Result<void> write_file(const File& file, const path& file_path, const ByteSource& source) {
   constexpr uint64_t kWritebackBytes = kMiB;
-  PartReader reader(parts);
-  uint64_t written_back_bytes = 0;
-  for (std::string_view bytes; !(bytes = reader.read_bytes(kTransferStepBytes)).empty();) {
-    if (std::fwrite(bytes.data(), 1, bytes.size(), file) != bytes.size()) return false;
-    if (reader.get_offset() - written_back_bytes < kWritebackBytes) continue;
-    if (sync_file_range(fileno(file), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) return false;
-    written_back_bytes = reader.get_offset();
-    report_progress(written_back_bytes);
+  if (!file) return make_file_error("write", file_path);
+  std::string buffer(kTransferStepBytes, '\0');
+  for (uint64_t offset = 0;;) {
+    RWAL_ASSIGN_OR_RETURN(const size_t size, source(buffer));
+    if (size == 0) break;
+    offset += size;
+    if (std::fwrite(buffer.data(), 1, size, file.get()) != size ||
+        (offset % kWritebackBytes == 0 &&
+         sync_file_range(fileno(file.get()), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0))
+      return make_file_error("write", file_path);
   }
-  return std::fflush(file) == 0 && fsync(fileno(file)) == 0;
+  if (std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0)
+    return make_file_error("write", file_path);
+  // Objects are rarely read, so they should not displace other pages.
+  posix_fadvise(fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED);
+  return {};
+}
+
+/// Removes the temporary files that crashed processes left beside `new_path`, whose time comes from the same
+/// clock as theirs. An upload whose file is removed fails and is repeated.
+void remove_abandoned_files(const path& new_path) {
+  std::error_code error;
+  const auto current_time = std::filesystem::last_write_time(new_path, error);
+  if (error) return;
+  for (std::filesystem::directory_iterator entry(new_path.parent_path(), error), end; entry != end;
+       entry.increment(error)) {
+    if (!entry->path().filename().string().starts_with(kTemporaryPrefix)) continue;
+    if (entry->last_write_time(error) < current_time - std::chrono::hours(1) && !error)
+      unlink(entry->path().c_str());
+  }
+}
+
+/// Fails with kAlreadyExists if `key` exists.
+Result<void> publish_file(const path& root, const std::string& key, const ByteSource& source) {
+  path directory = root;
+  for (const path& name : path(key).parent_path()) {
+    if (mkdir((directory / name).c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+      return make_file_error("create a directory in", directory);
+    }
+    // Also if it exists: its creator may have crashed before this sync.
+    RWAL_RETURN_IF_ERROR(sync_directory(directory));
+    directory /= name;
+  }
+  std::string temporary_path = root / fmt::format("{}XXXXXX", kTemporaryPrefix);
+  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (descriptor < 0) return make_file_error("create a file in", root);
+  remove_abandoned_files(temporary_path);
+  Result<void> result = write_file(File(fdopen(descriptor, "w")), temporary_path, source);
+  // link never replaces its target and, unlike RENAME_NOREPLACE, works on NFS.
+  const path file_path = root / key;
+  if (result && link(temporary_path.c_str(), file_path.c_str()) != 0)
+    result = make_file_error("link", file_path);
+  unlink(temporary_path.c_str());
+  RWAL_RETURN_IF_ERROR(result);
+  return sync_directory(directory);
+}
+
+/// Passes at most `size` bytes from `offset` to `sink`.
+Result<void> stream_file(const path& file_path, uint64_t offset, uint64_t size, const ByteSink& sink) {
+  const File file(std::fopen(file_path.c_str(), "re"));
+  if (!file || fseeko(file.get(), static_cast<off_t>(offset), SEEK_SET) != 0)
+    return make_file_error("open", file_path);
+  // A verification must read the store, not pages that this machine has cached.
+  if (size == UINT64_MAX) posix_fadvise(fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED);
+  std::string buffer(std::min<uint64_t>(kTransferStepBytes, size), '\0');
+  while (const size_t count =
+             std::fread(buffer.data(), 1, std::min<uint64_t>(buffer.size(), size), file.get())) {
+    RWAL_RETURN_IF_ERROR(sink({buffer.data(), count}));
+    size -= count;
+  }
+  if (std::ferror(file.get()) != 0) return make_file_error("read", file_path);
+  return {};
+}
+
+/// Passes the result of `ObjectStore::list_keys` to `sink`.
+Result<void> stream_keys(const path& root, const std::string& prefix, const std::string& start_after,
+                         size_t max_count, const ByteSink& sink) {
+  for (std::vector<std::string> stack{prefix}; !stack.empty() && max_count > 0;) {
+    const std::string key = std::move(stack.back());
+    stack.pop_back();
+    if (!key.ends_with('/')) {
+      if (key <= start_after) continue;
+      RWAL_RETURN_IF_ERROR(sink(key));
+      --max_count;
+    } else if (key > start_after || start_after.starts_with(key)) {
+      RWAL_ASSIGN_OR_RETURN(const auto names, list_directory(root / key));
+      std::transform(names.rbegin(), names.rend(), std::back_inserter(stack),
+                     [&](const std::string& name) { return key + name; });
+    }
+  }
+  return {};
+}
+
+Result<void> delete_file(const path& root, const std::string& key) {
+  if (unlink((root / key).c_str()) != 0 && errno != ENOENT) return make_file_error("delete", root / key);
+  // A listing would visit each empty directory.
+  path directory = path(key).parent_path();
+  while (!directory.empty() && (rmdir((root / directory).c_str()) == 0 || errno == ENOENT))
+    directory = directory.parent_path();
+  return sync_directory(root / directory);
 }
 
 class FileObjectStore : public ObjectStore {
  public:
-  explicit FileObjectStore(path root) : root_(std::move(root)) {}
+  FileObjectStore(path root, Duration timeout) : root_(std::move(root)), calls_(root_, timeout) {}
 
   Result<void> put_object(const std::string& key, std::string_view bytes) override {
     return put_object_parts(key, {&bytes, 1}, ignore_progress);
@@ -77,102 +174,72 @@ class FileObjectStore : public ObjectStore {
 
   Result<void> put_object_parts(const std::string& key, ObjectParts parts,
                                 const ProgressHandler& report_progress) override {
-    path directory = root_;
-    for (const path& name : path(key).parent_path()) {
-      if (mkdir((directory / name).c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-        return make_file_error("create a directory in", directory);
-      }
-      // Also if it exists: its creator may have crashed before this sync.
-      RWAL_RETURN_IF_ERROR(sync_directory(directory));
-      directory /= name;
-    }
-    std::string temporary_path = directory / ".upload-XXXXXX";
-    const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
-    if (descriptor < 0) return make_file_error("create a file in", directory);
-    const auto result =
-        publish_file(File(fdopen(descriptor, "w")), temporary_path, key, parts, report_progress);
-    unlink(temporary_path.c_str());
-    RWAL_RETURN_IF_ERROR(result);
-    return sync_directory(directory);
+    PartReader reader(parts);
+    Result<void> result = calls_.run_call([&, root = root_, key](TimedCall& call) {
+      return publish_file(root, key, [&](std::span<char> buffer) -> Result<size_t> {
+        size_t size = 0;
+        RWAL_RETURN_IF_ERROR(call.access_caller([&] {
+          report_progress(reader.get_offset());
+          size = reader.copy_bytes(buffer);
+          return Result<void>();
+        }));
+        return size;
+      });
+    });
+    if (result || result.error().code != ErrorCode::kAlreadyExists) return result;
+    RWAL_RETURN_IF_ERROR(compare_existing_object(key, parts, report_progress));
+    return calls_.run_call(
+        [directory = (root_ / key).parent_path()](TimedCall&) { return sync_directory(directory); });
   }
 
   Result<void> stream_object(const std::string& key, const ByteSink& sink) override {
-    const path file_path = root_ / key;
-    const File file(std::fopen(file_path.c_str(), "re"));
-    if (!file) return make_file_error("open", file_path);
-    // A verification must read the store, not pages that this machine has cached.
-    posix_fadvise(fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED);
-    std::string buffer(kTransferStepBytes, '\0');
-    while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file.get()))
-      RWAL_RETURN_IF_ERROR(sink({buffer.data(), size}));
-    if (std::ferror(file.get()) != 0) return make_file_error("read", file_path);
-    return {};
+    return run_producer(std::bind_front(stream_file, root_ / key, 0, UINT64_MAX), sink);
   }
 
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
-    const path file_path = root_ / key;
-    const File file(std::fopen(file_path.c_str(), "re"));
-    struct stat status {};
-    if (!file || fstat(fileno(file.get()), &status) != 0 ||
-        fseeko(file.get(), static_cast<off_t>(offset), SEEK_SET) != 0) {
-      return make_file_error("open", file_path);
-    }
-    const auto file_size = static_cast<uint64_t>(status.st_size);
-    std::string bytes(std::min(size, file_size - std::min(offset, file_size)), '\0');
-    bytes.resize(std::fread(bytes.data(), 1, bytes.size(), file.get()));
-    if (std::ferror(file.get()) != 0) return make_file_error("read", file_path);
-    return bytes;
+    std::string content;
+    RWAL_RETURN_IF_ERROR(
+        run_producer(std::bind_front(stream_file, root_ / key, offset, size), [&](std::string_view bytes) {
+          if (bytes.size() == kTransferStepBytes) content.reserve(std::min(size, 8 * kMiB));
+          content += bytes;
+          return Result<void>();
+        }));
+    return content;
   }
 
   Result<std::vector<std::string>> list_keys(const std::string& prefix, const std::string& start_after,
                                              size_t max_count) override {
     std::vector<std::string> keys;
-    std::vector<std::string> stack{prefix};
-    while (!stack.empty() && keys.size() < max_count) {
-      const std::string key = std::move(stack.back());
-      stack.pop_back();
-      if (!key.ends_with('/')) {
-        if (key > start_after) keys.push_back(key);
-      } else if (key > start_after || start_after.starts_with(key)) {
-        RWAL_ASSIGN_OR_RETURN(const auto names, list_directory(root_ / key));
-        std::transform(names.rbegin(), names.rend(), std::back_inserter(stack),
-                       [&](const std::string& name) { return key + name; });
-      }
-    }
+    RWAL_RETURN_IF_ERROR(run_producer(std::bind_front(stream_keys, root_, prefix, start_after, max_count),
+                                      [&](std::string_view key) {
+                                        keys.emplace_back(key);
+                                        return Result<void>();
+                                      }));
     return keys;
   }
 
   Result<void> delete_object(const std::string& key) override {
-    if (unlink((root_ / key).c_str()) != 0 && errno != ENOENT) return make_file_error("delete", root_ / key);
-    // A listing would visit each empty directory.
-    path directory = path(key).parent_path();
-    while (!directory.empty() && rmdir((root_ / directory).c_str()) == 0) directory = directory.parent_path();
-    return {};
+    return calls_.run_call([root = root_, key](TimedCall&) { return delete_file(root, key); });
   }
 
   [[nodiscard]] bool can_be_unmounted() const override { return true; }
 
  private:
-  Result<void> publish_file(const File& file, const path& temporary_path, const std::string& key,
-                            ObjectParts parts, const ProgressHandler& report_progress) {
-    if (!file || !write_parts(file.get(), parts, report_progress))
-      return make_file_error("write", temporary_path);
-    // Objects are rarely read, so they should not displace other pages.
-    posix_fadvise(fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED);
-    // link never replaces its target and, unlike RENAME_NOREPLACE, works on NFS.
-    const path file_path = root_ / key;
-    if (link(temporary_path.c_str(), file_path.c_str()) == 0) return {};
-    if (errno == EEXIST) return compare_existing_object(key, parts, report_progress);
-    return make_file_error("link", file_path);
+  /// Passes the output of `produce` to `sink`, unless it times out.
+  Result<void> run_producer(std::function<Result<void>(const ByteSink&)> produce, const ByteSink& sink) {
+    return calls_.run_call([produce = std::move(produce), &sink](TimedCall& call) {
+      return produce([&](std::string_view bytes) { return call.access_caller([&] { return sink(bytes); }); });
+    });
   }
 
-  path root_;
+  const path root_;
+  TimedCallRunner calls_;
 };
 
 }  // namespace
 
-std::unique_ptr<ObjectStore> make_file_object_store(path root) {
-  return std::make_unique<FileObjectStore>(std::move(root));
+std::unique_ptr<ObjectStore> make_file_object_store(path root, Duration timeout) {
+  return std::make_unique<FileObjectStore>(std::move(root), timeout);
 }
 
 }  // namespace rwal

@@ -50,6 +50,13 @@ class ObjectStore {
   virtual Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                                      const std::string& start_after, size_t max_count) = 0;
 
+  /// Like `list_keys`, but includes the keys that a delete marker hides.
+  virtual Result<std::vector<std::string>> list_versioned_keys(const std::string& prefix,
+                                                               const std::string& start_after,
+                                                               size_t max_count) {
+    return list_keys(prefix, start_after, max_count);
+  }
+
   /// Deletes every version of `key`, or fails and leaves it readable. Succeeds if `key` does not exist. Only
   /// commands of an operator call it; a node never does.
   virtual Result<void> delete_object(const std::string& key) = 0;

@@ -42,6 +42,17 @@ struct S3Response {
   /// Returns the text of the element `name` of an error document.
   [[nodiscard]] std::string get_error_field(const char* name) const;
   [[nodiscard]] std::string get_error_code() const { return get_error_field("Code"); }
+  /// Returns true if the bucket or the object lacks the requested setting. Servers differ in the status.
+  [[nodiscard]] bool is_setting_absent() const {
+    const std::string code = get_error_code();
+    return code == "NoSuchObjectLockConfiguration" || code == "ObjectLockConfigurationNotFoundError" ||
+           code == "NoSuchObjectLegalHold" || code == "NoSuchObjectRetention" || code == "NotImplemented";
+  }
+  /// A missing bucket and a gateway without a route also cause status 404.
+  [[nodiscard]] bool is_object_absent() const {
+    const std::string code = get_error_code();
+    return code == "NoSuchKey" || code == "NoSuchVersion";
+  }
 };
 
 /// One HTTP transfer of a request, which runs in `multi` until this object is destroyed.

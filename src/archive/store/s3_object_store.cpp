@@ -3,6 +3,7 @@
 #include <atomic>
 #include <pugixml.hpp>
 #include <ranges>
+#include <set>
 
 #include "archive/store/s3_checksums.h"
 #include "archive/store/s3_transport.h"
@@ -22,10 +23,8 @@ enum HttpStatus : int64_t {
   kOk = 200,
   kNoContent = 204,
   kPartialContent = 206,
-  kNotFound = 404,
   kPreconditionFailed = 412,
   kRangeNotSatisfiable = 416,
-  kNotImplemented = 501,
 };
 
 std::string escape_query_value(const std::string& value) {
@@ -35,8 +34,8 @@ std::string escape_query_value(const std::string& value) {
 }
 
 tl::unexpected<Error> make_response_error(const S3Request& request, const S3Response& response) {
-  return make_request_error(response.status == kNotFound ? ErrorCode::kNotFound : ErrorCode::kIoError,
-                            request, describe_response(response));
+  return make_request_error(response.is_object_absent() ? ErrorCode::kNotFound : ErrorCode::kIoError, request,
+                            describe_response(response));
 }
 
 class S3ObjectStore : public ObjectStore {
@@ -97,6 +96,35 @@ class S3ObjectStore : public ObjectStore {
     return keys;
   }
 
+  Result<std::vector<std::string>> list_versioned_keys(const std::string& prefix,
+                                                       const std::string& start_after,
+                                                       size_t max_count) override {
+    RWAL_ASSIGN_OR_RETURN(const BucketProtection protection, load_bucket_protection());
+    if (!protection.has_versions) return list_keys(prefix, start_after, max_count);
+    std::set<std::string> keys;
+    for (std::string marker = key_prefix_ + std::max(prefix, start_after); keys.size() < max_count;) {
+      const S3Request request{
+          .kind = S3Request::Kind::kList,
+          .url = fmt::format("{}?key-marker={}&prefix={}&versions=", bucket_url_, escape_query_value(marker),
+                             escape_query_value(key_prefix_ + prefix))};
+      pugi::xml_document document;
+      RWAL_ASSIGN_OR_RETURN(const pugi::xml_node listing,
+                            load_listing(request, "ListVersionsResult", document));
+      for (const pugi::xml_node& entry : listing.children()) {
+        const std::string_view key = entry.child_value("Key");
+        if (key > marker && key.starts_with(key_prefix_) && !key.ends_with('/'))
+          keys.emplace(key.substr(key_prefix_.size()));
+      }
+      if (!listing.child("IsTruncated").text().as_bool()) break;
+      if (listing.child_value("NextKeyMarker") <= marker)
+        return make_request_error(ErrorCode::kIoError, request, "NextKeyMarker does not advance");
+      marker = listing.child_value("NextKeyMarker");
+    }
+    std::vector<std::string> page(keys.begin(), keys.end());
+    page.resize(std::min(page.size(), max_count));
+    return page;
+  }
+
   Result<void> delete_object(const std::string& key) override {
     RWAL_ASSIGN_OR_RETURN(const BucketProtection protection, load_bucket_protection());
     if (!protection.has_versions) return delete_url(get_object_url(key));
@@ -121,9 +149,11 @@ class S3ObjectStore : public ObjectStore {
           const std::string date,
           read_setting(fmt::format("{}?retention=&{}", get_object_url(key), query), "RetainUntilDate"));
       if (date.empty()) continue;
-      RWAL_ASSIGN_OR_RETURN(const UtcTime end_time, parse_utc_time(date));
-      if (end_time >= std::chrono::system_clock::now())
-        return fmt::format("Object Lock until time={}", format_utc_time(end_time));
+      // A permanent retention ends beyond the range of `UtcTime`.
+      const Result<UtcTime> end_time = parse_utc_time(date);
+      if (!end_time) return fmt::format("Object Lock until time={:?}", date);
+      if (*end_time >= std::chrono::system_clock::now())
+        return fmt::format("Object Lock until time={}", format_utc_time(*end_time));
     }
     return std::nullopt;
   }
@@ -141,7 +171,7 @@ class S3ObjectStore : public ObjectStore {
   Result<void> delete_url(std::string url) {
     const S3Request request{.kind = S3Request::Kind::kDelete, .url = std::move(url)};
     RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
-    if (response.status == kOk || response.status == kNoContent || response.status == kNotFound) return {};
+    if (response.status == kOk || response.status == kNoContent || response.is_object_absent()) return {};
     return make_response_error(request, response);
   }
 
@@ -149,7 +179,7 @@ class S3ObjectStore : public ObjectStore {
   Result<std::string> read_setting(std::string url, const char* element) {
     const S3Request request{.url = std::move(url)};
     RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
-    if (response.status == kNotFound || response.status == kNotImplemented) return std::string();
+    if (response.is_setting_absent()) return std::string();
     pugi::xml_document document;
     if (response.status != kOk || !document.load_string(response.body.c_str()))
       return make_response_error(request, response);

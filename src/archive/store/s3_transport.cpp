@@ -64,7 +64,8 @@ bool is_transient(CURLcode code) {
 
 /// ExpiredToken has status 400.
 bool may_reject_credentials(const S3Response& response) {
-  if (is_cold_storage_response(response) || is_md5_required(response)) return false;
+  if (is_cold_storage_response(response) || is_md5_required(response) || response.is_setting_absent())
+    return false;
   return response.status == 400 || response.status == 401 || response.status == 403;
 }
 

@@ -20,13 +20,13 @@ namespace {
 Result<std::optional<ObjectHeader>> find_previous_header(ObjectStore& store, LogId log_id,
                                                          const UploadJob& job) {
   if (job.previous_header) return *job.previous_header;
+  RWAL_RETURN_IF_ERROR(check_archive_marker(store, log_id));
   DamagedObjects damaged;
   const auto objects = ObjectLocator(store, log_id).list_objects_at(job.previous, damaged);
   if (objects) return objects->empty() ? std::nullopt : std::optional(objects->front().header);
   // A copy continues to archive if the archive of its source has been removed.
   if (objects.error().code != ErrorCode::kLogMismatch && !is_in_cold_storage(objects))
     return make_error(objects.error());
-  RWAL_RETURN_IF_ERROR(check_archive_marker(store, log_id));
   return std::nullopt;
 }
 

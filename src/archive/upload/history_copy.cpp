@@ -5,6 +5,8 @@
 #include "archive/format/archive_snapshot.h"
 #include "archive/format/copy_mark.h"
 #include "archive/read/object_locator.h"
+#include "archive/read/object_stream.h"
+#include "archive/upload/mount_checking_store.h"
 #include "platform/worker_pool.h"
 
 namespace rwal {
@@ -16,7 +18,10 @@ constexpr size_t kMaxCopiesInFlight = 4;
 Result<void> copy_data_object(const StoredObject& object, ObjectStore& target) {
   const ObjectHeader& header = object.header;
   const std::string key = object.name.format_data_key();
-  if (target.read_object(key, 0, 1)) return {};
+  if (target.read_object(key, 0, 1)) {
+    const auto ignore_chunk = [](const Chunk&) {};
+    return ignore_cold_storage(stream_chunks(target, object.name, ignore_chunk, ignore_progress));
+  }
   const uint64_t size = header.get_chunk_offset(header.chunks.size() - 1) + header.chunks.back().stored_bytes;
   RWAL_ASSIGN_OR_RETURN(const std::string bytes, object.store->read_object(key, 0, size));
   RWAL_RETURN_IF_ERROR(decode_object_header(bytes));
@@ -35,7 +40,7 @@ class InheritedHistoryCopy {
  public:
   InheritedHistoryCopy(ObjectStore& store, LogId copy_id, const ArchiveView& view, const HistoryCopyJob& job,
                        size_t thread_count, HistoryCopyProgress& progress)
-      : store_(store),
+      : store_(store, copy_id),
         copy_id_(copy_id),
         view_(view),
         job_(job),
@@ -136,7 +141,7 @@ class InheritedHistoryCopy {
     return {};
   }
 
-  ObjectStore& store_;
+  MountCheckingStore store_;
   LogId copy_id_;
   ArchiveView view_;
   const HistoryCopyJob& job_;
@@ -155,7 +160,11 @@ Result<HistoryCopyProgress> copy_inherited_history(ObjectStore& store, LogId log
   if (is_in_cold_storage(own_lineage)) {
     // Only a copy that is under way needs the contents of its marker.
     RWAL_ASSIGN_OR_RETURN(const CopyMark own_mark, read_copy_mark(store, log_id));
-    if (own_mark.batch_index == BatchIndex{} || own_mark.is_complete()) return HistoryCopyProgress{};
+    if (own_mark.is_complete()) return HistoryCopyProgress{};
+    RWAL_ASSIGN_OR_RETURN(const bool has_other_marker, has_several_markers(store));
+    if (own_mark.batch_index == BatchIndex{})
+      return HistoryCopyProgress{.ownership = HistoryOwnership::kUnknown,
+                                 .has_other_marker = has_other_marker};
   }
   RWAL_ASSIGN_OR_RETURN(const auto lineage, std::move(own_lineage));
   const ArchivedLog& copy = lineage.back();
@@ -176,6 +185,16 @@ Result<HistoryCopyProgress> copy_inherited_history(ObjectStore& store, LogId log
       !result)
     progress.error = result.error();
   return progress;
+}
+
+Result<void> copy_whole_history(ObjectStore& store, LogId log_id,
+                                const std::vector<EpochHistoryEntry>& epochs) {
+  for (const HistoryCopyJob job{.copies_objects = true, .epochs = epochs};;) {
+    RWAL_ASSIGN_OR_RETURN(const HistoryCopyProgress progress,
+                          copy_inherited_history(store, log_id, job, /*uses_threads=*/true));
+    if (progress.error) return make_error(*progress.error);
+    if (progress.ownership != HistoryOwnership::kCopying) return {};
+  }
 }
 
 }  // namespace rwal

@@ -10,4 +10,8 @@ namespace rwal {
 Result<HistoryCopyProgress> copy_inherited_history(ObjectStore& store, LogId log_id,
                                                    const HistoryCopyJob& job, bool uses_threads);
 
+/// Runs jobs until the log no longer copies from its source. Fails at the first error of a job.
+Result<void> copy_whole_history(ObjectStore& store, LogId log_id,
+                                const std::vector<EpochHistoryEntry>& epochs);
+
 }  // namespace rwal

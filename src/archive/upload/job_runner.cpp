@@ -2,6 +2,7 @@
 
 #include "archive/read/legacy_digest.h"
 #include "archive/upload/history_copy.h"
+#include "archive/upload/mount_checking_store.h"
 #include "archive/upload/recycling_check.h"
 #include "archive/upload/store_check.h"
 #include "archive/upload/upload_verification.h"
@@ -10,25 +11,18 @@ namespace rwal {
 
 ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job,
                                            const ProgressHandler& report_progress) const {
-  // Nothing may be written to an empty mount point.
-  const auto check_mount = [&] {
-    return store.can_be_unmounted() ? check_archive_marker(store, log_id) : Result<void>();
-  };
+  MountCheckingStore mounted_store(store, log_id);
   return std::visit<ArchiveJobResult>(
       Overloaded{
           [&](const UploadJob& upload) {
             return prepare_object(store, log_id, upload, read_local_batches, options.object_bytes);
           },
-          [&](const PutJob& put) -> Result<IndexJob> {
-            RWAL_RETURN_IF_ERROR(check_mount());
-            return put_prepared_object(store, *put.content, report_progress);
+          [&](const PutJob& put) {
+            return put_prepared_object(mounted_store, *put.content, report_progress);
           },
-          [&](const IndexJob& index) -> Result<void> {
-            RWAL_RETURN_IF_ERROR(check_mount());
-            return store_index_entry(store, *index.name);
-          },
+          [&](const IndexJob& index) { return store_index_entry(mounted_store, *index.name); },
           [&](const VerificationJob& verification) {
-            return verify_archive_range(store, log_id, verification, report_progress);
+            return verify_archive_range(mounted_store, log_id, verification, report_progress);
           },
           [&](const StoreCheckJob& check) { return check_store(store, log_id, check); },
           [&](const LegacyDigestJob& digest) {

@@ -32,6 +32,8 @@ class LossScanner {
         RWAL_ASSIGN_OR_RETURN(const auto next, locator_.find_object_after_loss(job_.view, first));
         scanned_lsn = next ? std::clamp(next->header.get_previous().position.lsn, first, end_lsn) : end_lsn;
         lost += create_interval(first, scanned_lsn);
+      } else if (is_in_cold_storage(object)) {
+        RWAL_ASSIGN_OR_RETURN(scanned_lsn, scan_cold_keys(scanned_lsn, lost));
       } else {
         RWAL_RETURN_IF_ERROR(object);
         RWAL_ASSIGN_OR_RETURN(scanned_lsn, *object ? find_run_end(**object) : end_lsn);
@@ -55,6 +57,32 @@ class LossScanner {
     key_count_ += kKeysPerSearch;
     DamagedObjects damaged;
     return locator_.find_object(job_.view, lsn, damaged);
+  }
+
+  /// Headers in cold storage are unreadable, so this only compares the keys after `scanned_lsn`. A missing
+  /// range before the last recorded gap may be another gap. Returns the last lsn that it has examined.
+  Result<Lsn> scan_cold_keys(Lsn scanned_lsn, LsnSet& lost) {
+    const auto log = std::find_if(lineage_.rbegin(), lineage_.rend(),
+                                  [&](const ArchivedLog& entry) { return entry.end.lsn > scanned_lsn; });
+    const Lsn end_lsn = std::min(job_.live_start.lsn, log->end.lsn);
+    std::vector<ObjectName> names;
+    RWAL_RETURN_IF_ERROR(
+        visit_objects(*log->store, log->log_id, scanned_lsn + 1, [&](const ObjectName& name) {
+          names.push_back(name);
+          return names.size() < kKeysPerScan;
+        }));
+    key_count_ += names.size();
+    // An object that ends after the listing may overlap its last objects.
+    const Lsn last_lsn = names.size() < kKeysPerScan
+                             ? end_lsn
+                             : std::min(end_lsn, names[kKeysPerScan - kObjectsPerListing].last_lsn);
+    const ArchiveExtent& extent = job_.view.extent;
+    const Lsn gap_lsn =
+        std::max(extent.gap_end.lsn, extent.is_legacy_digest_complete() ? Lsn{} : extent.legacy_end.lsn);
+    lost += create_interval(std::max(scanned_lsn, gap_lsn) + 1, last_lsn);
+    for (const ObjectName& name : names)
+      lost -= create_interval(name.first_lsn, std::min(name.last_lsn, last_lsn));
+    return last_lsn;
   }
 
   /// Returns the last lsns of `first` and of the objects that follow it without a missing lsn.

@@ -45,6 +45,10 @@ Result<StoreCheck> check_store(ObjectStore& store, LogId log_id, const StoreChec
   RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(store, log_id));
   StoreCheck check{.has_other_branch = fork_index.has_value(), .loss_scan = job.loss_scan};
   RWAL_ASSIGN_OR_RETURN(check.missing_live_index, find_missing_live_index(store, log_id, job));
+  if (!fork_index) {
+    RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(store, log_id, job.view.head.get_index() + 1));
+    if (!names.empty()) check.unrecorded_index = names.back().last_batch_index;
+  }
   // A missing live object can break the links to earlier ones.
   if (!check.missing_live_index && !job.skips_older_ends) {
     check.lost_lsn = find_lost_lsn(store, log_id, job);

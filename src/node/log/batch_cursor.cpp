@@ -38,19 +38,32 @@ BatchLoader::PendingRead BatchLoader::handle_read_result(uint64_t read_id,
 
 BatchLoader::PendingRead BatchLoader::queue_read(ReadQueue& queue, const ReadRequest& request) {
   auto read = std::make_shared<PendingRead::element_type>();
-  queue.waiting.emplace_back(request, read);
+  queue.waiting.push_back({request, read});
   start_reads(queue);
   return read;
 }
 
+void BatchLoader::assign_read(const PendingRead& read, size_t process_hash) {
+  std::deque<WaitingRead>& waiting = archive_reads_.waiting;
+  if (!waiting.empty() && waiting.back().read.lock() == read) waiting.back().process_hash = process_hash;
+}
+
 void BatchLoader::start_reads(ReadQueue& queue) {
   if (queue.waiting.size() >= queue.purge_size) {
-    std::erase_if(queue.waiting, [](const auto& entry) { return entry.second.expired(); });
+    std::erase_if(queue.waiting, [](const auto& entry) { return entry.read.expired(); });
     queue.purge_size = 2 * queue.waiting.size();
   }
-  for (; !queue.waiting.empty() && queue.started.size() < kMaxStartedReads; queue.waiting.pop_front()) {
-    const auto& [request, read] = queue.waiting.front();
+  while (!queue.waiting.empty() && queue.started.size() < kMaxStartedReads) {
+    // The subtraction wraps, so this is the oldest read of the next process in cyclic order.
+    const auto next = &queue != &archive_reads_
+                          ? queue.waiting.begin()
+                          : std::ranges::min_element(queue.waiting, {}, [&](const WaitingRead& entry) {
+                              return entry.process_hash - queue.last_process_hash - 1;
+                            });
+    const auto [request, read, process_hash] = *next;
+    queue.waiting.erase(next);
     if (read.expired()) continue;
+    queue.last_process_hash = process_hash;
     queue.started[++last_read_id_] = read.lock();
     if (&queue != &archive_reads_) {
       storage_.read_batches(last_read_id_, request);

@@ -23,6 +23,9 @@ class BatchLoader {
 
   BatchLoader(StoragePort& storage, ArchivePort* archive) : storage_(storage), archive_(archive) {}
 
+  /// Assigns a new read of the archive to the process with `process_hash`. Processes take turns.
+  void assign_read(const PendingRead& read, size_t process_hash);
+
   PendingRead read_store(const ReadRequest& request) {
     return queue_read(store_reads_[request.priority], request);
   }
@@ -37,11 +40,18 @@ class BatchLoader {
   PendingRead handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches);
 
  private:
+  struct WaitingRead {
+    ReadRequest request;
+    PendingRead::weak_type read;
+    size_t process_hash = 0;
+  };
+
   /// Reads wait here rather than in a port, so that those of disconnected readers are dropped.
   struct ReadQueue {
-    std::deque<std::pair<ReadRequest, PendingRead::weak_type>> waiting;
+    std::deque<WaitingRead> waiting;
     std::map<uint64_t, PendingRead> started;
-    size_t purge_size = 0;  ///< The size of `waiting` at which its expired reads are next removed.
+    size_t last_process_hash = 0;  ///< Of the last started read.
+    size_t purge_size = 0;         ///< The size of `waiting` at which its expired reads are next removed.
   };
 
   PendingRead queue_read(ReadQueue& queue, const ReadRequest& request);

@@ -15,11 +15,14 @@ constexpr unsigned kMaxTimeoutExponent = 2;
 ArchiveRoles ArchiveCoordinator::assign_roles() {
   exclude_stalled_node();
   exclude_stalled_checker();
+  slow_nodes_.update_backlogs(list_backlogs());
   // Spares sort before standbys and the primary, which are on the commit path.
-  std::vector<std::tuple<bool, TimePoint, Role, std::string>> ranking;
+  std::vector<std::tuple<bool, TimePoint, bool, Role, std::string>> ranking;
   const auto add_node = [&](const std::string& node, Role role, const ArchiveReport& report) {
     const bool is_faulty = report.is_store_unusable || (report.store && report.store->missing_live_index);
-    if (report.has_store) ranking.emplace_back(is_faulty, std::max(now_, excluded_until_[node]), role, node);
+    if (report.has_store)
+      ranking.emplace_back(is_faulty, std::max(now_, excluded_until_[node]), slow_nodes_.is_demoted(node),
+                           role, node);
   };
   add_node(options_.node, Role::kPrimary, own_report_);
   for (const auto& [node, peer] : peers_.get_peers()) {
@@ -27,11 +30,26 @@ ArchiveRoles ArchiveCoordinator::assign_roles() {
   }
   std::ranges::sort(ranking);
   std::string checker;
-  for (const auto& [is_faulty, time, role, node] : ranking) {
+  for (const auto& [is_faulty, time, is_demoted, role, node] : ranking) {
     if (checker.empty() && get_report(node).recycling_check) checker = node;
   }
   ranking.resize(2);
   return {std::get<std::string>(ranking[0]), std::get<std::string>(ranking[1]), checker};
+}
+
+std::vector<ArchiveBacklog> ArchiveCoordinator::list_backlogs() const {
+  if (std::ranges::all_of(list_reports(), &ArchiveReport::is_store_unusable)) return {};
+  const LogState& state = log_.get_state();
+  const uint64_t start_offset = select_later(state.archived, state.trimmed).offset;
+  const uint64_t unarchived_bytes = state.end.offset - start_offset;
+  const std::optional<UploadRun>& run = get_report(own_report_.uploader).uploaded;
+  // The uploader stops at a bounded distance from the verifier.
+  constexpr size_t kMinBlockingObjectCount = 15;
+  const bool awaits_verifier = run && (run->earlier_ends.size() >= kMinBlockingObjectCount ||
+                                       run->end.position.offset > start_offset + unarchived_bytes / 2);
+  const uint64_t requested_offset = state.archive.find_last_point(own_report_.requested_check_index).offset;
+  return {{awaits_verifier ? own_report_.verifier : own_report_.uploader, unarchived_bytes},
+          {own_report_.checker, subtract_saturating(requested_offset, state.trimmed.offset)}};
 }
 
 BatchIndex ArchiveCoordinator::find_aged_index() const {
@@ -159,7 +177,20 @@ std::optional<ControlRecord> ArchiveCoordinator::select_record(const LogState& t
         legacy && legacy->digested.get_index() > archive.extent.legacy_digested.get_index())
       return *legacy;
   }
+  // This record changes nothing, but causes an upload, whose verification compares the other object.
+  if (has_object_beyond_idle_log()) return ArchiveOverrideRecord{tail.is_archive_overridden};
   return std::nullopt;
+}
+
+bool ArchiveCoordinator::has_object_beyond_idle_log() const {
+  const LogState& state = log_.get_state();
+  if (state.end != log_.get_end() || state.archived.lsn != state.end.lsn ||
+      state.archive.last_change_index > state.archived.batch_index)
+    return false;
+  return std::ranges::any_of(list_reports(), [&](const ArchiveReport* report) {
+    return report->store && !report->is_store_unusable &&
+           report->store->unrecorded_index > state.archived.batch_index;
+  });
 }
 
 ArchiveHealth ArchiveCoordinator::evaluate_health() const {

@@ -4,6 +4,7 @@
 
 #include "node/failover/peer_table.h"
 #include "node/log/retention.h"
+#include "node/maintenance/slow_archiver_detector.h"
 
 namespace rwal {
 
@@ -58,6 +59,10 @@ class ArchiveCoordinator {
   /// Ranks the node for which the archive waits last, if it has made no progress for some time.
   void exclude_stalled_node();
   void exclude_stalled_checker();
+  [[nodiscard]] std::vector<ArchiveBacklog> list_backlogs() const;
+  /// Returns true if no upload is due, but a store has an object after the head, as a copied cluster writes
+  /// it.
+  [[nodiscard]] bool has_object_beyond_idle_log() const;
   [[nodiscard]] BatchIndex find_checked_index() const;
 
   const NodeOptions& options_;
@@ -80,6 +85,7 @@ class ArchiveCoordinator {
   TimePoint check_progress_time_;
   std::map<std::string, uint64_t> check_progress_counts_;  ///< The last one of each checker.
   unsigned check_timeout_count_ = 0;
+  SlowArchiverDetector slow_nodes_{options_, now_, observer_, log_};
 };
 
 }  // namespace rwal

@@ -171,7 +171,7 @@ void Archiver::handle_job_result(uint64_t job_id, const ArchiveJobResult& result
 }
 
 void Archiver::handle_success(const StoreCheck& check) {
-  report_.store = {check.missing_live_index, check.lost_lsn};
+  report_.store = {check.missing_live_index, check.lost_lsn, check.unrecorded_index};
   monitor_.record_success(check);
 }
 
@@ -195,7 +195,7 @@ void Archiver::add_problems(std::vector<Problem>& problems) const {
                         "archive_url_missing"});
   }
   monitor_.add_problems(problems);
-  copy_planner_.add_problems(problems);
+  copy_planner_.add_problems(state, problems);
 }
 
 }  // namespace rwal

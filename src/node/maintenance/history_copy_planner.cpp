@@ -1,5 +1,7 @@
 #include "node/maintenance/history_copy_planner.h"
 
+#include <algorithm>
+
 namespace rwal {
 
 std::optional<HistoryCopyJob> HistoryCopyPlanner::plan_job(const LogState& state, bool is_uploader) {
@@ -26,11 +28,26 @@ void HistoryCopyPlanner::record_progress(const HistoryCopyProgress& progress) {
   job_time_ = now_ + (was_interrupted || has_finished_pass ? options_.archive_interval
                       : progress.error                     ? options_.failure_timeout
                                                            : Duration{});
+  // Restoring a marker from cold storage takes hours.
+  constexpr int kIntervalsPerColdMarkerRead = 12;
+  if (progress.ownership == HistoryOwnership::kUnknown)
+    job_time_ = now_ + kIntervalsPerColdMarkerRead * options_.archive_interval;
   progress_ = progress;
 }
 
-void HistoryCopyPlanner::add_problems(std::vector<Problem>& problems) const {
-  if (!progress_ || progress_->ownership == HistoryOwnership::kOwned) return;
+void HistoryCopyPlanner::add_problems(const LogState& state, std::vector<Problem>& problems) const {
+  if (!progress_ || progress_->ownership == HistoryOwnership::kUnknown) {
+    const bool has_inherited_commits = std::ranges::any_of(
+        state.lineage.branches, [](const RelatedBranch& branch) { return branch.shared_lsn != Lsn{}; });
+    if (options_.has_archive && has_inherited_commits && !(progress_ && progress_->has_other_marker)) {
+      problems.push_back(
+          {"the inherited history may depend on a source archive: this node has not read the marker of the "
+           "log",
+           "keep the source of a copy, and make the marker in archive_url readable", "history_copying"});
+    }
+    return;
+  }
+  if (progress_->ownership == HistoryOwnership::kOwned) return;
   if (progress_->ownership == HistoryOwnership::kShared) {
     problems.push_back(
         {fmt::format("the history through lsn={} depends on the source archive, because of --share-history",

@@ -13,7 +13,7 @@ class HistoryCopyPlanner {
 
   std::optional<HistoryCopyJob> plan_job(const LogState& state, bool is_uploader);
   void record_progress(const HistoryCopyProgress& progress);
-  void add_problems(std::vector<Problem>& problems) const;
+  void add_problems(const LogState& state, std::vector<Problem>& problems) const;
 
  private:
   const NodeOptions& options_;

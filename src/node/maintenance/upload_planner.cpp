@@ -12,12 +12,12 @@ namespace {
 constexpr uint64_t kFullObjectsPerSnapshot = 16;
 constexpr uint64_t kUploadsPerSnapshot = 32;
 
-/// Returns true if the segments with batches after `start` take over half of the capacity, which is
-/// what an archived log keeps.
+/// Returns true if the segments with batches after `start` take over a third of the capacity.
+/// An archived log keeps another half.
 bool is_nearly_full(const StorageState& storage, const LogPosition& start) {
   const auto first = std::ranges::upper_bound(storage.segment_ends, start.offset, {}, &LogPosition::offset);
   const uint64_t segment_count = storage.segment_ends.end() - first + 1;
-  return segment_count * storage.segment_bytes > storage.capacity_bytes / 2;
+  return segment_count * storage.segment_bytes > storage.capacity_bytes / 3;
 }
 
 }  // namespace

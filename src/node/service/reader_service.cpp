@@ -1,5 +1,7 @@
 #include "node/service/reader_service.h"
 
+#include <boost/container_hash/hash.hpp>
+
 namespace rwal {
 namespace {
 
@@ -171,6 +173,7 @@ Result<uint64_t> ReaderService::serve_subscription(Subscription& subscription, b
       mark_ready(subscription);
     }
   }
+  assign_pending_read(subscription);
   if (batches.empty() && now_ < subscription.keepalive_time) return kLookupWorkBytes;
   uint64_t byte_count = 0;
   for (const Batch& batch : batches) byte_count += batch.size();
@@ -198,6 +201,14 @@ Result<std::vector<Batch>> ReaderService::take_batches(Subscription& subscriptio
       cursor.is_reading() || (subscription.is_replaying && batches && !batches->empty());
   if (subscription.is_replaying) ++replaying_count_;
   return batches;
+}
+
+void ReaderService::assign_pending_read(const Subscription& subscription) {
+  const auto& read =
+      subscription.search ? subscription.search->get_pending_read() : subscription.cursor.get_pending_read();
+  if (!read) return;
+  const auto path = get_process_path(clients_.get_connections().at(subscription.connection).hello);
+  loader_.assign_read(read, boost::hash_range(path.begin(), path.end()));
 }
 
 void ReaderService::wait_for_batches(Subscription& subscription) {

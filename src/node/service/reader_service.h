@@ -70,6 +70,7 @@ class ReaderService {
   /// Sends at most one message. Returns the work, in bytes.
   Result<uint64_t> serve_subscription(Subscription& subscription, bool is_synchronized);
   Result<std::vector<Batch>> take_batches(Subscription& subscription);
+  void assign_pending_read(const Subscription& subscription);
   /// Waits for the subscription's pending read or, if it has none, for the next commit.
   void wait_for_batches(Subscription& subscription);
 

@@ -2,6 +2,7 @@
 
 #include "archive/format/archive_marker.h"
 #include "archive/format/completion_mark.h"
+#include "archive/upload/history_copy.h"
 #include "platform/posix_file_system.h"
 #include "recovery/archived_state.h"
 #include "recovery/forced_recovery.h"
@@ -55,6 +56,17 @@ Result<void> replace_unused_record(const ClusterConfig& config, EtcdStore& etcd,
 
 bool is_owning_copy(const ArchiveMarker& marker) {
   return marker.parent && !marker.parent->source_url.empty() && !marker.parent->shares_history;
+}
+
+Result<void> copy_source_history(ObjectStore& archive, LogId log_id, const RestoreRequest& request,
+                                 const LogState& state) {
+  if (request.copies_in_background) return {};
+  const Result<void> result = copy_whole_history(archive, log_id, state.history);
+  if (result) return {};
+  return make_error(result.error().code,
+                    "cannot copy the history of --source, so no log was created: {}\nRepeat the command, or "
+                    "add --copy-in-background to start a copy that depends on its source.",
+                    result.error().message);
 }
 
 Result<void> write_copy_marker(ObjectStore& archive, const ArchiveMarker& marker) {
@@ -144,6 +156,7 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
     RWAL_RETURN_IF_ERROR(write_archive_marker(store, marker));
   } else {
     RWAL_RETURN_IF_ERROR(write_copy_marker(*archive, marker));
+    RWAL_RETURN_IF_ERROR(copy_source_history(*archive, log_id, request, state));
   }
   RWAL_RETURN_IF_ERROR(write_restored_log(*files, log_id, config.log_budget, point));
   // Nodes can start as soon as the record exists.

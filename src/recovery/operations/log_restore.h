@@ -9,6 +9,7 @@ struct RestoreRequest {
   std::string node;
   std::string source_url;  ///< If not empty, the new log is a copy, and the archived log continues.
   bool shares_history = false;
+  bool copies_in_background = false;  ///< The nodes of a copy copy its history, not the restore.
   RestoreTarget target;
   std::vector<std::string> assumed_stopped;
 };

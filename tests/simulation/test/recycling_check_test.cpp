@@ -98,5 +98,16 @@ TEST_F(RecyclingCheckTest, ReplacesACheckerWhoseDownloadsHang) {
   EXPECT_EQ(writer_.get_unconfirmed_count(), 0);
 }
 
+class SlowArchiveLinkTest : public RecyclingCheckTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(SlowArchiveLinkTest, RefusesNoCommitIfOneNodeHasASlowLinkToTheStore) {
+  world_.scheduler.run_for(15s);
+  store_.host_bandwidths[GetParam()] = measure_required_bandwidth() / 10;
+  world_.scheduler.run_for(30s);
+  EXPECT_EQ(writer_.get_unconfirmed_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hosts, SlowArchiveLinkTest, testing::Range<size_t>(0, 3));
+
 }  // namespace
 }  // namespace rwal::simulation

@@ -126,5 +126,30 @@ TEST_F(ArchiveLossTest, RejectsUnlinkedObjectsOfAnotherBranchWithTheSameEpochNum
               testing::ElementsAre(std::pair(get_position(log_, 50).lsn + 1, get_position(log_, 150).lsn)));
 }
 
+TEST_F(ArchiveLossTest, RejectsALaterBranchWhoseEpochStartIsLost) {
+  upload_range(0, 50);
+  const Log original = log_;
+  log_.resize(50);
+  while (log_.size() < 100) {
+    BatchBuilder builder;
+    builder.add_control_record(CheckpointRecord{.consumer = "copy"});
+    log_.push_back(builder.build(log_.back().get_end(), Epoch{1}, {}, get_batch_time(2 * kBatchCount)));
+  }
+  upload_range(60, 100);
+  log_ = original;
+  upload_range(150, kBatchCount);
+  EXPECT_TRUE(is_damage(create_reader().read_batches({BatchIndex{80}})));
+}
+
+TEST_F(ArchiveLossTest, ReportsLostObjectsAmongObjectsInColdStorage) {
+  upload_range(0, kBatchCount);
+  std::vector<ObjectName> names = list_names();
+  for (const ObjectName& name : names) store_.cold_keys.insert(name.format_data_key());
+  EXPECT_THAT(run_scan_pass(), testing::IsEmpty());
+  names.pop_back();
+  const std::map<Lsn, Lsn> expected_ranges = delete_random_objects(names, /*seed=*/2);
+  EXPECT_EQ(run_scan_pass(), expected_ranges);
+}
+
 }  // namespace
 }  // namespace rwal

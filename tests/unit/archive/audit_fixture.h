@@ -54,7 +54,7 @@ class ArchiveAuditTest : public ArchiveTest {
     log_.push_back(is_recorded ? builder.build(end, Epoch{1}, {}, get_batch_time(log_.size() + 1))
                                : create_batch(end, "record"));
     upload_range(log_.size() - 1, log_.size());
-    EXPECT_GT(delete_expired_objects(store_, log_id_, extent_.expired.position).value(), 0);
+    EXPECT_GT(delete_expired_objects(store_, log_id_, extent_.expired).value(), 0);
   }
 };
 

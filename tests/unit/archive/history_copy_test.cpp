@@ -4,11 +4,23 @@
 #include <fstream>
 
 #include "archive/format/archive_snapshot.h"
+#include "archive/upload/store_check.h"
 #include "support/temporary_directory.h"
 #include "unit/archive/archive_fixture.h"
 
 namespace rwal {
 namespace {
+
+/// One write reaches an empty mount point.
+class RemountedStore : public MemoryObjectStore {
+ public:
+  Result<void> put_object(const std::string& key, std::string_view bytes) override {
+    return puts_until_unmount-- == 0 ? Result<void>() : MemoryObjectStore::put_object(key, bytes);
+  }
+  [[nodiscard]] bool can_be_unmounted() const override { return true; }
+
+  int64_t puts_until_unmount = -1;
+};
 
 class HistoryCopyTest : public ArchiveTest {
  protected:
@@ -129,6 +141,33 @@ TEST_F(HistoryCopyTest, CopiesNothingForASharingCopyAndEverythingForACopyOfIt) {
       write_archive_marker(second_copy, {kCopyId + 1, create_parent(kCopyId, export_store(copy_, "copy"))}));
   ASSERT_EQ(run_copy_pass(second_copy, kCopyId + 1).ownership, HistoryOwnership::kOwned);
   expect_history_without_source({second_copy, kCopyId + 1});
+}
+
+TEST_F(HistoryCopyTest, RepeatsAWriteToAnEmptyMountPoint) {
+  upload_range(0, 300);
+  create_copy();
+  RemountedStore store;
+  store.get_objects() = copy_.get_objects();
+  store.puts_until_unmount = 4;
+  EXPECT_EQ(run_copy_pass(store, kCopyId).ownership, HistoryOwnership::kCopying);
+  ASSERT_EQ(run_copy_pass(store, kCopyId).ownership, HistoryOwnership::kOwned);
+  expect_history_without_source({store, kCopyId});
+}
+
+TEST_F(HistoryCopyTest, StoreOfACopyIsNotTheArchiveOfItsSource) {
+  upload_range(0, 300);
+  create_copy();
+  ASSERT_EQ(run_copy_pass(copy_, kCopyId).ownership, HistoryOwnership::kOwned);
+  store_.get_objects() = copy_.get_objects();
+  EXPECT_EQ(get_error_code(check_store(store_, kLogId, {{get_point(100)}})), ErrorCode::kLogMismatch);
+  EXPECT_EQ(get_error_code(upload_prefix(100, 300)), ErrorCode::kLogMismatch);
+}
+
+TEST_F(HistoryCopyTest, ColdMarkerDoesNotCountAsOwnership) {
+  upload_range(0, 300);
+  create_copy(/*shares_history=*/true);
+  copy_.cold_keys.insert(copy_.get_objects().begin()->first);
+  EXPECT_EQ(run_copy_pass(copy_, kCopyId).ownership, HistoryOwnership::kUnknown);
 }
 
 TEST_F(HistoryCopyTest, IsContinuedByARecoveredCopy) {

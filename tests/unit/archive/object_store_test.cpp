@@ -2,12 +2,14 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <random>
 
+#include "archive/store/file_object_store.h"
 #include "support/error_code.h"
 #include "unit/archive/memory_object_store.h"
 
@@ -135,6 +137,26 @@ TEST_P(FileObjectStoreTest, DoesNotListTheTemporaryFileOfACrashedUpload) {
   put_object("a/b", "bytes");
   std::ofstream(root_ / "a/.upload-123456") << "partial";
   EXPECT_THAT(store_->list_keys("a/", "", 9).value(), ElementsAre("a/b"));
+}
+
+TEST_P(FileObjectStoreTest, RemovesOnlyOldTemporaryFiles) {
+  for (const char* name : {".upload-old", ".upload-recent", ".other"})
+    std::ofstream(root_ / name) << "partial";
+  for (const char* name : {".upload-old", ".other"})
+    std::filesystem::last_write_time(root_ / name,
+                                     std::filesystem::last_write_time(root_) - std::chrono::hours(2));
+  put_object("a/b", "bytes");
+  EXPECT_FALSE(std::filesystem::exists(root_ / ".upload-old"));
+  EXPECT_TRUE(std::filesystem::exists(root_ / ".upload-recent") && std::filesystem::exists(root_ / ".other"));
+}
+
+TEST_P(FileObjectStoreTest, ServesLaterCallsAfterACallThatNeverReturns) {
+  put_object("a/b", "bytes");
+  ASSERT_EQ(mkfifo((root_ / "a/blocked").c_str(), S_IRWXU), 0);
+  const auto store = make_file_object_store(root_, std::chrono::seconds(2));
+  EXPECT_EQ(get_error_code(store->read_object("a/blocked", 0, 1)), ErrorCode::kUnavailable);
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(store->read_object("a/b", 0, 9).value(), "bytes");
+  std::ofstream(root_ / "a/blocked").close();
 }
 
 TEST_P(FileObjectStoreTest, KeepsObjectsPrivateToTheirOwner) {
