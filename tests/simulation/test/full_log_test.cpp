@@ -17,24 +17,28 @@ void replace_host_disk(HealthyCluster& healthy, NodeHost& host) {
 
 /// Fills the members' logs without padding. Returns the third node, which is stopped, and whose budget is
 /// used up by the padded flushes of a short prefix.
-NodeHost& fill_log_beside_padded_node(HealthyCluster& healthy, std::optional<SteadyWriter>& large_writer) {
+NodeHost& fill_log_beside_padded_node(HealthyCluster& healthy) {
   healthy.cluster.consumer.hold_checkpoint(3600s);
   wait_until_log_full(healthy);
   NodeHost& padded = healthy.get_host(Role::kPrimary);
+  // Even without padding, these commits exceed its reserve and all of its extra segments.
+  const Lsn last_lsn = padded.get_status().durable_lsn + 800;
   padded.kill_process(3600s);
   healthy.world.scheduler.run_for(3s);
-  large_writer.emplace(healthy.world, 2ms, 7000);
-  for (NodeHost& host : healthy.cluster.hosts) {
-    if (&host != &padded) replace_host_disk(healthy, host);
+  for (int round = 0; round < 4; ++round) {
+    for (NodeHost& host : healthy.cluster.hosts) {
+      if (&host != &padded) replace_host_disk(healthy, host);
+    }
+    wait_until_log_full(healthy);
   }
-  wait_until_log_full(healthy);
+  EXPECT_GE(healthy.get_status().commit_lsn, last_lsn);
   return padded;
 }
 
 void expect_catch_up_and_release(HealthyCluster& healthy, NodeHost& padded, Lsn commit_lsn) {
   padded.heal();
   healthy.cluster.wait_until("the padded node lacks commits, or no primary exists", [&] {
-    return padded.get_status().commit_lsn >= commit_lsn && healthy.get_status().role == Role::kPrimary;
+    return padded.get_status().durable_lsn >= commit_lsn && healthy.get_status().role == Role::kPrimary;
   });
   healthy.cluster.consumer.hold_checkpoint({});
   EXPECT_TRUE(healthy.wait_for_confirmation(5s));
@@ -42,8 +46,7 @@ void expect_catch_up_and_release(HealthyCluster& healthy, NodeHost& padded, Lsn 
 
 TEST(FullLogTest, PaddedNodeReplacesLostPrimary) {
   HealthyCluster healthy(1, 10ms, 3, 500, 2 * kMiB);
-  std::optional<SteadyWriter> large_writer;
-  NodeHost& padded = fill_log_beside_padded_node(healthy, large_writer);
+  NodeHost& padded = fill_log_beside_padded_node(healthy);
   const Lsn commit_lsn = healthy.get_status().commit_lsn;
   healthy.get_host(Role::kPrimary).kill_process(3600s);
   expect_catch_up_and_release(healthy, padded, commit_lsn);
@@ -51,8 +54,7 @@ TEST(FullLogTest, PaddedNodeReplacesLostPrimary) {
 
 TEST(FullLogTest, GetsPrimaryAfterAllNodesRestartAndOneDiskIsEmpty) {
   HealthyCluster healthy(1, 10ms, 3, 500, 2 * kMiB);
-  std::optional<SteadyWriter> large_writer;
-  NodeHost& padded = fill_log_beside_padded_node(healthy, large_writer);
+  NodeHost& padded = fill_log_beside_padded_node(healthy);
   const Lsn commit_lsn = healthy.get_status().commit_lsn;
   NodeHost& primary = healthy.get_host(Role::kPrimary);
   healthy.get_host(Role::kStandby).kill_process(100ms);
