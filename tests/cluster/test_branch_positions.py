@@ -24,7 +24,8 @@ def append_everywhere(deployment, records):
 
 
 def recover_from(deployment, node, last_lsn):
-    deployment.run_command("recover", f"--node={node}", f"--accept-loss-after={last_lsn}")
+    deployment.run_command("recover", f"--node={node}", f"--accept-loss-after={last_lsn}",
+                           "--keep-unverified")
     for other in NODES:
         if other != node:
             deployment.get_data_directory(other).rename(deployment.directory / f"{other}-before-{last_lsn}")

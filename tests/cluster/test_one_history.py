@@ -106,7 +106,8 @@ def test_recovery_beside_a_paused_pair_needs_an_assumption_and_stops_the_pair(de
     pair = [active["primary"]["node"], active["standbys"][0]["node"]]
     (spare,) = set(NODES) - set(pair)
     deployment.kill_node(spare)
-    recover = ("recover", f"--node={spare}", "--accept-loss-after=1", f"--assume-stopped={pair[0]}")
+    recover = ("recover", f"--node={spare}", "--accept-loss-after=1", f"--assume-stopped={pair[0]}",
+               "--keep-unverified")
     assert f"pass --assume-stopped {pair[1]}" in deployment.run_command(*recover, expected_status=1)
     assert "not a node" in deployment.run_command(*recover, "--assume-stopped=n9", expected_status=2)
     deployment.run_command(*recover, f"--assume-stopped={pair[1]}")

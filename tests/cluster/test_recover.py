@@ -25,11 +25,12 @@ def kill_synchronized_nodes(deployment, nodes=NODES):
 
 
 def preview_recovery(deployment, *options):
-    return deployment.run_command("recover", "--node=n1", *options, expected_status=2)
+    return deployment.run_command("recover", "--node=n1", "--keep-unverified", *options, expected_status=2)
 
 
 def recover_and_restart(deployment, last_lsn):
-    report = deployment.run_command("recover", "--node=n1", f"--accept-loss-after={last_lsn}")
+    report = deployment.run_command("recover", "--node=n1", f"--accept-loss-after={last_lsn}",
+                                    "--keep-unverified")
     deployment.run_executable("verify", "cluster/n1")
     for node in NODES[1:]:
         assert "belongs to log_id" in deployment.run_command("serve", f"--node={node}", expected_status=1)
@@ -80,7 +81,7 @@ def test_repeated_recovery_without_an_etcd_record_keeps_the_archived_history(dep
     deployment.append_records(["live"])
     kill_synchronized_nodes(deployment)
     old_record = read_record(deployment)
-    deployment.run_command("recover", "--node=n1", "--accept-loss-after=2")
+    deployment.run_command("recover", "--node=n1", "--accept-loss-after=2", "--keep-unverified")
     # A command that is killed before its last swap leaves the old record, marked as superseded.
     write_record(deployment, old_record | {"supersessions": read_record(deployment)["supersessions"]})
     assert "was interrupted" in preview_recovery(deployment)

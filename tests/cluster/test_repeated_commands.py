@@ -104,7 +104,7 @@ def test_fork_mark_and_damaged_last_object_block_neither_recovery_nor_earlier_re
     flip_bit(max(directory.glob("data/**/*.lsn-*")), -20)
     (directory / "forks").mkdir()
     (directory / "forks" / f"{1:020}").touch()
-    deployment.run_command("recover", "--node=n1", "--accept-loss-after=1")
+    deployment.run_command("recover", "--node=n1", "--accept-loss-after=1", "--keep-unverified")
     assert "continues at lsn=2" in deployment.run_command(
         "restore", "--node=n1", f"--log-id={log_id}", f"--digest={token}", "--to-lsn=1",
         *list_restored_site(deployment))

@@ -69,7 +69,7 @@ def test_second_restore_of_a_log_is_refused_until_the_first_is_stopped_and_then_
 
 
 def test_recovery_is_refused_if_the_successor_of_the_directory_was_restored(deployment, old_log_id):
-    deployment.run_command("recover", "--node=n1", "--accept-loss-after=1")
+    deployment.run_command("recover", "--node=n1", "--accept-loss-after=1", "--keep-unverified")
     start_restored_log(deployment)
     assert "superseded" in deployment.run_command("recover", "--node=n2", "--accept-loss-after=1",
                                                   expected_status=1)
