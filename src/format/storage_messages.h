@@ -88,6 +88,8 @@ struct StorageState {
   uint64_t catch_up_bytes = 0;
   /// The budget is used up, and padding takes a segment. Only batches that a snapshot covers are compacted.
   bool needs_compaction = false;
+  /// The current segment is damaged. `damaged_range` includes it once the log has space to leave it.
+  bool is_current_segment_damaged = false;
 
   /// Returns the part of `free_bytes` that is prewritten, and can be used even if the file system becomes
   /// full.

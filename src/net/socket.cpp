@@ -27,6 +27,8 @@ void configure_socket(int descriptor) {
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
   set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
+  // Keepalive probes stop while data is unacknowledged.
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 25'000);
 }
 
 struct SocketAddress {

@@ -11,6 +11,7 @@
 #include "platform/thread.h"
 #include "server/archive_service.h"
 #include "server/certificate_monitor.h"
+#include "server/descriptor_budget.h"
 #include "server/log_selection.h"
 #include "server/metadata_service.h"
 #include "server/metrics_server.h"
@@ -27,8 +28,6 @@ constexpr Duration kEtcdRetryInterval = 50ms;
 /// Each flush can need a confirmation for each connection. For more, those take longer than a flush.
 constexpr size_t kHandlerConnectionCount = 64;
 constexpr uint64_t kMinThreadsForStreamLoop = 6;
-/// Descriptors that clients cannot take from segments, peers, etcd and the archive.
-constexpr uint64_t kReservedDescriptorCount = 1024;
 
 sigset_t create_handled_signal_set() {
   sigset_t signals;
@@ -76,13 +75,8 @@ Duration read_unix_time_offset() {
   return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
 }
 
-uint64_t get_max_connections(const ClusterConfig& config) {
-  const uint64_t descriptor_limit = raise_file_descriptor_limit();
-  return std::min(config.max_connections,
-                  descriptor_limit - std::min(kReservedDescriptorCount, descriptor_limit / 2));
-}
-
-NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& node, LogId log_id) {
+NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& node, LogId log_id,
+                                uint64_t max_connections) {
   NodeOptions options{.log_id = log_id,
                       .node = node.name,
                       .rack = node.rack,
@@ -94,7 +88,7 @@ NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& n
                       .log_name = config.log_name,
                       .allows_benchmark = config.allow_benchmark,
                       .max_cache_bytes = get_cache_bytes(config)};
-  options.max_connections = get_max_connections(config);
+  options.max_connections = max_connections;
   options.network_thread_count = std::max<uint64_t>(config.network_threads, 1);
   options.min_archive_retention = config.min_archive_retention;
   options.allows_start_without_archive = config.allow_start_without_archive;
@@ -104,15 +98,7 @@ NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& n
 }
 
 TransportOptions create_transport_options(const ClusterConfig& config, const CertificateMonitor& certificates,
-                                          Logger& logger) {
-  const uint64_t descriptor_limit = raise_file_descriptor_limit();
-  const uint64_t max_connections = get_max_connections(config);
-  if (max_connections < config.max_connections) {
-    logger.log_event(Severity::kWarning, fmt::format("RLIMIT_NOFILE={} reduces max_connections to {}",
-                                                     descriptor_limit, max_connections));
-  }
-  reserve_descriptor_table(std::min(descriptor_limit, max_connections + kReservedDescriptorCount));
-
+                                          Logger& logger, uint64_t max_connections) {
   const bool is_automatic = config.network_threads == 0;
   // The node enforces max_connections, so it must also receive the hellos of excess connections.
   TransportOptions options{
@@ -298,8 +284,8 @@ class Server final : private NodeObserver {
   /// Flushes fail once this connection closes. An earlier failure could end the process before its reply.
   ConnectionId flush_failure_requester_ = 0;
   std::atomic<bool> is_reload_queued_ = false;
-  WorkerPool certificate_thread_{"rwal-certs"};
-  WorkerPool task_thread_{"rwal-task"};  ///< For blocking calls, which must not delay heartbeats.
+  PrestartedWorkerPool certificate_thread_{"rwal-certs"};
+  PrestartedWorkerPool task_thread_{"rwal-task"};  ///< For blocking calls, which must not delay heartbeats.
 };
 
 }  // namespace
@@ -314,10 +300,12 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
   prefault_heap(3 * get_cache_bytes(config));
   Logger logger(node.name);
   RWAL_ASSIGN_OR_RETURN(CertificateMonitor certificates, CertificateMonitor::open(config, node));
+  RWAL_ASSIGN_OR_RETURN(const uint64_t max_connections, reserve_client_descriptors(config, node, logger));
   std::unique_ptr<Server> server;
-  RWAL_ASSIGN_OR_RETURN(auto transport,
-                        Transport::create(create_transport_options(config, certificates, logger),
-                                          [&](EventGroup& group) { server->handle_network_events(group); }));
+  RWAL_ASSIGN_OR_RETURN(
+      auto transport,
+      Transport::create(create_transport_options(config, certificates, logger, max_connections),
+                        [&](EventGroup& group) { server->handle_network_events(group); }));
   std::unique_ptr<ObjectStore> archive;
   if (!config.archive_url.empty()) {
     RWAL_ASSIGN_OR_RETURN(archive, open_object_store(config.archive_url, config.allow_insecure_network));
@@ -328,8 +316,8 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
                                                                  config.poll_duration));
   NodeResources resources{std::move(transport), std::move(data_directory), std::move(etcd),
                           std::move(archive)};
-  server = std::make_unique<Server>(config, create_node_options(config, node, log_id), std::move(resources),
-                                    logger);
+  server = std::make_unique<Server>(config, create_node_options(config, node, log_id, max_connections),
+                                    std::move(resources), logger);
   return server->run(node, certificates);
 }
 

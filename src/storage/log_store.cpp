@@ -18,7 +18,8 @@ Result<void> write_whole_flush(File& file, std::span<const SegmentFrame> flush) 
   const uint64_t size = get_flush_size(flush);
   if (size < kMinSplitBytes) return write_flush_part(file, flush, 0, size);
   const uint64_t first_size = round_down_to_block(size / 4);
-  auto second = std::async(std::launch::async,
+  // At the thread limit, the second part is deferred.
+  auto second = std::async(std::launch::async | std::launch::deferred,
                            [&] { return write_flush_part(file, flush, first_size, size - first_size); });
   RWAL_RETURN_IF_ERROR(write_flush_part(file, flush, 0, first_size));
   return second.get();
@@ -77,6 +78,13 @@ uint64_t derive_catch_up_capacity(const LogStoreOptions& options) {
   return (derive_file_count(options.log_budget, segment_bytes) +
           derive_max_extra_count(options, segment_bytes) / 2) *
          segment_bytes;
+}
+
+uint64_t derive_max_segment_count(const LogStoreOptions& options) {
+  const uint64_t segment_bytes =
+      options.segment_bytes != 0 ? options.segment_bytes : derive_segment_bytes(options.log_budget);
+  return derive_file_count(options.log_budget, segment_bytes) +
+         derive_max_extra_count(options, segment_bytes);
 }
 
 void postpone_snapshot(std::span<StorageCommand> commands, uint64_t max_bytes) {
@@ -175,6 +183,8 @@ StorageState LogStore::get_state() const {
   if (state.extra_free_bytes == 0)
     state.unprepared_bytes = subtract_saturating(state.unprepared_bytes, excess_bytes);
   state.needs_compaction = select_padded_segment(end_.batch_index).has_value();
+  state.is_current_segment_damaged =
+      !segments_.empty() && segments_.back().is_damaged && find_retained_range(segments_.size() - 1);
   state.segment_ends.reserve(segments_.size());
   for (size_t index = 0; index + 1 < segments_.size(); ++index) {
     state.segment_ends.push_back(get_segment_end(index));
@@ -193,14 +203,10 @@ Result<size_t> LogStore::execute_commands(std::span<const StorageCommand> comman
   const std::lock_guard write_lock(write_mutex_);
   RWAL_RETURN_IF_ERROR(make_error_fatal(failure_));
   if (std::holds_alternative<ProbeDisk>(commands.front())) {
-    if (is_modified_ && must_leave_current_segment()) RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
-    if (is_modified_ && must_recycle_current_segment()) RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
-    if (is_modified_ && has_damaged_trimmed_segment()) RWAL_RETURN_IF_ERROR(save_snapshot());
-    RWAL_RETURN_IF_ERROR(write_padded(*probe_file_, 0, {}, kBlockBytes));
+    RWAL_RETURN_IF_ERROR(probe_disk());
     return 1;
   }
-  if (!is_modified_) RWAL_RETURN_IF_ERROR(discard_unrecovered_tail());
-  is_modified_ = true;
+  RWAL_RETURN_IF_ERROR(begin_modification());
   if (const auto* truncation = std::get_if<TruncateLog>(&commands.front())) {
     RWAL_RETURN_IF_ERROR(write_flush(truncation->end, {}));
     return 1;
@@ -222,7 +228,30 @@ Result<size_t> LogStore::execute_commands(std::span<const StorageCommand> comman
   return write_flush(end_, batches);
 }
 
+Result<void> LogStore::begin_modification() {
+  if (!is_modified_) RWAL_RETURN_IF_ERROR(discard_unrecovered_tail());
+  is_modified_ = true;
+  return {};
+}
+
+Result<void> LogStore::probe_disk() {
+  if (!has_unrecovered_tail() && must_leave_current_segment()) {
+    RWAL_RETURN_IF_ERROR(begin_modification());
+    RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
+  }
+  if (is_modified_ && must_recycle_current_segment()) RWAL_RETURN_IF_ERROR(write_flush(end_, {}));
+  if (!has_unrecovered_tail() && has_damaged_trimmed_segment()) RWAL_RETURN_IF_ERROR(save_snapshot());
+  return write_padded(*probe_file_, 0, {}, kBlockBytes);
+}
+
 Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> batches) {
+  for (;;) {
+    RWAL_ASSIGN_OR_RETURN(const std::optional<size_t> batch_count, try_write_flush(start, batches));
+    if (batch_count) return *batch_count;
+  }
+}
+
+Result<std::optional<size_t>> LogStore::try_write_flush(LogPosition start, std::span<const Batch> batches) {
   const auto plan_in = [&](const Segment& segment) {
     return plan_flush(segment.id, segment.end_offset,
                       std::min(kMaxFlushBytes, segment_bytes_ - segment.end_offset), start, batches);
@@ -242,7 +271,13 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
   }
   Segment& segment = new_segment ? *new_segment : segments_.back();
   // A failed flush is never repeated, even if a copy-on-write file system reported ENOSPC for it.
-  RWAL_RETURN_IF_ERROR(make_error_fatal(write_whole_flush(*segment.file, flush)));
+  const SegmentPool::Entry entry{segment.file_number, segment.file};
+  const Result<bool> is_stored = write_attached_file(entry, flush);
+  if (!is_stored) return make_error({ErrorCode::kIoError, is_stored.error().message});
+  if (!*is_stored) {
+    RWAL_RETURN_IF_ERROR(discard_detached_file(entry));
+    return std::nullopt;
+  }
 
   const std::lock_guard lock(mutex_);
   segment.index_flush(flush, std::exchange(end_, flush.back().get_end()));
@@ -253,11 +288,22 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
   return end_.batch_index - start.batch_index;
 }
 
+Result<bool> LogStore::write_attached_file(const SegmentPool::Entry& entry,
+                                           std::span<const SegmentFrame> flush) const {
+  // A recovery would take a short file with a segment's header for a lost part of the log.
+  if (flush.front().header.flush_offset == 0) {
+    if (Result<bool> is_usable = is_attached(entry); !is_usable || !*is_usable) return is_usable;
+  }
+  RWAL_RETURN_IF_ERROR(write_whole_flush(*entry.file, flush));
+  return is_attached(entry);
+}
+
 Result<Segment> LogStore::create_segment(const LogPosition& start) {
   Result<SegmentPool::Entry> entry = pool_.find_file();
   // A truncation of a full log can overwrite the last of the segments that it removes.
   if (!entry && entry.error().code == ErrorCode::kNoSpace && !segments_.empty() &&
-      segments_.back().file != nullptr && segments_.back().start.batch_index >= start.batch_index) {
+      segments_.back().file != nullptr && !segments_.back().is_detached &&
+      segments_.back().start.batch_index >= start.batch_index) {
     entry = SegmentPool::Entry{segments_.back().file_number, segments_.back().file};
   }
   RWAL_RETURN_IF_ERROR(entry);
@@ -281,7 +327,11 @@ void LogStore::update_reserve() {
   const uint64_t byte_count =
       std::max(get_reserve_bytes() + kBlockBytes,
                std::min(reserve_.batch_bytes + kBlockBytes, get_max_catch_up_bytes()));
-  pool_.set_min_space(subtract_saturating(byte_count, get_current_segment_space()));
+  // See `must_leave_current_segment`.
+  const bool needs_successor = !segments_.empty() && segments_.back().is_damaged &&
+                               segments_.size() + 2 <= budget_segment_count_ + max_extra_segment_count_;
+  pool_.set_min_space(std::max(subtract_saturating(byte_count, get_current_segment_space()),
+                               needs_successor ? 2 * segment_bytes_ : 0));
 }
 
 uint64_t LogStore::get_space_within(uint64_t segment_count) const {
@@ -319,7 +369,8 @@ bool LogStore::must_leave_current_segment() const {
   // Only an earlier segment can be repaired. But the rest of this one may be promised to batches in flight.
   StorageState space;
   pool_.describe_space(space);
-  return segments_.back().file == nullptr || space.free_bytes >= 2 * segment_bytes_;
+  return segments_.back().file == nullptr ||
+         space.free_bytes + pool_.get_extra_space().ready_bytes >= 2 * segment_bytes_;
 }
 
 bool LogStore::must_recycle_current_segment() const {
@@ -359,7 +410,7 @@ Result<void> LogStore::save_snapshot() {
         [&](const IndexEntry& entry) { return entry.start.batch_index <= stored.durable_end.batch_index; });
   }
   lock.unlock();
-  const Result<void> saved = snapshot_files_.save(std::move(stored));
+  const Result<void> saved = snapshot_files_.save(files_, std::move(stored));
   lock.lock();
   lacks_snapshot_space_ = !saved && saved.error().code == ErrorCode::kNoSpace;
   RWAL_RETURN_IF_ERROR(saved);

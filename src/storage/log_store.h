@@ -25,6 +25,9 @@ uint64_t derive_catch_up_capacity(const LogStoreOptions& options);
 /// Moves a snapshot that splits the leading appends of `commands` behind those within `max_bytes`.
 void postpone_snapshot(std::span<StorageCommand> commands, uint64_t max_bytes);
 
+/// Returns how many segments a store with `options` can keep open.
+uint64_t derive_max_segment_count(const LogStoreOptions& options);
+
 /// The log in one data directory. All calls block. Each of the three groups of
 /// methods may be used by one thread at a time; `get_state` by any.
 class LogStore {
@@ -57,7 +60,7 @@ class LogStore {
   /// Prewrites up to `max_bytes` of an unused segment, or else compacts one segment if the log needs that.
   /// Returns false if there is nothing to do for now.
   Result<bool> prepare_step(uint64_t max_bytes);
-  /// Looks for deleted files, and verifies the identity, the snapshot and the next log extent in a cycle.
+  /// Looks for detached files, and verifies the identity, the snapshot and the next log extent in a cycle.
   Result<void> scrub_step();
   /// See `StoragePort::repair_range`.
   Result<void> repair_range(const DamagedRange& range, std::span<const Batch> batches);
@@ -75,6 +78,17 @@ class LogStore {
 
   /// Writes a prefix of `batches`, which continue the log from `start`, as one flush. Returns its length.
   Result<size_t> write_flush(LogPosition start, std::span<const Batch> batches);
+  /// Returns nothing if the segment's file is detached. The next call then selects another file.
+  Result<std::optional<size_t>> try_write_flush(LogPosition start, std::span<const Batch> batches);
+  /// Returns false unless the file is attached after the write.
+  Result<bool> write_attached_file(const SegmentPool::Entry& entry,
+                                   std::span<const SegmentFrame> flush) const;
+  /// Returns false if the file was deleted, replaced or shortened, so that a recovery would not read it.
+  [[nodiscard]] Result<bool> is_attached(const SegmentPool::Entry& entry) const;
+  /// Marks the file's segment as damaged, or has an unused file prewritten again. Requires `write_mutex_`.
+  Result<void> discard_detached_file(const SegmentPool::Entry& entry);
+  Result<void> begin_modification();
+  Result<void> probe_disk();
   /// With its first flush, the new segment supersedes all that start at or after `start`.
   Result<Segment> create_segment(const LogPosition& start);
   [[nodiscard]] bool must_leave_current_segment() const;
@@ -99,6 +113,7 @@ class LogStore {
   Result<void> install_compacted_segment(Segment compacted, const SegmentId& old_id, const LogPosition& end);
   Result<void> scrub_snapshot();
   Result<void> find_deleted_files();
+  Result<void> check_metadata_files();
   Result<void> restore_metadata_files();
 
   // These require `mutex_`.

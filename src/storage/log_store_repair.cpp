@@ -21,6 +21,7 @@ Result<void> write_segment(File& file, std::span<const SegmentFrame> flush, uint
 }  // namespace
 
 Result<void> LogStore::scrub_step() {
+  RWAL_RETURN_IF_ERROR(check_metadata_files());
   RWAL_RETURN_IF_ERROR(find_deleted_files());
   std::unique_lock lock(mutex_);
   if (segments_.empty() || scrub_index_ >= std::min(scrub_end_index_, end_.batch_index)) {
@@ -59,28 +60,48 @@ Result<void> LogStore::scrub_snapshot() {
   return failure_ = save_snapshot();
 }
 
+Result<bool> LogStore::is_attached(const SegmentPool::Entry& entry) const {
+  RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, entry.file->get_size());
+  if (file_bytes < segment_bytes_) return false;
+  return entry.file->is_linked_as(format_segment_name(entry.file_number));
+}
+
+Result<void> LogStore::discard_detached_file(const SegmentPool::Entry& entry) {
+  const std::lock_guard lock(mutex_);
+  for (Segment& segment : segments_) {
+    if (segment.file == entry.file) segment.is_damaged = segment.is_sealed = segment.is_detached = true;
+  }
+  if (pool_.take_file(entry.file_number)) RWAL_RETURN_IF_ERROR(pool_.return_file({entry.file_number}));
+  update_reserve();
+  return {};
+}
+
 Result<void> LogStore::find_deleted_files() {
   std::unique_lock lock(mutex_);
-  const std::vector<uint64_t> ready_numbers = pool_.list_ready_files();
-  std::set<uint64_t> deleted(ready_numbers.begin(), ready_numbers.end());
-  for (const Segment& segment : segments_) deleted.insert(segment.file_number);
+  // A read may have found damage in the current segment.
+  update_reserve();
+  std::vector<SegmentPool::Entry> entries = pool_.list_ready_files();
+  for (const Segment& segment : segments_) {
+    if (segment.file != nullptr && !segment.is_detached)
+      entries.push_back({segment.file_number, segment.file});
+  }
   lock.unlock();
-  RWAL_ASSIGN_OR_RETURN(const auto names, files_.list_files());
-  if (!has_metadata_files(names)) {
+  for (const SegmentPool::Entry& entry : entries) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_usable, is_attached(entry));
+    if (is_usable) continue;
     const std::lock_guard write_lock(write_mutex_);
-    if (failure_ && !has_unrecovered_tail()) failure_ = restore_metadata_files();
-    RWAL_RETURN_IF_ERROR(failure_);
-  }
-  for (const std::string& name : names) {
-    if (const auto file_number = parse_segment_name(name)) deleted.erase(*file_number);
-  }
-  if (deleted.empty()) return {};
-  const std::scoped_lock locks(write_mutex_, mutex_);
-  for (Segment& segment : segments_) segment.is_damaged |= deleted.contains(segment.file_number);
-  for (const uint64_t file_number : deleted) {
-    if (pool_.take_file(file_number)) RWAL_RETURN_IF_ERROR(pool_.return_file({file_number}));
+    RWAL_RETURN_IF_ERROR(discard_detached_file(entry));
   }
   return {};
+}
+
+Result<void> LogStore::check_metadata_files() {
+  RWAL_ASSIGN_OR_RETURN(const auto names, files_.list_files());
+  RWAL_ASSIGN_OR_RETURN(const bool are_snapshots_linked, snapshot_files_.are_linked());
+  if (has_metadata_files(names) && are_snapshots_linked) return {};
+  const std::lock_guard write_lock(write_mutex_);
+  if (failure_ && !has_unrecovered_tail()) failure_ = restore_metadata_files();
+  return failure_;
 }
 
 Result<void> LogStore::restore_metadata_files() {

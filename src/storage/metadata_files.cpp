@@ -176,35 +176,55 @@ Result<void> remove_log_files(FileSystem& files) {
 
 Result<void> SnapshotFiles::open(FileSystem& files, uint64_t save_count) {
   save_count_ = save_count;
+  decltype(files_) opened;
   for (size_t index = 0; index < files_.size(); ++index) {
-    RWAL_ASSIGN_OR_RETURN(files_[index], files.open_file(kSnapshotNames[index]));
-    RWAL_ASSIGN_OR_RETURN(const uint64_t size, files_[index]->get_size());
+    RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(kSnapshotNames[index]));
+    opened[index] = file;
+    RWAL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
     const uint64_t offset = round_down_to_block(size);
     if (offset >= file_bytes_) continue;
-    const Result<void> written = write_padded(*files_[index], offset, {}, file_bytes_ - offset);
+    const Result<void> written = write_padded(*file, offset, {}, file_bytes_ - offset);
     // A full file system must not keep an existing log from starting.
     if (!written && (written.error().code != ErrorCode::kNoSpace || save_count == 0))
       return make_error(written.error());
   }
-  return files.sync_directory();
+  RWAL_RETURN_IF_ERROR(files.sync_directory());
+  const std::lock_guard lock(mutex_);
+  files_.swap(opened);
+  return {};
+}
+
+std::shared_ptr<File> SnapshotFiles::get_file(uint64_t save_count) const {
+  const std::lock_guard lock(mutex_);
+  return files_[save_count % files_.size()];
+}
+
+Result<bool> SnapshotFiles::are_linked() const {
+  RWAL_ASSIGN_OR_RETURN(const bool is_linked, get_file(0)->is_linked_as(kSnapshotNames[0]));
+  if (!is_linked) return false;
+  return get_file(1)->is_linked_as(kSnapshotNames[1]);
 }
 
 Result<void> SnapshotFiles::verify_newest() const {
   const uint64_t save_count = save_count_;
   if (save_count == 0) return {};
-  File& file = *files_[save_count % files_.size()];
-  RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, file.get_size());
-  RWAL_ASSIGN_OR_RETURN(const SharedBytes size_field, read_range(file, sizeof(uint32_t), sizeof(uint32_t)));
+  const std::shared_ptr<File> file = get_file(save_count);
+  RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
+  RWAL_ASSIGN_OR_RETURN(const SharedBytes size_field, read_range(*file, sizeof(uint32_t), sizeof(uint32_t)));
   const uint64_t envelope_bytes = 2 * sizeof(uint32_t) + Decoder(size_field).read<uint32_t>();
-  RWAL_RETURN_IF_ERROR(read_envelope<StoredSnapshot>(file, 0, std::min(envelope_bytes, file_bytes)));
+  RWAL_RETURN_IF_ERROR(read_envelope<StoredSnapshot>(*file, 0, std::min(envelope_bytes, file_bytes)));
   return {};
 }
 
-Result<void> SnapshotFiles::save(StoredSnapshot stored) {
+Result<void> SnapshotFiles::save(FileSystem& files, StoredSnapshot stored) {
   stored.save_count = save_count_ + 1;
   const std::string bytes = encode_envelope(stored);
-  RWAL_RETURN_IF_ERROR(
-      write_padded(*files_[stored.save_count % files_.size()], 0, bytes, round_up_to_block(bytes.size())));
+  for (bool is_linked = false; !is_linked;) {
+    RWAL_RETURN_IF_ERROR(
+        write_padded(*get_file(stored.save_count), 0, bytes, round_up_to_block(bytes.size())));
+    RWAL_ASSIGN_OR_RETURN(is_linked, are_linked());
+    if (!is_linked) RWAL_RETURN_IF_ERROR(open(files, save_count_));
+  }
   ++save_count_;
   return {};
 }

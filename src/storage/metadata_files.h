@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -55,15 +56,20 @@ class SnapshotFiles {
 
   /// Prewrites both files to `file_bytes`. `save_count` is that of `read_newest_snapshot`.
   Result<void> open(FileSystem& files, uint64_t save_count);
-  /// After a failure, the next call overwrites the same file.
-  Result<void> save(StoredSnapshot stored);
+  /// Opens a deleted or replaced file again. After a failure, the next call overwrites the same file.
+  Result<void> save(FileSystem& files, StoredSnapshot stored);
+  /// Returns false if a file was deleted or replaced. May run during `save`.
+  Result<bool> are_linked() const;
   /// May run during `save`, which can make it fail.
   Result<void> verify_newest() const;
   /// Makes the next `save` overwrite the newest snapshot instead of the older one.
   void discard_newest() { --save_count_; }
 
  private:
+  [[nodiscard]] std::shared_ptr<File> get_file(uint64_t save_count) const;
+
   const uint64_t file_bytes_;
+  mutable std::mutex mutex_;  ///< Guards `files_`.
   std::array<std::shared_ptr<File>, 2> files_;
   std::atomic<uint64_t> save_count_ = 0;
 };

@@ -33,7 +33,8 @@ struct Segment : SegmentRecord {
   bool is_damaged = false;
   /// The segment's successor was lost or torn. It takes no flush, because `end_offset` may be unknown.
   bool is_sealed = false;
-  bool is_compact = false;  ///< The last batch of its predecessor does not fit in it.
+  bool is_detached = false;  ///< `file` was deleted, replaced or shortened, so a recovery would not read it.
+  bool is_compact = false;   ///< The last batch of its predecessor does not fit in it.
 
   /// Adds `flush`, which followed the log's end `previous_end`, to the index.
   void index_flush(std::span<const SegmentFrame> flush, const LogPosition& previous_end);

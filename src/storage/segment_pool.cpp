@@ -61,12 +61,9 @@ bool SegmentPool::take_file(uint64_t file_number) {
   return std::erase_if(ready_, [&](const Entry& entry) { return entry.file_number == file_number; }) > 0;
 }
 
-std::vector<uint64_t> SegmentPool::list_ready_files() const {
+std::vector<SegmentPool::Entry> SegmentPool::list_ready_files() const {
   const std::lock_guard lock(mutex_);
-  std::vector<uint64_t> file_numbers;
-  file_numbers.reserve(ready_.size());
-  for (const Entry& entry : ready_) file_numbers.push_back(entry.file_number);
-  return file_numbers;
+  return {ready_.begin(), ready_.end()};
 }
 
 void SegmentPool::describe_space(StorageState& state) const {

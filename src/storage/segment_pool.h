@@ -35,7 +35,7 @@ class SegmentPool {
   /// Removes a file from the pool. Returns false unless it was ready.
   bool take_file(uint64_t file_number);
 
-  [[nodiscard]] std::vector<uint64_t> list_ready_files() const;
+  [[nodiscard]] std::vector<Entry> list_ready_files() const;
   /// Adds extra files until the pool has `byte_count`, and cancels the unprepared ones that it does not need.
   void set_min_space(uint64_t byte_count);
   /// Returns true for a file beyond the budget.

@@ -1,5 +1,7 @@
 """Files that are deleted while their node runs."""
 
+import shutil
+
 from deployment import TIMEOUT_SECONDS, wait_until
 
 
@@ -44,3 +46,15 @@ def test_node_survives_an_error_in_the_middle_of_a_directory_listing(deployment)
     wait_until(lambda: process.poll() is not None or "cannot scrub the log" in deployment.read_node_logs())
     assert process.poll() is None
     deployment.append_records(["second"])
+
+
+def test_member_stores_commits_after_its_files_are_replaced_by_copies(deployment):
+    deployment.start_cluster("--nodes=2", "--set=failure_timeout=30s")
+    deployment.append_records(["before"])
+    directory = deployment.get_data_directory("n2")
+    for name in ("segment-0000", "segment-0001", "snapshot-0", "snapshot-1"):
+        shutil.copy(directory / name, directory / "copy")
+        (directory / "copy").rename(directory / name)
+    deployment.append_records(["after the replacement"])
+    deployment.kill_node("n2")
+    assert any(b"after the replacement" in path.read_bytes() for path in directory.glob("segment-*"))

@@ -74,6 +74,12 @@ void StorageReporter::add_disk_problems(std::vector<Problem>& problems) const {
     problems.push_back({fmt::format("lsn={} to {} is damaged on disk", range->start.lsn + 1, range->end.lsn),
                         "keep the other nodes running until it is repaired, and check the disk",
                         "log_damaged"});
+  } else if (storage.is_current_segment_damaged) {
+    problems.push_back(
+        {fmt::format("the last segment, through lsn={}, is damaged on disk", storage.durable_end.lsn),
+         "its repair needs two unused segments: free space in the log or on the file system, and check the "
+         "disk",
+         "log_damaged"});
   }
 }
 

@@ -209,13 +209,17 @@ TEST(TransportTest, NewPartialFrameDoesNotDisplaceAdvancingOne) {
   TestEndpoint server({.client_limits = {.max_partial_frame_bytes = 3 * kMiB}});
   const std::string header = encode_stream(WatchTopology{}) + encode_frame_header(2 * kMiB);
   const TimePoint start_time = TimePoint::clock::now();
-  const RawClient advancing_client(server, header + std::string(32 * kKiB, 'x'));
+  const RawClient advancing_client(server, header + std::string(kMiB, 'x'));
   const ConnectionId advancing_connection = server.take_event().connection;
-  const RawClient new_client(server, header);
+  std::list<RawClient> idle_clients;
+  // Each of these takes several rounds, in which the server also reads the first frame.
+  for (int index = 0; index < 16; ++index) {
+    idle_clients.emplace_back(server, encode_stream(WatchTopology{}));
+    server.take_message<WatchTopology>();
+  }
+  const RawClient new_client(server, header + std::string(65 * kKiB, 'x'));
   server.take_message<WatchTopology>();
-  const RawClient further_client(server, header);
-  NetworkEvent event = server.take_event();
-  if (event.message) event = server.take_event();
+  const NetworkEvent event = server.take_event();
   ASSERT_FALSE(event.message);
   if (TimePoint::clock::now() - start_time >= std::chrono::seconds(1))
     GTEST_SKIP() << "the first frame has stalled";
