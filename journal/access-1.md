@@ -7,10 +7,9 @@
 
 **Cause.** A client waits only 20 ms for the reload of its files, and one rejection was final.
 
-**Fix.** A rejected handshake is `unavailable` for a lease, a writer, a reader or a request, which tries again. The topology watcher then
-repeats its own handshakes with the current files. It stops offering a node that fails, and calls get `permission_denied` if no node accepts
-the client.
+**Fix.** A lease, a writer, a reader or a request repeats a rejected handshake. The rejection is final only after every answering node has
+rejected it for 2 s. A first version caused failover-3.
 
-**Test.** `TopologyWatcherTest.RejectedHandshakeIsFinalOnlyIfEveryNodeRejects`.
+**Test.** `TopologyWatcherTest.RejectedHandshakeIsRepeatedAndKeepsTheWatches`.
 
 **Cost.** A call with a certificate that has become invalid fails at its timeout, not at once.

@@ -12,6 +12,8 @@ RWAL_DEFINE_FIELDS(SupersessionMark, (1, supersession), (2, archived_index));
 namespace {
 
 constexpr uint64_t kMaxMarkBytes = 64 * kKiB;
+/// Of an empty object that follows a cancellation. A listing shows it also in cold storage.
+constexpr const char* kCancellationSuffix = ".cancelled";
 
 std::string format_mark_prefix(LogId log_id) { return fmt::format("supersessions/{:016x}/", log_id); }
 
@@ -24,15 +26,23 @@ Result<std::vector<std::string>> list_mark_keys(ObjectStore& store, LogId log_id
 Result<void> write_supersession_mark(ObjectStore& store, LogId log_id, const SupersessionMark& mark) {
   RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
   RWAL_ASSIGN_OR_RETURN(const auto keys, list_mark_keys(store, log_id));
-  return store.put_object(fmt::format("{}{:010}", format_mark_prefix(log_id), keys.size()),
-                          encode_tagged(mark));
+  const std::string key = fmt::format("{}{:010}", format_mark_prefix(log_id), keys.size());
+  RWAL_RETURN_IF_ERROR(store.put_object(key, encode_tagged(mark)));
+  return mark.supersession ? Result<void>() : store.put_object(key + kCancellationSuffix, std::string());
 }
 
 Result<std::optional<SupersessionMark>> read_supersession_mark(ObjectStore& store, LogId log_id) {
   RWAL_ASSIGN_OR_RETURN(const auto keys, list_mark_keys(store, log_id));
   if (keys.empty()) return std::nullopt;
-  RWAL_ASSIGN_OR_RETURN(std::string bytes, store.read_object(keys.back(), 0, kMaxMarkBytes));
-  const auto mark = decode_tagged<SupersessionMark>(SharedBytes(std::move(bytes)));
+  Result<std::string> bytes = store.read_object(keys.back(), 0, kMaxMarkBytes);
+  if (is_in_cold_storage(bytes)) {
+    RWAL_ASSIGN_OR_RETURN(const auto cancellations,
+                          list_matching_keys(store, format_mark_prefix(log_id),
+                                             {std::string(10, '#') + kCancellationSuffix}, keys.back()));
+    if (!cancellations.empty()) return SupersessionMark{};
+  }
+  RWAL_RETURN_IF_ERROR(bytes);
+  const auto mark = decode_tagged<SupersessionMark>(SharedBytes(std::move(*bytes)));
   if (!mark) return make_error(mark.error().code, "archive key={:?}: {}", keys.back(), mark.error().message);
   return *mark;
 }

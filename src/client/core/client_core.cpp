@@ -24,8 +24,7 @@ void ClientCore::handle_message(ConnectionId connection, Message message) {
 
 void ClientCore::handle_disconnect(ConnectionId connection, const Error& cause) {
   const auto entry = sessions_by_connection_.find(connection);
-  if (entry != sessions_by_connection_.end())
-    entry->second->fail_connection(watcher_.classify_disconnect(*entry->second, cause));
+  if (entry != sessions_by_connection_.end()) entry->second->handle_disconnect(cause);
 }
 
 void ClientCore::finish_events() {

@@ -12,11 +12,9 @@ bool has_listed_address(const Topology& topology, const std::string& address) {
 }
 
 bool are_different_logs(const Topology& left, const Topology& right) {
-  // A stopped node may be a leftover of the log that the other one has replaced.
-  if (left.role == Role::kStopped || right.role == Role::kStopped) return false;
   if (left.log_name != right.log_name) return true;
   if (left.log_id != LogId{} && right.log_id != LogId{}) return left.log_id != right.log_id;
-  // A starting node reports no log_id.
+  // A starting or stopped node reports no log_id.
   return std::ranges::none_of(
       left.nodes, [&](const NodeAddress& node) { return has_listed_address(right, node.address); });
 }

@@ -1,5 +1,7 @@
 #include "client/core/session.h"
 
+#include <algorithm>
+
 #include "base/jitter.h"
 #include "client/core/client_core.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 constexpr Duration kMinBackoff = std::chrono::milliseconds(4);
 constexpr int kMaxReceiveTimeoutFactor = 4;
+/// The first handshakes after a renewal can precede the reload of the files.
+constexpr Duration kHandshakeRetryDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -58,6 +62,22 @@ void Session::disconnect() {
   if (!is_connected()) return;
   core_.close_connection(std::exchange(connection_, 0));
   receive_deadline_ = kNoDeadline;
+}
+
+void Session::handle_disconnect(Error cause) {
+  if (cause.code != ErrorCode::kPermissionDenied || policy_.is_address_fixed) {
+    handshake_rejection_times_.erase(peer_.address);
+    return fail_connection(cause);
+  }
+  handshake_rejection_times_.try_emplace(peer_.address, get_time());
+  const bool may_be_accepted = std::ranges::any_of(get_watcher().get_reports(), [&](const auto& report) {
+    const auto rejection = handshake_rejection_times_.find(report.first);
+    return rejection == handshake_rejection_times_.end()
+               ? report.second.has_value()
+               : get_time() < rejection->second + kHandshakeRetryDuration;
+  });
+  if (may_be_accepted) cause.code = ErrorCode::kUnavailable;
+  fail_connection(cause);
 }
 
 void Session::fail_connection(const Error& cause) {
@@ -141,12 +161,15 @@ Error Session::get_primary_error() const {
   if (!is_connected() && !get_watcher().find_primary()) {
     return get_watcher().make_unavailable_error("no primary is reachable");
   }
+  if (last_failure_ && handshake_rejection_times_.contains(peer_.address))
+    return {ErrorCode::kPermissionDenied, last_failure_->message};
   return format_error(is_rejected_as_overloaded() ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
                       "primary={} did not answer within the timeout{}", get_watcher().get_topology().primary,
                       last_failure_ ? "; last failure: " + last_failure_->message : "");
 }
 
 void Session::receive_message(Message& message) {
+  handshake_rejection_times_.erase(peer_.address);
   receive_timeout_ = policy_.receive_timeout;
   receive_deadline_ = kNoDeadline;
   schedule_advance();

@@ -22,6 +22,7 @@ struct RetryPolicy {
   /// while no message arrives.
   Duration receive_timeout;
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
+  bool is_address_fixed = false;  ///< The session cannot use another node.
   /// Sends `WatchTopology` after half of `receive_timeout`. The answer keeps the connection to a primary that
   /// only waits for its disks.
   bool probes_primary = false;
@@ -38,6 +39,9 @@ class Session : public ClientTask {
 
   [[nodiscard]] bool is_connected() const { return connection_ != 0; }
   void receive_message(Message& message);
+  /// Like `fail_connection`, but a rejected TLS handshake is final only if every answering node keeps
+  /// rejecting.
+  void handle_disconnect(Error cause);
   /// Disconnects, starts a backoff and calls `handle_connection_failure`.
   void fail_connection(const Error& cause);
   void delay_retry(Duration delay) { retry_time_ = get_time() + delay; }
@@ -89,6 +93,8 @@ class Session : public ClientTask {
   ConnectionId connection_ = 0;
   NodeAddress peer_;
   std::optional<Error> last_failure_;
+  /// By address: since when its handshakes have been rejected.
+  std::map<std::string, TimePoint> handshake_rejection_times_;
   Duration backoff_{};
   TimePoint retry_time_;
   Duration receive_timeout_;

@@ -8,7 +8,8 @@ namespace rwal {
 namespace {
 
 constexpr RetryPolicy kWatchPolicy{.max_backoff = std::chrono::milliseconds(100),
-                                   .receive_timeout = std::chrono::seconds(1)};
+                                   .receive_timeout = std::chrono::seconds(1),
+                                   .is_address_fixed = true};
 /// Repeating `WatchTopology` detects a connection that failed without a reset.
 constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
 
@@ -26,14 +27,6 @@ class TopologyWatcher::WatchSession final : public Session {
   }
 
   [[nodiscard]] bool is_node_suspected() const { return is_node_suspected_; }
-
-  /// Replaces a connection whose handshake has succeeded.
-  void repeat_handshake() {
-    if (!std::exchange(has_answer_, false)) return;
-    disconnect();
-    probe_time_ = kNoDeadline;
-    schedule_advance();
-  }
 
   void apply_topology(const Topology& topology) {
     const LogId expected = get_branch().get_log_id();
@@ -54,13 +47,11 @@ class TopologyWatcher::WatchSession final : public Session {
     const auto* topology = std::get_if<Topology>(&message);
     if (topology == nullptr) return fail_on_unexpected_message(message);
     probe_time_ = get_time() + kProbeInterval;
-    has_answer_ = true;
     watcher_.handle_answer(address_, *topology, get_time());
   }
 
   void handle_connection_failure(const Error& cause) override {
     probe_time_ = kNoDeadline;
-    has_answer_ = false;
     // A stopped node may be a leftover of an earlier branch, so its answer alone does not bind the client. If
     // it exits before any running node has answered, the client predates whatever replaces that log.
     get_branch().bind_log_id(stopped_log_id_);
@@ -85,7 +76,6 @@ class TopologyWatcher::WatchSession final : public Session {
   std::string address_;
   TimePoint probe_time_ = kNoDeadline;
   bool is_node_suspected_ = false;
-  bool has_answer_ = false;  ///< On the current connection.
   LogId stopped_log_id_;
 };
 
@@ -116,17 +106,6 @@ void TopologyWatcher::suspect_node(const NodeAddress& node) { sessions_.at(node.
 
 bool TopologyWatcher::is_suspected(const NodeAddress& node) const {
   return sessions_.at(node.address)->is_node_suspected();
-}
-
-Error TopologyWatcher::classify_disconnect(const Session& session, Error cause) {
-  const auto is_failed_session = [&](const auto& entry) { return entry.second.get() == &session; };
-  if (cause.code != ErrorCode::kPermissionDenied || std::ranges::any_of(sessions_, is_failed_session))
-    return cause;
-  for (const auto& [address, watch] : sessions_) {
-    if (is_address_listed(address)) watch->repeat_handshake();
-  }
-  cause.code = ErrorCode::kUnavailable;
-  return cause;
 }
 
 Error TopologyWatcher::make_unavailable_error(std::string_view summary) const {

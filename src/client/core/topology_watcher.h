@@ -14,7 +14,6 @@
 namespace rwal {
 
 class ClientCore;
-class Session;
 
 /// Keeps one connection to each node, so that all sessions learn of a new epoch as soon as any node does.
 class TopologyWatcher {
@@ -40,10 +39,6 @@ class TopologyWatcher {
   /// the retries of thousands of sessions would delay the watcher's own events from a failed primary.
   void suspect_node(const NodeAddress& node);
   [[nodiscard]] bool is_suspected(const NodeAddress& node) const;
-  /// Returns the error with which the connection of `session` fails. One node's rejection in a TLS handshake
-  /// is not final: the watcher reconnects to every node, which shows whether all reject the current
-  /// certificate.
-  Error classify_disconnect(const Session& session, Error cause);
   /// Returns `summary` with the state of each node. The code is kUnavailable, unless no node answers and one
   /// has rejected this client permanently.
   [[nodiscard]] Error make_unavailable_error(std::string_view summary) const;

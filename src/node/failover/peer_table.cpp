@@ -321,11 +321,20 @@ void PeerTable::apply_recorded_address(const NodeRecord& record) {
   // A replayed record may precede a move or a copy of the cluster, so it replaces no address. A later record
   // applies as soon as the peer is no longer running at its old address.
   if (!has_reached_active_epoch_ || peer.address == record.address) peer.recorded_address = record.address;
-  if ((peer.recorded_address != record.address && peer.heartbeat_connection == 0) ||
+  const bool has_moved = peer.recorded_address != record.address ||
+                         (peer.address != record.address && is_move_confirmed(record));
+  if ((has_moved && peer.heartbeat_connection == 0) ||
       (peer.address.empty() && is_record_confirmed(record))) {
     peer.address = peer.recorded_address = record.address;
     close_connections(peer);
   }
+}
+
+bool PeerTable::is_move_confirmed(const NodeRecord& record) const {
+  return has_node_address(etcd_addresses_, record.node, record.address) &&
+         std::ranges::count(options_.nodes, record.node, &NodeAddress::node) == 0 &&
+         has_address_in_last_epoch(state_, options_.node, own_address_) &&
+         state_.history.back().start.addresses.contains(record.node);
 }
 
 bool PeerTable::is_record_confirmed(const NodeRecord& record) const {

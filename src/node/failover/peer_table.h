@@ -106,6 +106,9 @@ class PeerTable {
   void apply_recorded_address(const NodeRecord& record);
   /// Returns true if this cluster, and not only the one that it was copied from, is known to have the node.
   [[nodiscard]] bool is_record_confirmed(const NodeRecord& record) const;
+  /// Returns true if etcd has the record's address too, for a node of the last epoch that the configuration
+  /// lacks.
+  [[nodiscard]] bool is_move_confirmed(const NodeRecord& record) const;
   /// Fails if the sender has the name of a peer, but no address that this cluster has for that peer.
   [[nodiscard]] Result<void> check_sender_address(const PeerHello& hello) const;
   void open_connections(Peer& peer);

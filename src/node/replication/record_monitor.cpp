@@ -1,5 +1,7 @@
 #include "node/replication/record_monitor.h"
 
+#include <algorithm>
+
 namespace rwal {
 namespace {
 
@@ -13,6 +15,19 @@ constexpr Duration kUnmarkedReadInterval = 10s;
 constexpr Duration kMarkedReadInterval = 1s;
 /// A starting node that has not read the mark within this time reports that.
 constexpr Duration kFirstMarkTimeout = 2s;
+
+/// Such a peer has passed the check of the mark, and no restore can have followed while it ran. That does not
+/// hold for a spare, which a restore permits to be silent.
+bool has_started_member(const PeerTable& peers) {
+  return std::ranges::any_of(peers.get_peers(), [&](const auto& entry) {
+    const Heartbeat& state = entry.second.state;
+    const PeerHello* hello = peers.find_hello(entry.second.heartbeat_connection);
+    if (hello == nullptr || state.role == Role::kStarting || state.role == Role::kStopped) return false;
+    const auto url = hello->shared_settings.find("archive_url");
+    return url != hello->shared_settings.end() && !url->second.empty() && state.active &&
+           state.active->find_member(entry.first) != nullptr;
+  });
+}
 
 }  // namespace
 
@@ -91,7 +106,8 @@ bool RecordMonitor::is_archive_mark_unknown() const {
   if (!options_.has_archive || !first_mark_error_) return false;
   // A store without the log's marker is a missing mount, unless the log has never had an archive.
   const bool is_archive_new = first_mark_error_->code == ErrorCode::kLogMismatch && !state_.was_archived();
-  return !is_log_new_ && !is_archive_new && !options_.allows_start_without_archive;
+  return !is_log_new_ && !is_archive_new && !options_.allows_start_without_archive &&
+         !has_started_member(peers_);
 }
 
 void RecordMonitor::add_problems(std::vector<Problem>& problems) const {

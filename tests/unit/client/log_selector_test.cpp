@@ -39,6 +39,14 @@ TEST_F(LogSelectorTest, StartingNodeContradictsALogWithOtherAddresses) {
   EXPECT_FALSE(selector_.select_log(now_));
 }
 
+TEST_F(LogSelectorTest, StoppedNodeContradictsALogWithOtherAddresses) {
+  own_.log_id = {};
+  own_.role = Role::kStopped;
+  selector_.record_answer("a", own_, now_);
+  selector_.record_answer("stale", foreign_, now_);
+  EXPECT_FALSE(selector_.select_log(now_));
+}
+
 TEST_F(LogSelectorTest, UnlistedServerDelaysTheSelectionUntilItFailsOrTimesOut) {
   selector_.record_answer("a", own_, now_);
   EXPECT_EQ(selector_.select_log(now_).value(), std::nullopt);

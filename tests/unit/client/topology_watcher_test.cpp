@@ -30,8 +30,9 @@ TEST_F(TopologyWatcherTest, OutageIsUnavailableAlthoughAStaleAddressServesAnothe
   EXPECT_EQ(error.code, ErrorCode::kUnavailable);
 }
 
-TEST_F(TopologyWatcherTest, RejectedHandshakeIsFinalOnlyIfEveryNodeRejects) {
+TEST_F(TopologyWatcherTest, RejectedHandshakeIsRepeatedAndKeepsTheWatches) {
   const Error rejection{ErrorCode::kPermissionDenied, "certificate expired"};
+  const auto previous_connections = watch_connections;
   RequestSession session(core, "");
   std::optional<Result<ResponseBody>> response;
   session.send_request(GetCommitLsn{}, now + 100ms,
@@ -42,15 +43,9 @@ TEST_F(TopologyWatcherTest, RejectedHandshakeIsFinalOnlyIfEveryNodeRejects) {
   ASSERT_FALSE(response);
   EXPECT_EQ(messages.size(), 2);
 
-  topologies.clear();
-  const auto previous_connections = watch_connections;
   core.handle_disconnect(session_connection, rejection);
-  finish_events();
-  for (const auto& [node, connection] : previous_connections) {
-    EXPECT_NE(watch_connections.at(node), connection);
-    core.handle_disconnect(watch_connections.at(node), rejection);
-  }
   advance_time(100ms);
+  EXPECT_EQ(watch_connections, previous_connections);
   EXPECT_EQ(response.value().error().code, ErrorCode::kPermissionDenied);
 }
 

@@ -62,6 +62,15 @@ TEST_F(PeerAddressTest, RestartedNodeDialsARecordedNodeOfItsLastEpoch) {
   EXPECT_THAT(dialed_addresses_, testing::ElementsAre("b:1", "c:1"));
 }
 
+TEST_F(PeerAddressTest, RestartedNodeFollowsAMoveThatEtcdConfirms) {
+  start_epoch(Epoch{1}, {{"n1", "a:1"}, {"n2", "b:1"}, {"n3", "c:1"}});
+  apply_record("n3", "c:1");
+  peers_.set_etcd_addresses({.assigned_addresses = {{"n3", "new:1"}, {"n4", "original:4"}}});
+  apply_record("n3", "new:1");
+  apply_record("n4", "original:4");
+  EXPECT_THAT(dialed_addresses_, testing::ElementsAre("b:1", "c:1", "new:1"));
+}
+
 TEST_F(PeerAddressTest, DialsARecordedNodeFromWhichAPeerReceivesHeartbeats) {
   start_epoch(Epoch{1}, {{"n1", "a:1"}, {"n2", "b:1"}});
   apply_record("n3", "c:1");

@@ -46,6 +46,24 @@ TEST_F(RecordMonitorTest, MarkInAnOutdatedRecordStopsTheNodeOnlyIfTheArchiveHasI
   EXPECT_FALSE(node_.replica.is_running());
 }
 
+TEST_F(RecordMonitorTest, OnlyAStartedMemberWithAnArchiveReplacesTheOwnReadOfTheMark) {
+  record_.active.value().standbys = {{"n2", 1}};
+  const auto send_heartbeat = [&](ConnectionId connection, const std::string& node, Role role,
+                                  const std::string& url) {
+    const PeerHello hello{
+        .log_id = LogId{7}, .sender = {node, 3}, .receiver = "n1", .shared_settings = {{"archive_url", url}}};
+    EXPECT_TRUE(node_.peers.handle_hello(connection, hello));
+    node_.peers.handle_heartbeat(connection, hello, {.role = role, .active = record_.active});
+  };
+  send_heartbeat(30, "n3", Role::kSpare, "s3://archive");
+  send_heartbeat(20, "n2", Role::kStopped, "s3://archive");
+  EXPECT_TRUE(monitor_.is_archive_mark_unknown());
+  send_heartbeat(20, "n2", Role::kSpare, "");
+  EXPECT_TRUE(monitor_.is_archive_mark_unknown());
+  send_heartbeat(20, "n2", Role::kSpare, "s3://archive");
+  EXPECT_FALSE(monitor_.is_archive_mark_unknown());
+}
+
 TEST_F(RecordMonitorTest, MarkThatWasUnreadableAtTheStartStopsTheNode) {
   monitor_.handle_archive_mark_result(make_error({ErrorCode::kUnavailable, "outage"}));
   node_.replica.start_at_fence(Epoch{2});

@@ -1,0 +1,32 @@
+#include "archive/format/supersession_mark.h"
+
+#include <gtest/gtest.h>
+
+#include "archive/format/archive_marker.h"
+#include "unit/archive/memory_object_store.h"
+
+namespace rwal {
+namespace {
+
+class ColdMarkStore : public MemoryObjectStore {
+ public:
+  Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (key.starts_with("supersessions/")) return make_cold_storage_error(key);
+    return MemoryObjectStore::read_object(key, offset, size);
+  }
+};
+
+TEST(SupersessionMarkTest, ColdMarkCountsAsCancelledOnlyIfItIsTheLastOne) {
+  ColdMarkStore store;
+  const LogId log_id{7};
+  const SupersessionMark mark{Supersession{log_id, LogId{8}}};
+  ASSERT_TRUE(write_archive_marker(store, {.log_id = log_id}));
+  ASSERT_TRUE(write_supersession_mark(store, log_id, mark));
+  ASSERT_TRUE(write_supersession_mark(store, log_id, {}));
+  EXPECT_FALSE(read_supersession(store, log_id).value());
+  ASSERT_TRUE(write_supersession_mark(store, log_id, mark));
+  EXPECT_TRUE(is_in_cold_storage(read_supersession(store, log_id)));
+}
+
+}  // namespace
+}  // namespace rwal
