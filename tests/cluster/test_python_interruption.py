@@ -283,6 +283,20 @@ def test_interruption_before_submission_refuses_successors(connect):
     asyncio.run(run_writer())
 
 
+def test_error_of_signal_handler_does_not_shift_outcomes(connect):
+    def raise_after_submission(frame, event, _argument):
+        if event == "return" and frame.f_code.co_name == "try_submit_commit":
+            raise rwal.Error("not_found", "from a signal handler")
+
+    client = connect()
+    writer = client.open_writer(timeout=TIMEOUT)
+    sys.setprofile(raise_after_submission)
+    with pytest.raises(rwal.Error, match="not_found"):
+        writer.commit_records([b"interrupted"], TIMEOUT)
+    wait_until(lambda: client.get_commit_lsn(TIMEOUT) == 1)
+    assert [writer.commit_records([b"next"], TIMEOUT).lsn for _ in range(3)] == [2, 3, 4]
+
+
 def test_commits_are_refused_until_every_concurrent_reset_has_returned(connect):
     writer = connect().open_writer("engine", timeout=TIMEOUT)
 

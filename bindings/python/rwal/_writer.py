@@ -95,13 +95,18 @@ class Writer(Resource):
                     outcomes[submitted_count] = refusal
                 submitted_count += 1
                 if submitted_count % _COMMITS_PER_POLL == 0 or time.monotonic() >= poll_time:
-                    outcomes.update(queue.take_outcomes())
+                    outcomes.update(queue.peek_outcomes())
+                    queue.taken_counts.clear()
                     poll_time = time.monotonic() + _MAX_POLL_DELAY
                 while yielded_count in outcomes:
                     yield outcomes.pop(yielded_count)
                     yielded_count += 1
         except Error as error:
-            failure = error  # The writer is closed.
+            if self._handle is not None:
+                # It is a signal handler's, so `queue` may have a commit that `submitted_count` lacks.
+                self._barrier_count += 1
+                raise
+            failure = error
         except GeneratorExit:
             raise
         except BaseException:

@@ -140,8 +140,12 @@ std::vector<std::string> Client::list_lagging_consumers() const {
 Result<ResponseBody> AdminClient::call_primary(const RequestBody& request, Timeout timeout) {
   const TimePoint deadline = make_deadline(timeout);
   // Any node answers these, also a replaced primary. Only the current one answers `GetCommitLsn`.
-  if (holds_any_of<GetStatus, GetHistory, GetAdminHistory, ListClients>(request))
-    RWAL_RETURN_IF_ERROR(client_.impl_->send_request({}, GetCommitLsn{}, timeout));
+  if (holds_any_of<GetStatus, GetHistory, GetAdminHistory, ListClients>(request)) {
+    Result<ResponseBody> response = client_.impl_->send_request({}, GetCommitLsn{}, timeout);
+    if (!response && response.error().code == ErrorCode::kUnavailable)
+      response.error().message += "; a primary answers only with a working standby, see `rwal status`";
+    RWAL_RETURN_IF_ERROR(response);
+  }
   return client_.impl_->send_request({}, request, deadline - TimePoint::clock::now());
 }
 
