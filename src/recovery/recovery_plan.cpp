@@ -5,6 +5,7 @@
 #include "node/log/epoch_history.h"
 #include "node/log/record_check.h"
 #include "recovery/forced_recovery.h"
+#include "recovery/trim_check.h"
 
 namespace rwal {
 namespace {
@@ -160,6 +161,12 @@ Result<RecoveryPlan> plan_recovery(FileSystem& files, const StoredLog& log, cons
   RWAL_ASSIGN_OR_RETURN(plan.state, select_recovered_state(prefix, damages, options.archive != nullptr));
   plan.has_unverified_commits =
       tail.verified_end.lsn < tail.unverified_end.lsn && plan.state.end.lsn >= tail.verified_end.lsn;
+  if (options.archive != nullptr) {
+    RWAL_ASSIGN_OR_RETURN(TrimCheck check,
+                          check_recovery_trim(*options.archive, prefix, damages, plan.state.trimmed));
+    plan.report += check.report;
+    plan.uploads = std::move(check.uploads);
+  }
   plan.report += format_loss(log, tail, plan.state, archived.end.lsn);
   return plan;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/store/object_store.h"
+#include "format/archive_jobs.h"
 #include "recovery/stored_log.h"
 
 namespace rwal {
@@ -18,6 +19,7 @@ struct RecoveryPlan {
   std::string report;  ///< What is kept and what may be lost, as lines of text.
   /// `RecoveryOptions::keeps_unverified` decides whether some commits are kept.
   bool has_unverified_commits = false;
+  std::vector<UploadJob> uploads;  ///< Must be stored before the directory is trimmed.
 };
 
 /// Decides which part of `log`, read from `files`, `rwal recover` keeps. Writes nothing.

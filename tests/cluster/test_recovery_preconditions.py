@@ -6,7 +6,7 @@ import signal
 from deployment import NODES, format_commit_line, wait_until
 from etcd_control import delete_record, get_revision
 from test_one_history import list_other_site, list_restored_site, start_nodes
-from test_recover import kill_synchronized_nodes
+from test_recover import flip_bit, kill_synchronized_nodes, make_records, recover_and_restart
 
 
 def rebuild_record_and_read(deployment):
@@ -55,6 +55,24 @@ def test_no_command_unlinks_archived_history_unless_it_is_abandoned(deployment, 
     assert "copy that store" in deployment.run_command(*initialize, expected_status=1)
     assert list(new_store.iterdir()) == []
     deployment.run_command(*initialize, "--abandon-archive")
+
+
+def test_recovery_trims_no_commit_whose_object_is_damaged(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    deployment.append_and_archive("first")
+    paths = list(deployment.directory.glob("archive/*/data/**/*.lsn-*"))
+    deployment.append_and_archive(*make_records(80))
+    deployment.append_records(["last"])
+    kill_synchronized_nodes(deployment)
+    flip_bit(deployment.get_data_directory("n1") / "segment-0001", 500_000)
+    for path in paths:
+        flip_bit(path, 30)
+    assert "only intact copy" in deployment.run_command("recover", "--node=n1", expected_status=1)
+    for path in paths:
+        flip_bit(path, 30)
+        flip_bit(path, -10)
+    assert "trimmed: lsn=1" in recover_and_restart(deployment, 82)
+    assert deployment.read_records("--from=1", "--to=1") == ["first"]
 
 
 def test_record_is_rebuilt_after_a_mistaken_init(deployment):

@@ -11,6 +11,7 @@
 #include "recovery/forced_recovery.h"
 #include "recovery/operations/old_log.h"
 #include "recovery/recovery_plan.h"
+#include "recovery/trim_check.h"
 
 namespace rwal {
 namespace {
@@ -115,8 +116,8 @@ Result<void> add_ended_branches(ObjectStore* archive, LogId source_id, const Log
 }
 
 /// Reports what may be lost, and fails unless the operator has accepted exactly that.
-Result<LogState> confirm_plan(FileSystem& files, const StoredLog& log, const RecoveryOptions& options,
-                              const RecoveryRequest& request) {
+Result<RecoveryPlan> confirm_plan(FileSystem& files, const StoredLog& log, const RecoveryOptions& options,
+                                  const RecoveryRequest& request) {
   RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, plan_recovery(files, log, options));
   RWAL_RETURN_IF_ERROR(request.report_plan(plan.report + "\n"));
   if (plan.has_unverified_commits && !request.keeps_unverified && !request.discards_unverified) {
@@ -126,7 +127,7 @@ Result<LogState> confirm_plan(FileSystem& files, const StoredLog& log, const Rec
         "--discard-unverified. etcd's record names the last epoch unless it is from a backup",
         log.end.epoch);
   }
-  if (request.accepted_lsn == plan.state.end.lsn.value) return plan.state;
+  if (request.accepted_lsn == plan.state.end.lsn.value) return plan;
   return make_error(ErrorCode::kInvalidArgument,
                     "nothing was changed; to continue, pass --accept-loss-after={}", plan.state.end.lsn);
 }
@@ -163,11 +164,13 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
     old_logs.emplace(log_id, std::move(old_log));
   }
   RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
-  RWAL_ASSIGN_OR_RETURN(const LogState state, confirm_plan(*files, log, options, request));
+  RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, confirm_plan(*files, log, options, request));
+  const LogState& state = plan.state;
   RWAL_RETURN_IF_ERROR(check_recovered_size(log, state, config.log_budget));
 
   EpochRecord record = create_recovered_record(current.record, node, log, state);
   RWAL_RETURN_IF_ERROR(add_ended_branches(archive.get(), source_id, state, record));
+  if (archive) RWAL_RETURN_IF_ERROR(replace_damaged_objects(*archive, log, plan.uploads));
   for (auto& [log_id, old_log] : old_logs) {
     add_supersession(record, {log_id, record.log_id, config.log_name});
     RWAL_RETURN_IF_ERROR(old_log.mark_superseded(record.log_id, state.archived.batch_index));
