@@ -104,8 +104,13 @@ def test_restore_adds_missing_index_keys_and_an_old_token_drops_no_later_log(dep
     deployment.append_and_archive("first", "mistake")
     log_id = deployment.get_status()["log_id"]
     token = deployment.run_command("archive", "digest").strip()
+    deployment.signal_nodes(signal.SIGSTOP, *NODES)
+    index_directory = deployment.directory / "archive" / log_id / "index"
+    shutil.rmtree(index_directory)
+    assert "may still be running" in deployment.run_command(
+        "restore", "--node=n1", *list_restored_site(deployment), expected_status=1)
+    assert not index_directory.exists()
     deployment.kill_nodes()
-    shutil.rmtree(deployment.directory / "archive" / log_id / "index")
     for node in NODES:
         shutil.rmtree(deployment.get_data_directory(node))
     delete_record(deployment)

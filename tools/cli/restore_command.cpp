@@ -108,23 +108,20 @@ class RestoreCommand : public Command {
   }
 
   /// A crash or a copy of the store can leave the last objects without index keys.
-  Result<void> complete_index(ArchiveReader& reader) const {
+  static Result<void> print_unindexed_objects(ArchiveReader& reader) {
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
     RWAL_ASSIGN_OR_RETURN(const auto objects,
                           list_continuing_objects(reader.get_store(), reader.get_log_id(), view.head));
     if (objects.empty()) return {};
-    const bool may_write = !is_dry_run_ && request_.source_url.empty();
-    fmt::print("the last objects, through lsn={}, lack their index keys; {}\n", objects.back().name.last_lsn,
-               may_write ? "adding them" : "only a restore without --dry-run and --source adds them");
-    if (!may_write) return {};
-    for (const StoredObject& object : objects)
-      RWAL_RETURN_IF_ERROR(store_index_entry(reader.get_store(), object.name));
-    reader.set_view(create_object_view(objects.back().header));
+    fmt::print(
+        "the last objects, through lsn={}, lack their index keys; only a restore that ends the log adds "
+        "them\n",
+        objects.back().name.last_lsn);
     return {};
   }
 
   Result<RestorePoint> load_point(ArchiveReader& reader) const {
-    RWAL_RETURN_IF_ERROR(complete_index(reader));
+    RWAL_RETURN_IF_ERROR(print_unindexed_objects(reader));
     if (is_dry_run_ || first_lsn_) RWAL_RETURN_IF_ERROR(verify_history(reader));
     RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_restore_point(reader, request_.target));
     RWAL_RETURN_IF_ERROR(digest_.prove_restore_point(reader, request_.target, point));

@@ -1,5 +1,6 @@
 #include "recovery/operations/log_restore.h"
 
+#include "archive/format/archive_head.h"
 #include "archive/format/archive_marker.h"
 #include "archive/format/completion_mark.h"
 #include "archive/upload/history_copy.h"
@@ -99,6 +100,23 @@ Result<void> check_old_logs_stopped(const ReplacedLogs& logs, const NodeConfig& 
       result.error().message);
 }
 
+/// Extends the history of `reader` by the last objects that lack index keys, if their log is stopped.
+Result<void> complete_index(const ClusterConfig& config, EtcdStore& etcd, const NodeConfig& node,
+                            const RestoreRequest& request, ArchiveReader& reader) {
+  ObjectStore& store = reader.get_store();
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  RWAL_ASSIGN_OR_RETURN(const auto objects, list_continuing_objects(store, reader.get_log_id(), view.head));
+  if (objects.empty()) return {};
+  RWAL_ASSIGN_OR_RETURN(const OldLog log, OldLog::open(config, etcd, &store, reader.get_log_id()));
+  RWAL_ASSIGN_OR_RETURN(const LogState state, log.load_last_archived_state());
+  ReplacedLogs logs;
+  logs.add_log(log, state);
+  RWAL_RETURN_IF_ERROR(check_old_logs_stopped(logs, node, request));
+  for (const StoredObject& object : objects) RWAL_RETURN_IF_ERROR(store_index_entry(store, object.name));
+  reader.set_view(create_object_view(objects.back().header));
+  return {};
+}
+
 }  // namespace
 
 Result<std::string> find_unfinished_restore_source(const NodeConfig& node, ObjectStore& store) {
@@ -126,6 +144,7 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
   RWAL_ASSIGN_OR_RETURN(const MetadataReply existing, read_record_if_present(etcd));
   RWAL_RETURN_IF_ERROR(check_unused_record(config, node, existing));
 
+  if (request.source_url.empty()) RWAL_RETURN_IF_ERROR(complete_index(config, etcd, node, request, reader));
   RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_point());
   RWAL_RETURN_IF_ERROR(restore_node_removals(config, node, reader, point.state));
   const LogState& state = point.state;
