@@ -4,6 +4,7 @@ namespace rwal::simulation {
 
 Duration ConsumerClient::run_step() {
   World& world = get_world();
+  check_tail();
   if (!reader_ || reader_->has_result()) {
     open_reader(checkpoint_lsn_ + 1);
   } else if (world.random.draw_bool(0.03)) {
@@ -30,6 +31,21 @@ void ConsumerClient::change_second_consumer() {
   }
 }
 
+void ConsumerClient::check_tail() {
+  World& world = get_world();
+  // The primary trusts a heartbeat for 3 timeouts, and a spare for 2. The rest is for the reader's
+  // connection.
+  const Duration max_age = 5 * world.scenario.node_options.failure_timeout + 1s;
+  observed_lsns_.emplace_back(world.get_time(), world.history.get_observed_lsn());
+  for (; observed_lsns_.front().first + max_age < world.get_time(); observed_lsns_.pop_front())
+    min_tail_lsn_ = observed_lsns_.front().second;
+  if (!reader_ || !reader_->is_at_tail() || get_resume_time() + max_age > world.get_time()) return;
+  // A read returns commits, and not the tail, while a slow link delivers its backlog.
+  if (world.get_time() - read_time_ < 1s) return;
+  require(get_read_lsn() >= min_tail_lsn_, "stale_tail: a reader is at the tail at lsn={}, {}s after lsn={}",
+          get_read_lsn(), to_seconds(max_age), min_tail_lsn_);
+}
+
 void ConsumerClient::open_reader(Lsn from_lsn) {
   next_lsn_ = from_lsn;
   reader_.emplace(get_core(), ReaderOptions{.from_lsn = from_lsn});
@@ -53,6 +69,7 @@ void ConsumerClient::read_commits() {
     for (const CommitKey key : list_commit_keys(batch))
       world.history.record_read(std::exchange(lsn, lsn + 1), key);
     next_lsn_ = lsn;
+    read_time_ = world.get_time();
   }
 }
 

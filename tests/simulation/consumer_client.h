@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "client/core/reader_session.h"
 #include "simulation/client_process.h"
 
@@ -19,12 +21,17 @@ class ConsumerClient final : public ClientProcess {
   void change_second_consumer();
   void open_reader(Lsn from_lsn);
   void read_commits();
+  /// Requires that a reader at the tail has every commit that a client had received a bounded time ago.
+  void check_tail();
 
   std::optional<ReaderSession> reader_;
   Lsn next_lsn_{1};
   Lsn checkpoint_lsn_;  ///< The highest one sent.
   std::optional<Lsn> confirmed_checkpoint_lsn_;
   TimePoint hold_end_;
+  std::deque<std::pair<TimePoint, Lsn>> observed_lsns_;
+  Lsn min_tail_lsn_;
+  TimePoint read_time_;
 };
 
 }  // namespace rwal::simulation

@@ -1,5 +1,6 @@
 #include "simulation/history_checker.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace rwal::simulation {
@@ -49,6 +50,21 @@ void HistoryChecker::record_open(uint32_t writer_index, Lsn start_lsn) {
     commit.is_refused = commit.lsn == Lsn{};
   }
   writer.is_open = true;
+  end_name_acquisition(writer_index);
+}
+
+void HistoryChecker::end_name_acquisition(uint32_t writer_index) {
+  size_t& max_fenced_index = writers_[writer_index].max_fenced_index;
+  max_fenced_index = std::min(max_fenced_index, writers_.size() - 1);
+}
+
+void HistoryChecker::record_fence(uint32_t writer_index) const {
+  const WriterState& writer = writers_[writer_index];
+  const auto can_fence = [&](const WriterState& other) {
+    return &other != &writer && other.name == writer.name && other.max_fenced_index >= writer_index;
+  };
+  require(std::ranges::any_of(writers_, can_fence),
+          "writer_fencing: writer_index={} is fenced by an open that had ended before its own", writer_index);
 }
 
 CommitKey HistoryChecker::record_submission(uint32_t writer_index) {
@@ -61,7 +77,13 @@ CommitKey HistoryChecker::record_submission(uint32_t writer_index) {
 
 void HistoryChecker::record_outcome(CommitKey key, const Outcome& outcome) {
   require(!std::exchange(get_commit(key).has_outcome, true), "one_outcome: {} has two outcomes", key);
-  if (outcome.kind != OutcomeKind::kUnknown) record_resolution(key, outcome);
+  if (outcome.kind != OutcomeKind::kUnknown) return record_resolution(key, outcome);
+  // The log cannot tell a writer that is cut off from one that has crashed. So a generation may expire once
+  // those that clients need fill the table: one for each unknown outcome, and two for each writer.
+  const size_t needed_count = unknown_generations_.size() + 2 * writers_.size();
+  require(outcome.reason.code != ErrorCode::kExpired || needed_count >= max_generation_count_,
+          "resolution: {} expired while its writer awaited it", key);
+  unknown_generations_.insert(outcome.commit_id.generation);
 }
 
 void HistoryChecker::record_resolution(CommitKey key, const Outcome& outcome) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,8 @@ namespace rwal::simulation {
 /// Compares what clients submit and receive with the committed log. Each method throws `Violation`.
 class HistoryChecker {
  public:
+  void set_max_generation_count(uint64_t count) { max_generation_count_ = count; }
+
   /// Appends `key` to the committed log.
   void record_commit(CommitKey key);
 
@@ -20,6 +23,10 @@ class HistoryChecker {
   uint32_t add_writer(std::string name);
   /// Called when a named writer's open or reset returns.
   void record_open(uint32_t writer_index, Lsn start_lsn);
+  /// The writer can no longer take its name from another: it has opened, or is destroyed.
+  void end_name_acquisition(uint32_t writer_index);
+  /// Requires another writer that could take the name after this one started.
+  void record_fence(uint32_t writer_index) const;
   CommitKey record_submission(uint32_t writer_index);
   void record_outcome(CommitKey key, const Outcome& outcome);
   void record_resolution(CommitKey key, const Outcome& outcome);
@@ -48,12 +55,16 @@ class HistoryChecker {
     size_t first_index_since_open = 0;
     size_t next_index_in_log = 0;
     Lsn last_lsn;
+    size_t max_fenced_index =
+        SIZE_MAX;  ///< Of the last writer that started before this one opened or closed.
     bool is_open = false;
     bool is_fenced = false;
   };
 
   CommitState& get_commit(CommitKey key);
 
+  uint64_t max_generation_count_ = UINT64_MAX;
+  std::set<uint64_t> unknown_generations_;
   std::vector<CommitKey> log_;
   std::vector<WriterState> writers_;
   std::map<std::string, uint32_t> last_writer_by_name_;

@@ -23,6 +23,7 @@ void OperatorClient::override_archive_for(Duration duration) {
 void OperatorClient::assign_unique_owner() {
   World& world = get_world();
   const std::string owner = fmt::format("owner{}", ++assignment_count_);
+  world.log_checker.get_changes().record_request(owner);
   send_request(ConsumerOwnerRecord{world.random.draw_bool(0.5) ? "audit" : "backup", {owner}},
                [&world, owner](const Result<ResponseBody>& response) {
                  world.log_checker.get_changes().record_response(owner, response);

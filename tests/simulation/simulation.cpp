@@ -44,6 +44,7 @@ void run_phases(World& world) {
 }  // namespace
 
 void prepare_world(World& world) {
+  world.history.set_max_generation_count(world.scenario.node_options.max_generation_count);
   observe_swaps(world);
   require(write_archive_marker(world.object_store, {world.scenario.node_options.log_id}).has_value(),
           "archive: writing the marker failed");

@@ -28,6 +28,7 @@ void WriterWorkload::run_step() {
   World& world = client_.get_world();
 
   if (!session_ || (session_->is_idle() && world.random.draw_bool(is_fenced_ ? 0.2 : 0.02))) {
+    if (session_) world.history.end_name_acquisition(writer_index_);
     session_.emplace(client_.get_core(), client_.channel_, client_.budget_, writer_name_);
     writer_index_ = world.history.add_writer(writer_name_);
     is_open_due_ = !writer_name_.empty();
@@ -53,6 +54,7 @@ void WriterWorkload::open_writer() {
       client_.get_world().trace("writer_index={} opened at start_lsn={}", writer_index_, *start_lsn);
       client_.get_world().history.record_open(writer_index_, *start_lsn);
     } else if (start_lsn.error().code == ErrorCode::kWriterFenced && !std::exchange(is_fenced_, true)) {
+      client_.get_world().history.record_fence(writer_index_);
       client_.get_world().count_event("writer.fenced");
     }
   });

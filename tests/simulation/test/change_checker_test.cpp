@@ -23,6 +23,16 @@ TEST(ChangeCheckerTest, RejectsRefusalAndApplicationInEitherOrder) {
   EXPECT_THROW(checker.record_response("b", refusal), Violation);
 }
 
+TEST(ChangeCheckerTest, RejectsApplicationOnlyAfterARequestThatFollowedTheResponse) {
+  ChangeChecker checker;
+  checker.record_response("a", make_error(ErrorCode::kOutcomeUnknown, "timeout"));
+  checker.record_request("c");
+  checker.record_response("b", make_error(ErrorCode::kOutcomeUnknown, "timeout"));
+  checker.record_committed_change("c");
+  checker.record_committed_change("b");
+  EXPECT_THROW(checker.record_committed_change("a"), Violation);
+}
+
 TEST(ChangeCheckerTest, ReportsSuccessWithoutApplication) {
   ChangeChecker checker;
   checker.record_response("a", ResponseBody{});

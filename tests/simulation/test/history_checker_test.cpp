@@ -26,6 +26,19 @@ TEST_F(HistoryCheckerTest, RejectsDuplicateCommit) {
   EXPECT_THAT([&] { history_.record_commit(first_); }, violates_check("at_most_once"));
 }
 
+TEST_F(HistoryCheckerTest, RejectsExpiryOnlyOfAwaitedOutcome) {
+  const Outcome expired{.kind = OutcomeKind::kUnknown, .reason = {ErrorCode::kExpired}};
+  history_.record_resolution(first_, expired);
+  EXPECT_THAT([&] { history_.record_outcome(second_, expired); }, violates_check("resolution"));
+}
+
+TEST_F(HistoryCheckerTest, RejectsFenceByEarlierWriter) {
+  const uint32_t earlier_index = open_named_writer();
+  const uint32_t later_index = open_named_writer();
+  history_.record_fence(earlier_index);
+  EXPECT_THAT([&] { history_.record_fence(later_index); }, violates_check("writer_fencing"));
+}
+
 TEST_F(HistoryCheckerTest, RejectsCommitsOutOfWriterOrder) {
   history_.record_commit(second_);
   EXPECT_THAT([&] { history_.record_commit(first_); }, violates_check("writer_order"));
