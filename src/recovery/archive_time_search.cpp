@@ -40,7 +40,10 @@ Result<void> verify_run_start(ArchiveReader& reader, const TimeRun& run, TimeRun
 
 /// A header lists only the starts of the latest runs. A snapshot has the earlier runs, and their last times.
 Result<void> merge_snapshot_runs(ArchiveReader& reader, std::vector<TimeRun>& runs) {
-  RWAL_ASSIGN_OR_RETURN(const auto snapshot, reader.find_snapshot(runs.back().last_batch_index));
+  auto found = reader.find_snapshot(runs.back().last_batch_index);
+  const bool has_all_runs = runs.front().first_batch_index == BatchIndex{1};
+  if (has_all_runs && (is_in_cold_storage(found) || is_damage(found))) return {};
+  RWAL_ASSIGN_OR_RETURN(const auto snapshot, std::move(found));
   if (!snapshot) return {};
   RWAL_ASSIGN_OR_RETURN(const LogState state, decode_log_state(snapshot->state));
   const std::vector<TimeRun>& earlier = state.time_runs.runs;

@@ -121,9 +121,9 @@ def test_both_verifiers_ignore_an_object_in_a_gap_and_a_replaced_one(deployment,
 
 def test_search_by_time_after_a_reset_needs_no_old_object(deployment, store):  # noqa: F811
     deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}")
+    restart_with_fake_clocks(deployment, NODES)
     deployment.append_and_archive("cold")
     cold_keys = [key for key in store.list_keys() if "/data/" in key]
-    restart_with_fake_clocks(deployment, NODES)
     set_clocks(deployment, NODES, 1)
     deployment.append_and_archive("ahead")
     set_clocks(deployment, NODES, 0)

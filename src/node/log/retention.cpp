@@ -124,14 +124,14 @@ Result<void> Retention::check_expiry(const LogState& state, const ChainPoint& en
 
 Problem Retention::describe_holder(const LogState& state, bool is_archive_stalled) const {
   if (is_archive_required(state)) {
-    return {fmt::format("the archive holds the log at archived_lsn={} of {}{}", state.archived.lsn,
-                        log_.get_committed_end().lsn,
-                        get_released_lsn(state) < state.archived.lsn
-                            ? ", and the archived commits wait for a check of their objects"
-                            : ""),
-            is_archive_stalled
-                ? "restore access to archive_url, or accept a gap in the archive with `rwal archive override`"
-                : "wait: archiving is in progress, and releases the log as archived_lsn advances"};
+    const bool is_check_stalled = get_released_lsn(state) < state.archived.lsn;
+    return {
+        fmt::format("the archive holds the log at archived_lsn={} of {}{}", state.archived.lsn,
+                    log_.get_committed_end().lsn,
+                    is_check_stalled ? ", and the archived commits wait for a check of their objects" : ""),
+        is_archive_stalled || is_check_stalled
+            ? "restore access to archive_url, or accept a gap in the archive with `rwal archive override`"
+            : "wait: archiving is in progress, and releases the log as archived_lsn advances"};
   }
   if (const auto consumer = state.find_slowest_consumer()) return describe_consumer(state, *consumer);
   return {

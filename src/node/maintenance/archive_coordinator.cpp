@@ -10,6 +10,20 @@ namespace {
 
 constexpr unsigned kMaxTimeoutExponent = 2;
 
+bool can_check_objects(const ArchiveReport* report) {
+  return report->recycling_check && !report->is_store_unusable;
+}
+
+/// Nodes of release 0.3 read only headers, so they cannot confirm the damage that the only later node finds.
+bool has_unconfirmable_damage(const std::vector<const ArchiveReport*>& reports) {
+  const auto checker = std::ranges::find_if(reports, can_check_objects);
+  return reports.size() > 1 && checker != reports.end() &&
+         (*checker)->store.value_or(StoreReport{}).missing_live_index &&
+         std::ranges::none_of(reports, [&](const ArchiveReport* report) {
+           return report != *checker && report->recycling_check;
+         });
+}
+
 }  // namespace
 
 ArchiveRoles ArchiveCoordinator::assign_roles() {
@@ -78,13 +92,16 @@ BatchIndex ArchiveCoordinator::find_checked_index() const {
   const LogState& state = log_.get_state();
   std::optional<BatchIndex> index;
   for (const ArchiveReport* report : list_reports()) {
-    if (!report->recycling_check) continue;
+    if (!can_check_objects(report)) continue;
     const bool is_current = report->rewind_count == state.archive.rewind_count;
     index = std::max(index.value_or(BatchIndex{}),
                      is_current ? report->recycling_check->checked_index : BatchIndex{});
   }
   // Nodes of release 0.3 report only their periodic checks, and a rolling upgrade must not fill the log.
-  return index.value_or(state.archived.batch_index);
+  if (index || std::ranges::all_of(list_reports(), &ArchiveReport::is_store_unusable))
+    return index.value_or(BatchIndex{});
+  return std::min(state.archive.align_trim({.batch_index = own_report_.requested_check_index}).batch_index,
+                  state.archived.batch_index);
 }
 
 void ArchiveCoordinator::exclude_stalled_checker() {
@@ -160,7 +177,8 @@ std::optional<ControlRecord> ArchiveCoordinator::select_record(const LogState& t
   if (tail.needs_chain_start()) return ArchiveRewindRecord{};
   // One node can have the wrong store.
   if (const StoreCounts counts = count_stores(tail);
-      counts.incomplete_count > std::max<size_t>(counts.complete_count, 1))
+      counts.incomplete_count > std::max<size_t>(counts.complete_count, 1) ||
+      (counts.missing_index && has_unconfirmable_damage(list_reports())))
     return ArchiveRewindRecord{counts.missing_index.value_or(BatchIndex{1}) - 1};
   if (archive.expiry_index < archive.extent.expired.get_index())
     return ArchiveExpiryRecord{archive.extent.expired};

@@ -180,7 +180,7 @@ void Archiver::handle_success(const LegacyDigestRecord& record) { report_.legacy
 void Archiver::add_problems(std::vector<Problem>& problems) const {
   std::optional<Error> error = uploads_.find_error();
   if (!error) error = verifications_.find_error();
-  if (!error) error = recycling_checks_.find_error();
+  if (!error) error = recycling_checks_.find_error(log_.get_state().trimmed.batch_index);
   for (const ArchiveTask& task : tasks_) {
     if (!error) error = task.error;
   }

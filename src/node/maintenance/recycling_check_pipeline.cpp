@@ -54,6 +54,9 @@ void RecyclingCheckPipeline::handle_job_result(uint64_t job_id, const ArchiveJob
       return;
     }
     range->task.retry_time = now_ + options_.archive_interval;
+  } else {
+    last_error_ = range->task.error;
+    failed_end_index_ = range->end.get_index();
   }
   // The fault may have reached the objects of the later ranges since their check.
   for (auto later = range; later != ranges_.end(); ++later) later->expiry_time = {};
@@ -75,10 +78,8 @@ std::optional<BatchIndex> RecyclingCheckPipeline::find_missing_index() const {
   return std::nullopt;
 }
 
-std::optional<Error> RecyclingCheckPipeline::find_error() const {
-  const auto failed =
-      std::ranges::find_if(ranges_, [](const Range& range) { return range.task.error.has_value(); });
-  return failed == ranges_.end() ? std::nullopt : failed->task.error;
+std::optional<Error> RecyclingCheckPipeline::find_error(BatchIndex trimmed_index) const {
+  return trimmed_index < failed_end_index_ ? last_error_ : std::nullopt;
 }
 
 }  // namespace rwal

@@ -24,7 +24,8 @@ class RecyclingCheckPipeline {
   [[nodiscard]] RecyclingCheckReport create_report() const;
   /// Returns a live batch for which the last check found no intact object.
   [[nodiscard]] std::optional<BatchIndex> find_missing_index() const;
-  [[nodiscard]] std::optional<Error> find_error() const;
+  /// Returns the last error until its range is trimmed, also after another node has become the checker.
+  [[nodiscard]] std::optional<Error> find_error(BatchIndex trimmed_index) const;
 
  private:
   struct Range {
@@ -43,6 +44,8 @@ class RecyclingCheckPipeline {
   ArchiveJobTable& jobs_;
   std::deque<Range> ranges_;  ///< Consecutive. The first one starts with the live log.
   uint64_t progress_count_ = 0;
+  std::optional<Error> last_error_;
+  BatchIndex failed_end_index_;  ///< Of the range with `last_error_`.
 };
 
 }  // namespace rwal
