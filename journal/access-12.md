@@ -5,13 +5,13 @@ Status had no problem, and a crash of the primary stopped all commits.
 
 **Cause.** Heartbeats were the only evidence of a working path, and they fit into a small packet.
 
-**Fix.** The first heartbeat of a connection, and one every 2 s, has 9,000 bytes of padding. Such a path then counts as
-disconnected, for status and for failover alike.
+**Fix.** The first heartbeat of a connection, and one every 2 s, is padded to the largest TCP segment seen on the path, from 1,500
+to 9,000 bytes. Such a path then counts as disconnected, for status and for failover alike.
 
-The suggested fix, a problem from a stalled relay until it progresses, was not built: an idle log would neither raise nor clear
-it.
+A fixed padding of 9,000 bytes failed: on a full link of 80 kB/s it delayed heartbeats beyond `failure_timeout`. The suggested
+fix, a problem from a stalled relay until it progresses, was not built: an idle log would neither raise nor clear it.
 
-**Test.** `DroppedFrameTest.PathThatDropsLargePacketsIsReportedUntilItIsRepaired`.
+**Test.** `DroppedFrameTest.PathThatDropsLargePacketsIsReportedUntilItIsRepaired` and `HeartbeatPaddingTest`.
 
-**Cost.** 4.5 kB/s for each direction between two nodes. Nodes whose path drops large packets no longer form a pair, even for
-small commits.
+**Cost.** 750 B/s for each direction between two nodes, and 4.5 kB/s with jumbo frames. Nodes whose path drops large packets no
+longer form a pair, even for small commits.

@@ -49,7 +49,7 @@ Duration SendProgress::measure_idle_time(int descriptor) {
 SegmentCounts read_segment_counts(int descriptor) {
   const tcp_info info = read_tcp_info(descriptor);
   // The receiver reports a needless retransmission, such as a tail loss probe, as a duplicate.
-  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups};
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups, info.tcpi_snd_mss};
 }
 
 }  // namespace rwal

@@ -19,6 +19,7 @@ enum class SendPriority : uint8_t {
 struct SegmentCounts {
   uint32_t sent_count = 0;
   uint32_t lost_count = 0;
+  uint32_t max_segment_bytes = 0;
 };
 
 /// The network as the node and client state machines see it: ordered, reliable connections that may break.

@@ -41,6 +41,9 @@ struct Problem {
   bool prevents_failover = false;
 };
 
+/// The kind of a problem that prevents a failover only if another etcd member fails too.
+constexpr const char* kEtcdEndpointProblem = "etcd_endpoint_failing";
+
 struct NodeStatus {
   std::string node;
   std::string rack;

@@ -63,7 +63,7 @@ class MetadataService final : public MetadataPort {
     // A node's machine can fail together with an etcd member.
     problems.push_back({fmt::format("requests to the etcd endpoints {} fail", fmt::join(endpoints, ", ")),
                         "repair those members, or correct etcd.endpoints and restart each node",
-                        "etcd_endpoint_failing",
+                        kEtcdEndpointProblem,
                         /*prevents_failover=*/working_count - 1 <= endpoint_count / 2});
   }
 

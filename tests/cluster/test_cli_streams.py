@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from deployment import TIMEOUT_SECONDS, format_commit_line, parse_json_lines
+from deployment import TIMEOUT_SECONDS, format_commit_line, parse_json_lines, wait_until
 
 
 def start_with_streams(deployment, *arguments, **streams):
@@ -21,17 +21,26 @@ def open_input(deployment, line_count):
     return path.open()
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 def test_interrupted_append_prints_each_submitted_outcome(deployment, config_path, signal_number):
     # The unread pipe keeps the command from reaching the end of its input.
     process = start_with_streams(deployment, "append", stdin=open_input(deployment, 100_000),
-                                 stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+                                 stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                                 preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL))
     first_line = process.stdout.readline()
     process.send_signal(signal_number)
     outcome_count = len(parse_json_lines(first_line + process.stdout.read()))
     assert deployment.read_records() == [str(index) for index in range(outcome_count)]
     assert process.wait(TIMEOUT_SECONDS) == 1
     assert f"before line {outcome_count + 1}\n" in process.stderr.read()
+
+
+def test_repeated_sigterm_ends_an_append_whose_output_is_blocked(deployment, config_path):
+    process = start_with_streams(deployment, "append", stdin=open_input(deployment, 100_000),
+                                 stdout=subprocess.PIPE)
+    deployment.wait_for_status(lambda status: status["commit_lsn"] > 10_000)
+    wait_until(lambda: process.terminate() or process.poll() is not None, interval_seconds=0.5)
+    assert process.returncode == -signal.SIGTERM
 
 
 def test_interrupted_append_drops_an_incomplete_line(deployment, config_path):

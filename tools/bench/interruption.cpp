@@ -1,20 +1,35 @@
 #include "bench/interruption.h"
 
 #include <atomic>
+#include <chrono>
 #include <csignal>
+#include <tuple>
 
 namespace rwal {
 namespace {
 
 std::atomic<bool> has_received_signal = false;
+std::atomic<std::chrono::steady_clock::time_point> first_signal_time;
+
+void handle_interruption(int signal_number) {
+  const auto now = std::chrono::steady_clock::now();
+  if (!has_received_signal) first_signal_time = now;
+  has_received_signal = true;
+  // `timeout` sends its signal twice: to its child, and to its process group.
+  if (signal_number != SIGTERM || now - first_signal_time.load() <= std::chrono::seconds(1)) return;
+  std::ignore = std::signal(SIGTERM, SIG_DFL);
+  std::ignore = std::raise(SIGTERM);
+}
 
 }  // namespace
 
 void install_interruption_handler() {
   struct sigaction action {};
-  action.sa_handler = [](int) { has_received_signal = true; };
+  action.sa_handler = handle_interruption;
   action.sa_flags = SA_RESTART;
   sigaction(SIGTERM, &action, nullptr);
+  // Under `nohup` the signal stays ignored.
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &action, nullptr);
   action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
   sigaction(SIGINT, &action, nullptr);
 }

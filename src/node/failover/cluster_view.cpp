@@ -28,6 +28,10 @@ bool are_connected(const NodeView& first, const NodeView& second) {
   return first.receives_from(second.member.node) && second.receives_from(first.member.node);
 }
 
+bool can_change_epoch(const NodeView& node) {
+  return node.state.blocking_problem.empty() || node.state.blocking_problem == kEtcdEndpointProblem;
+}
+
 uint64_t count_timeouts(const NodeView& candidate) {
   uint64_t total_count = 0;
   for (const auto& [standby, count] : candidate.state.timeout_counts) total_count += count;
@@ -88,7 +92,7 @@ std::vector<const NodeView*> ClusterView::rank_partners(const NodeView& primary,
     return std::tuple(!node.state.disk.is_stalled, node.state.disk.has_space,
                       meets_requirement(node, StandbyRequirement::kCaughtUp),
                       meets_requirement(node, StandbyRequirement::kHealthy), has_fast_disk, has_fast_link,
-                      node.state.blocking_problem.empty(), is_continuous(node), node.state.log.end.offset);
+                      can_change_epoch(node), is_continuous(node), node.state.log.end.offset);
   });
   return partners;
 }

@@ -58,6 +58,8 @@ class ClusterView {
 
 /// Returns true if the heartbeats between the two nodes arrive in both directions.
 bool are_connected(const NodeView& first, const NodeView& second);
+/// Returns false if `node` reports a problem that would make its epoch change fail now.
+bool can_change_epoch(const NodeView& node);
 /// Returns how many epoch changes of `candidate` have timed out since the last activation.
 uint64_t count_timeouts(const NodeView& candidate);
 /// Returns why `ClusterView::can_serve` is false for `node`.

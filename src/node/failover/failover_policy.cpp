@@ -311,8 +311,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const
     }
     if ((is_shedding ? is_standby_link_slow : are_primary_links_slow)(self, standby, *spare) &&
         switchover_backoff_.allows_trial(epoch) && spare->rack != standby.rack &&
-        are_connected(standby, *spare) && standby.state.disk.is_responsive &&
-        standby.state.blocking_problem.empty()) {
+        are_connected(standby, *spare) && standby.state.disk.is_responsive && can_change_epoch(standby)) {
       // Commits must not wait for a catch-up on links that may be as slow. As the standby, this node sends
       // little.
       return Proposal{.plan = {describe_cause(self), link.was_synchronized ? spare->member : self.member},

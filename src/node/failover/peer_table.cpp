@@ -6,6 +6,7 @@ namespace rwal {
 namespace {
 
 constexpr size_t kMinPaddingBytes = 1500;
+constexpr size_t kMaxPaddingBytes = 9000;
 constexpr Duration kPaddingInterval = std::chrono::seconds(2);
 /// A rejected process keeps connecting.
 constexpr Duration kDuplicateTimeout = 2 * ReconnectBackoff::kMaxRetryDelay;
@@ -221,8 +222,13 @@ void PeerTable::broadcast_heartbeat(Heartbeat heartbeat) {
     const bool is_padded =
         std::exchange(peer.padded_connection, peer.control_connection) != peer.control_connection ||
         now_ - peer.padding_time >= kPaddingInterval;
-    if (is_padded) peer.padding_time = now_;
-    std::get<Heartbeat>(message).padding.resize(is_padded ? kMinPaddingBytes : 0);
+    if (is_padded) {
+      peer.padding_time = now_;
+      peer.max_segment_bytes = std::max<size_t>(
+          peer.max_segment_bytes, network_.get_segment_counts(peer.control_connection).max_segment_bytes);
+    }
+    std::get<Heartbeat>(message).padding.resize(
+        is_padded ? std::clamp(peer.max_segment_bytes, kMinPaddingBytes, kMaxPaddingBytes) : 0);
     network_.send(peer.control_connection, message);
   }
 }

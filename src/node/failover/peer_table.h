@@ -52,6 +52,8 @@ struct Peer : NodeView {
   ReconnectBackoff backoff;
   ConnectionId padded_connection = 0;  ///< The last one on which a padded heartbeat was sent.
   TimePoint padding_time;
+  /// The largest of its connections so far, because a connection that is still opening reports a small one.
+  size_t max_segment_bytes = 0;
 
   /// Returns the open connections to the peer.
   [[nodiscard]] std::vector<ConnectionId> list_connections() const;

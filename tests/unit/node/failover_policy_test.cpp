@@ -107,6 +107,20 @@ TEST_F(FailoverPolicyTest, NodeWithoutSpaceOutranksAndReplacesAStalledNode) {
   EXPECT_TRUE(policy_.get_handover());
 }
 
+TEST_F(FailoverPolicyTest, FailingEtcdEndpointAloneDoesNotDisqualifyANode) {
+  for (const auto& [problem, expected_node] :
+       {std::pair("etcd_endpoint_failing", "n2"), std::pair("etcd_full", "n3")}) {
+    peers_.handle_heartbeat(1, {.sender = {"n2", 1}, .rack = "n2"},
+                            {.role = Role::kStandby,
+                             .log = {state_.end},
+                             .reachable_nodes = {"n1"},
+                             .blocking_problem = problem});
+    const ClusterView view = create_view();
+    EXPECT_EQ(view.rank_partners(view.get_self(), StandbyRequirement::kRunning).front()->member.node,
+              expected_node);
+  }
+}
+
 TEST_F(FailoverPolicyTest, RemovedStandbyStaysWhileTheSpareIsStalled) {
   state_.nodes["n2"] = {.node = "n2", .is_removed = true};
   for (const bool is_stalled : {true, false}) {
