@@ -64,15 +64,18 @@ def test_expiry_passes_a_corrected_future_time_but_no_store_token_authorizes_it(
     deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
     restart_with_fake_clocks(deployment, NODES)
     set_clocks(deployment, NODES, 3650)
+    # The primary uses the new time only after it has learned that of another node.
+    deployment.append_and_archive("either time")
     deployment.append_records(["wrong time"])
     set_clocks(deployment, NODES, 0)
     before_reset = f"--before-time={datetime.now(UTC).isoformat()}"
     deployment.append_and_archive("before the reset")
     deployment.run_command("time", "reset", "--reason=wrong clocks")
     deployment.append_and_archive("right time")
-    assert "no history would expire" in deployment.run_command("archive", "expire", before_reset, "--dry-run")
+    assert re.match("(no history|the history through lsn=1) would expire",
+                    deployment.run_command("archive", "expire", before_reset, "--dry-run"))
     output = expire_history(deployment)
-    assert "through lsn=3 has expired" in output
+    assert "through lsn=4 has expired" in output
 
     store_token = deployment.run_executable("archive", "digest", f"--archive={file_url}").stdout.strip()
     for token in (re.match("token: (.*)", output)[1], store_token):
