@@ -53,6 +53,8 @@ struct Topology {
   std::vector<std::string> lagging_consumers;  ///< Those whose checkpoint is requested, slowest first.
   std::optional<Duration>
       send_time;  ///< On the node's monotonic clock. Only in an answer to `WatchTopology`.
+  /// `lagging_consumers` is a prefix of a long list. The node sends the whole list at a limited rate.
+  bool is_consumer_list_partial = false;
 };
 
 /// Starts a new generation on this connection. The answer is `WriterOpened`, once the record is committed,

@@ -18,17 +18,11 @@ auto get_urgent_fields(const Heartbeat& heartbeat) {
 
 void StatePublisher::handle_tick() {
   is_heartbeat_due_ = true;
+  broadcaster_.handle_tick();
   blocking_problem_.clear();
   for (const Problem& problem : problems_.list_problems()) {
     if (problem.prevents_failover) blocking_problem_ = problem.kind;
   }
-}
-
-void StatePublisher::add_watcher(ConnectionId connection, TimePoint now) {
-  watchers_.insert(connection);
-  Topology topology = sent_topology_;
-  topology.send_time = now.time_since_epoch();
-  network_.send(connection, std::move(topology));
 }
 
 void StatePublisher::publish_changes() {
@@ -39,11 +33,7 @@ void StatePublisher::publish_changes() {
     peers_.broadcast_heartbeat(heartbeat);
     sent_heartbeat_ = std::move(heartbeat);
   }
-  if (Topology topology = create_topology(); topology != sent_topology_) {
-    sent_topology_ = std::move(topology);
-    const Message message = sent_topology_;
-    for (const ConnectionId watcher : watchers_) network_.send(watcher, message);
-  }
+  broadcaster_.publish_topology(create_topology());
 }
 
 ClusterView StatePublisher::create_view() const {

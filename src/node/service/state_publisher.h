@@ -1,11 +1,10 @@
 #pragma once
 
-#include <set>
-
 #include "node/failover/disk_monitor.h"
 #include "node/log/problem_registry.h"
 #include "node/maintenance/archiver.h"
 #include "node/replication/epoch_change.h"
+#include "node/service/topology_broadcaster.h"
 
 namespace rwal {
 
@@ -20,7 +19,7 @@ class StatePublisher {
       : options_(options),
         clock_(clock),
         membership_(membership),
-        network_(network),
+        broadcaster_(network),
         retention_(retention),
         log_(log),
         disk_(disk),
@@ -33,8 +32,8 @@ class StatePublisher {
         problems_(problems) {}
 
   void handle_tick();
-  void add_watcher(ConnectionId connection, TimePoint now);
-  void remove_watcher(ConnectionId connection) { watchers_.erase(connection); }
+  void add_watcher(ConnectionId connection, TimePoint now) { broadcaster_.add_watcher(connection, now); }
+  void remove_watcher(ConnectionId connection) { broadcaster_.remove_watcher(connection); }
   /// Sends a heartbeat if one is due or the role has changed, and the topology if it has changed.
   void publish_changes();
 
@@ -47,7 +46,7 @@ class StatePublisher {
   const NodeOptions& options_;
   const BatchClock& clock_;
   const Membership& membership_;
-  Network& network_;
+  TopologyBroadcaster broadcaster_;
   const Retention& retention_;
   const LocalLog& log_;
   const DiskMonitor& disk_;
@@ -61,8 +60,6 @@ class StatePublisher {
   std::string blocking_problem_;
   bool is_heartbeat_due_ = false;
   Heartbeat sent_heartbeat_;
-  Topology sent_topology_;
-  std::set<ConnectionId> watchers_;
 };
 
 }  // namespace rwal
