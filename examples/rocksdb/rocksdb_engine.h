@@ -28,7 +28,10 @@ class RocksDbEngine : public rwal::Engine {
     rwal::Position position;
     std::string value;
     const rocksdb::Status status = database_.Get({}, kPositionKey, &value);
-    if (!status.IsNotFound()) RWAL_RETURN_IF_ERROR(convert_status(status));
+    if (status.IsNotFound()) return position;
+    RWAL_RETURN_IF_ERROR(convert_status(status));
+    if (value.size() != sizeof(position))
+      return rwal::make_error({rwal::ErrorCode::kCorruption, "rwal/position has the wrong size"});
     value.copy(reinterpret_cast<char*>(&position), sizeof(position));
     return position;
   }

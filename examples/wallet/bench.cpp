@@ -51,7 +51,7 @@ Result<void> run_bench(const Client& log, Workload& workload, const NetworkOptio
     RWAL_ASSIGN_OR_RETURN(highest_id, read_highest_id(client));
   }
   load::install_interruption_handler();
-  fmt::print(stderr, "connected with connection_count={}\n", clients.size());
+  print_diagnostic("connected with connection_count={}\n", clients.size());
   workload.start_ids(highest_id);
   const auto offer_load = [&] {
     offer_requests(clients, workload, options.read_percent);

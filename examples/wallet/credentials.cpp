@@ -60,7 +60,7 @@ bool is_within_validity_period(const X509* certificate) {
 void report_reload(const Result<void>& result, std::string& last_message) {
   const std::string message = result ? "" : result.error().message;
   if (std::exchange(last_message, message) != message && !result)
-    fmt::print(stderr, "the previous contents stay in use: {}\n", message);
+    print_diagnostic("the previous contents stay in use: {}\n", message);
 }
 
 Result<std::shared_ptr<SSL_CTX>> create_tls_context(const TlsOptions& files) {

@@ -97,6 +97,7 @@ Result<Database> Database::open_for_writing(const std::string& path) {
   RWAL_RETURN_IF_ERROR(database.connect(path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
   for (const char* sql : kSetupStatements) RWAL_RETURN_IF_ERROR(database.execute_sql(sql));
   RWAL_RETURN_IF_ERROR(database.upgrade_schema());
+  database.inode_numbers_ = read_inode_numbers(path);
   return database;
 }
 
@@ -138,7 +139,11 @@ Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, co
   RWAL_RETURN_IF_ERROR(delete_receipts(row.window_start_id, content_hash));
   RWAL_RETURN_IF_ERROR(write_receipts(entries, content_hash));
   RWAL_RETURN_IF_ERROR(write_checkpoint_row(row, content_hash));
-  return execute_sql("COMMIT");
+  RWAL_RETURN_IF_ERROR(execute_sql("COMMIT"));
+  if (read_inode_numbers(path_) == inode_numbers_) return {};
+  return format_failure(ErrorCode::kIoError,
+                        "database={:?} or its -wal file was deleted or replaced while the instance ran",
+                        path_);
 }
 
 Result<void> Database::copy_checkpoint(const std::string& path) {

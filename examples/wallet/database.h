@@ -2,6 +2,7 @@
 
 #include <rwal/engine_host.h>
 
+#include <array>
 #include <cstdio>
 #include <functional>
 #include <memory>
@@ -71,6 +72,7 @@ class Database {
   Result<void> delete_receipts(uint64_t window_start_id, uint64_t& hash);
 
   std::string path_;
+  std::array<uint64_t, 2> inode_numbers_{};  ///< Of the files that `connection_` writes.
   std::shared_ptr<std::FILE>
       database_file_;                     ///< Its lock excludes an instance with another path to the file.
   std::shared_ptr<std::FILE> lock_file_;  ///< Its lock excludes an instance with another file at the path.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -45,6 +46,15 @@ bool has_foreign_wal(const std::string& path) {
   file.seekg(kFormatVersionOffset);
   const int write_version = file.get();
   return write_version == 1 && file.get() == 1;
+}
+
+std::array<uint64_t, 2> read_inode_numbers(const std::string& path) {
+  const auto read_inode_number = [](const std::string& file_path) -> uint64_t {
+    struct stat status {};
+    return stat(file_path.c_str(), &status) == 0 ? status.st_ino : 0;
+  };
+  return {read_inode_number(path),
+          read_inode_number(std::filesystem::weakly_canonical(path).string() + "-wal")};
 }
 
 Result<void> sync_file_and_directory(const std::string& path) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdio>
 #include <memory>
 #include <string>
@@ -19,6 +20,9 @@ Result<std::shared_ptr<std::FILE>> lock_private_file(const std::string& path);
 /// Returns true if `path` is not in WAL mode, but has a write-ahead log. That log is left from a database
 /// that a copy has replaced, and SQLite would apply it to the copy. `path` must not be a symbolic link.
 bool has_foreign_wal(const std::string& path);
+
+/// Returns the inode numbers of the database `path` and of its write-ahead log. An absent file has zero.
+std::array<uint64_t, 2> read_inode_numbers(const std::string& path);
 
 /// Makes the file `path` and the entries of its directory durable.
 Result<void> sync_file_and_directory(const std::string& path);

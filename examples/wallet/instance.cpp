@@ -36,7 +36,9 @@ Result<EngineHost> start_host(const Client& client, WalletEngine& engine, const 
 
 Result<void> explain_failure(const Result<void>& status, const InstanceOptions& options) {
   if (status || status.error().code != ErrorCode::kTrimmed) return status;
-  return format_failure(ErrorCode::kTrimmed, "{}; delete {:?} and create it with `rwal-wallet seed`",
+  return format_failure(ErrorCode::kTrimmed,
+                        "{}; delete {:?} and create it with `rwal-wallet seed`, or pass --new-engine if this "
+                        "log has never had a wallet",
                         status.error().message, options.database_path);
 }
 

@@ -54,9 +54,9 @@ Result<void> run_loaded_instance(const Client& client, const InstanceOptions& in
   if (options.stalls_on_signal) std::ignore = std::signal(SIGUSR1, [](int) { is_stalled = !is_stalled; });
   WalletEngine engine(std::move(database));
   RWAL_ASSIGN_OR_RETURN(EngineHost host, start_host(client, engine, instance));
-  if (options.follows) fmt::print(stderr, "following with consumer={}\n", derive_consumer_name(instance));
+  if (options.follows) print_diagnostic("following with consumer={}\n", derive_consumer_name(instance));
   RWAL_ASSIGN_OR_RETURN(const Timeout takeover_duration, activate_instance(host, options.follows));
-  fmt::print(stderr, "active with consumer={}\n", derive_consumer_name(instance));
+  print_diagnostic("active with consumer={}\n", derive_consumer_name(instance));
   const auto offer_load = [&] {
     const Result<void> status = offer_transactions(client, host, engine, workload);
     const Result<void> stopped = host.stop();

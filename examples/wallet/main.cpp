@@ -74,6 +74,8 @@ void add_instance_options(CLI::App& command, InstanceOptions& instance) {
   add_duration_option(command, "--lease-timeout", instance.engine.lease_timeout,
                       "A follower takes over if this instance stops for this long")
       ->default_str("350ms");
+  command.add_flag("--new-engine", instance.engine.is_new_engine,
+                   "State that the trimmed part of the log had no commit of a wallet");
   add_duration_option(command, "--eviction-timeout", instance.engine.eviction_timeout,
                       "Remove the consumer of an instance that stalls this long and retains half of the log");
 }

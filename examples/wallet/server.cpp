@@ -36,10 +36,10 @@ class Server {
     RWAL_ASSIGN_OR_RETURN(EngineHost host, start_host(client, engine_, options));
     const std::string description =
         fmt::format("with consumer={} address={}", derive_consumer_name(options), options.engine.address);
-    fmt::print(stderr, "following {}\n", description);
+    print_diagnostic("following {}\n", description);
     RWAL_RETURN_IF_ERROR(follow_log(host));
     if (host.is_active()) {
-      fmt::print(stderr, "active {}\n", description);
+      print_diagnostic("active {}\n", description);
       RWAL_RETURN_IF_ERROR(serve_requests(client, host));
     }
     return host.stop();
@@ -67,7 +67,7 @@ class Server {
   void handle_close(const std::shared_ptr<Connection>& /*connection*/, const Error& reason) {
     if (reason.code != ErrorCode::kPermissionDenied || Clock::now() < next_warning_time_.load()) return;
     next_warning_time_ = Clock::now() + kWarningInterval;
-    fmt::print(stderr, "refused the {}\n", reason.message);
+    print_diagnostic("refused the {}\n", reason.message);
   }
 
  private:

@@ -70,10 +70,10 @@ Result<void> Workload::execute_run(const std::function<Result<void>()>& offer_lo
 void Workload::start_ids(uint64_t highest_id) {
   next_id_ = options_.first_id.value_or(highest_id + 1);
   if (highest_id == 0 || next_id_ > highest_id) return;
-  fmt::print(stderr,
-             "warning: --first-id {} is not above highest_id={}; a request with a used id changes nothing, "
-             "and is refused if another field differs\n",
-             next_id_, highest_id);
+  print_diagnostic(
+      "warning: --first-id {} is not above highest_id={}; a request with a used id changes nothing, "
+      "and is refused if another field differs\n",
+      next_id_, highest_id);
 }
 
 std::optional<Workload::Arrival> Workload::draw_arrival(int read_percent) {

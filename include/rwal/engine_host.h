@@ -41,6 +41,8 @@ class Engine {
 
   /// Makes a state at or after `position` durable, atomically with that state's own position. The log then
   /// releases the commits through `position`. Runs on a thread of the host, concurrently with other methods.
+  /// If only commits of other writers follow the engine's last one, the state's own position may be that
+  /// commit's. The log then records the range between them with the consumer.
   virtual Result<void> save_checkpoint(const Position& position) = 0;
 };
 
@@ -59,7 +61,8 @@ struct EngineOptions {
   /// Identifies this instance's durable state, also across restarts. Its consumer is `<name>-<instance>`.
   std::string instance;
   /// Every instance applies each commit whose first record starts with it, whoever wrote that commit. An
-  /// instance whose prefix would skip a commit of the active instance ends with kInvalidArgument.
+  /// instance whose prefix selects a commit differently than that of the active instance ends with
+  /// kInvalidArgument.
   std::string commit_prefix{};
   /// Of each commit and request.
   Timeout timeout = kDefaultTimeout;
@@ -78,6 +81,9 @@ struct EngineOptions {
   /// Where applications reach this instance, such as HOST:PORT. `Client::get_active_instance` returns it
   /// while the instance is active. Printable text of at most 256 bytes, which rwal does not interpret.
   std::string address{};
+  /// States that no trimmed commit had `commit_prefix`, so that an empty state can start on a trimmed log. It
+  /// has no effect once the log has recorded a takeover or a consumer of this engine.
+  bool is_new_engine = false;
 };
 
 /// Receives the lsn of a confirmed commit. With kOutcomeUnknown the commit may be in the log; with any other
@@ -89,9 +95,9 @@ using ReadCallback = std::function<void(const Result<void>&)>;
 /// Runs one instance of an engine on the log: recovery, following, takeover, fencing, the reset after a
 /// failed commit, and checkpoints. At most one instance of a name is active, that is, able to commit.
 ///
-/// `is_active`, `request_checkpoint` and `get_position` are thread-safe. So are `commit_records`,
-/// `submit_commit` and `confirm_read`, unless the engine is pipelined. One thread at a time, the engine's
-/// loop, calls the other methods.
+/// `is_active`, `check_active`, `find_active_instance`, `request_checkpoint` and `get_position` are
+/// thread-safe. So are `commit_records`, `submit_commit` and `confirm_read`, unless the engine is pipelined.
+/// One thread at a time, the engine's loop, calls the other methods.
 ///
 /// `apply_commit` runs on a thread that is in a call of the host. For an engine that is not pipelined it may
 /// also run on a thread of the host, while a `submit_commit` or a `confirm_read` is pending.
@@ -101,13 +107,14 @@ class EngineHost {
   explicit EngineHost(std::shared_ptr<Impl> impl);
   EngineHost(EngineHost&&) noexcept;
   EngineHost& operator=(EngineHost&&) noexcept;
-  /// Calls `stop`.
+  /// Calls `stop`, which waits for all callbacks, so a callback must not destroy the host.
   ~EngineHost();
 
   /// Loads the checkpoint, registers the consumer and applies the log through its current end. `engine` must
   /// outlive the host.
   /// Errors:
   ///   kLogMismatch  The checkpoint holds commits that this log lacks, for example after a restore.
+  ///   kInvalidArgument   Another running process has this `instance`, or `commit_prefix` is wrong.
   ///   kPermissionDenied  The consumer belongs to another engine.
   ///   kTrimmed      The log no longer has the next commit. Start from a copy of another instance's
   ///   checkpoint.
@@ -147,19 +154,22 @@ class EngineHost {
 
   /// Copies `records`, and calls `callback` once. Blocks only while the client buffer is full.
   ///
-  /// A `PipelinedEngine` has already made the change. The callback runs within the timeout. Confirmations
-  /// arrive in submission order, and end at the first commit that fails. After commits of other writers, the
-  /// callback also waits until the host has read those.
+  /// A `PipelinedEngine` has already made the change. The callback runs within the timeout. Results
+  /// arrive in submission order, and confirmations end at the first commit that fails. After commits of other
+  /// writers, the callback also waits until the host has read those.
   ///
   /// For any other engine this is `commit_records` without a waiting thread: the callback receives its
   /// result, on a thread of the host, or on the calling thread for an immediate error. Pending commits are
   /// independent, like those of several threads: each may fail alone, and a retry may reorder them.
+  /// The call also blocks while the commits without a result fill `max_buffered_bytes`, or need more than the
+  /// timeout to be applied. After half of the timeout, or at once in a callback, the commit gets kOverloaded.
   void submit_commit(std::span<const Record> records, CommitCallback callback);
 
   /// Makes a read linearizable. See `is_active`, read the state, make this call, and reveal the value only if
   /// it succeeds. It then shows that this instance was still active after the call began, and that each
   /// change which the read saw is confirmed. It takes a round trip through the primary to its standby, which
-  /// concurrent calls share, and writes nothing to the log. After an error, repeat the read too.
+  /// concurrent calls share, and writes nothing to the log. After an error, call `keep_active` and repeat the
+  /// read too.
   ///
   /// A pipelined engine must have submitted each change that it read, and must not call `keep_active` between
   /// the read and this call. On success the state has each commit that any writer had made before the call,

@@ -9,7 +9,8 @@ inline constexpr Timeout kDefaultLeaseTimeout = std::chrono::milliseconds(350);
 
 /// A named writer that several instances compete for. The holder of the name has a lease, which ends when it
 /// destroys this object, loses its connection, or does not renew for its `lease_timeout`. That timeout
-/// restarts after each failover of the log. `EngineHost` uses this class, so most engines do not need it.
+/// restarts after each failover of the log, and does not run while the primary is paused or cut off.
+/// `EngineHost` uses this class, so most engines do not need it.
 ///
 /// Not thread-safe, except for `get_writer`, `report_state`, `renew_lease` and `set_automatic_renewal`.
 class LeasedWriter {
@@ -32,6 +33,9 @@ class LeasedWriter {
   /// is printable and has at most 256 bytes. `address` may be empty. A follower, too, then calls
   /// `renew_lease`.
   Result<void> publish_instance(const std::string& instance, const std::string& address);
+  /// Waits until no other process runs with the published instance name. Fails with kInvalidArgument if one
+  /// is alive, and with kUnavailable after `timeout`.
+  Result<void> wait_for_instance_name(Timeout timeout);
   /// Sets what the instance reports. `Client::get_active_instance` returns it while `is_active` is true and
   /// its lease is valid. Does not block.
   void report_state(Lsn applied_lsn, bool is_active);

@@ -34,6 +34,8 @@ struct WriterOpenRecord {
   /// If not empty, `writer_id` holds this name, and all generations of another holder are closed.
   std::string name;
   uint64_t open_token = 0;
+  std::optional<Duration> lease_timeout{};  ///< Of the holder, for later primaries.
+  std::optional<PrefixPeriod> period{};     ///< Replaces an `EnginePrefixRecord` in format 2.
 };
 
 struct WriterCloseRecord {
@@ -44,10 +46,14 @@ struct WriterCloseRecord {
 struct CheckpointRecord {
   std::string consumer;
   Lsn lsn;
+  std::optional<SkippedRange> skipped_range{};  ///< Of an engine's consumer. It ends at `lsn`.
+  std::optional<std::string> engine{};          ///< Replaces an `EngineConsumerRecord` in format 2.
 };
 
 struct ConsumerRemovalRecord {
   std::string consumer;
+  /// Set in an eviction, which fails unless the consumer is at this lsn and its engine has one above it.
+  std::optional<Lsn> stalled_lsn{};
 };
 
 /// Allows every node to recycle the log through `end`.

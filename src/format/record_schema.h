@@ -10,10 +10,11 @@ RWAL_DEFINE_FIELDS(RelatedBranch, (1, log_id), (2, shared_lsn));
 RWAL_DEFINE_FIELDS(EpochStartRecord, (1, log_id), (2, primary), (3, standbys), (4, unix_time), (5, cause),
                    (20, addresses), (21, related_branches));
 RWAL_DEFINE_FIELDS(WriterOpenRecord, (1, writer_id), (2, generation), (3, previous_generation), (4, name),
-                   (5, open_token));
+                   (5, open_token), (40, lease_timeout), (41, period));
 RWAL_DEFINE_FIELDS(WriterCloseRecord, (1, generation), (2, is_forgotten));
-RWAL_DEFINE_FIELDS(CheckpointRecord, (1, consumer), (2, lsn));
-RWAL_DEFINE_FIELDS(ConsumerRemovalRecord, (1, consumer));
+RWAL_DEFINE_FIELDS(SkippedRange, (1, first_lsn), (2, last_lsn), (3, prefix_checksum));
+RWAL_DEFINE_FIELDS(CheckpointRecord, (1, consumer), (2, lsn), (40, skipped_range), (41, engine));
+RWAL_DEFINE_FIELDS(ConsumerRemovalRecord, (1, consumer), (40, stalled_lsn));
 RWAL_DEFINE_FIELDS(TrimRecord, (1, end));
 RWAL_DEFINE_FIELDS(ArchiveOverrideRecord, (1, is_enabled), (2, reason));
 RWAL_DEFINE_FIELDS(NodeRecord, (1, node), (2, address), (3, is_removed));

@@ -256,6 +256,8 @@ struct AdvanceCheckpoint {
   /// If not empty, this engine must own the consumer or adopts it, and a lower lsn leaves the consumer in
   /// place.
   std::string engine;
+  bool may_rewind =
+      false;  ///< A lower lsn moves the consumer of `engine` back, if the log has the later commits.
 };
 
 struct CheckpointAdvanced {

@@ -38,8 +38,10 @@ struct LeaseRequest {
 
 /// Also sent to each watching client when the holder's connection closes.
 struct LeaseState {
-  uint64_t holder_id = 0;     ///< Zero if no writer holds the name.
-  Duration remaining_time{};  ///< Zero if the lease has ended.
+  uint64_t holder_id = 0;                ///< Zero if no writer holds the name.
+  Duration remaining_time{};             ///< Zero if the lease has ended.
+  bool is_instance_name_in_use = false;  ///< Another process, which may be dead, has the reported `instance`.
+  bool is_unsolicited = false;           ///< This is no answer to a request.
 };
 
 struct LeaseRefused {
@@ -84,6 +86,7 @@ struct EngineInfo {
   std::vector<PrefixPeriod> periods;  ///< In log order. Of several with one `first_lsn`, the last applies.
   std::vector<Consumer> consumers;    ///< Those that the engine owns.
   uint64_t holder_id = 0;             ///< Of the writer that holds the name. Zero if none does.
+  std::vector<SkippedRange> skipped_ranges{};  ///< Of `consumers`.
 };
 
 }  // namespace rwal

@@ -79,10 +79,12 @@ RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lea
 RWAL_DEFINE_FIELDS(WatchEngine, (1, log_id), (2, engine));
 RWAL_DEFINE_FIELDS(EngineState, (1, engine), (2, is_known), (3, active));
 RWAL_DEFINE_FIELDS(RetireEngine, (1, engine));
-RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time));
+RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time), (3, is_instance_name_in_use),
+                   (4, is_unsolicited));
 RWAL_DEFINE_FIELDS(LeaseRefused, (1, reason));
 RWAL_DEFINE_FIELDS(GetEngineInfo, (1, engine), (2, replay_prefix));
-RWAL_DEFINE_FIELDS(EngineInfo, (1, commit_lsn), (2, periods), (3, consumers), (5, holder_id));
+RWAL_DEFINE_FIELDS(EngineInfo, (1, commit_lsn), (2, periods), (3, consumers), (5, holder_id),
+                   (6, skipped_ranges));
 RWAL_DEFINE_FIELDS(GrantReadCredit, (1, credit_bytes));
 RWAL_DEFINE_FIELDS(SubscriptionEnded, (1, reason));
 RWAL_DEFINE_FIELDS(Request, (1, request_id), (2, log_id), (3, body), (4, token), (5, min_result_index),
@@ -109,7 +111,7 @@ RWAL_DEFINE_FIELDS(InjectFault, (1, flush_delay), (2, bandwidth), (3, stall), (4
 RWAL_DEFINE_FIELDS(CheckPosition, (1, lsn), (2, position_log_id));
 RWAL_DEFINE_FIELDS(ResolveCommit, (1, commit_id), (2, position_log_id));
 RWAL_DEFINE_FIELDS(AdvanceCheckpoint, (1, checkpoint), (2, writer_name), (3, writer_id), (4, position_log_id),
-                   (5, engine));
+                   (5, engine), (40, may_rewind));
 RWAL_DEFINE_FIELDS(AdminHistory, (1, expired_change_count), (2, changes));
 RWAL_DEFINE_FIELDS(Identity, (1, log_name), (2, role), (3, name), (4, serial_number), (5, expiry_time));
 RWAL_DEFINE_FIELDS(ClientStatus, (1, address), (2, identity), (3, process_id), (4, client_index),

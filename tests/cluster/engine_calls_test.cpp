@@ -1,6 +1,7 @@
 // Confirmations of reads, groups of commits, and commits with a callback.
 
 #include "client/runtime/admin_client.h"
+#include "engine/runtime/host_driver.h"
 #include "engine_host_fixture.h"
 
 namespace rwal {
@@ -149,6 +150,75 @@ TEST_F(EngineCallsTest, ConcurrentReadsWriteNothingToLog) {
   // The log may write a few records of its own.
   EXPECT_LT(get_flush_count() - first_count, kReadCount / 2);
   EXPECT_EQ(client_.get_commit_lsn(kTimeout), start_.lsn);
+}
+
+TEST_F(EngineCallsTest, PipelinedErrorsFollowEarlierConfirmations) {
+  DiscardingEngine engine;
+  EngineHost host = start_active_host(engine);
+  signal_nodes(SIGSTOP);
+  std::array results{submit_value(host, "first"), submit_value(host, std::string(80 << 20, 'x')),
+                     submit_value(host, "dependent")};
+  EXPECT_EQ(results[1].wait_for(50ms), std::future_status::timeout);
+  EXPECT_EQ(results[2].wait_for(0s), std::future_status::timeout);
+  signal_nodes(SIGCONT);
+  EXPECT_TRUE(results[0].get());
+  EXPECT_EQ(get_error_code(results[1].get()), ErrorCode::kTooLarge);
+  EXPECT_EQ(get_error_code(results[2].get()), ErrorCode::kPredecessorFailed);
+}
+
+TEST_F(EngineCallsTest, RefusesCommitsWhileUnappliedOnesFillBuffer) {
+  BlockingEngine engine;
+  EngineHost host = start_active_host(engine);
+  std::vector<std::future<Result<Lsn>>> results;
+  // No commit is applied while the thread of the host is in this call.
+  engine.on_apply = [&](Record) {
+    while (results.size() < 2000) results.push_back(submit_value(host, "burst"));
+  };
+  ASSERT_TRUE(submit_value(host, "first").get());
+  EXPECT_TRUE(results.front().get());
+  EXPECT_EQ(get_error_code(results.back().get()), ErrorCode::kOverloaded);
+  EXPECT_TRUE(submit_value(host, "last").get());
+  ASSERT_TRUE(host.stop());
+  EXPECT_EQ(engine.get_values(), read_logged_values());
+}
+
+TEST_F(EngineCallsTest, IdleActiveInstanceReadsFromPrimary) {
+  BlockingEngine engine;
+  EngineHost host = start_active_host(engine);
+  EXPECT_TRUE(wait_until([&] {
+    return commit_with_other_writer("other").is_confirmed() && host.keep_active(100ms) &&
+           AdminClient(client_).get_primary_status(kTimeout).value().reader_count == 1;
+  }));
+}
+
+TEST_F(EngineCallsTest, DriverEndsItsThreadsWithoutStop) {
+  BlockingEngine engine;
+  auto destroyed = std::async(std::launch::async, [&] {
+    const HostDriver driver(client_, engine, options_, LeasedWriter::create(client_, {.name = name_}).value(),
+                            start_, start_.lsn);
+  });
+  EXPECT_EQ(destroyed.wait_for(kTimeout), std::future_status::ready);
+}
+
+TEST_F(EngineCallsTest, HostIsNotActiveInChildOfFork) {
+  BlockingEngine engine;
+  EngineHost host = start_active_host(engine);
+  EXPECT_EXIT(_exit(host.is_active() || host.check_active() || host.keep_active() || host.take_over() ||
+                    host.follow_log({})),
+              testing::ExitedWithCode(0), "");
+  EXPECT_TRUE(commit_value(host, "parent"));
+}
+
+TEST_F(EngineCallsTest, BlockingCallInCallbackAborts) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto confirm_read_in_callback = [&] {
+    alarm(60);
+    BlockingEngine engine;
+    EngineHost host = start_active_host(engine);
+    host.submit_commit(std::array<Record, 1>{name_},
+                       [&](const Result<Lsn>&) { std::ignore = host.confirm_read(); });
+  };
+  EXPECT_DEATH(confirm_read_in_callback(), "blocking call");
 }
 
 }  // namespace

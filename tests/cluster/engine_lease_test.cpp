@@ -43,6 +43,7 @@ TEST_F(EngineLeaseTest, BlockedApplyEndsLeaseWhileLoopStops) {
 
 TEST_F(EngineLeaseTest, CheckpointThatBlocksApplyKeepsLease) {
   options_.lease_timeout = 1500ms;
+  options_.timeout = 3s;
   std::latch saving(1);
   std::latch saved(1);
   std::once_flag first_save;
@@ -61,7 +62,7 @@ TEST_F(EngineLeaseTest, CheckpointThatBlocksApplyKeepsLease) {
     EXPECT_TRUE(commit_value(first, "blocked"));
     EXPECT_TRUE(commit_value(first, "later"));
   });
-  EXPECT_FALSE(second.follow_log(2 * options_.lease_timeout).value());
+  EXPECT_FALSE(second.follow_log(options_.timeout + 2 * options_.lease_timeout).value());
   saved.count_down();
 }
 
@@ -90,6 +91,21 @@ TEST_F(EngineLeaseTest, CurrentFollowerTakesOverBeforeLaggingFollower) {
   ASSERT_TRUE(current.follow_log(kTimeout).value());
   EXPECT_TRUE(commit_value(current, "new"));
   EXPECT_LT(lagging_engine.get_values().size(), kCommitCount);
+}
+
+TEST_F(EngineLeaseTest, FailingCallsDoNotRenewLease) {
+  DiscardingEngine engine;
+  EngineHost first = start_active_host(engine);
+  EngineHost second = start_host(second_engine_, "b");
+  const std::jthread loop([&](const std::stop_token& token) {
+    EXPECT_TRUE(first.keep_active());
+    for (std::string value = oversized_value_; !token.stop_requested(); value = "dependent") {
+      EXPECT_FALSE(submit_value(first, value).get());
+      EXPECT_FALSE(first.confirm_read());
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  EXPECT_TRUE(second.follow_log(kTimeout / 2).value());
 }
 
 }  // namespace

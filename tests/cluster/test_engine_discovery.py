@@ -174,26 +174,27 @@ def test_dead_engine_is_reported_after_restart_of_all_nodes_until_it_is_retired(
     assert f'engine retire engine="{ENGINE}"' in deployment.run_command("history", "--timeout=60s")
 
 
-def test_lagging_follower_and_duplicate_name_are_reported(deployment, config_path):
+def test_lagging_follower_is_reported_and_duplicate_name_is_refused(deployment, config_path):
     first = start_active_instance(deployment, "a", thread_count=1)
     first.wait_for_events("confirmed", 100)
-    # These instances never finish their recovery, so neither can take over.
-    followers = [BalanceInstance(deployment, "b", thread_count=0, apply_delay_us=10**9) for _ in range(2)]
-    status = wait_for_problems(deployment, "engine_duplicate_instance", "engine_no_follower")
-    engine = wait_for_states(deployment, "a active", "b lagging", "b lagging")
+    # This instance never finishes its recovery, so it cannot take over.
+    follower = BalanceInstance(deployment, "b", thread_count=0, apply_delay_us=10**9)
+    wait_for_states(deployment, "a active", "b lagging")
+    duplicate = BalanceInstance(deployment, "b", thread_count=0)
+    wait_until(lambda: duplicate.process.poll() is not None)
+    status = wait_for_problems(deployment, "engine_no_follower")
+    engine = wait_for_states(deployment, "a active", "b lagging")
     assert engine["active_instance"] == "a"
-    assert {entry["process_id"] for entry in engine["instances"] if entry["duplicate"]} == {
-        follower.process.pid for follower in followers}
+    assert engine["instances"][1]["process_id"] == follower.process.pid
     assert all(entry["lsn"] == 0 and entry["lag_commits"] >= 100 for entry in engine["instances"][1:])
 
     metrics_port = BASE_PORT + 1 + 2 * NODES.index(status["primary"])
     with urlopen(f"http://127.0.0.1:{metrics_port}/metrics") as response:
         metrics = response.read().decode()
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
-    assert f'rwal_engine_duplicate_instances{{engine="{ENGINE}"}} 1\n' in metrics
+    assert f'rwal_engine_duplicate_instances{{engine="{ENGINE}"}} 0\n' in metrics
     assert f'rwal_engine_current_followers{{engine="{ENGINE}"}} 0\n' in metrics
     assert metrics.count('engine_instance="b"') == 1
 
-    followers[0].kill_process()
     BalanceInstance(deployment, "c", thread_count=0)
     wait_for_problems(deployment)

@@ -7,3 +7,11 @@ def test_engine_host_on_running_cluster(deployment, monkeypatch):
     deployment.start_cluster()
     monkeypatch.setenv("RWAL_CONFIG", str(deployment.config_path))
     subprocess.run([BUILD_DIRECTORY / "bin/engine_host_test"], check=True, timeout=600)
+
+
+def test_engine_host_checks_prefixes_and_consumers_in_format_2(deployment, monkeypatch):
+    deployment.start_cluster("--format-version=2")
+    monkeypatch.setenv("RWAL_CONFIG", str(deployment.config_path))
+    test_filter = "*PrefixSkipsCommits*:*ConsumerOfAnotherEngine:*Evict*"
+    subprocess.run([BUILD_DIRECTORY / "bin/engine_host_test", f"--gtest_filter={test_filter}"], check=True,
+                   timeout=600)

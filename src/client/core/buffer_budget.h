@@ -23,6 +23,7 @@ class BufferBudget {
   /// `TimePoint` never waits.
   Result<void> acquire_bytes(Share& share, size_t size, TimePoint deadline);
   void release_bytes(Share& share, size_t size);
+  [[nodiscard]] size_t get_max_bytes() const { return max_bytes_; }
 
  private:
   bool try_acquire(Share& share, size_t size);

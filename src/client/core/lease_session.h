@@ -24,6 +24,8 @@ class LeaseSession final : public Session {
 
   /// Returns the holder, possibly zero, whose lease has ended according to the primary's last report.
   [[nodiscard]] std::optional<uint64_t> get_expired_holder() const { return expired_holder_; }
+  /// Returns true once the primary has answered, and knows no other process with the published instance name.
+  [[nodiscard]] bool is_admitted() const { return is_admitted_; }
   /// Returns the error, such as kWriterFenced, that ended the session.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
@@ -36,9 +38,11 @@ class LeaseSession final : public Session {
   LivenessCheck is_alive_;  ///< Empty while watching.
   ReportUpdate update_report_;
   TimePoint next_request_time_;
-  bool was_alive_ = true;
+  TimePoint alive_time_;  ///< Of the last successful liveness check.
+  bool is_admitted_ = false;
   bool is_request_due_ = false;
-  bool is_reply_pending_ = false;
+  size_t pending_reply_count_ = 0;
+  size_t stale_reply_count_ = 0;  ///< Those of them whose request preceded `publish_instance`.
   std::optional<uint64_t> expired_holder_;
   std::optional<Error> error_;
 };

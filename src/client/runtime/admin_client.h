@@ -22,6 +22,7 @@ class AdminClient {
   Result<ResponseBody> call_node(const std::string& address, const RequestBody& request, Timeout timeout);
   /// Returns the received topology with the highest epoch.
   [[nodiscard]] Topology get_topology() const;
+  [[nodiscard]] size_t get_max_buffered_bytes() const;
 
  private:
   Client client_;

@@ -163,6 +163,8 @@ Result<ResponseBody> AdminClient::call_node(const std::string& address, const Re
   return client_.impl_->send_request(address, request, timeout);
 }
 
+size_t AdminClient::get_max_buffered_bytes() const { return client_.impl_->get_budget().get_max_bytes(); }
+
 Topology AdminClient::get_topology() const { return client_.impl_->get_topology(); }
 
 }  // namespace rwal

@@ -38,17 +38,16 @@ void request_engine_holder(Client& client, const std::string& engine, Timeout ti
       });
 }
 
-Result<void> advance_engine_consumer(Client& client, const std::string& engine, const std::string& consumer,
-                                     Lsn lsn, LogId log_id, Timeout timeout) {
+Result<void> advance_engine_consumer(Client& client, const AdvanceCheckpoint& request, Timeout timeout) {
+  const std::string& consumer = request.checkpoint.consumer;
   RWAL_RETURN_IF_ERROR(validate_name_size("consumer", consumer));
-  const auto response = AdminClient(client).call_primary(
-      AdvanceCheckpoint{.checkpoint = {consumer, lsn}, .position_log_id = log_id, .engine = engine}, timeout);
+  const auto response = AdminClient(client).call_primary(request, timeout);
   if (response) return {};
   // Release 0.2 refuses an lsn below the consumer's position.
   if (response.error().code == ErrorCode::kInvalidArgument) {
     RWAL_ASSIGN_OR_RETURN(const auto consumers, client.list_consumers(timeout));
     const auto existing = std::ranges::find(consumers, consumer, &Consumer::name);
-    if (existing != consumers.end() && existing->lsn >= lsn) return {};
+    if (existing != consumers.end() && existing->lsn >= request.checkpoint.lsn) return {};
   }
   return make_error(response.error());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/client_messages.h"
 #include "protocol/lease_messages.h"
 #include "rwal/client.h"
 
@@ -15,9 +16,9 @@ Result<EngineInfo> get_engine_info(Client& client, const GetEngineInfo& request,
 void request_engine_holder(Client& client, const std::string& engine, Timeout timeout,
                            const std::function<void(const Result<EngineInfo>&)>& callback);
 
-/// Creates or advances `consumer`, and records that `engine` owns it. A consumer at or above `lsn` keeps its
-/// position. Fails like `Client::advance_checkpoint`, and with kPermissionDenied if another engine owns it.
-Result<void> advance_engine_consumer(Client& client, const std::string& engine, const std::string& consumer,
-                                     Lsn lsn, LogId log_id, Timeout timeout);
+/// Creates or moves the consumer, and records that `request.engine` owns it. A consumer that is above the lsn
+/// and cannot move back keeps its position. Fails like `Client::advance_checkpoint`, and with
+/// kPermissionDenied if another engine owns it.
+Result<void> advance_engine_consumer(Client& client, const AdvanceCheckpoint& request, Timeout timeout);
 
 }  // namespace rwal

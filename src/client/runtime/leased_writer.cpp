@@ -33,6 +33,21 @@ class LeasedWriter::Impl {
     return observed_holder_.has_value();
   }
 
+  Result<void> wait_for_admission(TimePoint deadline) {
+    RWAL_RETURN_IF_ERROR(client_->check_process());
+    assert_blocking_allowed();
+    // This follows the task of `publish_instance`.
+    thread_.run_task([this](ClientCore&) { publish_state(); });
+    std::unique_lock lock(mutex_);
+    if (!state_published_.wait_until(lock, deadline, [this] { return is_admitted_ || has_error_; })) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no primary accepted this instance of writer={} within the timeout; a paused process "
+                        "may have its instance name",
+                        options_.name);
+    }
+    return has_error_ ? make_error(error_) : Result<void>();
+  }
+
   Result<void> open_writer(bool is_forced, Timeout timeout) {
     RWAL_RETURN_IF_ERROR(client_->check_process());
     if (writer_) return make_error(ErrorCode::kInvalidArgument, "writer={} is already open", options_.name);
@@ -41,8 +56,12 @@ class LeasedWriter::Impl {
                         "take_over of writer={} requires that wait_for_lease_end returned true",
                         options_.name);
     }
+    // The primary records the `lease_timeout` of this client's request with the takeover.
+    const TimePoint deadline = make_deadline(timeout);
+    if (is_forced) RWAL_RETURN_IF_ERROR(wait_for_admission(deadline));
     options_.expected_holder = is_forced ? std::nullopt : std::exchange(observed_holder_, std::nullopt);
-    Result<Writer> writer = Client(client_).open_writer_with_prefix(options_, commit_prefix_, timeout);
+    Result<Writer> writer =
+        Client(client_).open_writer_with_prefix(options_, commit_prefix_, deadline - TimePoint::clock::now());
     if (!writer) {
       thread_.run_task([this](ClientCore&) { session_->clear_expired_holder(); });
       return make_error(writer.error());
@@ -103,7 +122,8 @@ class LeasedWriter::Impl {
       error_ = *session_->get_error();
       has_error_ = true;
     }
-    if (expired_holder_ || has_error_) state_published_.notify_one();
+    const bool was_admitted = std::exchange(is_admitted_, session_->is_admitted());
+    if (expired_holder_ || has_error_ || is_admitted_ != was_admitted) state_published_.notify_one();
   }
 
   std::shared_ptr<Client::Impl> client_;
@@ -120,6 +140,7 @@ class LeasedWriter::Impl {
   std::mutex mutex_;
   std::condition_variable state_published_;
   std::optional<uint64_t> expired_holder_;  ///< Guarded by `mutex_`.
+  bool is_admitted_ = false;                ///< Guarded by `mutex_`.
 
   // Used only by the application.
   WriterOptions options_;
@@ -161,6 +182,10 @@ void LeasedWriter::set_commit_prefix(std::string commit_prefix) {
 
 Result<void> LeasedWriter::publish_instance(const std::string& instance, const std::string& address) {
   return impl_->publish_instance(instance, address);
+}
+
+Result<void> LeasedWriter::wait_for_instance_name(Timeout timeout) {
+  return impl_->wait_for_admission(make_deadline(timeout));
 }
 
 void LeasedWriter::report_state(Lsn applied_lsn, bool is_active) {

@@ -14,6 +14,7 @@ tl::unexpected<Error> make_unknown_outcome(const Error& cause) {
 
 CommitCall::Action CommitCall::advance(HostCore& core, std::span<const Record> records, TimePoint now) {
   check_reset(core, now);
+  if (phase_ == Phase::kUnknown) core.limit_resolution(resolution_deadline_);
   if (phase_ == Phase::kUnsubmitted) {
     open_count_ = core.get_open_count();
     const Result<void> admitted = core.admit_commit(records);
@@ -57,7 +58,7 @@ void CommitCall::check_reset(const HostCore& core, TimePoint now) {
   } else if (phase_ == Phase::kUnknown && is_reset) {
     if (outcome_.is_confirmed()) return finish_call(outcome_.lsn);
     phase_ = Phase::kUnresolved;
-    deadline_ = now + HostCore::kResolutionTimeoutCount * timeout_;
+    deadline_ = resolution_deadline_;
   } else if (phase_ == Phase::kUnknown && core.is_ended()) {
     finish_call(make_unknown_outcome(core.get_reason()));
   }

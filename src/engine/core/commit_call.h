@@ -16,13 +16,16 @@ class CommitCall {
     kFinish,
   };
 
-  CommitCall(TimePoint now, Duration timeout) : timeout_(timeout), deadline_(now + timeout) {}
+  CommitCall(TimePoint now, Duration timeout)
+      : resolution_deadline_(now + HostCore::kResolutionTimeoutCount * timeout), deadline_(now + timeout) {}
 
   /// Requires that the previous action has ended.
   Action advance(HostCore& core, std::span<const Record> records, TimePoint now);
   void handle_outcome(const Outcome& outcome) { outcome_ = outcome; }
   void handle_delivery(Result<Lsn> result, TimePoint now);
   void handle_resolution(const Result<Outcome>& outcome, const HostCore& core, TimePoint now);
+  /// Requires that no action is running.
+  void finish_call(Result<Lsn> result);
 
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }
   [[nodiscard]] const Result<Lsn>& get_result() const { return result_; }
@@ -39,9 +42,8 @@ class CommitCall {
   };
 
   void check_reset(const HostCore& core, TimePoint now);
-  void finish_call(Result<Lsn> result);
 
-  Duration timeout_;
+  TimePoint resolution_deadline_;
   TimePoint deadline_;  ///< Of the commit, and later of its resolution.
   TimePoint retry_time_;
   Phase phase_ = Phase::kUnsubmitted;

@@ -1,30 +1,41 @@
 #include "engine/core/commit_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rwal {
 
-Result<CommitSelector::Selection> CommitSelector::select_commit(Lsn lsn,
-                                                                std::span<const Record> records) const {
+Result<CommitSelector::Selection> CommitSelector::select_commit(Lsn lsn, std::span<const Record> records) {
   if (lsn > known_lsn_) return Selection::kNeedsInfo;
   const bool is_selected = has_prefix(records);
-  const auto next_period = std::ranges::upper_bound(periods_, lsn, {}, &PrefixPeriod::first_lsn);
-  if (next_period == periods_.begin() || !std::prev(next_period)->commit_prefix)
-    return is_selected ? Selection::kApply : Selection::kSkip;
-  // An instance with a shorter prefix must not apply what the active instance has skipped.
-  const std::string& active_prefix = *std::prev(next_period)->commit_prefix;
-  if (!records.front().starts_with(active_prefix)) return Selection::kSkip;
-  if (is_selected) return Selection::kApply;
+  const Selection selection = is_selected ? Selection::kApply : Selection::kSkip;
+  if (periods_.empty()) {
+    has_unverified_selection_ = true;
+    return selection;
+  }
+  // The first active instance has also applied the commits before its period.
+  const auto next_period =
+      std::ranges::upper_bound(periods_.begin() + 1, periods_.end(), lsn, {}, &PrefixPeriod::first_lsn);
+  const std::optional<std::string>& active_prefix = std::prev(next_period)->commit_prefix;
+  if (!active_prefix || records.front().starts_with(*active_prefix) == is_selected) return selection;
   return make_error(
       ErrorCode::kInvalidArgument,
-      "commit_prefix={:?} would skip lsn={}, which the active instance applied with commit_prefix={:?}",
-      commit_prefix_, lsn, active_prefix);
+      "commit_prefix={:?} would {} lsn={}, which the active instance {} with commit_prefix={:?}",
+      commit_prefix_, is_selected ? "apply" : "skip", lsn, is_selected ? "skipped" : "applied",
+      *active_prefix);
 }
 
-void CommitSelector::update_info(const EngineInfo& info) {
-  if (info.commit_lsn < known_lsn_) return;
+Result<void> CommitSelector::update_info(const EngineInfo& info) {
+  if (info.commit_lsn < known_lsn_) return {};
   known_lsn_ = info.commit_lsn;
   periods_ = info.periods;
+  if (periods_.empty() || !std::exchange(has_unverified_selection_, false)) return {};
+  const std::string active_prefix = periods_.front().commit_prefix.value_or(commit_prefix_);
+  if (active_prefix == commit_prefix_) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "this instance has selected commits before lsn={} with commit_prefix={:?}, but the first "
+                    "active instance with commit_prefix={:?}; start it without its checkpoint",
+                    periods_.front().first_lsn, commit_prefix_, active_prefix);
 }
 
 }  // namespace rwal

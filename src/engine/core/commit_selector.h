@@ -24,8 +24,10 @@ class CommitSelector {
   }
   /// Fails with kInvalidArgument if this instance and the one that was active at `lsn` disagree on the
   /// commit.
-  [[nodiscard]] Result<Selection> select_commit(Lsn lsn, std::span<const Record> records) const;
-  void update_info(const EngineInfo& info);
+  [[nodiscard]] Result<Selection> select_commit(Lsn lsn, std::span<const Record> records);
+  /// Fails with kInvalidArgument if this instance has selected commits before the engine's first takeover,
+  /// and that takeover has another prefix.
+  Result<void> update_info(const EngineInfo& info);
   /// Reports that no takeover has happened between the last `update_info` and `lsn`.
   void extend_through(Lsn lsn) { known_lsn_ = std::max(known_lsn_, lsn); }
 
@@ -33,6 +35,7 @@ class CommitSelector {
   const std::string commit_prefix_;
   Lsn known_lsn_;  ///< `periods_` is complete through this lsn.
   std::vector<PrefixPeriod> periods_;
+  bool has_unverified_selection_ = false;  ///< A commit was selected or skipped while `periods_` was empty.
 };
 
 }  // namespace rwal

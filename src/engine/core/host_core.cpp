@@ -38,6 +38,12 @@ HostCore::Step HostCore::find_step(TimePoint now, bool may_call_engine) const {
   return phase_ == Phase::kFollowing ? find_follower_step() : Step::kRead;
 }
 
+Duration HostCore::get_step_timeout(TimePoint now) const {
+  // A step that starts after the deadline follows a successful one, so the log is answering.
+  return now < resolution_deadline_ ? std::min(options_.timeout, resolution_deadline_ - now)
+                                    : options_.timeout;
+}
+
 HostCore::Step HostCore::find_follower_step() const {
   // A follower competes for the name only once it has the whole log, so the most current one wins.
   if (applied_lsn_ < target_lsn_) return Step::kRead;
@@ -58,7 +64,7 @@ void HostCore::finish_step(const Result<void>& result, TimePoint now) {
       target_lsn_ = result.error().code == ErrorCode::kLogFull ? log_end_lsn_ : applied_lsn_;
     if (!is_transient_error(result.error())) {
       end_host(result.error());
-    } else if (now >= resolution_deadline_) {
+    } else if (retry_time_ + kStepRetryInterval >= resolution_deadline_) {
       end_host(format_error(ErrorCode::kUnavailable,
                             "a commit has had no outcome for {} times timeout={}s: {}",
                             kResolutionTimeoutCount, to_seconds(options_.timeout), result.error().message));
@@ -67,7 +73,7 @@ void HostCore::finish_step(const Result<void>& result, TimePoint now) {
       start_resolution_timeout(now);
     }
   }
-  if (is_ended()) end_host(reason_);
+  abandon_if_ended();
   if (phase_ != Phase::kCatchingUp || needs_info_ || applied_lsn_ < target_lsn_) return;
   phase_ = Phase::kOpen;
   ++open_count_;
@@ -77,7 +83,10 @@ void HostCore::finish_step(const Result<void>& result, TimePoint now) {
 
 void HostCore::handle_info(const Result<EngineInfo>& info, TimePoint now) {
   if (!info) return finish_step(make_error(info.error()), now);
-  selector_.update_info(*info);
+  if (const Result<void> updated = selector_.update_info(*info); !updated) {
+    has_diverged_ = true;
+    return finish_step(updated, now);
+  }
   needs_info_ = false;
   if (std::exchange(needs_target_, false) && phase_ == Phase::kFollowing) target_lsn_ = info->commit_lsn;
   finish_step({}, now);
@@ -113,7 +122,7 @@ std::optional<bool> HostCore::select_commit(Lsn lsn, std::span<const Record> rec
   const auto selection = selector_.select_commit(lsn, records);
   if (!selection) end_host(selection.error());
   needs_info_ = selection == kNeedsInfo;
-  if (is_ended() || needs_info_) return std::nullopt;
+  if ((is_ended() && !is_stopping_) || needs_info_) return std::nullopt;
   if (selection == kSkip || !options_.is_pipelined) return selection == kApply;
   if (may_call_engine_ && !has_commits()) {
     if (has_reads())
@@ -122,12 +131,15 @@ std::optional<bool> HostCore::select_commit(Lsn lsn, std::span<const Record> rec
   }
   // The engine may have made later changes.
   abandon_confirmed_commits(format_error(ErrorCode::kPredecessorFailed,
-                                         "another writer has committed lsn={} for this engine", lsn));
+                                         "another writer has committed lsn={} for this pipelined engine; "
+                                         "give it a commit_prefix that only it uses",
+                                         lsn));
   return std::nullopt;
 }
 
 void HostCore::take_deliveries(std::vector<Delivery>& deliveries) {
-  for (Lsn lsn = applied_lsn_; can_deliver(lsn); deliveries_.pop_front())
+  const size_t max_count = options_.is_pipelined ? SIZE_MAX : kMaxGroupSize;
+  for (Lsn lsn = applied_lsn_; can_deliver(lsn) && deliveries.size() < max_count; deliveries_.pop_front())
     lsn = deliveries.emplace_back(std::move(deliveries_.front())).result.value_or(lsn);
 }
 
@@ -164,7 +176,12 @@ void HostCore::handle_outcome(void* ticket, const Outcome& outcome, TimePoint no
   if (abandonment_) return deliveries_.push_back({ticket, make_error(*abandonment_)});
   selector_.extend_through(outcome.lsn);
   deliveries_.push_back({ticket, outcome.lsn});
-  if (is_ended()) end_host(reason_);
+  abandon_if_ended();
+}
+
+void HostCore::defer_refusal(void* ticket, const Error& reason) {
+  ++admitted_count_;
+  deliveries_.push_back({ticket, make_error(reason)});
 }
 
 Result<void> HostCore::admit_read(void* ticket, TimePoint now) {
@@ -188,12 +205,22 @@ void HostCore::handle_barrier(const ReadQueue::Barrier& barrier, const Result<En
 }
 
 void HostCore::end_host(const Error& reason) {
-  if (!is_ended()) {
-    reason_ = reason;
-    reads_.fail_reads(reason);
-  }
+  stop_host(reason);
+  is_stopping_ = false;
+  abandon_if_ended();
+}
+
+void HostCore::stop_host(const Error& reason) {
+  if (is_ended()) return;
+  reason_ = reason;
+  reads_.fail_reads(reason);
   phase_ = Phase::kEnded;
-  if (step_ == Step::kNone && !deliveries_.empty() && !can_deliver(applied_lsn_))
+  is_stopping_ = true;
+}
+
+void HostCore::abandon_if_ended() {
+  if (is_ended() && !is_stopping_ && step_ == Step::kNone && !deliveries_.empty() &&
+      !can_deliver(applied_lsn_))
     abandon_confirmed_commits(reason_);
 }
 
@@ -219,7 +246,7 @@ void HostCore::close_admission(const Error& reason) {
 
 void HostCore::start_resolution_timeout(TimePoint now) {
   if (options_.is_pipelined) return;
-  resolution_deadline_ = std::min(resolution_deadline_, now + kResolutionTimeoutCount * options_.timeout);
+  limit_resolution(now + kResolutionTimeoutCount * options_.timeout);
 }
 
 void HostCore::abandon_confirmed_commits(const Error& cause) {

@@ -18,6 +18,9 @@ class HostCore {
   /// An instance ends if the log leaves the outcome of a waiting call open for this many timeouts.
   static constexpr int kResolutionTimeoutCount = 10;
 
+  /// Bounds one `apply_commits`, which must return well within the lease timeout.
+  static constexpr size_t kMaxGroupSize = 1024;
+
   struct Options {
     std::string commit_prefix;
     bool is_pipelined = false;
@@ -50,6 +53,8 @@ class HostCore {
   /// Starts the next step, unless one is running. Without `may_call_engine` the step changes no engine state.
   Step start_step(TimePoint now, bool may_call_engine);
   [[nodiscard]] Step find_step(TimePoint now, bool may_call_engine) const;
+  /// Returns the timeout of the step's request to the log.
+  [[nodiscard]] Duration get_step_timeout(TimePoint now) const;
   void finish_step(const Result<void>& result, TimePoint now);
   void handle_info(const Result<EngineInfo>& info, TimePoint now);
   void handle_lease_state(const Result<bool>& has_ended, TimePoint now);
@@ -67,6 +72,12 @@ class HostCore {
   /// After a success the owner submits the commit, and later calls `handle_outcome`.
   Result<void> admit_commit(std::span<const Record> records);
   void handle_outcome(void* ticket, const Outcome& outcome, TimePoint now);
+  /// Queues an error of `admit_commit` as a delivery, so that the owner can report it after earlier results.
+  void defer_refusal(void* ticket, const Error& reason);
+  /// Ends the host if a step fails at or after `deadline`, unless the writer is reset before.
+  void limit_resolution(TimePoint deadline) {
+    resolution_deadline_ = std::min(resolution_deadline_, deadline);
+  }
 
   /// Queues the confirmation of a read that the engine has just made. `start_barrier` follows.
   Result<void> admit_read(void* ticket, TimePoint now);
@@ -87,6 +98,8 @@ class HostCore {
   void request_takeover() { is_takeover_requested_ = true; }
   /// Permanent. Confirmed commits are still delivered, as far as that needs no read.
   void end_host(const Error& reason);
+  /// Like `end_host`, but also reads the commits of other writers that precede confirmed ones.
+  void stop_host(const Error& reason);
 
   [[nodiscard]] Lsn get_applied_lsn() const { return applied_lsn_; }
   /// Counts how often the state has reached the writer's end of the log, after a takeover or a reset.
@@ -94,6 +107,9 @@ class HostCore {
   [[nodiscard]] bool is_open() const { return phase_ == Phase::kOpen; }
   [[nodiscard]] bool is_ended() const { return phase_ == Phase::kEnded; }
   [[nodiscard]] bool is_active() const { return open_count_ > 0 && !is_ended(); }
+  [[nodiscard]] bool is_following() const { return phase_ == Phase::kFollowing && !has_lease_ended_; }
+  /// Returns true if the state may differ from that of the other instances, so that it must not be saved.
+  [[nodiscard]] bool has_diverged() const { return has_diverged_; }
   [[nodiscard]] bool has_step() const { return step_ != Step::kNone; }
   [[nodiscard]] bool is_idle() const { return !has_commits() && !has_step(); }
   [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
@@ -125,6 +141,8 @@ class HostCore {
   void check_has_been_active(std::string_view call);
   void close_admission(const Error& reason);
   void start_resolution_timeout(TimePoint now);
+  /// Abandons the confirmed commits of an ended host if their delivery needs a read.
+  void abandon_if_ended();
   /// Reports the confirmed commits that are not delivered as unknown. A replay applies them.
   void abandon_confirmed_commits(const Error& cause);
 
@@ -143,6 +161,8 @@ class HostCore {
   bool needs_info_ = true;
   bool needs_discard_ = false;
   bool has_read_failed_ = false;
+  bool has_diverged_ = false;
+  bool is_stopping_ = false;  ///< Only `stop_host` has ended the host.
 
   // Of a follower.
   bool is_following_enabled_ = false;

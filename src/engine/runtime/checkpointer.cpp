@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "client/runtime/admin_client.h"
 #include "client/runtime/engine_requests.h"
+#include "engine/core/skipped_range.h"
 #include "engine/runtime/engine_call.h"
 
 namespace rwal {
@@ -50,6 +52,8 @@ void Checkpointer::run_checkpoints(const std::stop_token& stop_token) {
 
     const bool is_lagging = client_.is_checkpoint_requested() &&
                             std::ranges::count(client_.list_lagging_consumers(), consumer_) != 0;
+    // A late request of an earlier process may have moved the consumer back.
+    if (is_lagging) consumer_lsn_ = {};
     if (policy_.should_save(TimePoint::clock::now(), is_requested || is_lagging)) save_checkpoint();
     if (options_.eviction_timeout && client_.is_checkpoint_requested() && status_ &&
         !driver_.has_apply_failed()) {
@@ -66,17 +70,22 @@ void Checkpointer::run_checkpoints(const std::stop_token& stop_token) {
 void Checkpointer::save_checkpoint() {
   if (driver_.has_apply_failed() || !status_) return;
   const Position position = driver_.get_position();
+  const auto skipped_range =
+      create_skipped_range(options_.commit_prefix, driver_.get_last_selected_lsn(), position.lsn);
   if (position != saved_position_) {
-    driver_.set_saving(true);
+    driver_.count_save_event();
     status_ = call_engine("save_checkpoint", [&] { return engine_.save_checkpoint(position); });
-    driver_.set_saving(false);
+    driver_.count_save_event();
     if (!status_) return driver_.end_host(status_.error());
     saved_position_ = position;
   }
   if (position.lsn <= consumer_lsn_ || driver_.has_apply_failed()) return;
   // If this call fails, the next checkpoint repeats it.
-  const auto advanced = advance_engine_consumer(client_, options_.name, consumer_, position.lsn,
-                                                position.log_id, options_.timeout);
+  const auto advanced = advance_engine_consumer(client_,
+                                                {.checkpoint = {consumer_, position.lsn, skipped_range},
+                                                 .position_log_id = position.log_id,
+                                                 .engine = options_.name},
+                                                options_.timeout);
   if (advanced) {
     consumer_lsn_ = position.lsn;
     reported_failure_.reset();
@@ -90,7 +99,8 @@ void Checkpointer::evict_stalled_consumers(Timeout eviction_timeout) {
   for (const auto& [name, lsn] :
        policy_.select_evictions(TimePoint::clock::now(), info, client_.list_lagging_consumers(),
                                 saved_position_.lsn, eviction_timeout)) {
-    const auto removed = client_.remove_consumer(name, options_.timeout);
+    const auto removed =
+        AdminClient(client_).call_primary(ConsumerRemovalRecord{name, lsn}, options_.timeout);
     report_warning(removed ? fmt::format("removed consumer={}, which stalled at lsn={}", name, lsn)
                            : fmt::format("cannot remove consumer={}: {}", name, removed.error().message));
   }

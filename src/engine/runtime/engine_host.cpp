@@ -3,9 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <system_error>
 
+#include "client/runtime/admin_client.h"
 #include "client/runtime/engine_requests.h"
 #include "client/runtime/interruption_blockers.h"
+#include "engine/core/skipped_range.h"
 #include "engine/runtime/checkpointer.h"
 #include "engine/runtime/engine_call.h"
 
@@ -24,33 +27,55 @@ Result<void> validate_options(const EngineOptions& options) {
   return {};
 }
 
-/// Returns the consumer's lsn. An existing consumer stays in place, because it may be above an older
-/// checkpoint.
-Result<Lsn> register_consumer(Client& client, const EngineOptions& options, const Position& position) {
+/// Returns the consumer's lsn. An existing consumer moves back to an older checkpoint, so that it retains the
+/// commits to replay. It does not advance here, because a full log may lack the space for that.
+Result<Lsn> register_consumer(Client& client, const EngineOptions& options, const Position& position,
+                              Lsn checkpoint_lsn) {
   const std::string name = get_consumer_name(options);
   RWAL_ASSIGN_OR_RETURN(const auto consumers, client.list_consumers(options.timeout));
   const auto consumer = std::ranges::find(consumers, name, &Consumer::name);
-  const Lsn lsn = consumer == consumers.end() ? position.lsn : consumer->lsn;
-  RWAL_RETURN_IF_ERROR(
-      advance_engine_consumer(client, options.name, name, lsn, position.log_id, options.timeout));
+  const Lsn lsn = consumer == consumers.end() ? position.lsn : std::min(consumer->lsn, position.lsn);
+  const AdvanceCheckpoint request{
+      .checkpoint = {name, lsn, create_skipped_range(options.commit_prefix, checkpoint_lsn, lsn)},
+      .position_log_id = position.log_id,
+      .engine = options.name,
+      .may_rewind = true};
+  RWAL_RETURN_IF_ERROR(advance_engine_consumer(client, request, options.timeout));
   return lsn;
+}
+
+/// Registers the consumer and returns its lsn. Advances `position` past commits that the engine does not
+/// need.
+Result<Lsn> register_instance(Client& client, const EngineOptions& options, Position& position) {
+  const Lsn checkpoint_lsn = position.lsn;
+  RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(client, {options.name}, options.timeout));
+  position.lsn = find_resume_lsn(info, options.commit_prefix, checkpoint_lsn);
+  Result<Lsn> consumer_lsn = register_consumer(client, options, position, checkpoint_lsn);
+  const bool is_new = options.is_new_engine && checkpoint_lsn == Lsn{} && info.periods.empty() &&
+                      info.consumers.empty() && info.holder_id == 0;
+  if (consumer_lsn || consumer_lsn.error().code != ErrorCode::kTrimmed || !is_new) return consumer_lsn;
+  RWAL_ASSIGN_OR_RETURN(const NodeStatus status, AdminClient(client).get_primary_status(options.timeout));
+  position.lsn = status.first_lsn - 1;
+  return register_consumer(client, options, position, checkpoint_lsn);
 }
 
 }  // namespace
 
 class EngineHost::Impl {
  public:
-  /// `start` is `checkpoint` on the log's own branch.
+  /// `start` is the last known position with the state of `checkpoint`, on the log's own branch.
   Impl(const Client& client, Engine& engine, EngineOptions options, LeasedWriter writer,
        const Position& checkpoint, const Position& start, Lsn consumer_lsn)
       : options_(std::move(options)),
-        driver_(client, engine, options_, std::move(writer), start),
+        driver_(client, engine, options_, std::move(writer), start, checkpoint.lsn),
         checkpointer_(client, engine, options_, driver_, checkpoint, consumer_lsn) {}
 
   ~Impl() { std::ignore = stop(); }
 
   HostDriver& get_driver() { return driver_; }
-  void request_checkpoint() { checkpointer_.request_checkpoint(); }
+  void request_checkpoint() {
+    if (!is_inherited()) checkpointer_.request_checkpoint();
+  }
 
   /// A child of `fork` lacks the threads, so it must neither stop nor destroy the host.
   [[nodiscard]] bool is_inherited() const { return getpid() != process_id_; }
@@ -88,13 +113,20 @@ Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const
   RWAL_ASSIGN_OR_RETURN(const Position checkpoint,
                         call_engine("load_checkpoint", [&] { return engine.load_checkpoint(); }));
   Client handle = client;
-  RWAL_ASSIGN_OR_RETURN(const Position start, verify_position(handle, checkpoint, options.timeout));
-  RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_consumer(handle, options, start));
+  RWAL_ASSIGN_OR_RETURN(Position start, verify_position(handle, checkpoint, options.timeout));
+  RWAL_RETURN_IF_ERROR(
+      writer.wait_for_instance_name(options.timeout + std::max(options.lease_timeout, kMaxFollowerDelay)));
+  RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_instance(handle, options, start));
   std::optional<SignalBlocker> signal_blocker(std::in_place);  // For the threads of the host.
-  std::shared_ptr<Impl> impl(
-      new Impl(client, engine, options, std::move(writer), checkpoint, start, consumer_lsn), [](Impl* host) {
-        if (!host->is_inherited()) delete host;
-      });
+  std::shared_ptr<Impl> impl;
+  try {
+    impl.reset(new Impl(client, engine, options, std::move(writer), checkpoint, start, consumer_lsn),
+               [](Impl* host) {
+                 if (!host->is_inherited()) delete host;
+               });
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot start a thread of the engine host: {}", error.what());
+  }
   signal_blocker.reset();
   RWAL_RETURN_IF_ERROR(impl->get_driver().replay_log());
   return EngineHost(std::move(impl));
@@ -108,6 +140,7 @@ bool EngineHost::is_active() const { return impl_->get_driver().is_active(); }
 
 Result<void> EngineHost::check_active() const {
   if (is_active()) return {};
+  RWAL_RETURN_IF_ERROR(impl_->get_driver().check_process());
   return make_error(ErrorCode::kUnavailable, "{}", impl_->get_driver().describe_refusal());
 }
 

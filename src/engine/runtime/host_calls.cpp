@@ -10,6 +10,15 @@
 #include "engine/runtime/host_driver.h"
 
 namespace rwal {
+namespace {
+
+thread_local bool is_host_thread = false;
+
+}  // namespace
+
+void HostDriver::assert_not_on_host_thread() {
+  RWAL_ASSERT(!is_host_thread, "a callback of the engine host made a blocking call");
+}
 
 HostDriver::PendingCommit::PendingCommit(std::span<const Record> source, Timeout timeout,
                                          CommitCallback result_callback)
@@ -31,6 +40,7 @@ Result<Lsn> HostDriver::commit_records(std::span<const Record> records) {
         {ErrorCode::kInvalidArgument, "a PipelinedEngine must use submit_commit, not commit_records"});
   RWAL_RETURN_IF_ERROR(fork_detector_.check_process());
   const LoopCall loop_call(*this, /*is_loop_method=*/false);
+  assert_not_on_host_thread();
   PendingCommit commit(records, options_.timeout, nullptr);
   while (!commit.call.is_finished()) {
     Lock lock(mutex_);
@@ -41,6 +51,7 @@ Result<Lsn> HostDriver::commit_records(std::span<const Record> records) {
       wait_for_resumption(commit);
     }
   }
+  if (commit.call.get_result()) loop_call.report_progress();
   return commit.call.get_result();
 }
 
@@ -50,24 +61,55 @@ void HostDriver::submit_commit(std::span<const Record> records, CommitCallback c
     return callback(make_error(checked.error()));
   // The call blocks while the client buffer is full.
   const LoopCall loop_call(*this, /*is_loop_method=*/false);
-  if (pipelined_engine_ != nullptr) return submit_pipelined_commit(records, std::move(callback));
+  if (pipelined_engine_ != nullptr ? submit_pipelined_commit(records, std::move(callback))
+                                   : submit_independent_commit(records, std::move(callback)))
+    loop_call.report_progress();
+}
+
+bool HostDriver::submit_independent_commit(std::span<const Record> records, CommitCallback callback) {
   // `resume_callback_commits` deletes it.
   auto* const commit = new PendingCommit(records, options_.timeout, std::move(callback));
   Lock lock(mutex_);
   ++callback_count_;
-  const CommitCall::Action action = advance_commit(lock, *commit);
-  if (action == CommitCall::Action::kWait) {
+  if (const Result<void> added = add_to_backlog(lock, *commit); !added) {
+    // On this stack, a callback that submits its commit again would recurse without end.
+    commit->call.finish_call(make_error(added.error()));
     resume_commit(*commit);
-  } else if (action == CommitCall::Action::kFinish) {
-    --callback_count_;
-    lock.unlock();
-    std::unique_ptr<PendingCommit>(commit)->report_result();
+    return false;
   }
+  const CommitCall::Action action = advance_commit(lock, *commit);
+  if (action == CommitCall::Action::kWait) resume_commit(*commit);
+  if (action != CommitCall::Action::kFinish) return true;
+  --callback_count_;
+  lock.unlock();
+  std::unique_ptr<PendingCommit>(commit)->report_result();
+  return false;
+}
+
+Result<void> HostDriver::add_to_backlog(Lock& lock, PendingCommit& commit) {
+  while (!core_.is_ended()) {
+    Result<void> added = backlog_.add_commit(commit.get_copied_size());
+    commit.is_in_backlog = added.has_value();
+    // The commit needs the other half of its timeout for the log.
+    const TimePoint deadline = commit.call.get_deadline() - options_.timeout / 2;
+    if (added || Clock::now() >= deadline || is_on_network_thread() || is_host_thread) return added;
+    backlog_reduced_.wait_until(lock, deadline);
+  }
+  return {};
+}
+
+void HostDriver::remove_from_backlog(PendingCommit& commit) {
+  if (!std::exchange(commit.is_in_backlog, false)) return;
+  backlog_.remove_commit(commit.get_copied_size());
+  backlog_reduced_.notify_one();
 }
 
 Result<void> HostDriver::confirm_read() {
+  assert_not_on_host_thread();
   const LoopCall loop_call(*this, /*is_loop_method=*/false);
-  return wait_for_completion<Result<void>>([this](const auto& complete) { confirm_read(complete); });
+  auto status = wait_for_completion<Result<void>>([this](const auto& complete) { confirm_read(complete); });
+  if (status) loop_call.report_progress();
+  return status;
 }
 
 void HostDriver::confirm_read(ReadCallback callback) {
@@ -104,6 +146,7 @@ CommitCall::Action HostDriver::advance_commit(Lock& lock, PendingCommit& commit)
           resume_commit(commit);
         });
   } else if (action == CommitCall::Action::kFinish) {
+    remove_from_backlog(commit);
     publish_state();
   }
   return action;
@@ -125,16 +168,36 @@ void HostDriver::wait_for_resumption(PendingCommit& commit) {
   commit.wakeup.signal_children();
 }
 
-void HostDriver::submit_pipelined_commit(std::span<const Record> records, CommitCallback callback) {
+bool HostDriver::submit_pipelined_commit(std::span<const Record> records, CommitCallback callback) {
+  auto commit = std::make_unique<PipelinedCommit>(PipelinedCommit{0, std::move(callback)});
   Lock lock(mutex_);
   const Result<void> admitted = core_.admit_commit(records);
-  if (!admitted) publish_state();
-  lock.unlock();
-  if (!admitted) return callback(make_error(admitted.error()));
+  if (!admitted && reported_count_ == pipelined_commit_count_) {
+    publish_state();
+    lock.unlock();
+    commit->callback(make_error(admitted.error()));
+    return false;
+  }
+  commit->index = pipelined_commit_count_++;
   // `report_pipelined_results` deletes the ticket.
-  void* const ticket = new CommitCallback(std::move(callback));
+  void* const ticket = commit.release();
+  if (!admitted) {
+    core_.defer_refusal(ticket, admitted.error());
+    publish_state();
+    wait_for_deferred_refusals(lock);
+    return false;
+  }
+  deferred_refusal_count_ = 0;
+  lock.unlock();
   writer_->get_writer().submit_commit(
       records, options_.timeout, [this, ticket](const Outcome& outcome) { handle_outcome(ticket, outcome); });
+  return true;
+}
+
+void HostDriver::wait_for_deferred_refusals(Lock& lock) {
+  if (++deferred_refusal_count_ < kMaxDeferredRefusalCount || loop_thread_ != std::this_thread::get_id())
+    return;
+  while (reported_count_ != pipelined_commit_count_) changed_.wait_for(lock, kStepInterval);
 }
 
 void HostDriver::handle_outcome(void* ticket, const Outcome& outcome) {
@@ -200,6 +263,7 @@ void HostDriver::send_barrier(TimePoint now) {
 
 void HostDriver::run_host_thread() {
   pthread_setname_np(pthread_self(), "rwal-engine");
+  is_host_thread = true;
   const Timeout idle_interval = std::max(kStepInterval, options_.timeout / kTimeoutCheckCount);
   for (Lock lock(mutex_); !core_.is_ended() || !core_.is_idle() || callback_count_ > 0;) {
     bool has_progress = has_host_step() && run_step(lock, /*may_call_engine=*/pipelined_engine_ == nullptr);
@@ -228,6 +292,9 @@ bool HostDriver::resume_callback_commits(Lock& lock) {
   commits.insert(commits.end(), resumed_commits_.begin(), resumed_commits_.end());
   resumed_commits_.clear();
   if (commits.empty()) return false;
+  for (PendingCommit* commit : commits) {
+    if (commit->call.is_finished()) remove_from_backlog(*commit);
+  }
 
   lock.unlock();
   size_t finished_count = 0;

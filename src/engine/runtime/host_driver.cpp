@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "client/runtime/admin_client.h"
 #include "client/runtime/engine_requests.h"
 #include "engine/core/lease_policy.h"
 #include "engine/runtime/engine_call.h"
@@ -10,9 +11,6 @@ namespace rwal {
 namespace {
 
 using Step = HostCore::Step;
-
-/// Bounds one `apply_commits` of a replay, which must return well within the lease timeout.
-constexpr size_t kMaxGroupSize = 1024;
 
 auto call_unlocked(std::unique_lock<SignalingMutex>& lock, const auto& function) {
   lock.unlock();
@@ -27,17 +25,25 @@ Result<void> discard_value(const auto& result) {
 
 }  // namespace
 
-HostDriver::LoopCall::LoopCall(HostDriver& driver, bool is_loop_method) {
+HostDriver::LoopCall::LoopCall(HostDriver& driver, bool is_loop_method) : is_loop_method_(is_loop_method) {
   if (is_loop_method) driver.loop_thread_.store(std::this_thread::get_id(), std::memory_order_relaxed);
-  if (driver.loop_thread_ == std::this_thread::get_id()) ++*(count_ = &driver.loop_call_count_);
+  if (driver.loop_thread_ != std::this_thread::get_id()) return;
+  driver_ = &driver;
+  ++driver.loop_call_count_;
+  if (is_loop_method) report_progress();
 }
 
 HostDriver::LoopCall::~LoopCall() {
-  if (count_ != nullptr) ++*count_;
+  if (driver_ != nullptr) ++driver_->loop_call_count_;
+  if (is_loop_method_) report_progress();
+}
+
+void HostDriver::LoopCall::report_progress() const {
+  if (driver_ != nullptr) driver_->has_loop_progress_.store(true, std::memory_order_relaxed);
 }
 
 HostDriver::HostDriver(Client client, Engine& engine, const EngineOptions& options, LeasedWriter writer,
-                       const Position& start)
+                       const Position& start, Lsn checkpoint_lsn)
     : client_(std::move(client)),
       engine_(engine),
       pipelined_engine_(dynamic_cast<PipelinedEngine*>(&engine)),
@@ -46,7 +52,9 @@ HostDriver::HostDriver(Client client, Engine& engine, const EngineOptions& optio
       writer_(std::move(writer)),
       cursor_(client_, log_id_),
       applied_lsn_(start.lsn),
-      core_({options.commit_prefix, pipelined_engine_ != nullptr, options.timeout}, start.lsn) {
+      last_selected_lsn_(checkpoint_lsn),
+      core_({options.commit_prefix, pipelined_engine_ != nullptr, options.timeout}, start.lsn),
+      backlog_(AdminClient(client_).get_max_buffered_bytes(), options.timeout) {
   lease_thread_ = std::jthread(std::bind_front(&HostDriver::renew_lease, this));
   host_thread_ = std::jthread([this] { run_host_thread(); });
 }
@@ -58,6 +66,7 @@ Result<void> HostDriver::replay_log() {
 }
 
 Result<bool> HostDriver::follow_log(Timeout timeout) {
+  RWAL_RETURN_IF_ERROR(check_process());
   const LoopCall call(*this);
   const TimePoint start_time = Clock::now();
   Lock lock(mutex_);
@@ -73,6 +82,7 @@ Result<bool> HostDriver::follow_log(Timeout timeout) {
 }
 
 Result<void> HostDriver::take_over() {
+  RWAL_RETURN_IF_ERROR(check_process());
   const LoopCall call(*this);
   Lock lock(mutex_);
   core_.request_takeover();
@@ -85,6 +95,7 @@ Result<void> HostDriver::take_over() {
 }
 
 Result<void> HostDriver::keep_active(Timeout timeout) {
+  RWAL_RETURN_IF_ERROR(check_process());
   const LoopCall call(*this);
   Lock lock(mutex_);
   RWAL_RETURN_IF_ERROR(check_running());
@@ -106,8 +117,12 @@ Result<void> HostDriver::keep_active(Timeout timeout) {
 }
 
 void HostDriver::stop() {
+  assert_not_on_host_thread();
   const LoopCall call(*this);
-  end_host({ErrorCode::kClosed, "the engine host is stopped"});
+  Lock lock(mutex_);
+  core_.stop_host({ErrorCode::kClosed, "the engine host is stopped"});
+  publish_state();
+  lock.unlock();
   host_thread_ = {};  // It ends after the last result.
   lease_thread_ = {};
   writer_.reset();
@@ -132,15 +147,17 @@ std::optional<Result<void>> HostDriver::run_step(Lock& lock, bool may_call_engin
     (core_.*handle_result)(response, Clock::now());
     result = discard_value(response);
   };
-  switch (const Step step = core_.start_step(Clock::now(), may_call_engine)) {
+  const TimePoint now = Clock::now();
+  const Timeout timeout = core_.get_step_timeout(now);
+  switch (const Step step = core_.start_step(now, may_call_engine)) {
     case Step::kNone:
       return std::nullopt;
     case Step::kFetchInfo:
       execute_request(&HostCore::handle_info,
-                      [&] { return get_engine_info(client_, {options_.name}, options_.timeout); });
+                      [&] { return get_engine_info(client_, {options_.name}, timeout); });
       break;
     case Step::kRead:
-      result = read_commits(lock);
+      result = read_commits(lock, timeout);
       core_.finish_step(result, Clock::now());
       break;
     case Step::kDeliver:
@@ -164,25 +181,27 @@ std::optional<Result<void>> HostDriver::run_step(Lock& lock, bool may_call_engin
     case Step::kTakeOver:
     case Step::kForceTakeover:
     case Step::kResetWriter:
-      execute_request(&HostCore::handle_writer_opened, [&] { return open_writer(step); });
+      execute_request(&HostCore::handle_writer_opened, [&] { return open_writer(step, timeout); });
       break;
   }
   publish_state();
   return result;
 }
 
-Result<void> HostDriver::read_commits(Lock& lock) {
+Result<void> HostDriver::read_commits(Lock& lock, Timeout timeout) {
   const std::optional<Lsn> end_lsn = core_.get_read_end();
   const Lsn lsn = core_.get_applied_lsn() + 1;
-  const bool uses_primary = core_.get_next_ticket() != nullptr;
+  // Commits wait for the reads of an instance that has or is about to take the name, so it avoids the spares.
+  const CommitCursor::WaitOptions options{.prefers_primary = !core_.is_following(),
+                                          .waits_for_transfer = !core_.is_active()};
   RWAL_ASSIGN_OR_RETURN(const auto commits, call_unlocked(lock, [&] {
-                          return end_lsn ? cursor_.wait_for_commits(lsn, options_.timeout, uses_primary)
+                          return end_lsn ? cursor_.wait_for_commits(lsn, timeout, options)
                                          : cursor_.poll_commits(lsn);
                         }));
   may_have_backlog_ = !commits.empty();
   Lsn selected_lsn = core_.get_applied_lsn();
   for (const Commit& commit : commits) {
-    if ((end_lsn && commit.lsn > *end_lsn) || commits_.size() == kMaxGroupSize) break;
+    if ((end_lsn && commit.lsn > *end_lsn) || commits_.size() == HostCore::kMaxGroupSize) break;
     const std::optional<bool> is_selected = core_.select_commit(commit.lsn, commit.records);
     if (!is_selected) break;
     if (*is_selected) commits_.push_back({{log_id_, commit.lsn}, commit.records});
@@ -197,8 +216,16 @@ Result<void> HostDriver::read_commits(Lock& lock) {
 void HostDriver::deliver_results(Lock& lock) {
   core_.take_deliveries(deliveries_);
   lock.unlock();
-  pipelined_engine_ != nullptr ? report_pipelined_results() : apply_deliveries();
-  lock.lock();
+  if (pipelined_engine_ != nullptr) {
+    report_pipelined_results();
+    lock.lock();
+  } else {
+    const TimePoint start_time = Clock::now();
+    const size_t commit_count = apply_deliveries();
+    const Duration duration = Clock::now() - start_time;
+    lock.lock();
+    if (commit_count > 0) backlog_.record_apply(commit_count, duration);
+  }
   core_.advance_to(applied_lsn_);
   core_.finish_step({}, {});
   for (const HostCore::Delivery& delivery : deliveries_)
@@ -211,18 +238,33 @@ void HostDriver::deliver_results(Lock& lock) {
 
 void HostDriver::report_pipelined_results() {
   for (const auto& [ticket, result] : deliveries_) {
-    ++engine_call_count_;
-    (*std::unique_ptr<CommitCallback>(static_cast<CommitCallback*>(ticket)))(result);
-    ++engine_call_count_;
-    if (result) applied_lsn_.store(*result, std::memory_order_release);
+    const std::unique_ptr<PipelinedCommit> commit(static_cast<PipelinedCommit*>(ticket));
+    if (commit->index != reported_count_) {
+      early_results_.try_emplace(commit->index, std::move(commit->callback), result);
+      continue;
+    }
+    report_pipelined_result(commit->callback, result);
+    while (const auto next = early_results_.extract(reported_count_.load()))
+      report_pipelined_result(next.mapped().first, next.mapped().second);
   }
   deliveries_.clear();
 }
 
-void HostDriver::apply_deliveries() {
+void HostDriver::report_pipelined_result(const CommitCallback& callback, const Result<Lsn>& result) {
+  ++engine_call_count_;
+  callback(result);
+  ++engine_call_count_;
+  ++reported_count_;
+  if (!result) return;
+  last_selected_lsn_.store(*result, std::memory_order_release);
+  applied_lsn_.store(*result, std::memory_order_release);
+}
+
+size_t HostDriver::apply_deliveries() {
   for (const auto& [ticket, result] : deliveries_) {
     if (result) commits_.push_back({{log_id_, *result}, static_cast<PendingCommit*>(ticket)->records});
   }
+  const size_t commit_count = commits_.size();
   const Result<void> applied = apply_commits();
   const TimePoint now = Clock::now();
   for (auto& [ticket, result] : deliveries_) {
@@ -235,12 +277,13 @@ void HostDriver::apply_deliveries() {
   std::erase_if(deliveries_, [](const HostCore::Delivery& delivery) {
     return !static_cast<PendingCommit*>(delivery.ticket)->callback;
   });
+  return commit_count;
 }
 
-Result<Lsn> HostDriver::open_writer(Step step) {
-  if (step == Step::kResetWriter) return writer_->get_writer().reset(options_.timeout);
-  RWAL_RETURN_IF_ERROR(step == Step::kTakeOver ? writer_->take_over(options_.timeout)
-                                               : writer_->force_takeover(options_.timeout));
+Result<Lsn> HostDriver::open_writer(Step step, Timeout timeout) {
+  if (step == Step::kResetWriter) return writer_->get_writer().reset(timeout);
+  RWAL_RETURN_IF_ERROR(step == Step::kTakeOver ? writer_->take_over(timeout)
+                                               : writer_->force_takeover(timeout));
   writer_id_ = writer_->get_writer().get_writer_id();
   return writer_->get_writer().get_start_lsn();
 }
@@ -249,7 +292,7 @@ Result<void> HostDriver::apply_commits() {
   Result<size_t> count;
   if (has_apply_failed_) count = make_error({ErrorCode::kClosed, "an earlier apply_commit has failed"});
   for (std::span<const EngineCommit> remaining = commits_; count && !remaining.empty();) {
-    const auto group = remaining.first(std::min(remaining.size(), kMaxGroupSize));
+    const auto group = remaining.first(std::min(remaining.size(), HostCore::kMaxGroupSize));
     ++engine_call_count_;
     count = call_engine("apply_commit", [&] { return engine_.apply_commits(group); });
     ++engine_call_count_;
@@ -258,6 +301,7 @@ Result<void> HostDriver::apply_commits() {
                          *count, group.size());
     }
     if (!count) break;
+    last_selected_lsn_.store(group[*count - 1].position.lsn, std::memory_order_release);
     applied_lsn_.store(group[*count - 1].position.lsn, std::memory_order_release);
     remaining = remaining.subspan(*count);
   }
@@ -269,6 +313,7 @@ Result<void> HostDriver::apply_commits() {
 void HostDriver::publish_state() {
   const bool has_changed = is_active_ != core_.is_active();
   if (has_changed) is_active_ = core_.is_active();
+  if (core_.has_diverged()) has_apply_failed_ = true;
   // `stop` destroys `writer_` after the host has ended.
   if (has_changed || !core_.is_ended()) writer_->report_state(core_.get_applied_lsn(), core_.is_active());
   // During a step, its thread may be ahead of the core.
@@ -289,7 +334,8 @@ void HostDriver::publish_state() {
 }
 
 std::string HostDriver::describe_refusal() const {
-  const std::optional<ActiveInstance> active = find_active_instance();
+  std::optional<ActiveInstance> active = find_active_instance();
+  if (active && active->takeover_id == writer_id_) active.reset();
   return fmt::format("instance={:?} of engine={:?} is not active; {}", options_.instance, options_.name,
                      active ? fmt::format("the active one is instance={:?} at address={:?}", active->instance,
                                           active->address)
@@ -303,16 +349,17 @@ Result<void> HostDriver::check_running() const {
 
 void HostDriver::renew_lease(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "rwal-lease");
-  LeasePolicy policy(options_.timeout);
-  LeasePolicy callback_policy(options_.timeout);
+  LeasePolicy policy(HostCore::kResolutionTimeoutCount * options_.timeout);
+  LeasePolicy callback_policy = policy;
   std::condition_variable_any stopped;
   Lock lock(mutex_);
   for (uint64_t call_count = 0; !stop_token.stop_requested();) {
     const uint64_t previous_count = std::exchange(call_count, loop_call_count_);
-    const bool has_loop_run = call_count != previous_count || call_count % 2 == 1;
+    const bool has_loop_run =
+        has_loop_progress_.exchange(false) || (call_count == previous_count && call_count % 2 == 1);
     const TimePoint now = Clock::now();
-    const bool has_progress = policy.should_renew(now, {has_loop_run, engine_call_count_, is_saving_});
-    if (callback_policy.should_renew(now, {has_progress, host_callback_count_, is_saving_}) &&
+    const bool has_progress = policy.should_renew(now, {has_loop_run, engine_call_count_, save_count_});
+    if (callback_policy.should_renew(now, {has_progress, host_callback_count_, save_count_}) &&
         core_.needs_lease()) {
       if (const auto renewed = writer_->renew_lease(); !renewed) {
         core_.end_host(renewed.error());

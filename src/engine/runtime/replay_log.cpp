@@ -1,5 +1,6 @@
 #include "client/runtime/engine_requests.h"
 #include "engine/core/commit_selector.h"
+#include "engine/core/skipped_range.h"
 #include "engine/runtime/commit_cursor.h"
 
 namespace rwal {
@@ -11,10 +12,10 @@ Result<Position> replay_log(const Client& client, const Position& position, cons
   RWAL_ASSIGN_OR_RETURN(const EngineInfo info,
                         get_engine_info(handle, {options.name, options.commit_prefix}, options.timeout));
   CommitSelector selector(options.commit_prefix);
-  selector.update_info(info);
+  RWAL_RETURN_IF_ERROR(selector.update_info(info));
+  end.lsn = find_resume_lsn(info, options.commit_prefix, end.lsn);
   for (CommitCursor cursor(client, end.log_id); end.lsn < info.commit_lsn;) {
-    RWAL_ASSIGN_OR_RETURN(const auto commits,
-                          cursor.wait_for_commits(end.lsn + 1, options.timeout, /*uses_primary=*/false));
+    RWAL_ASSIGN_OR_RETURN(const auto commits, cursor.wait_for_commits(end.lsn + 1, options.timeout, {}));
     for (const Commit& commit : commits) {
       if (commit.lsn > info.commit_lsn) break;
       end.lsn = commit.lsn;

@@ -14,6 +14,7 @@ struct EngineTable {
 
   std::map<std::string, std::vector<PrefixPeriod>> periods;  ///< By engine.
   std::map<std::string, std::string> engines_by_consumer;
+  std::map<std::string, SkippedRange> skipped_ranges;  ///< By consumer.
 
   /// At the limit, the two oldest periods of the engine with the most become one, with their common prefix.
   /// An instance that replays those periods may then stop without need, but skips no commit of theirs.

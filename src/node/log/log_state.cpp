@@ -20,6 +20,25 @@ void evict_removed_engine(EngineTable& engines, const WriterTable& writers) {
   if (!writers.names.contains(oldest->first)) engines.periods.erase(oldest);
 }
 
+void apply_takeover(LogState& state, const EnginePrefixRecord& takeover) {
+  if (!state.engines.periods.contains(takeover.engine)) evict_removed_engine(state.engines, state.writers);
+  state.engines.apply_prefix(takeover);
+}
+
+void apply_writer_open(LogState& state, const WriterOpenRecord& open, uint64_t max_generation_count) {
+  state.writers.apply_open(open, max_generation_count);
+  if (open.name.empty()) return;
+  if (open.lease_timeout) state.writers.names[open.name].lease_timeout = open.lease_timeout;
+  if (open.period) apply_takeover(state, {open.name, *open.period});
+}
+
+void apply_checkpoint(LogState& state, const CheckpointRecord& checkpoint) {
+  state.consumers[checkpoint.consumer] = checkpoint.lsn;
+  if (checkpoint.engine) state.engines.engines_by_consumer[checkpoint.consumer] = *checkpoint.engine;
+  state.engines.skipped_ranges.erase(checkpoint.consumer);
+  if (checkpoint.skipped_range) state.engines.skipped_ranges[checkpoint.consumer] = *checkpoint.skipped_range;
+}
+
 }  // namespace
 
 void LogState::apply_batch(const Batch& batch, uint64_t max_generation_count) {
@@ -55,13 +74,14 @@ void LogState::apply_record(const ControlRecord& record, uint64_t max_generation
                      history.erase(history.begin());
                    }
                  },
-                 [&](const WriterOpenRecord& open) { writers.apply_open(open, max_generation_count); },
+                 [&](const WriterOpenRecord& open) { apply_writer_open(*this, open, max_generation_count); },
                  [&](const WriterCloseRecord& close) { writers.apply_close(close); },
-                 [&](const CheckpointRecord& checkpoint) { consumers[checkpoint.consumer] = checkpoint.lsn; },
+                 [&](const CheckpointRecord& checkpoint) { apply_checkpoint(*this, checkpoint); },
                  [&](const ConsumerRemovalRecord& removal) {
                    consumers.erase(removal.consumer);
                    consumer_owners.erase(removal.consumer);
                    engines.engines_by_consumer.erase(removal.consumer);
+                   engines.skipped_ranges.erase(removal.consumer);
                  },
                  [](const TimeResetRecord&) {},
                  [&](const RelatedBranch& branch) { lineage.branches.push_back(branch); },
@@ -70,10 +90,7 @@ void LogState::apply_record(const ControlRecord& record, uint64_t max_generation
                    if (assignment.owner == ConsumerOwner{}) consumer_owners.erase(assignment.consumer);
                  },
                  [&](const WriterRemovalRecord& removal) { writers.remove_name(removal.name); },
-                 [&](const EnginePrefixRecord& takeover) {
-                   if (!engines.periods.contains(takeover.engine)) evict_removed_engine(engines, writers);
-                   engines.apply_prefix(takeover);
-                 },
+                 [&](const EnginePrefixRecord& takeover) { apply_takeover(*this, takeover); },
                  [&](const EngineConsumerRecord& adoption) {
                    engines.engines_by_consumer[adoption.consumer] = adoption.engine;
                  },

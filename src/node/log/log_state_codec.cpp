@@ -8,7 +8,7 @@ namespace rwal {
 
 RWAL_DEFINE_FIELDS(Generation, (1, writer_id), (2, last_sequence), (3, last_use), (4, is_closed), (5, runs),
                    (6, was_open_at_fork));
-RWAL_DEFINE_FIELDS(NameHolder, (1, writer_id), (2, open_token));
+RWAL_DEFINE_FIELDS(NameHolder, (1, writer_id), (2, open_token), (40, lease_timeout));
 RWAL_DEFINE_FIELDS(WriterTable, (1, next_generation), (2, use_count), (3, run_count), (4, generations),
                    (5, names));
 RWAL_DEFINE_FIELDS(Lineage, (1, branches));
@@ -17,7 +17,7 @@ RWAL_DEFINE_FIELDS(RequestTable, (1, expired_result_count), (2, results), (3, ex
                    (4, changes));
 RWAL_DEFINE_FIELDS(ArchiveState, (1, points), (2, extent), (3, rewind_count), (4, last_change_index),
                    (5, expiry_index));
-RWAL_DEFINE_FIELDS(EngineTable, (1, periods), (2, engines_by_consumer));
+RWAL_DEFINE_FIELDS(EngineTable, (1, periods), (2, engines_by_consumer), (3, skipped_ranges));
 RWAL_DEFINE_FIELDS(LogState, (1, end), (2, trimmed), (3, archived), (4, is_archive_overridden), (5, history),
                    (6, consumers), (7, nodes), (8, writers), (9, lineage), (10, time_runs),
                    (11, consumer_owners), (12, requests), (13, archive), (14, format_version), (40, engines));

@@ -29,6 +29,7 @@ struct Generation {
 struct NameHolder {
   uint64_t writer_id = 0;
   uint64_t open_token = 0;
+  std::optional<Duration> lease_timeout{};
 };
 
 /// Which commits of which writers are in the log. It is derived from the log and bounded: the least recently

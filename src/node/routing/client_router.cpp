@@ -67,7 +67,8 @@ Result<void> ClientRouter::open_writer(ConnectionId connection, const ClientHell
   RWAL_RETURN_IF_ERROR(check_log_id(options_, open.log_id));
   RWAL_RETURN_IF_ERROR(check_deadline(open.deadline, ErrorCode::kUnavailable));
   RWAL_RETURN_IF_ERROR(services->engines.leases.check_takeover(open));
-  services->writers.handle_open(connection, client, open);
+  services->writers.handle_open(connection, client, open,
+                                services->engines.instances.find_lease_timeout(open.name, client));
   return {};
 }
 

@@ -13,7 +13,14 @@ EngineInfo create_engine_info(const LogState& state, const std::string& engine, 
   if (const auto periods = state.engines.periods.find(engine); periods != state.engines.periods.end())
     info.periods = periods->second;
   for (const auto& [consumer, owner] : state.engines.engines_by_consumer) {
-    if (owner == engine) info.consumers.push_back({consumer, state.consumers.at(consumer)});
+    if (owner != engine) continue;
+    const Lsn lsn = state.consumers.at(consumer);
+    info.consumers.push_back({consumer, lsn});
+    if (const auto range = state.engines.skipped_ranges.find(consumer);
+        range != state.engines.skipped_ranges.end()) {
+      // A recovery moves the consumer back if it discards commits.
+      info.skipped_ranges.emplace_back(range->second).last_lsn = std::min(range->second.last_lsn, lsn);
+    }
   }
   return info;
 }
@@ -47,7 +54,7 @@ Result<std::string> select_engine(const LogState& state, const GetEngineInfo& re
 
 std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const OpenWriter& open,
                                                      Lsn first_lsn) {
-  if (open.name.empty() || tail.format_version < kEngineFormatVersion) return std::nullopt;
+  if (open.name.empty()) return std::nullopt;
   const auto periods = tail.engines.periods.find(open.name);
   const std::optional<std::string> last_prefix =
       periods == tail.engines.periods.end() ? std::nullopt : periods->second.back().commit_prefix;
@@ -57,7 +64,7 @@ std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const
 
 Result<std::optional<EngineConsumerRecord>> plan_consumer_adoption(const LogState& tail,
                                                                    const AdvanceCheckpoint& request) {
-  if (request.engine.empty() || tail.format_version < kEngineFormatVersion) return std::nullopt;
+  if (request.engine.empty()) return std::nullopt;
   RWAL_RETURN_IF_ERROR(validate_name("engine", request.engine));
   const std::string& consumer = request.checkpoint.consumer;
   const auto owner = tail.engines.engines_by_consumer.find(consumer);
@@ -66,6 +73,20 @@ Result<std::optional<EngineConsumerRecord>> plan_consumer_adoption(const LogStat
   return make_error(ErrorCode::kPermissionDenied,
                     "consumer={:?} belongs to engine={:?}; give this instance of engine={:?} another name",
                     consumer, owner->second, request.engine);
+}
+
+Result<void> check_eviction(const LogState& tail, const std::string& consumer, Lsn stalled_lsn) {
+  if (const Lsn lsn = tail.consumers.at(consumer); lsn != stalled_lsn)
+    return make_error(ErrorCode::kInvalidArgument, "consumer={:?} has moved from stalled_lsn={} to lsn={}",
+                      consumer, stalled_lsn, lsn);
+  if (const auto owner = tail.engines.engines_by_consumer.find(consumer);
+      owner != tail.engines.engines_by_consumer.end()) {
+    const EngineInfo info = create_engine_info(tail, owner->second, {});
+    if (std::ranges::max(info.consumers, {}, &Consumer::lsn).lsn > stalled_lsn) return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the engine of consumer={:?} has no consumer above stalled_lsn={}", consumer,
+                    stalled_lsn);
 }
 
 }  // namespace rwal

@@ -21,4 +21,8 @@ std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const
 Result<std::optional<EngineConsumerRecord>> plan_consumer_adoption(const LogState& tail,
                                                                    const AdvanceCheckpoint& request);
 
+/// Fails with kInvalidArgument unless `consumer` is at `stalled_lsn`, and its engine has a consumer above
+/// that.
+Result<void> check_eviction(const LogState& tail, const std::string& consumer, Lsn stalled_lsn);
+
 }  // namespace rwal

@@ -8,8 +8,9 @@ namespace rwal {
 /// Connects the primary's services for the instances of engines, and passes each event to them in order.
 struct EngineServices {
   EngineServices(const NodeOptions& options, const TimePoint& now, Network& network, const LocalLog& log,
-                 Sequencer& sequencer)
-      : leases(options, now, network, log, sequencer),
+                 Sequencer& sequencer, LeaseService::HeartbeatTimeSource find_heartbeat_time)
+      : client_network(network),
+        leases(options, now, network, log, sequencer, std::move(find_heartbeat_time)),
         instances(now, log, leases),
         discovery(network, instances),
         monitor(now, log, instances) {}
@@ -18,8 +19,13 @@ struct EngineServices {
   Result<void> handle_lease_request(ConnectionId connection, const ClientHello& client,
                                     const LeaseRequest& request) {
     if (request.report) RWAL_RETURN_IF_ERROR(validate_report(*request.report));
-    RWAL_RETURN_IF_ERROR(leases.handle_request(connection, request));
+    RWAL_ASSIGN_OR_RETURN(std::optional<LeaseState> state, leases.handle_request(connection, request));
     instances.record_request(connection, client, request);
+    if (state) {
+      RWAL_ASSIGN_OR_RETURN(const bool is_admitted, instances.admit_instance(connection));
+      state->is_instance_name_in_use = !is_admitted;
+      client_network.send(connection, *state);
+    }
     discovery.publish_change(request.name);
     return {};
   }
@@ -38,6 +44,7 @@ struct EngineServices {
     monitor.handle_tick();
   }
 
+  Network& client_network;
   LeaseService leases;
   InstanceTable instances;
   DiscoveryService discovery;

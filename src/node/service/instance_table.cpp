@@ -10,6 +10,8 @@ void InstanceTable::record_request(ConnectionId connection, const ClientHello& c
     engines_by_connection_.emplace(connection, request.name);
     instance.client_address = client.sender.address;
     instance.process_id = client.process_id;
+    instance.process_token = client.process_token;
+    instance.client_index = client.client_index;
   }
   instance.request = request;
   instance.request_time = now_;
@@ -18,6 +20,46 @@ void InstanceTable::record_request(ConnectionId connection, const ClientHello& c
   const Lsn applied_lsn = request.report->applied_lsn;
   instance.lag_commit_count = subtract_saturating(log_.get_committed_end().lsn.value, applied_lsn.value);
   instance.is_lagging = !commit_history_.empty() && applied_lsn < commit_history_.front().second;
+}
+
+Result<bool> InstanceTable::admit_instance(ConnectionId connection) {
+  Instances& instances = instances_.at(engines_by_connection_.at(connection));
+  Instance& instance = instances.at(connection);
+  const std::optional<InstanceReport>& report = instance.request.report;
+  if (!report) return true;
+  const auto owner = std::ranges::find_if(instances, [&](const auto& entry) {
+    const Instance& other = entry.second;
+    const std::optional<InstanceReport>& other_report = other.request.report;
+    return other_report && other_report->instance == report->instance &&
+           other_report->host_token != report->host_token && !is_overdue(other, other.request_time) &&
+           (other.admission_index > instance.admission_index || leases_.is_lease_valid(entry.first));
+  });
+  if (owner == instances.end() || instance.request.writer_id != 0) {
+    if (instance.admission_index == 0) instance.admission_index = ++admission_count_;
+    instance.conflict_time.reset();
+    return true;
+  }
+  if (!instance.conflict_time) instance.conflict_time = now_;
+  if (owner->second.request_time <= *instance.conflict_time) return false;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "instance={:?} of engine={:?} is already running with process_id={} at address={}; give "
+                    "each process its own instance name",
+                    report->instance, instance.request.name, owner->second.process_id,
+                    owner->second.client_address);
+}
+
+std::optional<Duration> InstanceTable::find_lease_timeout(const std::string& name,
+                                                          const ClientHello& client) const {
+  std::optional<Duration> timeout;
+  const auto entry = instances_.find(name);
+  if (entry == instances_.end()) return timeout;
+  for (const auto& [connection, instance] : entry->second) {
+    if (instance.process_id == client.process_id && instance.process_token == client.process_token &&
+        instance.client_index == client.client_index)
+      timeout =
+          std::clamp(instance.request.lease_timeout, timeout.value_or(kMinLeaseTimeout), kMaxLeaseTimeout);
+  }
+  return timeout;
 }
 
 std::optional<std::string> InstanceTable::remove_connection(ConnectionId connection) {

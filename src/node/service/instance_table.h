@@ -17,6 +17,11 @@ class InstanceTable {
     LeaseRequest request;  ///< The last one.
     std::string client_address;
     uint64_t process_id = 0;
+    uint64_t process_token = 0;
+    uint64_t client_index = 0;
+    uint64_t admission_index = 0;  ///< Zero until `admit_instance` has returned true.
+    std::optional<TimePoint>
+        conflict_time;  ///< Since when it waits for another process with its name to end.
     TimePoint request_time;
     TimePoint progress_time;  ///< Of the last request without `is_stalled`.
     uint64_t lag_commit_count = 0;
@@ -29,6 +34,13 @@ class InstanceTable {
 
   /// Requires that `LeaseService` has accepted `request`.
   void record_request(ConnectionId connection, const ClientHello& client, const LeaseRequest& request);
+  /// Decides whether the instance on `connection` may use its name, which also names its consumer. Of several
+  /// processes, the holder of the lease may, or else the one admitted last. Returns false while that other
+  /// process may be dead, and fails with kInvalidArgument once it has sent a further request.
+  Result<bool> admit_instance(ConnectionId connection);
+  /// Returns the `lease_timeout` with which `client` watches or renews the lease of `name`.
+  [[nodiscard]] std::optional<Duration> find_lease_timeout(const std::string& name,
+                                                           const ClientHello& client) const;
   /// Returns the engine of `connection`, if it has one.
   std::optional<std::string> remove_connection(ConnectionId connection);
   void handle_tick();
@@ -52,6 +64,7 @@ class InstanceTable {
 
   std::map<std::string, Instances> instances_;
   std::map<ConnectionId, std::string> engines_by_connection_;
+  uint64_t admission_count_ = 0;
   /// `commit_lsn` at each tick. The first entry is the last one that is older than kMaxFollowerDelay.
   std::deque<std::pair<TimePoint, Lsn>> commit_history_;
 };

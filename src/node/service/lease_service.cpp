@@ -13,11 +13,30 @@ NameHolder get_holder(const LogState& state, const std::string& name) {
 
 }  // namespace
 
-Result<void> LeaseService::handle_request(ConnectionId connection, const LeaseRequest& request) {
+LeaseService::LeaseService(const NodeOptions& options, const TimePoint& now, Network& network,
+                           const LocalLog& log, Sequencer& sequencer, HeartbeatTimeSource find_heartbeat_time)
+    : options_(options),
+      now_(now),
+      network_(network),
+      log_(log),
+      sequencer_(sequencer),
+      find_heartbeat_time_(std::move(find_heartbeat_time)),
+      clock_(options, now) {
+  for (const auto& [name, holder] : sequencer.get_tail_state().writers.names) {
+    if (holder.lease_timeout) inherited_timeouts_[holder.writer_id] = *holder.lease_timeout;
+  }
+}
+
+Result<std::optional<LeaseState>> LeaseService::handle_request(ConnectionId connection,
+                                                               const LeaseRequest& request) {
   RWAL_RETURN_IF_ERROR(validate_name("writer", request.name));
   const Duration timeout = std::clamp(request.lease_timeout, kMinLeaseTimeout, kMaxLeaseTimeout);
+  const Duration time = update_clock();
+  request_time_ = now_;
   if (!leases_by_connection_.contains(connection)) {
-    leases_by_connection_[connection] = leases_.try_emplace(request.name, Lease{timeout, now_}).first;
+    const uint64_t holder_id = get_holder(sequencer_.get_tail_state(), request.name).writer_id;
+    leases_by_connection_[connection] =
+        leases_.try_emplace(request.name, Lease{timeout, time, holder_id}).first;
   }
   const auto entry = leases_by_connection_.at(connection);
   if (entry->first != request.name) {
@@ -36,12 +55,12 @@ Result<void> LeaseService::handle_request(ConnectionId connection, const LeaseRe
       sequencer_.defer_action([this, connection, reason = holds_name.error()] {
         network_.send(connection, LeaseRefused{reason});
       });
-      return {};
+      return std::nullopt;
     }
-    lease = {timeout, now_, request.writer_id, connection, false, std::move(lease.connections)};
+    inherited_timeouts_.erase(request.writer_id);
+    lease = {timeout, time, request.writer_id, connection, std::nullopt, std::move(lease.connections)};
   }
-  network_.send(connection, update_lease(entry));
-  return {};
+  return update_lease(entry);
 }
 
 void LeaseService::handle_disconnect(ConnectionId connection) {
@@ -53,10 +72,18 @@ void LeaseService::handle_disconnect(ConnectionId connection) {
   if (lease.connections.empty()) {
     leases_.erase(entry);
   } else if (connection == lease.holder_connection) {
-    lease.is_released = true;
-    const Message state = update_lease(entry);
+    update_clock();
+    lease.release_time = clock_.get_interruption_time();
+    LeaseState state = update_lease(entry);
+    state.is_unsolicited = true;
     for (const ConnectionId watcher : lease.connections) network_.send(watcher, state);
   }
+}
+
+void LeaseService::handle_tick() {
+  if (const auto heartbeat_time = find_heartbeat_time_())
+    clock_.check_silence(std::max(*heartbeat_time, request_time_));
+  update_clock();
 }
 
 Result<void> LeaseService::check_takeover(const OpenWriter& open) {
@@ -69,7 +96,9 @@ Result<void> LeaseService::check_takeover(const OpenWriter& open) {
                       holder.writer_id, *open.expected_holder);
   }
   const auto entry = leases_.find(open.name);
-  if (entry != leases_.end() && update_lease(entry).remaining_time == Duration{}) return {};
+  // A short lease can end before the primary has noticed its own outage.
+  if (entry != leases_.end() && !clock_.is_suspended() && update_lease(entry).remaining_time == Duration{})
+    return {};
   return make_error(ErrorCode::kWriterFenced, "the lease of holder={:016x} has not ended", holder.writer_id);
 }
 
@@ -79,25 +108,35 @@ bool LeaseService::is_lease_valid(ConnectionId connection) {
          entry->second->second.holder_connection == connection;
 }
 
-void LeaseService::update_restart_time() {
-  const bool has_missed_tick = now_ - std::exchange(update_time_, now_) > 2 * options_.get_tick_interval();
+Duration LeaseService::update_clock() {
+  const Duration time = clock_.update_time();
   // The two epochs differ from the start of an epoch change through the first call after its activation.
   const bool is_new_epoch = std::exchange(epoch_, log_.get_committed_end().epoch) != log_.get_end().epoch;
-  if (has_missed_tick || is_new_epoch) restart_time_ = now_;
+  if (is_new_epoch) restart_time_ = time;
+  return time;
 }
 
 LeaseState LeaseService::update_lease(Leases::iterator entry) {
-  update_restart_time();
+  const Duration time = update_clock();
   auto& [name, lease] = *entry;
-  const uint64_t holder_id = get_holder(sequencer_.get_tail_state(), name).writer_id;
+  const NameHolder holder = get_holder(sequencer_.get_tail_state(), name);
   // A new holder cannot renew before its open record is committed.
-  if (holder_id != lease.holder_id || holder_id != get_holder(log_.get_state(), name).writer_id) {
-    lease = {lease.timeout, now_, holder_id, 0, false, std::move(lease.connections)};
+  if (holder.writer_id != lease.holder_id ||
+      holder.writer_id != get_holder(log_.get_state(), name).writer_id) {
+    lease = {holder.lease_timeout.value_or(lease.timeout),
+             time,
+             holder.writer_id,
+             0,
+             std::nullopt,
+             std::move(lease.connections)};
   }
-  const TimePoint end_time = lease.is_released
-                                 ? restart_time_ + std::min(lease.timeout, 2 * options_.failure_timeout)
-                                 : std::max(restart_time_, lease.renewal_time) + lease.timeout;
-  return {holder_id, std::max(end_time - now_, Duration{})};
+  Duration end_time = lease.release_time ? std::max(restart_time_, *lease.release_time) +
+                                               std::min(lease.timeout, 2 * options_.failure_timeout)
+                                         : std::max(restart_time_, lease.renewal_time) + lease.timeout;
+  if (const auto inherited = inherited_timeouts_.find(holder.writer_id);
+      inherited != inherited_timeouts_.end())
+    end_time = std::max(end_time, restart_time_ + inherited->second);
+  return {holder.writer_id, std::max(end_time - time, Duration{})};
 }
 
 }  // namespace rwal

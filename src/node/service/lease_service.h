@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
+#include "node/service/lease_clock.h"
 #include "node/service/sequencer.h"
 
 namespace rwal {
@@ -11,14 +13,16 @@ namespace rwal {
 /// only when a takeover may start: the committed open record does the fencing.
 class LeaseService {
  public:
-  LeaseService(const NodeOptions& options, const TimePoint& now, Network& network, const LocalLog& log,
-               Sequencer& sequencer)
-      : options_(options), now_(now), network_(network), log_(log), sequencer_(sequencer) {}
+  /// Returns when the standby's last heartbeat arrived, not counting pauses of this node.
+  using HeartbeatTimeSource = std::function<std::optional<TimePoint>()>;
 
-  /// The caller sends a returned error as `LeaseRefused`.
-  Result<void> handle_request(ConnectionId connection, const LeaseRequest& request);
+  LeaseService(const NodeOptions& options, const TimePoint& now, Network& network, const LocalLog& log,
+               Sequencer& sequencer, HeartbeatTimeSource find_heartbeat_time);
+
+  /// The caller sends a returned state, or a returned error as `LeaseRefused`.
+  Result<std::optional<LeaseState>> handle_request(ConnectionId connection, const LeaseRequest& request);
   void handle_disconnect(ConnectionId connection);
-  void handle_tick() { update_restart_time(); }
+  void handle_tick();
 
   /// Fails with kWriterFenced if `open` is a takeover, and its `expected_holder` has lost the name or has a
   /// valid lease.
@@ -27,18 +31,20 @@ class LeaseService {
   bool is_lease_valid(ConnectionId connection);
 
  private:
-  /// Exists while a connection renews or watches it.
+  /// Exists while a connection renews or watches it. Its times are those of `clock_`.
   struct Lease {
-    Duration timeout{};  ///< The holder's, or the first client's until the holder renews.
-    TimePoint renewal_time;
+    Duration timeout{};  ///< The holder's, or the first client's until that is known.
+    Duration renewal_time{};
     uint64_t holder_id = 0;
     ConnectionId holder_connection = 0;
-    bool is_released = false;  ///< `holder_connection` has closed.
+    /// Set when `holder_connection` closes: the last interruption, which may have made the holder reconnect.
+    std::optional<Duration> release_time;
     std::set<ConnectionId> connections;
   };
   using Leases = std::map<std::string, Lease>;
 
-  void update_restart_time();
+  /// Returns the time of `clock_`.
+  Duration update_clock();
   /// Updates the lease to the name's current holder, and returns its state.
   LeaseState update_lease(Leases::iterator entry);
 
@@ -47,14 +53,17 @@ class LeaseService {
   Network& network_;
   const LocalLog& log_;
   Sequencer& sequencer_;
+  const HeartbeatTimeSource find_heartbeat_time_;
 
+  LeaseClock clock_;
   Leases leases_;
   std::map<ConnectionId, Leases::iterator> leases_by_connection_;
+  /// The timeouts of the holders that took over under an earlier primary and have not renewed here, by
+  /// writer_id.
+  std::map<uint64_t, Duration> inherited_timeouts_;
   Epoch epoch_;
-  TimePoint update_time_;
-  /// The end of the last epoch change or pause of this node. No lease ends shortly after that, because
-  /// its holder may have been unable to renew it, or may be reconnecting.
-  TimePoint restart_time_;
+  TimePoint request_time_;   ///< Of the last request of any client.
+  Duration restart_time_{};  ///< The end of the last epoch change, at which every lease restarts.
 };
 
 }  // namespace rwal

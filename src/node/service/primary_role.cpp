@@ -2,6 +2,15 @@
 
 namespace rwal {
 
+std::optional<TimePoint> find_standby_heartbeat_time(const PeerTable& peers) {
+  std::optional<TimePoint> time;
+  for (const auto& [node, peer] : peers.get_peers()) {
+    if (peer.heartbeat_connection != 0 && peer.state.role == Role::kStandby)
+      time = std::max(time.value_or(peer.heartbeat_time), peer.heartbeat_time);
+  }
+  return time;
+}
+
 void PrimaryRole::prepare_epoch() {
   if (services_) services_->sequencer.seal_batch();
 }

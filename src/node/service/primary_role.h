@@ -8,6 +8,9 @@
 
 namespace rwal {
 
+/// Returns nothing unless a standby is connected.
+std::optional<TimePoint> find_standby_heartbeat_time(const PeerTable& peers);
+
 /// The services that a node runs from its first activation until another node fences it. They outlast an
 /// epoch change that only replaces the standby.
 struct PrimaryServices {
@@ -16,7 +19,8 @@ struct PrimaryServices {
                   const PeerTable& peers, const std::optional<Shipper>& shipper)
       : sequencer(options, now, clock, observer, retention, log, shipper),
         writers(options, now, network, counters, log, sequencer),
-        engines(options, now, network, log, sequencer),
+        engines(options, now, network, log, sequencer,
+                [&peers] { return find_standby_heartbeat_time(peers); }),
         requests(options, now, network, retention, log, peers, sequencer) {}
 
   void handle_disconnect(ConnectionId connection) {

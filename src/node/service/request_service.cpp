@@ -112,7 +112,8 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
                                                         const ClientOrigin& sender) {
   const LogState& tail = sequencer_.get_tail_state();
 
-  const auto& [name, lsn] = request.checkpoint;
+  const std::string& name = request.checkpoint.consumer;
+  const Lsn lsn = request.checkpoint.lsn;
   RWAL_RETURN_IF_ERROR(validate_table_key("consumer", name, tail.consumers));
   if (!request.writer_name.empty()) {
     RWAL_RETURN_IF_ERROR(validate_name_size("writer", request.writer_name));
@@ -137,19 +138,33 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
   const Lsn previous_released_lsn = get_released_lsn();
   if (is_new || lsn > old_lsn) {
     const bool is_release = (!is_new || tail.consumers.empty()) && sequencer_.is_segment_passed(old_lsn, lsn);
-    RWAL_RETURN_IF_ERROR(
-        append_record(request.checkpoint, is_release ? SpaceClass::kRelease : SpaceClass::kCheckpoint));
+    RWAL_RETURN_IF_ERROR(append_checkpoint(request.checkpoint, adoption,
+                                           is_release ? SpaceClass::kRelease : SpaceClass::kCheckpoint));
     ownership_.record_owner(request, sender);
-    if (adoption) sequencer_.attach_record(*adoption);
-  } else if (adoption) {
+  } else {
+    const bool is_rewound = lsn < old_lsn && request.may_rewind && retention_.check_new_consumer(tail, lsn) &&
+                            append_checkpoint(request.checkpoint, adoption, SpaceClass::kRecovery);
     // The instance cannot start, and so cannot release a full log, without this record.
-    RWAL_RETURN_IF_ERROR(append_record(*adoption, SpaceClass::kRelease));
+    if (adoption && !is_rewound)
+      RWAL_RETURN_IF_ERROR(append_checkpoint({name, old_lsn}, adoption, SpaceClass::kRelease));
   }
   return CheckpointAdvanced{previous_released_lsn, get_released_lsn()};
 }
 
+Result<void> RequestService::append_checkpoint(CheckpointRecord record,
+                                               const std::optional<EngineConsumerRecord>& adoption,
+                                               SpaceClass space_class) {
+  const bool has_engine_records = sequencer_.get_tail_state().format_version >= kEngineFormatVersion;
+  record.engine = adoption && !has_engine_records ? std::optional(adoption->engine) : std::nullopt;
+  RWAL_RETURN_IF_ERROR(append_record(record, space_class));
+  if (adoption && has_engine_records) sequencer_.attach_record(*adoption);
+  return {};
+}
+
 Result<ResponseBody> RequestService::remove_consumer(const ConsumerRemovalRecord& record) {
   RWAL_RETURN_IF_ERROR(check_key_exists("consumer", record.consumer, sequencer_.get_tail_state().consumers));
+  if (record.stalled_lsn)
+    RWAL_RETURN_IF_ERROR(check_eviction(sequencer_.get_tail_state(), record.consumer, *record.stalled_lsn));
   ownership_.clear_denials(record.consumer);
   return append_record(record, SpaceClass::kRelease);
 }

@@ -34,6 +34,9 @@ class RequestService {
   Result<ResponseBody> reset_time(const TimeResetRecord& record);
   Result<ResponseBody> resolve_commit(const ResolveCommit& request);
   Result<ResponseBody> advance_checkpoint(const AdvanceCheckpoint& request, const ClientOrigin& sender);
+  /// Appends `record`, and `adoption` in the form that the log's format allows.
+  Result<void> append_checkpoint(CheckpointRecord record, const std::optional<EngineConsumerRecord>& adoption,
+                                 SpaceClass space_class);
   Result<ResponseBody> remove_consumer(const ConsumerRemovalRecord& record);
   Result<ResponseBody> remove_writer(const WriterRemovalRecord& record);
   Result<ResponseBody> purge_node(const NodePurgeRecord& record);

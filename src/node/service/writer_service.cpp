@@ -36,7 +36,8 @@ Result<uint64_t> find_named_writer_id(const LogState& tail, const OpenWriter& op
 
 }  // namespace
 
-void WriterService::handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open) {
+void WriterService::handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open,
+                                std::optional<Duration> lease_timeout) {
   const Result<Session*> added = admit_session(connection, client, open.open_token);
   if (!added) return network_.send(connection, WriterEnded{added.error(), open.open_token});
   Session& session = **added;
@@ -44,7 +45,7 @@ void WriterService::handle_open(ConnectionId connection, const ClientHello& clie
   sessions_.set_generation(session, 0);
   if (open.previous_generation == 0) expiry_.mark_finished(session.awaited_generation);
   set_awaited_generation(session, open.previous_generation);
-  const Result<WriterOpenRecord> record = append_open_record(open);
+  const Result<WriterOpenRecord> record = append_open_record(open, lease_timeout);
   if (record) {
     session.writer_id = record->writer_id;
     session.opening_generation = record->generation;
@@ -270,7 +271,8 @@ Result<void> WriterService::expire_generations(SpaceClass space_class) {
   return {};
 }
 
-Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& open) {
+Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& open,
+                                                           std::optional<Duration> lease_timeout) {
   RWAL_RETURN_IF_ERROR(sequencer_.check_deferral_limit());
   const WriterTable& writers = sequencer_.get_tail_state().writers;
   WriterOpenRecord record{.writer_id = open.writer_id,
@@ -288,15 +290,12 @@ Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& ope
   if (open.commit_prefix && !open.commit_prefix->empty())
     RWAL_RETURN_IF_ERROR(validate_name_size("commit_prefix", *open.commit_prefix));
   RWAL_RETURN_IF_ERROR(expire_generations(get_space_class(open)));
+  record.lease_timeout = lease_timeout;
+  const LogState& tail = sequencer_.get_tail_state();
+  const auto takeover = plan_prefix_period(tail, open, sequencer_.get_end_lsn() + 1);
+  if (takeover && tail.format_version < kEngineFormatVersion) record.period = takeover->period;
   RWAL_RETURN_IF_ERROR(sequencer_.append_record(record, get_space_class(open)));
-  expiry_.add_generation(record.generation);
-  // An earlier copy can still arrive, and must not take the name back from a later holder.
-  if (open.unanswered_count > 0) {
-    sequencer_.attach_record(
-        RequestRecord{{.token = open.open_token, .min_unanswered_count = open.unanswered_count}});
-  }
-  if (const auto period = plan_prefix_period(sequencer_.get_tail_state(), open, sequencer_.get_end_lsn() + 1))
-    sequencer_.attach_record(*period);
+  if (takeover && !record.period) sequencer_.attach_record(*takeover);
   return record;
 }
 

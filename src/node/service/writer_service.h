@@ -34,7 +34,8 @@ class WriterService {
         intake_(options.max_intake_bytes),
         random_(options.random_seed + log.get_end().epoch.value) {}
 
-  void handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open);
+  void handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open,
+                   std::optional<Duration> lease_timeout = {});
   Result<void> handle_commits(ConnectionId connection, SubmitCommits commits);
   void handle_release(ConnectionId connection, const ReleaseWriter& release);
   void handle_disconnect(ConnectionId connection);
@@ -77,7 +78,7 @@ class WriterService {
   Result<void> forget_generation(uint64_t generation, SpaceClass space_class);
   /// Makes space for one more generation in the writer table.
   Result<void> expire_generations(SpaceClass space_class);
-  Result<WriterOpenRecord> append_open_record(const OpenWriter& open);
+  Result<WriterOpenRecord> append_open_record(const OpenWriter& open, std::optional<Duration> lease_timeout);
   void send_opened(ConnectionId connection, const WriterOpenRecord& record, Lsn end_lsn);
   void queue_run(QueuedCommits queued);
   /// Returns the bytes that it has appended, which are 0 if it has refused the run.

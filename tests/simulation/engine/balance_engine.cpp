@@ -244,7 +244,7 @@ void BalanceEngine::evict_consumers(const EngineInfo& info) {
     require(context_.checkpoints.contains(consumer.name), "eviction: engine={} evicts consumer={}",
             context_.name, consumer.name);
     get_world().count_event("engine.eviction");
-    send_request(ConsumerRemovalRecord{consumer.name});
+    send_request(ConsumerRemovalRecord{consumer.name, consumer.lsn});
   }
 }
 

@@ -145,6 +145,15 @@ TEST_P(DiscoveryTest, WatcherKeepsInstanceThroughFailoversAndThenFindsItsSuccess
   EXPECT_LT(watcher_.get_change_time() - kill_time, kMaxTakeoverDuration);
 }
 
+TEST_P(DiscoveryTest, HolderReconnectsBetweenTwoRenewals) {
+  LeaseClient& holder = get_holder();
+  for (LeaseClient& instance : instances_) instance.set_stalled(true);
+  world_.scheduler.run_for(kLeaseTimeout / 4);
+  for (int index = 0; index < 20; ++index) world_.network.reset_connection(holder.get_host_index());
+  world_.scheduler.run_for(kLeaseTimeout / 4);
+  EXPECT_EQ(watcher_.get_takeover_id(), holder.get_writer_id());
+}
+
 TEST_P(DiscoveryTest, WatcherFindsHolderAfterRandomFaults) {
   FaultInjector injector(*cluster_);
   for (int round = 0; round < 10; ++round) {

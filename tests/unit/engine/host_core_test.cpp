@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "engine/core/commit_call.h"
+
 namespace rwal {
 namespace {
 
@@ -126,6 +128,38 @@ TEST_P(HostCoreTest, FailedCommitFailsReadsOfPipelinedEngineUntilDiscard) {
   discard_if_pipelined();
   answer_barrier(start_read());
   EXPECT_THAT(take_read_results(), ElementsAre("confirmed"));
+}
+
+TEST_P(HostCoreTest, CallWithoutOutcomeEndsWithinTenTimeouts) {
+  const TimePoint deadline = now_ + 30s;
+  CommitCall call(now_, 3s);
+  ASSERT_EQ(call.advance(core_, kRecords, now_), CommitCall::Action::kSubmit);
+  now_ += 3s;
+  deliver_outcome({.kind = OutcomeKind::kUnknown});
+  call.handle_delivery(make_error({ErrorCode::kOutcomeUnknown}), now_);
+  discard_if_pipelined();
+  while (call.advance(core_, kRecords, now_) == CommitCall::Action::kWait) {
+    now_ += 50ms;
+    expect_step(Step::kResetWriter);
+    now_ += core_.get_step_timeout(now_);
+    core_.handle_writer_opened(make_error({ErrorCode::kUnavailable}), now_);
+  }
+  EXPECT_LE(now_, deadline);
+  EXPECT_GT(now_, deadline - 1s);
+}
+
+TEST_P(HostCoreTest, StopReadsCommitsOfOtherWritersBeforeConfirmedOnes) {
+  ASSERT_TRUE(core_.admit_commit(kRecords));
+  core_.stop_host({ErrorCode::kClosed});
+  core_.handle_outcome(this, {.kind = OutcomeKind::kConfirmed, .lsn = Lsn{2}}, now_);
+  expect_step(Step::kRead);
+  EXPECT_EQ(core_.select_commit(Lsn{1}, std::array<Record, 1>{"other"}), false);
+  core_.advance_to(Lsn{1});
+  core_.finish_step({}, now_);
+  expect_step(Step::kDeliver);
+  std::vector<HostCore::Delivery> deliveries;
+  core_.take_deliveries(deliveries);
+  EXPECT_EQ(deliveries.at(0).result.value_or(Lsn{}), Lsn{2});
 }
 
 }  // namespace

@@ -81,14 +81,22 @@ TEST_F(EngineRegistryTest, ConsumerBelongsToOneEngineUntilItIsRemoved) {
   EXPECT_TRUE(read_info_from_snapshot().consumers.empty());
 }
 
-TEST_F(EngineRegistryTest, WritesNoRecordInFormat2) {
+TEST_F(EngineRegistryTest, FieldsOfFormat2RecordPrefixAndConsumer) {
   state_.format_version = 2;
-  open_writer(1, "wallet/1");
-  EXPECT_TRUE(advance_consumer("wallet", "wallet-a"));
+  apply_record(WriterOpenRecord{.name = "wallet", .period = PrefixPeriod{Lsn{1}, "wallet/1"}});
+  apply_record(CheckpointRecord{.consumer = "wallet-a", .engine = "wallet"});
   const EngineInfo info = read_info_from_snapshot();
-  EXPECT_TRUE(info.periods.empty());
-  EXPECT_TRUE(info.consumers.empty());
+  EXPECT_EQ(info.periods, (std::vector<PrefixPeriod>{{Lsn{1}, "wallet/1"}}));
+  EXPECT_EQ(info.consumers.size(), 1);
 }
 
+TEST_F(EngineRegistryTest, SkippedRangeNeverPassesItsConsumer) {
+  ASSERT_TRUE(advance_consumer("wallet", "wallet-a"));
+  apply_record(CheckpointRecord{"wallet-a", Lsn{9}, SkippedRange{Lsn{3}, Lsn{9}}});
+  state_.consumers["wallet-a"] = Lsn{5};
+  EXPECT_EQ(read_info_from_snapshot().skipped_ranges.at(0).last_lsn, Lsn{5});
+  apply_record(CheckpointRecord{"wallet-a", Lsn{9}});
+  EXPECT_TRUE(read_info_from_snapshot().skipped_ranges.empty());
+}
 }  // namespace
 }  // namespace rwal

@@ -38,7 +38,10 @@ class EngineServicesTest : public testing::Test, public NullEnvironment {
 
   Sequencer& get_sequencer() { return node_.primary.find_services()->sequencer; }
   /// The next primary starts with the log, but without any connection.
-  void restart_services() { services_.emplace(node_.options, node_.now, *this, node_.log, get_sequencer()); }
+  void restart_services() {
+    services_.emplace(node_.options, node_.now, *this, node_.log, get_sequencer(),
+                      [this] { return outage_time_.value_or(node_.now); });
+  }
 
   void commit_entries() {
     get_sequencer().seal_batch();
@@ -65,7 +68,10 @@ class EngineServicesTest : public testing::Test, public NullEnvironment {
   }
 
   void take_over(ConnectionId connection, bool is_active = true) {
-    commit_record(WriterOpenRecord{.writer_id = connection, .generation = connection, .name = kEngine});
+    commit_record(WriterOpenRecord{.writer_id = connection,
+                                   .generation = connection,
+                                   .name = kEngine,
+                                   .lease_timeout = hosts_.at(connection).lease_timeout});
     LeaseRequest& request = hosts_.at(connection);
     request.writer_id = connection;
     if (request.report) request.report->is_active = is_active;
@@ -88,6 +94,11 @@ class EngineServicesTest : public testing::Test, public NullEnvironment {
       services_->handle_tick();
       for (const auto& [connection, request] : hosts_) send_request(connection);
     }
+  }
+
+  bool can_replace_holder(uint64_t holder_id) {
+    return services_->leases.check_takeover({.name = kEngine, .open_token = 9, .expected_holder = holder_id})
+        .has_value();
   }
 
   void watch_engine() { ASSERT_TRUE(services_->discovery.handle_watch(kWatcher, {.engine = kEngine})); }
@@ -119,6 +130,7 @@ class EngineServicesTest : public testing::Test, public NullEnvironment {
   std::optional<EngineServices> services_;
   std::map<ConnectionId, LeaseRequest> hosts_;
   Names received_;
+  std::optional<TimePoint> outage_time_;  ///< Since then no heartbeat has arrived.
 };
 
 TEST_F(EngineServicesTest, PublishesKillAndTakeoverWithoutTick) {
@@ -214,8 +226,61 @@ TEST_F(EngineServicesTest, HalfOpenConnectionIsNoDuplicate) {
   advance_time(10s);
   EXPECT_THAT(list_problems(), IsEmpty());
   start_host(4, "b");
-  advance_time(10s);
-  EXPECT_THAT(list_problems(), ElementsAre("engine_duplicate_instance"));
+  const auto duplicate = hosts_.extract(4);
+  advance_time(100ms);
+  EXPECT_FALSE(services_->handle_lease_request(4, {}, duplicate.mapped()));
+}
+
+TEST_F(EngineServicesTest, RefusesPausedInstanceAfterAnotherProcessHasItsName) {
+  start_host(1, "a");
+  const auto paused = hosts_.extract(1);
+  start_host(2, "a");
+  EXPECT_FALSE(services_->instances.admit_instance(2).value());
+  advance_time(2s);
+  EXPECT_TRUE(services_->instances.admit_instance(2).value());
+  ASSERT_TRUE(services_->handle_lease_request(1, {}, paused.mapped()));
+  advance_time(100ms);
+  EXPECT_FALSE(services_->handle_lease_request(1, {}, paused.mapped()));
+}
+
+TEST_F(EngineServicesTest, LeaseEndsAlthoughPrimaryPausesRepeatedly) {
+  start_host(1, "a");
+  start_host(2, "b");
+  take_over(1);
+  hosts_.erase(1);
+  for (int index = 0; index < 4; ++index) {
+    node_.now += 1s;
+    EXPECT_FALSE(can_replace_holder(1));
+    advance_time(100ms);
+  }
+  EXPECT_TRUE(can_replace_holder(1));
+}
+
+TEST_F(EngineServicesTest, LeaseOutlastsOutageOfPrimaryAndRetransmissionAfterIt) {
+  start_host(1, "a");
+  start_host(2, "b");
+  take_over(1);
+  hosts_.clear();
+  outage_time_ = node_.now;
+  advance_time(800ms);
+  outage_time_.reset();
+  advance_time(1s);
+  EXPECT_FALSE(can_replace_holder(1));
+  advance_time(2 * kLeaseTimeout);
+  EXPECT_TRUE(can_replace_holder(1));
+}
+
+TEST_F(EngineServicesTest, NewPrimaryAppliesTimeoutOfHolder) {
+  start_host(1, "a");
+  hosts_.at(1).lease_timeout = 10s;
+  take_over(1);
+  hosts_.clear();
+  restart_services();
+  start_host(2, "b");
+  advance_time(9s);
+  EXPECT_FALSE(can_replace_holder(1));
+  advance_time(2s);
+  EXPECT_TRUE(can_replace_holder(1));
 }
 
 TEST_F(EngineServicesTest, ReportsAddressThatTwoRunningInstancesPublish) {

@@ -118,6 +118,14 @@ TEST_F(DatabaseTest, RefusesSecondWriterThroughLink) {
   EXPECT_FALSE(Database::open_for_writing(directory_ + "/hard.db"));
 }
 
+TEST_F(DatabaseTest, CheckpointFailsAfterItsFileIsDeleted) {
+  for (const char* suffix : {"-wal", ""}) {
+    Database instance = Database::open_for_writing(path_).value();
+    ASSERT_TRUE(std::filesystem::remove(path_ + suffix));
+    EXPECT_FALSE(instance.write_checkpoint({}, {kLogId, Lsn{6}})) << suffix;
+  }
+}
+
 TEST_F(DatabaseTest, CreatesFilesForOwnerOnly) {
   using std::filesystem::perms;
   Database instance = Database::open_for_writing(path_).value();
