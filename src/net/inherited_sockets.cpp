@@ -34,8 +34,12 @@ void close_inherited_sockets() {
   socket_table_mutex.unlock();
 }
 
-[[maybe_unused]] const int kSocketForkHandlerResult = pthread_atfork(
-    [] { socket_table_mutex.lock(); }, [] { socket_table_mutex.unlock(); }, close_inherited_sockets);
+int register_socket_fork_handlers() noexcept {
+  return pthread_atfork([] { socket_table_mutex.lock(); }, [] { socket_table_mutex.unlock(); },
+                        close_inherited_sockets);
+}
+
+[[maybe_unused]] const int kSocketForkHandlerResult = register_socket_fork_handlers();
 
 }  // namespace
 

@@ -1,6 +1,7 @@
 #include "recovery/archived_state.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "archive/format/archive_lineage.h"
 #include "archive/format/archive_snapshot.h"
@@ -69,9 +70,9 @@ void merge_later_state(const LogState& later, Lsn gap_lsn, LogState& state) {
 
 Result<void> merge_state_of_gap(ArchiveReader& reader, Lsn gap_lsn, LogState& state) {
   RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(reader.get_store(), reader.get_log_id()));
-  for (auto log = lineage.rbegin(); log != lineage.rend(); ++log) {
-    if (log->end.batch_index < state.end.batch_index) continue;
-    RWAL_ASSIGN_OR_RETURN(const auto snapshot, find_next_snapshot(*log, state.end.batch_index));
+  for (const auto& log : std::views::reverse(lineage)) {
+    if (log.end.batch_index < state.end.batch_index) continue;
+    RWAL_ASSIGN_OR_RETURN(const auto snapshot, find_next_snapshot(log, state.end.batch_index));
     if (!snapshot) continue;
     RWAL_ASSIGN_OR_RETURN(const LogState later, decode_log_state(snapshot->state));
     merge_later_state(later, gap_lsn, state);

@@ -203,6 +203,14 @@ Result<ResponseBody> RequestService::override_archive(const ArchiveOverrideRecor
   return append_record(record, record.is_enabled ? SpaceClass::kRelease : SpaceClass::kRecovery);
 }
 
+namespace {
+
+bool can_flush(const Peer* peer) {
+  return peer != nullptr && !peer->state.disk.is_stalled && peer->state.role != Role::kStopped;
+}
+
+}  // namespace
+
 Result<ResponseBody> RequestService::change_node(NodeRecord record) {
   const LogState& tail = sequencer_.get_tail_state();
   RWAL_RETURN_IF_ERROR(validate_table_key("node", record.node, tail.nodes));
@@ -212,11 +220,9 @@ Result<ResponseBody> RequestService::change_node(NodeRecord record) {
     std::set<std::string> remaining_racks;
     for (const auto& [node, address] : peers_.list_addresses()) {
       const Peer* peer = peers_.find_connected_peer(node);
-      if (peer != nullptr && (peer->state.disk.is_stalled || peer->state.role == Role::kStopped))
-        peer = nullptr;
       if (node == record.node) {
         record.address = address;
-      } else if (!tail.is_node_removed(node) && (peer != nullptr || node == options_.node)) {
+      } else if (!tail.is_node_removed(node) && (can_flush(peer) || node == options_.node)) {
         remaining_racks.insert(peer != nullptr ? peer->rack : options_.rack);
       }
     }

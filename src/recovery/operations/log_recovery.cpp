@@ -118,7 +118,7 @@ Result<void> add_ended_branches(ObjectStore* archive, LogId source_id, const Log
 /// Reports what may be lost, and fails unless the operator has accepted exactly that.
 Result<RecoveryPlan> confirm_plan(FileSystem& files, const StoredLog& log, const RecoveryOptions& options,
                                   const RecoveryRequest& request) {
-  RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, plan_recovery(files, log, options));
+  RWAL_ASSIGN_OR_RETURN(RecoveryPlan plan, plan_recovery(files, log, options));
   RWAL_RETURN_IF_ERROR(request.report_plan(plan.report + "\n"));
   if (plan.has_unverified_commits && !request.keeps_unverified && !request.discards_unverified) {
     return make_error(
