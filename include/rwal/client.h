@@ -37,7 +37,7 @@ struct [[gnu::abi_tag("v3")]] ClientOptions {
   /// An idle network thread sends a commit at once. A busy one collects commits for at least this long, and
   /// longer, up to 2 ms, as the commit latency rises.
   std::chrono::nanoseconds coalescing_interval = std::chrono::microseconds(75);
-  /// The client uses only nodes of this log. If it is empty, the first node that answers selects the log.
+  /// The client uses only nodes of this log. If it is empty, the nodes that answer must agree on the log.
   std::string log_name;
   /// The branch of each position that a call gives without a `log_id`, and that this client has neither read
   /// nor committed. The default is the environment variable RWAL_LOG_ID. Without both, such a position fails

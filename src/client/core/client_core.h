@@ -17,7 +17,7 @@ struct ClientCoreOptions {
   std::vector<std::string> servers;
   uint64_t random_seed = 0;  ///< Must differ between clients: it determines the open tokens of writers.
   std::shared_ptr<BranchTracker> branch = std::make_shared<BranchTracker>();
-  std::string log_name;  ///< If it is empty, the first node that answers selects the log.
+  std::string log_name;  ///< If it is empty, the nodes that answer must agree on the log.
   CoalescerOptions coalescer;
   ClientHello hello;  ///< Identifies the client. Each session adds the log.
 };
