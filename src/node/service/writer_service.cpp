@@ -295,6 +295,12 @@ Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& ope
   const auto takeover = plan_prefix_period(tail, open, sequencer_.get_end_lsn() + 1);
   if (takeover && tail.format_version < kEngineFormatVersion) record.period = takeover->period;
   RWAL_RETURN_IF_ERROR(sequencer_.append_record(record, get_space_class(open)));
+  expiry_.add_generation(record.generation);
+  // An earlier copy can still arrive, and must not take the name back from a later holder.
+  if (open.unanswered_count > 0) {
+    sequencer_.attach_record(
+        RequestRecord{{.token = open.open_token, .min_unanswered_count = open.unanswered_count}});
+  }
   if (takeover && !record.period) sequencer_.attach_record(*takeover);
   return record;
 }

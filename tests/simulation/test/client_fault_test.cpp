@@ -147,6 +147,28 @@ TEST_F(ClientFaultTest, KeepsEmptyGenerationsOfConnectedWriters) {
   EXPECT_EQ(client_.confirmed_count, kWriterCount);
 }
 
+TEST_F(ClientFaultTest, RefusesWritersBeyondGenerationLimitUntilOthersClose) {
+  open_writers();
+  for (size_t count = kWriterCount; count < kGenerationCount; ++count)
+    ASSERT_TRUE(other_client_.open_writer("")) << "writer_count=" << count;
+  const Result<Lsn> refusal = other_client_.open_writer("");
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().code, ErrorCode::kOverloaded) << refusal.error().message;
+  EXPECT_NE(refusal.error().message.find("max_generation_count"), std::string::npos);
+
+  client_.submit_commits(60s);
+  run_for(1s);
+  EXPECT_EQ(client_.confirmed_count, kWriterCount);
+
+  other_client_.channel.fail_connection({ErrorCode::kUnavailable});
+  other_client_.writers.clear();
+  run_for(1s);
+  ASSERT_TRUE(client_.open_writer(""));
+  client_.submit_commits(60s);
+  run_for(1s);
+  EXPECT_EQ(client_.confirmed_count, 2 * kWriterCount + 1);
+}
+
 TEST_F(ClientFaultTest, KeepsConnectionToPrimaryThatWaitsForItsDisks) {
   open_writers();
   for (NodeHost& host : cluster_.hosts) host.get_disk().stall_for(12s);
