@@ -181,7 +181,8 @@ def test_lagging_follower_is_reported_and_duplicate_name_is_refused(deployment, 
     follower = BalanceInstance(deployment, "b", thread_count=0, apply_delay_us=10**9)
     wait_for_states(deployment, "a active", "b lagging")
     duplicate = BalanceInstance(deployment, "b", thread_count=0)
-    wait_until(lambda: duplicate.process.poll() is not None)
+    assert "is already running" in duplicate.wait_for_exit()
+    assert duplicate.process.returncode == 1
     status = wait_for_problems(deployment, "engine_no_follower")
     engine = wait_for_states(deployment, "a active", "b lagging")
     assert engine["active_instance"] == "a"

@@ -47,14 +47,17 @@ def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, f
     has_new_format = old_release[1] < new_release[1]
     if has_new_format:
         rolling_upgrade.raise_format_version(deployment, new_release)
+        wallet.wait_for_results()
+        report = wallet.stop_load()
 
     output = python_load.communicate(timeout=TIMEOUT_SECONDS)[0]
     assert python_load.returncode == 0 and int(output) > 0
     bench_count = rolling_upgrade.stop_bench(bench)
-    # Beside another writer, the engine host of 0.3 reports its last commits as unknown when it stops.
-    deployment.wait_for_commits(1000)
-    wallet.wait_for_results()
-    report = wallet.stop_load()
+    if not has_new_format:
+        # Beside another writer, the engine host of 0.3 reports its last commits as unknown when it stops.
+        deployment.wait_for_commits(1000)
+        wallet.wait_for_results()
+        report = wallet.stop_load()
     assert report["confirmed_count"] == report["offered_count"], str(report)
     print(f"confirmed: bench={bench_count} wallet={report['confirmed_count']} python={int(output)}")
     commits = deployment.run_command("read", "--from=1", "--timeout=60s")

@@ -40,7 +40,10 @@ class Instance:
 
     def stop_load(self) -> JsonObject:
         self.process.terminate()
-        return dict(json.loads(self.wait_for_exit(0)[0]))
+        output = self.wait_for_exit(0)[0]
+        partial_line = self.acknowledgment_path.read_bytes().rpartition(b"\n")[2]
+        assert not partial_line, f"{self.acknowledgment_path} has no line break after {partial_line!r}"
+        return dict(json.loads(output))
 
 
 def start_wallet(deployment: Deployment, name: str, *options: str, database: str = "", rate: int = 2000,

@@ -254,6 +254,10 @@ void LogChecker::apply_control_record(const ControlRecord& record) {
     apply_trim(trim->end.lsn);
   } else if (const auto* upgrade = std::get_if<FormatVersionRecord>(&record)) {
     format_version_ = upgrade->format_version;
+  } else if (std::holds_alternative<EnginePrefixRecord>(record) ||
+             std::holds_alternative<EngineConsumerRecord>(record)) {
+    require(format_version_ >= kEngineFormatVersion, "format: engine record in a log with format_version={}",
+            format_version_);
   }
   if (!has_archive_) check_consumers_have_passed(trimmed_lsn_);
 }

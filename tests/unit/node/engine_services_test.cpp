@@ -243,6 +243,23 @@ TEST_F(EngineServicesTest, RefusesPausedInstanceAfterAnotherProcessHasItsName) {
   EXPECT_FALSE(services_->handle_lease_request(1, {}, paused.mapped()));
 }
 
+TEST_F(EngineServicesTest, ReportsDuplicateWhileReplacedHolderRunsUnderSameName) {
+  start_host(1, "a");
+  take_over(1);
+  start_host(3, "b");
+  auto paused = hosts_.extract(1);
+  start_host(2, "a");
+  advance_time(2s);
+  take_over(2);
+  hosts_.insert(std::move(paused));
+  advance_time(10s);
+  EXPECT_THAT(list_problems(), ElementsAre("engine_duplicate_instance"));
+  EXPECT_THAT(services_->monitor.list_engines().at(0).list_duplicate_names(), ElementsAre("a"));
+  kill_host(1);
+  advance_time(1s);
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
 TEST_F(EngineServicesTest, LeaseEndsAlthoughPrimaryPausesRepeatedly) {
   start_host(1, "a");
   start_host(2, "b");
