@@ -3,20 +3,21 @@
 #include <atomic>
 #include <chrono>
 #include <csignal>
+#include <cstdint>
 #include <tuple>
 
 namespace rwal {
 namespace {
 
 std::atomic<bool> has_received_signal = false;
-std::atomic<std::chrono::steady_clock::time_point> first_signal_time;
+std::atomic<int64_t> first_signal_time_ms = 0;
 
 void handle_interruption(int signal_number) {
-  const auto now = std::chrono::steady_clock::now();
-  if (!has_received_signal) first_signal_time = now;
+  const int64_t now_ms = std::chrono::steady_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  if (!has_received_signal) first_signal_time_ms = now_ms;
   has_received_signal = true;
   // `timeout` sends its signal twice: to its child, and to its process group.
-  if (signal_number != SIGTERM || now - first_signal_time.load() <= std::chrono::seconds(1)) return;
+  if (signal_number != SIGTERM || now_ms - first_signal_time_ms <= 1000) return;
   std::ignore = std::signal(SIGTERM, SIG_DFL);
   std::ignore = std::raise(SIGTERM);
 }

@@ -120,10 +120,11 @@ Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const
   std::optional<SignalBlocker> signal_blocker(std::in_place);  // For the threads of the host.
   std::shared_ptr<Impl> impl;
   try {
-    impl.reset(new Impl(client, engine, options, std::move(writer), checkpoint, start, consumer_lsn),
-               [](Impl* host) {
-                 if (!host->is_inherited()) delete host;
-               });
+    impl = std::shared_ptr<Impl>(
+        new Impl(client, engine, options, std::move(writer), checkpoint, start, consumer_lsn),
+        [](Impl* host) {
+          if (!host->is_inherited()) delete host;
+        });
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::kIoError, "cannot start a thread of the engine host: {}", error.what());
   }
