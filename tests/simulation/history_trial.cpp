@@ -121,6 +121,8 @@ bool mark_archive(Cluster& cluster) {
   World& world = cluster.world;
   // The mark assumes that every node can read the archive.
   if (!world.scenario.has_archive || !world.scenario.node_without_archive.empty()) return false;
+  // A node that started during an outage rightly stops if its first successful read finds the mark.
+  world.scheduler.run_for(2s);
   const LogId log_id = world.scenario.node_options.log_id;
   require(write_supersession_mark(world.object_store, log_id, {Supersession{log_id, log_id + 1}}).has_value(),
           "archive: writing the mark failed");

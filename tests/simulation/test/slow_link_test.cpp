@@ -38,7 +38,14 @@ TEST_P(SlowLinkTest, ReplacesEachAffectedMemberWithoutFlapping) {
     simulation.world.scheduler.run_for(8s);
     // The simulated consumer holds the log for a random time, which may rightly cause log_half_full.
     const NodeStatus status = simulation.get_status();
-    EXPECT_EQ(status.problems.size(), status.held_bytes > kLogBudget / 2 ? 1 : 0);
+    // The fullest node decides that, and it need not be the primary.
+    const bool is_half_full = std::ranges::any_of(simulation.cluster.hosts, [](const NodeHost& node) {
+      const NodeStatus node_status = node.get_status();
+      return node_status.held_bytes > kLogBudget / 2 || node_status.is_checkpoint_requested;
+    });
+    EXPECT_GE(status.problems.size(), status.held_bytes > kLogBudget / 2 ? 1 : 0);
+    for (const Problem& problem : status.problems)
+      EXPECT_TRUE(is_half_full && problem.kind == "log_half_full") << problem.description;
     EXPECT_EQ(simulation.world.counters["epoch.changed"], change_count);
   }
   EXPECT_EQ(simulation.writer.get_unconfirmed_count(), 0);
