@@ -12,6 +12,8 @@ from seaweedfs import ARCHIVE_URL
 from test_archive_authority import list_data_objects, start_copy
 from test_archive_expiry import expire_history, send_s3_request
 from test_disputes import AUDITOR_SCRIPT
+from test_one_history import start_nodes
+from test_recover import kill_synchronized_nodes
 from test_s3_faults import store  # noqa: F401
 
 
@@ -109,7 +111,10 @@ def test_both_verifiers_ignore_an_object_in_a_gap_and_a_replaced_one(deployment,
     while (status := deployment.get_status())["first_lsn"] == 1:
         deployment.run_command("checkpoint", "--consumer=engine", f"--lsn={status['commit_lsn']}")
         deployment.append_records(["x" * 1_000_000] * 20, expected_status=None)
+    # A running uploader would fill the gap with the objects that it holds for a retry.
+    kill_synchronized_nodes(deployment)
     (log_directory / "data").unlink()
+    start_nodes(deployment)
     deployment.append_and_archive("after the gap")
     token = deployment.run_command("archive", "digest").strip()
     deployment.kill_nodes()
