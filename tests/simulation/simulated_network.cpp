@@ -229,13 +229,11 @@ void SimulatedNetwork::schedule_delivery(ConnectionId receiver, Duration delay) 
 }
 
 void SimulatedNetwork::deliver_packets(ConnectionId receiver) {
-  Duration& timeout = sockets_[receiver].retransmission_timeout;
   if (is_blocked(receiver)) {
-    timeout = has_backoff_ && timeout > Duration{} ? std::min<Duration>(2 * timeout, 4s)
-                                                   : context_.random.draw_duration(20ms, 400ms);
-    return schedule_delivery(receiver, timeout);
+    const Duration retransmission_timeout = context_.random.draw_duration(20ms, 400ms);
+    schedule_delivery(receiver, retransmission_timeout);
+    return;
   }
-  timeout = {};
   std::list<Packet>& inbound = sockets_[receiver].inbound;
   while (!inbound.empty() && inbound.front().arrival_time <= context_.get_time()) {
     if (sockets_[receiver].is_in_handshake) return;
