@@ -209,31 +209,6 @@ TEST_F(EngineCallsTest, HostIsNotActiveInChildOfFork) {
   EXPECT_TRUE(commit_value(host, "parent"));
 }
 
-TEST_F(EngineCallsTest, CallbackMayDestroyHost) {
-  // Each host has a copy of the options until its threads have ended.
-  const auto option_copies = std::make_shared<int>();
-  options_.on_warning = [option_copies](std::string_view) {};
-  const auto destroy_in_callback = [&](auto& engine, const std::string& instance, Record record) {
-    std::optional host(start_active_host(engine, instance));
-    std::latch submitted(record == name_ ? 1 : 0);
-    std::atomic<bool> is_destroyed = false;
-    engine.on_save = [&] { EXPECT_FALSE(is_destroyed); };
-    host->submit_commit({&record, 1}, [&](const Result<Lsn>&) {
-      submitted.wait();
-      host.reset();
-      is_destroyed = true;
-    });
-    if (record == name_) submitted.count_down();
-    EXPECT_TRUE(wait_until([&] { return is_destroyed && option_copies.use_count() == 2; }));
-  };
-  BlockingEngine engine;
-  destroy_in_callback(engine, "host-thread", name_);
-  DiscardingEngine pipelined_engine;
-  destroy_in_callback(pipelined_engine, "network-thread", name_);
-  BlockingEngine refused_engine;
-  destroy_in_callback(refused_engine, "calling-thread", "no prefix");
-}
-
 TEST_F(EngineCallsTest, BlockingCallInCallbackAborts) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   const auto confirm_read_in_callback = [&] {

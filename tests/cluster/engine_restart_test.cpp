@@ -49,11 +49,6 @@ TEST_F(EngineHostTest, RestartsAcrossTrimmedCommitsOnlyIfNoneIsItsOwn) {
   options_.commit_prefix.clear();
   options_.instance = "other-prefix";
   EXPECT_EQ(get_error_code(EngineHost::start(client_, engine, options_)), ErrorCode::kTrimmed);
-
-  // Without the consumers' skipped ranges, nothing proves that the trimmed commits were not the engine's.
-  options_.commit_prefix = name_;
-  for (const char* suffix : {"-a", "-copy"}) ASSERT_TRUE(client_.remove_consumer(name_ + suffix, kTimeout));
-  EXPECT_EQ(get_error_code(EngineHost::start(client_, engine, options_)), ErrorCode::kTrimmed);
 }
 
 TEST_F(EngineHostTest, ConsumerRetainsReplayFromOlderCheckpoint) {

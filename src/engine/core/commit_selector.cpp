@@ -16,15 +16,13 @@ Result<CommitSelector::Selection> CommitSelector::select_commit(Lsn lsn, std::sp
   // The first active instance has also applied the commits before its period.
   const auto next_period =
       std::ranges::upper_bound(periods_.begin() + 1, periods_.end(), lsn, {}, &PrefixPeriod::first_lsn);
-  const std::optional<std::string>& active_prefix =
-      lsn <= correction_.last_lsn ? correction_.commit_prefix : std::prev(next_period)->commit_prefix;
+  const std::optional<std::string>& active_prefix = std::prev(next_period)->commit_prefix;
   if (!active_prefix || records.front().starts_with(*active_prefix) == is_selected) return selection;
   return make_error(
       ErrorCode::kInvalidArgument,
-      "commit_prefix={:?} would {} lsn={}, which the active instance {} with commit_prefix={:?}{}",
+      "commit_prefix={:?} would {} lsn={}, which the active instance {} with commit_prefix={:?}",
       commit_prefix_, is_selected ? "apply" : "skip", lsn, is_selected ? "skipped" : "applied",
-      *active_prefix,
-      is_selected ? "; if that prefix has never selected a commit, run `rwal writer remove`" : "");
+      *active_prefix);
 }
 
 Result<void> CommitSelector::update_info(const EngineInfo& info) {

@@ -6,13 +6,6 @@
 
 namespace rwal {
 
-/// The active instances selected no commit through `last_lsn`, so their state was empty. `commit_prefix`,
-/// that of the next period if there is one, replaces their prefixes.
-struct PrefixCorrection {
-  Lsn last_lsn;
-  std::optional<std::string> commit_prefix;
-};
-
 /// The one rule that selects an engine's commits: their first record starts with its `commit_prefix`. Any
 /// other commit is skipped, but only once the log has shown that it is not a commit of another instance.
 class CommitSelector {
@@ -23,8 +16,7 @@ class CommitSelector {
     kNeedsInfo,  ///< Ask again after `update_info` with a newer `EngineInfo`.
   };
 
-  explicit CommitSelector(std::string commit_prefix, PrefixCorrection correction = {})
-      : commit_prefix_(std::move(commit_prefix)), correction_(std::move(correction)) {}
+  explicit CommitSelector(std::string commit_prefix) : commit_prefix_(std::move(commit_prefix)) {}
 
   /// Thread-safe.
   [[nodiscard]] bool has_prefix(std::span<const Record> records) const {
@@ -41,7 +33,6 @@ class CommitSelector {
 
  private:
   const std::string commit_prefix_;
-  const PrefixCorrection correction_;
   Lsn known_lsn_;  ///< `periods_` is complete through this lsn.
   std::vector<PrefixPeriod> periods_;
   bool has_unverified_selection_ = false;  ///< A commit was selected or skipped while `periods_` was empty.

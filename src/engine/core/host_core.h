@@ -47,10 +47,8 @@ class HostCore {
     Result<Lsn> result;
   };
 
-  HostCore(Options options, Lsn applied_lsn, PrefixCorrection correction = {})
-      : options_(std::move(options)),
-        selector_(options_.commit_prefix, std::move(correction)),
-        applied_lsn_(applied_lsn) {}
+  HostCore(Options options, Lsn applied_lsn)
+      : options_(std::move(options)), selector_(options_.commit_prefix), applied_lsn_(applied_lsn) {}
 
   /// Starts the next step, unless one is running. Without `may_call_engine` the step changes no engine state.
   Step start_step(TimePoint now, bool may_call_engine);

@@ -11,7 +11,6 @@
 #include "engine/core/skipped_range.h"
 #include "engine/runtime/checkpointer.h"
 #include "engine/runtime/engine_call.h"
-#include "engine/runtime/prefix_correction.h"
 
 namespace rwal {
 namespace {
@@ -47,9 +46,9 @@ Result<Lsn> register_consumer(Client& client, const EngineOptions& options, cons
 
 /// Registers the consumer and returns its lsn. Advances `position` past commits that the engine does not
 /// need.
-Result<Lsn> register_instance(Client& client, const EngineOptions& options, const EngineInfo& info,
-                              Position& position) {
+Result<Lsn> register_instance(Client& client, const EngineOptions& options, Position& position) {
   const Lsn checkpoint_lsn = position.lsn;
+  RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(client, {options.name}, options.timeout));
   position.lsn = find_resume_lsn(info, options.commit_prefix, checkpoint_lsn);
   Result<Lsn> consumer_lsn = register_consumer(client, options, position, checkpoint_lsn);
   const bool is_new = options.is_new_engine && checkpoint_lsn == Lsn{} && info.periods.empty() &&
@@ -66,10 +65,9 @@ class EngineHost::Impl {
  public:
   /// `start` is the last known position with the state of `checkpoint`, on the log's own branch.
   Impl(const Client& client, Engine& engine, EngineOptions options, LeasedWriter writer,
-       const Position& checkpoint, const Position& start, Lsn consumer_lsn,
-       const PrefixCorrection& correction)
+       const Position& checkpoint, const Position& start, Lsn consumer_lsn)
       : options_(std::move(options)),
-        driver_(client, engine, options_, std::move(writer), start, checkpoint.lsn, correction),
+        driver_(client, engine, options_, std::move(writer), start, checkpoint.lsn),
         checkpointer_(client, engine, options_, driver_, checkpoint, consumer_lsn) {}
 
   ~Impl() { std::ignore = stop(); }
@@ -118,15 +116,12 @@ Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const
   RWAL_ASSIGN_OR_RETURN(Position start, verify_position(handle, checkpoint, options.timeout));
   RWAL_RETURN_IF_ERROR(
       writer.wait_for_instance_name(options.timeout + std::max(options.lease_timeout, kMaxFollowerDelay)));
-  RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(handle, {options.name}, options.timeout));
-  RWAL_ASSIGN_OR_RETURN(const PrefixCorrection correction,
-                        find_prefix_correction(client, options, info, start));
-  RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_instance(handle, options, info, start));
+  RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_instance(handle, options, start));
   std::optional<SignalBlocker> signal_blocker(std::in_place);  // For the threads of the host.
   std::shared_ptr<Impl> impl;
   try {
     impl = std::shared_ptr<Impl>(
-        new Impl(client, engine, options, std::move(writer), checkpoint, start, consumer_lsn, correction),
+        new Impl(client, engine, options, std::move(writer), checkpoint, start, consumer_lsn),
         [](Impl* host) {
           if (!host->is_inherited()) delete host;
         });

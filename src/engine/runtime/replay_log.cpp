@@ -2,7 +2,6 @@
 #include "engine/core/commit_selector.h"
 #include "engine/core/skipped_range.h"
 #include "engine/runtime/commit_cursor.h"
-#include "engine/runtime/prefix_correction.h"
 
 namespace rwal {
 
@@ -12,9 +11,7 @@ Result<Position> replay_log(const Client& client, const Position& position, cons
   RWAL_ASSIGN_OR_RETURN(Position end, verify_position(handle, position, options.timeout));
   RWAL_ASSIGN_OR_RETURN(const EngineInfo info,
                         get_engine_info(handle, {options.name, options.commit_prefix}, options.timeout));
-  RWAL_ASSIGN_OR_RETURN(const PrefixCorrection correction,
-                        find_prefix_correction(client, options, info, end));
-  CommitSelector selector(options.commit_prefix, correction);
+  CommitSelector selector(options.commit_prefix);
   RWAL_RETURN_IF_ERROR(selector.update_info(info));
   end.lsn = find_resume_lsn(info, options.commit_prefix, end.lsn);
   for (CommitCursor cursor(client, end.log_id); end.lsn < info.commit_lsn;) {

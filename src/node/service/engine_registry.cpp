@@ -16,13 +16,10 @@ EngineInfo create_engine_info(const LogState& state, const std::string& engine, 
     if (owner != engine) continue;
     const Lsn lsn = state.consumers.at(consumer);
     info.consumers.push_back({consumer, lsn});
-    // Each consumer has a range at its own index, which is empty if it has recorded none.
-    SkippedRange& skipped_range = info.skipped_ranges.emplace_back();
     if (const auto range = state.engines.skipped_ranges.find(consumer);
         range != state.engines.skipped_ranges.end()) {
-      skipped_range = range->second;
       // A recovery moves the consumer back if it discards commits.
-      skipped_range.last_lsn = std::min(range->second.last_lsn, lsn);
+      info.skipped_ranges.emplace_back(range->second).last_lsn = std::min(range->second.last_lsn, lsn);
     }
   }
   return info;
