@@ -1,4 +1,4 @@
-# archive-1: A copy wrote under an empty mount point
+# A copy wrote under an empty mount point
 
 Found by a model tester (part: archive).
 

@@ -1,4 +1,4 @@
-# archive-13: An expiry failed on cold objects
+# An expiry failed on cold objects
 
 Found by a model tester (part: archive).
 

@@ -1,4 +1,4 @@
-# archive-3: With small flushes, no object was checked
+# With small flushes, no object was checked
 
 Found by a model tester (part: archive).
 

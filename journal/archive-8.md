@@ -1,4 +1,4 @@
-# archive-8: The auditor's script rejected an intact archive
+# The auditor's script rejected an intact archive
 
 Found by a model tester (part: archive).
 

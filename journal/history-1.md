@@ -1,4 +1,4 @@
-# history-1: A reseed recycled the whole log unchecked
+# A reseed recycled the whole log unchecked
 
 Found by a model tester (part: history).
 

@@ -1,4 +1,4 @@
-# known-1: Recycling continued through an outage
+# Recycling continued through an outage
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# known-3: Recycling outran the check of a slow store
+# Recycling outran the check of a slow store
 
 Found by a model tester (part: known).
 

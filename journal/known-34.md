@@ -1,4 +1,4 @@
-# known-34: The loss of a cold recycled object was not detected
+# The loss of a cold recycled object was not detected
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# known-39: One future time blocked all later expiry
+# One future time blocked all later expiry
 
 Found by a model tester (part: known).
 

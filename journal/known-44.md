@@ -1,4 +1,4 @@
-# known-44: Crashes left temporary files in the archive
+# Crashes left temporary files in the archive
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# known-50: A token of the store seemed to authorize an expiry
+# A token of the store seemed to authorize an expiry
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# lead-4: Recycling continued while status reported a lost store
+# Recycling continued while status reported a lost store
 
 Found by a model tester (part: lead).
 

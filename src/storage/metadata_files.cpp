@@ -25,6 +25,7 @@ RWAL_DEFINE_LAYOUT(StoredSnapshot, save_count, snapshot, last_segment_sequence, 
 
 namespace {
 
+constexpr const char* kIdentityName = "identity";
 constexpr const char* kNewIdentityName = "identity.new";
 constexpr const char* kLostIdentityRemedy =
     "; the directory's log is unknown: if the other nodes run, move the directory away and start this node, "
@@ -92,9 +93,6 @@ Result<Envelope<StoreIdentity>> read_intact_identity(FileSystem& files) {
   RWAL_ASSIGN_OR_RETURN(const auto copies, read_identity_copies(*file));
   if (copies[0].envelope) return copies[0].envelope;
   Error cause = copies[0].envelope.error();
-  // The read of a truncated file fails with kIoError.
-  if (const auto size = file->get_size(); size && *size < 2 * kBlockBytes)
-    cause.code = ErrorCode::kCorruption;
   cause.message += kLostIdentityRemedy;
   return make_read_error(kIdentityName, cause);
 }
@@ -158,6 +156,11 @@ Result<StoredSnapshot> read_newest_snapshot(FileSystem& files) {
     if (stored && stored->value.save_count > newest.save_count) newest = std::move(stored->value);
   }
   return newest;
+}
+
+bool has_metadata_files(const std::vector<std::string>& names) {
+  return std::ranges::all_of(std::array{kIdentityName, kSnapshotNames[0], kSnapshotNames[1]},
+                             [&](const char* name) { return has_name(names, name); });
 }
 
 Result<void> remove_log_files(FileSystem& files) {

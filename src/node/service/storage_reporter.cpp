@@ -40,10 +40,8 @@ void StorageReporter::add_retention_problems(const Sequencer& sequencer, NodeSta
       retention_.describe_holder(sequencer.get_tail_state(), progress_.is_archive_stalled());
   if (!space) {
     status.seconds_until_full = 0;
-    status.problems.push_back(
-        {fmt::format("commits are refused with log_full: {}", space.error().message),
-         sequencer.is_file_system_too_small() ? "free space on the full file system" : holder.action,
-         "log_full"});
+    status.problems.push_back({fmt::format("commits are refused with log_full: {}", space.error().message),
+                               holder.action, "log_full"});
   } else if (status.held_bytes > options_.log_budget / 2 ||
              retention_.get_released_lsn(log_.get_state()) < sequencer.find_min_checkpoint_lsn()) {
     status.problems.push_back({fmt::format("more than half of log_budget is in use: {}", holder.description),
@@ -71,11 +69,6 @@ void StorageReporter::add_disk_problems(std::vector<Problem>& problems) const {
     problems.push_back({fmt::format("the file system is full: capacity_bytes={} is below log_budget={}",
                                     storage.capacity_bytes, options_.log_budget),
                         "free space on it, or lower log_budget", "file_system_full"});
-  }
-  if (storage.lacks_descriptors) {
-    problems.push_back({"no file descriptor is available for a new segment",
-                        "raise the process's RLIMIT_NOFILE or the system's fs.file-max",
-                        "descriptors_exhausted"});
   }
   if (const auto& range = storage.damaged_range) {
     problems.push_back({fmt::format("lsn={} to {} is damaged on disk", range->start.lsn + 1, range->end.lsn),
