@@ -7,3 +7,5 @@ Found by a model tester of backups and restores.
 - **Fix.** Such a restore requires `--log-id` if a successor has archived anything.
 - **Test.** `tests/cluster/test_recovery_preconditions.py`.
 - **Cost.** None.
+
+**Open.** The variant `--lost-marker` of its script still fails: without the current log's marker, a restore selects its predecessor.

@@ -12,3 +12,5 @@ unwinding.
 **Test.** `InterruptedCallerTest.ThreadCanExitInListCallback`.
 
 **Cost.** None.
+
+**Open.** In one of two runs of its script, one process ended with SIGSEGV. The cause is not known.

@@ -9,3 +9,5 @@ A model tester of the fixes of the engine host found it. 34,000 connected writer
 **Test.** `ClientFaultTest`.
 
 **Cost.** None.
+
+**Open.** Its script still opens 34,000 writers without a refusal. The cause is not known.
