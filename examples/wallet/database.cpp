@@ -28,6 +28,15 @@ constexpr std::array kSetupStatements = {
     "INSERT OR IGNORE INTO checkpoint (id, lsn, total_balance) VALUES (1, 0, 0)",
     "COMMIT"};
 
+// After a rollback, release 0.3 writes the upgraded file. It requires that `accounts` and `receipts` keep
+// their columns. It does not maintain the checksum, so a trigger replaces that with kOutdatedChecksum.
+constexpr std::string_view kOutdatedChecksum = "outdated";
+constexpr std::array kUpgradeStatements = {
+    "ALTER TABLE checkpoint ADD COLUMN window_start_id", "ALTER TABLE checkpoint ADD COLUMN checksum",
+    "CREATE TABLE fingerprints (highest_id INTEGER PRIMARY KEY, array BLOB)",
+    ("CREATE TRIGGER invalidate_checksum AFTER UPDATE OF total_balance ON checkpoint "
+     "BEGIN UPDATE checkpoint SET checksum = 'outdated'; END")};
+
 /// SQLite gives special meanings to names such as ":memory:", which is not durable.
 std::string get_file_name(const std::string& path) { return path.starts_with('/') ? path : "./" + path; }
 
@@ -78,6 +87,12 @@ uint64_t hash_account(uint64_t player, uint64_t credits, uint64_t debits) {
   return (hash_values({player, 0}) | 1U) * credits + (hash_values({player, 1}) | 1U) * debits;
 }
 
+tl::unexpected<Error> format_replacement_failure(const std::string& path) {
+  return format_failure(ErrorCode::kIoError,
+                        "database={:?} or its -wal file was deleted or replaced while the instance ran",
+                        path);
+}
+
 }  // namespace
 
 uint64_t Database::CheckpointRow::compute_hash() const {
@@ -98,6 +113,7 @@ Result<Database> Database::open_for_writing(const std::string& path) {
   for (const char* sql : kSetupStatements) RWAL_RETURN_IF_ERROR(database.execute_sql(sql));
   RWAL_RETURN_IF_ERROR(database.upgrade_schema());
   database.inode_numbers_ = read_inode_numbers(path);
+  database.modification_time_ = read_modification_time(path);
   return database;
 }
 
@@ -129,6 +145,7 @@ Result<Position> Database::load_checkpoint(Ledger& ledger) {
 
 Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, const Position& position,
                                         uint64_t window_start_id) {
+  if (read_modification_time(path_) != modification_time_) return format_replacement_failure(path_);
   RWAL_RETURN_IF_ERROR(execute_sql("BEGIN IMMEDIATE"));
   RWAL_ASSIGN_OR_RETURN(CheckpointRow row, read_checkpoint_row());
   uint64_t content_hash = row.checksum.value_or(0) - row.compute_hash();
@@ -140,10 +157,9 @@ Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, co
   RWAL_RETURN_IF_ERROR(write_receipts(entries, content_hash));
   RWAL_RETURN_IF_ERROR(write_checkpoint_row(row, content_hash));
   RWAL_RETURN_IF_ERROR(execute_sql("COMMIT"));
-  if (read_inode_numbers(path_) == inode_numbers_) return {};
-  return format_failure(ErrorCode::kIoError,
-                        "database={:?} or its -wal file was deleted or replaced while the instance ran",
-                        path_);
+  modification_time_ = read_modification_time(path_);
+  if (read_inode_numbers(path_) == inode_numbers_ && is_in_wal_mode(database_file_.get())) return {};
+  return format_replacement_failure(path_);
 }
 
 Result<void> Database::copy_checkpoint(const std::string& path) {
@@ -171,9 +187,9 @@ Result<void> Database::upgrade_schema() {
   // kSetupStatements give the schema of release 0.1.
   if (!execute_sql("SELECT log_id FROM checkpoint"))
     RWAL_RETURN_IF_ERROR(execute_sql("ALTER TABLE checkpoint ADD COLUMN log_id DEFAULT 0"));
-  RWAL_RETURN_IF_ERROR(execute_sql("ALTER TABLE checkpoint ADD COLUMN window_start_id"));
-  RWAL_RETURN_IF_ERROR(execute_sql("ALTER TABLE checkpoint ADD COLUMN checksum"));
-  RWAL_RETURN_IF_ERROR(execute_sql("ALTER TABLE receipts ADD COLUMN fingerprints BLOB"));
+  if (!row.has_current_schema) {
+    for (const char* sql : kUpgradeStatements) RWAL_RETURN_IF_ERROR(execute_sql(sql));
+  }
   RWAL_RETURN_IF_ERROR(write_checkpoint_row(row, content_hash));
   return execute_sql("COMMIT");
 }
@@ -185,9 +201,11 @@ Result<Database::CheckpointRow> Database::read_checkpoint_row() {
     row.position.lsn.value = sqlite3_column_int64(statement, 1);
     row.total_balance = sqlite3_column_int64(statement, 2);
     if (sqlite3_column_count(statement) > 3) row.position.log_id.value = sqlite3_column_int64(statement, 3);
-    if (sqlite3_column_count(statement) > 4) {
+    row.has_current_schema = sqlite3_column_count(statement) > 4;
+    if (row.has_current_schema) {
       row.window_start_id = sqlite3_column_int64(statement, 4);
       row.checksum = sqlite3_column_int64(statement, 5);
+      if (std::ranges::equal(read_array<char>(statement, 5), kOutdatedChecksum)) row.checksum.reset();
     }
     return Result<void>();
   }));
@@ -197,19 +215,22 @@ Result<Database::CheckpointRow> Database::read_checkpoint_row() {
 }
 
 Result<void> Database::write_checkpoint_row(const CheckpointRow& row, uint64_t content_hash) {
-  return execute_sql(
-      "UPDATE checkpoint SET log_id = ?, lsn = ?, total_balance = ?, window_start_id = ?, checksum = ?",
+  RWAL_RETURN_IF_ERROR(execute_sql(
+      "UPDATE checkpoint SET log_id = ?, lsn = ?, total_balance = ?, window_start_id = ?",
       {static_cast<int64_t>(row.position.log_id.value), static_cast<int64_t>(row.position.lsn.value),
-       row.total_balance, static_cast<int64_t>(row.window_start_id),
-       static_cast<int64_t>(row.compute_hash() + content_hash)});
+       row.total_balance, static_cast<int64_t>(row.window_start_id)}));
+  // That statement has run the trigger `invalidate_checksum`.
+  return execute_sql("UPDATE checkpoint SET checksum = ?",
+                     {static_cast<int64_t>(row.compute_hash() + content_hash)});
 }
 
 Result<uint64_t> Database::load_content(const CheckpointRow& row, Ledger& ledger) {
   ledger.restore_window(row.window_start_id);
   if (!row.checksum) {
     // Until release 0.3, the window ends at the highest id.
-    RWAL_RETURN_IF_ERROR(execute_sql("SELECT max(max(highest_id) - ?, 0) FROM receipts",
-                                     {int64_t{kIdWindowSize}}, [&](sqlite3_stmt* statement) {
+    RWAL_RETURN_IF_ERROR(execute_sql("SELECT max(max(highest_id) - ?, ?) FROM receipts",
+                                     {int64_t{kIdWindowSize}, static_cast<int64_t>(row.window_start_id)},
+                                     [&](sqlite3_stmt* statement) {
                                        ledger.restore_window(sqlite3_column_int64(statement, 0));
                                        return Result<void>();
                                      }));
@@ -220,7 +241,7 @@ Result<uint64_t> Database::load_content(const CheckpointRow& row, Ledger& ledger
     return format_failure(ErrorCode::kCorruption, "the balances sum to {}, expected total_balance={}",
                           total_balance, row.total_balance);
   }
-  RWAL_RETURN_IF_ERROR(load_receipts(ledger, hash));
+  RWAL_RETURN_IF_ERROR(load_receipts(row.has_current_schema, ledger, hash));
   return hash;
 }
 
@@ -245,8 +266,11 @@ Result<int64_t> Database::load_balances(Ledger& ledger, uint64_t& hash) {
   return total_balance;
 }
 
-Result<void> Database::load_receipts(Ledger& ledger, uint64_t& hash) {
-  return execute_sql("SELECT * FROM receipts", {}, [&](sqlite3_stmt* statement) -> Result<void> {
+Result<void> Database::load_receipts(bool has_fingerprints, Ledger& ledger, uint64_t& hash) {
+  const char* const sql = has_fingerprints
+                              ? "SELECT * FROM receipts LEFT JOIN fingerprints USING (highest_id)"
+                              : "SELECT * FROM receipts";
+  return execute_sql(sql, {}, [&](sqlite3_stmt* statement) -> Result<void> {
     const ReceiptRow row = read_receipt_row(statement);
     hash += row.compute_hash();
     for (size_t index = 0; index < row.receipts.size(); ++index)
@@ -287,10 +311,11 @@ Result<void> Database::write_receipts(std::span<const LedgerEntry> entries, uint
   }
   for (const auto& [index, row] : rows) {
     hash += row.compute_hash();
-    RWAL_RETURN_IF_ERROR(
-        execute_sql("INSERT INTO receipts VALUES (?, ?, ?)",
-                    {static_cast<int64_t>(row.highest_id), std::as_bytes(std::span(row.receipts)),
-                     std::as_bytes(std::span(row.fingerprints))}));
+    const auto highest_id = static_cast<int64_t>(row.highest_id);
+    RWAL_RETURN_IF_ERROR(execute_sql("INSERT INTO receipts VALUES (?, ?)",
+                                     {highest_id, std::as_bytes(std::span(row.receipts))}));
+    RWAL_RETURN_IF_ERROR(execute_sql("INSERT INTO fingerprints VALUES (?, ?)",
+                                     {highest_id, std::as_bytes(std::span(row.fingerprints))}));
   }
   return {};
 }
@@ -298,12 +323,14 @@ Result<void> Database::write_receipts(std::span<const LedgerEntry> entries, uint
 Result<void> Database::delete_receipts(uint64_t window_start_id, uint64_t& hash) {
   const auto start_id = static_cast<int64_t>(window_start_id);
   RWAL_RETURN_IF_ERROR(
-      execute_sql("SELECT * FROM receipts WHERE highest_id < ?", {start_id}, [&](sqlite3_stmt* statement) {
-        const ReceiptRow row = read_receipt_row(statement);
-        // A damaged index can select a row within the window, whose loss must remain detectable.
-        if (row.highest_id < window_start_id) hash -= row.compute_hash();
-        return Result<void>();
-      }));
+      execute_sql("SELECT * FROM receipts LEFT JOIN fingerprints USING (highest_id) WHERE highest_id < ?",
+                  {start_id}, [&](sqlite3_stmt* statement) {
+                    const ReceiptRow row = read_receipt_row(statement);
+                    // A damaged index can select a row within the window, whose loss must remain detectable.
+                    if (row.highest_id < window_start_id) hash -= row.compute_hash();
+                    return Result<void>();
+                  }));
+  RWAL_RETURN_IF_ERROR(execute_sql("DELETE FROM fingerprints WHERE highest_id < ?", {start_id}));
   return execute_sql("DELETE FROM receipts WHERE highest_id < ?", {start_id});
 }
 
@@ -311,7 +338,12 @@ Result<void> Database::connect(const std::string& path, int flags) {
   path_ = path;
   sqlite3* connection = nullptr;
   const int status = sqlite3_open_v2(get_file_name(path).c_str(), &connection, flags, nullptr);
-  connection_.reset(connection, sqlite3_close_v2);
+  connection_.reset(connection, [file = database_file_](sqlite3* closed_connection) {
+    // SQLite would merge its log into a backup that has overwritten the file.
+    if (closed_connection != nullptr && file && !is_in_wal_mode(file.get()))
+      sqlite3_db_config(closed_connection, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    sqlite3_close_v2(closed_connection);
+  });
   RWAL_RETURN_IF_ERROR(check_status(status));
   return check_status(sqlite3_busy_timeout(connection, kBusyTimeoutMs));
 }

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdio>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <span>
@@ -27,7 +28,7 @@ class Database {
 
   /// Fills the empty `ledger` and returns its position, which has no `log_id` in a file of release 0.1. Fails
   /// with kCorruption if a balance differs from the sum of its player's amounts, or the content from its
-  /// checksum. A file of release 0.3 or earlier has no checksum until it is opened for writing.
+  /// checksum. A file that release 0.3 or earlier wrote last has no checksum until it is opened for writing.
   Result<Position> load_checkpoint(Ledger& ledger);
   /// Atomically adds `entries`, which are all entries after the stored position through `position`, and syncs
   /// the file. The receipts below `window_start_id` expire.
@@ -49,6 +50,7 @@ class Database {
     uint64_t window_start_id = 0;
     /// The sum of the hashes of all rows of the file. A checkpoint adds only the hashes of its changes.
     std::optional<uint64_t> checksum;
+    bool has_current_schema = false;
 
     [[nodiscard]] uint64_t compute_hash() const;
   };
@@ -66,13 +68,14 @@ class Database {
   [[nodiscard]] Result<void> check_status(int status) const;
   // Each adds the hashes of the rows or changes to `hash`.
   Result<int64_t> load_balances(Ledger& ledger, uint64_t& hash);
-  Result<void> load_receipts(Ledger& ledger, uint64_t& hash);
+  Result<void> load_receipts(bool has_fingerprints, Ledger& ledger, uint64_t& hash);
   Result<void> write_accounts(std::span<const LedgerEntry> entries, uint64_t& hash);
   Result<void> write_receipts(std::span<const LedgerEntry> entries, uint64_t& hash);
   Result<void> delete_receipts(uint64_t window_start_id, uint64_t& hash);
 
   std::string path_;
-  std::array<uint64_t, 2> inode_numbers_{};  ///< Of the files that `connection_` writes.
+  std::array<uint64_t, 2> inode_numbers_{};            ///< Of the files that `connection_` writes.
+  std::filesystem::file_time_type modification_time_;  ///< Of the main file, after the last own write.
   std::shared_ptr<std::FILE>
       database_file_;                     ///< Its lock excludes an instance with another path to the file.
   std::shared_ptr<std::FILE> lock_file_;  ///< Its lock excludes an instance with another file at the path.

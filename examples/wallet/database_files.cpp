@@ -48,6 +48,16 @@ bool has_foreign_wal(const std::string& path) {
   return write_version == 1 && file.get() == 1;
 }
 
+bool is_in_wal_mode(std::FILE* file) {
+  char write_version = 0;
+  return pread(fileno(file), &write_version, 1, kFormatVersionOffset) == 1 && write_version == 2;
+}
+
+std::filesystem::file_time_type read_modification_time(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::last_write_time(path, error);
+}
+
 std::array<uint64_t, 2> read_inode_numbers(const std::string& path) {
   const auto read_inode_number = [](const std::string& file_path) -> uint64_t {
     struct stat status {};

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdio>
+#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -20,6 +21,13 @@ Result<std::shared_ptr<std::FILE>> lock_private_file(const std::string& path);
 /// Returns true if `path` is not in WAL mode, but has a write-ahead log. That log is left from a database
 /// that a copy has replaced, and SQLite would apply it to the copy. `path` must not be a symbolic link.
 bool has_foreign_wal(const std::string& path);
+
+/// Returns false for a copy that `rwal-wallet seed` made. Takes an open `file`, because to close another
+/// descriptor would release SQLite's locks.
+bool is_in_wal_mode(std::FILE* file);
+
+/// Returns the minimum time if `path` does not exist.
+std::filesystem::file_time_type read_modification_time(const std::string& path);
 
 /// Returns the inode numbers of the database `path` and of its write-ahead log. An absent file has zero.
 std::array<uint64_t, 2> read_inode_numbers(const std::string& path);

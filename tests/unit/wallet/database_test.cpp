@@ -44,8 +44,8 @@ class DatabaseTest : public testing::Test {
 
   void remove_columns_after_release_0_3() {
     modify_database(
-        "ALTER TABLE checkpoint DROP COLUMN checksum; ALTER TABLE checkpoint DROP COLUMN window_start_id; "
-        "ALTER TABLE receipts DROP COLUMN fingerprints");
+        "DROP TRIGGER invalidate_checksum; DROP TABLE fingerprints; "
+        "ALTER TABLE checkpoint DROP COLUMN checksum; ALTER TABLE checkpoint DROP COLUMN window_start_id");
   }
 
   Result<Position> load_ledger(const std::string& path) {
@@ -83,6 +83,51 @@ TEST_F(DatabaseTest, UpgradeKeepsWindowAndReceiptsOfFileWithoutChecksum) {
   EXPECT_EQ(loaded_.get_window_start_id(), 4U);
   EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));
   EXPECT_FALSE(loaded_.has_id_conflict({4, 7, TransactionKind::kBet, 30}));
+}
+
+TEST_F(DatabaseTest, KeepsCheckpointThatPreviousReleaseWritesAfterRollback) {
+  // The statements of release 0.3 for a payout of 1 with id=5.
+  modify_database(
+      "INSERT INTO accounts VALUES (7, 71, 1, 0) ON CONFLICT DO UPDATE SET balance = 71, credits = credits + "
+      "1; "
+      "INSERT INTO receipts VALUES (5, x'05000000000000004700000000000000'); "
+      "UPDATE checkpoint SET log_id = log_id, lsn = 6, total_balance = total_balance + 1");
+  ASSERT_EQ(load_ledger(path_), (Position{kLogId, Lsn{6}}));
+  write_transactions({{6, 3, TransactionKind::kPayout, 1}}, Lsn{7});
+  loaded_ = {};
+  ASSERT_EQ(load_ledger(path_), (Position{kLogId, Lsn{7}}));
+  EXPECT_EQ(loaded_.find_receipt(5), (Receipt{5, 71}));
+  EXPECT_TRUE(loaded_.has_id_conflict({2, 4, TransactionKind::kPayout, 5}));
+  modify_database("DELETE FROM receipts WHERE highest_id = 5");
+  loaded_ = {};
+  EXPECT_FALSE(load_ledger(path_));
+}
+
+TEST_F(DatabaseTest, CheckpointFailsAfterItsFileIsOverwritten) {
+  const std::string backup_path = directory_ + "/backup.db";
+  std::filesystem::copy(path_, backup_path);
+  // The copy below must get another modification time, also within one tick of the clock.
+  std::filesystem::last_write_time(path_, std::filesystem::last_write_time(path_) - std::chrono::hours(1));
+  Database instance = Database::open_for_writing(path_).value();
+  ASSERT_TRUE(instance.write_checkpoint({}, {kLogId, Lsn{6}}));
+  std::filesystem::copy(backup_path, path_, std::filesystem::copy_options::overwrite_existing);
+  EXPECT_FALSE(instance.write_checkpoint({}, {kLogId, Lsn{7}}));
+}
+
+TEST_F(DatabaseTest, InstanceDoesNotModifyBackupThatOverwritesItsFile) {
+  const std::string backup_path = directory_ + "/backup.db";
+  ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(backup_path));
+  write_transactions({{5, 7, TransactionKind::kPayout, 1}}, Lsn{6});
+  for (const bool writes_checkpoint : {true, false}) {
+    {
+      Database instance = Database::open_for_writing(path_).value();
+      ASSERT_TRUE(instance.write_checkpoint({}, {kLogId, Lsn{7}}));
+      std::filesystem::copy(backup_path, path_, std::filesystem::copy_options::overwrite_existing);
+      EXPECT_FALSE(writes_checkpoint && instance.write_checkpoint({}, {kLogId, Lsn{8}}));
+    }
+    loaded_ = {};
+    EXPECT_EQ(Database::open_for_writing(path_).value().load_checkpoint(loaded_), (Position{kLogId, Lsn{5}}));
+  }
 }
 
 TEST_F(DatabaseTest, RestoresFingerprintsAndReceiptsBelowDistantId) {
@@ -209,8 +254,8 @@ INSTANTIATE_TEST_SUITE_P(
                     "UPDATE checkpoint SET log_id = 0", "UPDATE checkpoint SET window_start_id = 1",
                     "UPDATE checkpoint SET checksum = NULL", "DELETE FROM receipts WHERE highest_id = 2",
                     "UPDATE receipts SET array = substr(array, 1, 16)",
-                    "UPDATE receipts SET fingerprints = NULL",
-                    "INSERT INTO receipts SELECT highest_id + 10, array, NULL FROM receipts"));
+                    "UPDATE fingerprints SET array = NULL",
+                    "INSERT INTO receipts SELECT highest_id + 10, array FROM receipts"));
 
 }  // namespace
 }  // namespace rwal::wallet
