@@ -54,6 +54,15 @@ struct DamagedRange {
   friend bool operator==(const DamagedRange&, const DamagedRange&) = default;
 };
 
+/// Damage after the snapshot, at which a recovery would end the log. A repair closes the gap, and so does a
+/// snapshot that is applied through `end_index`.
+struct ReplayGap {
+  LogPosition acknowledged_end;  ///< Later batches were flushed behind the gap, and must not be acknowledged.
+  BatchIndex end_index;
+
+  friend bool operator==(const ReplayGap&, const ReplayGap&) = default;
+};
+
 /// Lower bounds on `StorageState::free_bytes`. The store adds segments beyond its budget to keep them.
 struct SpaceReserve {
   uint64_t min_free_bytes = 0;
@@ -62,7 +71,7 @@ struct SpaceReserve {
   uint64_t batch_bytes = 0;
   /// The store adds no segment that makes its files exceed the budget by more than 5% plus this.
   uint64_t max_excess_bytes = UINT64_MAX / 2;
-  uint64_t control_free_bytes = 0;  ///< Applies while at most half of the extra segments are in use.
+  uint64_t control_free_bytes = 0;  ///< Applies until a third of `max_excess_bytes` remains.
   uint64_t commit_free_bytes = 0;   ///< The space that a commit needs. No segment is added for it.
 
   [[nodiscard]] uint64_t get_bytes() const { return std::max(min_free_bytes, initial_free_bytes); }
@@ -90,6 +99,10 @@ struct StorageState {
   bool needs_compaction = false;
   /// The current segment is damaged. `damaged_range` includes it once the log has space to leave it.
   bool is_current_segment_damaged = false;
+  std::optional<ReplayGap> replay_gap;
+  /// Prewritten space for a log that exceeds `catch_up_bytes` even without padding, as after a budget change.
+  uint64_t excess_catch_up_bytes = 0;
+  bool lacks_descriptors = false;  ///< The last prewrite failed at a limit on file descriptors.
 
   /// Returns the part of `free_bytes` that is prewritten, and can be used even if the file system becomes
   /// full.

@@ -49,6 +49,11 @@ class File {
   virtual Result<bool> is_linked_as(const std::string& name) = 0;
 };
 
+/// Returns true if `error` ends when space (kNoSpace) or a file descriptor (kOverloaded) becomes available.
+inline bool is_resource_exhausted(const Error& error) {
+  return error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kOverloaded;
+}
+
 /// The files of one data directory. All calls block. Names are durable only after `sync_directory`.
 class FileSystem {
  public:

@@ -20,10 +20,11 @@ namespace fs = std::filesystem;
 
 tl::unexpected<Error> make_system_error(std::string_view operation, const fs::path& path,
                                         int number = errno) {
-  // A lack of descriptors is as temporary as a lack of space.
-  const bool is_temporary = number == ENOSPC || number == EDQUOT || number == EMFILE || number == ENFILE;
-  return make_error(is_temporary ? ErrorCode::kNoSpace : ErrorCode::kIoError, "cannot {} path={}: {}",
-                    operation, path.string(), std::generic_category().message(number));
+  ErrorCode code = ErrorCode::kIoError;
+  if (number == ENOSPC || number == EDQUOT) code = ErrorCode::kNoSpace;
+  if (number == EMFILE || number == ENFILE) code = ErrorCode::kOverloaded;
+  return make_error(code, "cannot {} path={}: {}", operation, path.string(),
+                    std::generic_category().message(number));
 }
 
 class PosixFile final : public File {

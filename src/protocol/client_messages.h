@@ -32,7 +32,10 @@ struct ClientHello {
 };
 
 /// Asks for a `Topology` now and whenever it changes.
-struct WatchTopology {};
+struct WatchTopology {
+  bool retains_consumer_list = false;  ///< The client keeps its last list at `Topology::omits_consumer_list`.
+  bool ignores_consumer_list = false;  ///< The connection needs no `Topology::lagging_consumers`.
+};
 
 struct Topology {
   LogId log_id;  ///< Zero while the node is starting. A client keeps the first nonzero value that it sees.
@@ -53,8 +56,8 @@ struct Topology {
   std::vector<std::string> lagging_consumers;  ///< Those whose checkpoint is requested, slowest first.
   std::optional<Duration>
       send_time;  ///< On the node's monotonic clock. Only in an answer to `WatchTopology`.
-  /// `lagging_consumers` is a prefix of a long list. The node sends the whole list at a limited rate.
-  bool is_consumer_list_partial = false;
+  /// `lagging_consumers` is long and was left out. The node sends each change of it at a limited rate.
+  bool omits_consumer_list = false;
 };
 
 /// Starts a new generation on this connection. The answer is `WriterOpened`, once the record is committed,

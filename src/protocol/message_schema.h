@@ -57,13 +57,14 @@ RWAL_DEFINE_FIELDS(Handover, (1, successor), (2, cause), (3, standby));
 RWAL_DEFINE_FIELDS(EpochBoundary, (1, epoch), (2, start_batch_index));
 RWAL_DEFINE_FIELDS(SpaceReport, (1, free_bytes), (2, writable_bytes), (3, oldest_segment_end),
                    (4, requested_trim), (5, is_file_system_full), (6, extra_free_bytes), (7, catch_up_bytes),
-                   (8, min_checkpoint_lsn));
+                   (8, min_checkpoint_lsn), (9, excess_catch_up_bytes), (10, log_budget));
 
 RWAL_DEFINE_FIELDS(ConnectionRejected, (1, reason));
+RWAL_DEFINE_FIELDS(WatchTopology, (1, retains_consumer_list), (2, ignores_consumer_list));
 RWAL_DEFINE_FIELDS(Topology, (1, log_id), (2, node), (3, role), (4, is_synchronized),
                    (5, is_checkpoint_requested), (6, epoch), (7, primary), (8, nodes), (9, max_commit_bytes),
                    (10, log_name), (11, stopped_log_id), (12, is_unforked), (13, min_result_index),
-                   (14, lagging_consumers), (15, is_consumer_list_partial), (20, send_time));
+                   (14, lagging_consumers), (15, omits_consumer_list), (20, send_time));
 RWAL_DEFINE_FIELDS(OpenWriter, (1, log_id), (2, writer_id), (3, previous_generation), (4, name),
                    (5, open_token), (10, expected_holder), (11, commit_prefix), (20, deadline),
                    (21, min_result_index), (22, unanswered_count));

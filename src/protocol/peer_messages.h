@@ -159,9 +159,11 @@ struct SpaceReport {
   /// The trim position that would restore the node's free space, as far as consumers and archive allow.
   std::optional<LogPosition> requested_trim;
   bool is_file_system_full = false;
-  uint64_t extra_free_bytes = 0;  ///< See `StorageState`.
-  uint64_t catch_up_bytes = 0;    ///< See `StorageState`.
-  Lsn min_checkpoint_lsn;         ///< A consumer below it holds more than half of the node's space.
+  uint64_t extra_free_bytes = 0;       ///< See `StorageState`.
+  uint64_t catch_up_bytes = 0;         ///< See `StorageState`.
+  Lsn min_checkpoint_lsn;              ///< A consumer below it holds more than half of the node's space.
+  uint64_t excess_catch_up_bytes = 0;  ///< See `StorageState`.
+  uint64_t log_budget = 0;
 };
 
 struct StreamAck {

@@ -78,8 +78,11 @@ size_t StorageService::execute_commands(std::span<StorageCommand> commands) {
   const TimePoint start_time = Clock::now();
   store_->order_commands(commands);
   const Result<size_t> command_count = store_->execute_commands(commands);
-  if (!command_count && command_count.error().code == ErrorCode::kNoSpace) {
-    logger_.log_rate_limited_warning("waiting for disk space: " + command_count.error().message);
+  if (!command_count && is_resource_exhausted(command_count.error())) {
+    const Error& error = command_count.error();
+    logger_.log_rate_limited_warning(
+        fmt::format("waiting for {}: {}",
+                    error.code == ErrorCode::kNoSpace ? "disk space" : "a file descriptor", error.message));
     std::this_thread::sleep_for(kNoSpaceRetryInterval);
     return 0;
   }

@@ -140,6 +140,7 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   // The first write. It raises the directory's version, so that an earlier release refuses all later ones.
   RWAL_RETURN_IF_ERROR(stored_identity ? repair_identity(files, identity) : write_identity(files, identity));
   std::unique_ptr<LogStore> store(new LogStore(files, options, segment_bytes));
+  RWAL_ASSIGN_OR_RETURN(store->identity_file_, files.open_file(kIdentityName));
   RWAL_ASSIGN_OR_RETURN(store->probe_file_, files.open_file("probe"));
   RWAL_RETURN_IF_ERROR(write_padded(*store->probe_file_, 0, {}, kBlockBytes));
   RWAL_RETURN_IF_ERROR(store->snapshot_files_.open(files, stored.save_count));
@@ -148,7 +149,8 @@ Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogSto
   store->snapshot_ = stored.snapshot;
   store->segments_ = std::move(log.segments);
   store->trimmed_ = stored.snapshot.value_or(Snapshot{}).trimmed;
-  store->end_ = log.end;
+  store->acknowledged_end_ = store->end_ = log.end;
+  store->replay_start_index_ = stored.durable_end.batch_index;
   store->last_segment_sequence_ = log.last_segment_sequence;
   store->tail_damage_ = log.tail_damage;
   store->reserve_ = options.reserve;
@@ -171,9 +173,11 @@ StorageState LogStore::get_state() const {
   // One block stays free for a truncation.
   state.free_bytes = subtract_saturating(is_current_extra ? state.free_bytes : unused_bytes, kBlockBytes);
   const SegmentPool::Space extra = pool_.get_extra_space();
-  state.catch_up_bytes = subtract_saturating(
-      std::min(unused_bytes - state.unprepared_bytes + extra.ready_bytes, get_max_catch_up_bytes()),
-      kBlockBytes);
+  const uint64_t prewritten_bytes = unused_bytes - state.unprepared_bytes + extra.ready_bytes;
+  state.catch_up_bytes =
+      subtract_saturating(std::min(prewritten_bytes, get_max_catch_up_bytes()), kBlockBytes);
+  state.excess_catch_up_bytes =
+      subtract_saturating(std::min(prewritten_bytes, get_max_excess_catch_up_bytes()), kBlockBytes);
   // Each extra segment in the log takes the place of an unused one, or another node could not hold the log.
   const uint64_t excess_bytes = subtract_saturating(
       state.free_bytes, subtract_saturating(get_space_within(budget_segment_count_), kBlockBytes));
@@ -185,6 +189,7 @@ StorageState LogStore::get_state() const {
   state.needs_compaction = select_padded_segment(end_.batch_index).has_value();
   state.is_current_segment_damaged =
       !segments_.empty() && segments_.back().is_damaged && find_retained_range(segments_.size() - 1);
+  state.replay_gap = find_replay_gap();
   state.segment_ends.reserve(segments_.size());
   for (size_t index = 0; index + 1 < segments_.size(); ++index) {
     state.segment_ends.push_back(get_segment_end(index));
@@ -245,6 +250,7 @@ Result<void> LogStore::probe_disk() {
 }
 
 Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> batches) {
+  RWAL_RETURN_IF_ERROR(make_error_fatal(check_replayed_files()));
   for (;;) {
     RWAL_ASSIGN_OR_RETURN(const std::optional<size_t> batch_count, try_write_flush(start, batches));
     if (batch_count) return *batch_count;
@@ -283,6 +289,7 @@ Result<std::optional<size_t>> LogStore::try_write_flush(LogPosition start, std::
   segment.index_flush(flush, std::exchange(end_, flush.back().get_end()));
   ++flush_count_;
   if (new_segment) RWAL_RETURN_IF_ERROR(add_segment(std::move(*new_segment)));
+  acknowledged_end_ = find_replay_gap() ? select_earlier(acknowledged_end_, start) : end_;
   reserve_.initial_free_bytes = subtract_saturating(reserve_.initial_free_bytes, get_flush_size(flush));
   update_reserve();
   return end_.batch_index - start.batch_index;
@@ -301,7 +308,7 @@ Result<bool> LogStore::write_attached_file(const SegmentPool::Entry& entry,
 Result<Segment> LogStore::create_segment(const LogPosition& start) {
   Result<SegmentPool::Entry> entry = pool_.find_file();
   // A truncation of a full log can overwrite the last of the segments that it removes.
-  if (!entry && entry.error().code == ErrorCode::kNoSpace && !segments_.empty() &&
+  if (!entry && is_resource_exhausted(entry.error()) && !segments_.empty() &&
       segments_.back().file != nullptr && !segments_.back().is_detached &&
       segments_.back().start.batch_index >= start.batch_index) {
     entry = SegmentPool::Entry{segments_.back().file_number, segments_.back().file};
@@ -326,7 +333,8 @@ void LogStore::update_reserve() {
   if (reserve_.get_bytes() == 0) return;
   const uint64_t byte_count =
       std::max(get_reserve_bytes() + kBlockBytes,
-               std::min(reserve_.batch_bytes + kBlockBytes, get_max_catch_up_bytes()));
+               std::min(reserve_.batch_bytes + kBlockBytes,
+                        std::max(get_max_catch_up_bytes(), get_max_excess_catch_up_bytes())));
   // See `must_leave_current_segment`.
   const bool needs_successor = !segments_.empty() && segments_.back().is_damaged &&
                                segments_.size() + 2 <= budget_segment_count_ + max_extra_segment_count_;
@@ -339,19 +347,30 @@ uint64_t LogStore::get_space_within(uint64_t segment_count) const {
                              segments_.size() * segment_bytes_);
 }
 
-uint64_t LogStore::get_reserve_bytes() const {
+uint64_t LogStore::get_max_space() const {
   uint64_t base_count = segments_.size();
   while (base_count > 0 && segments_[base_count - 1].start.lsn == end_.lsn) --base_count;
   // Only a higher budget can have admitted commits beyond the space of a catch-up. The reserve then follows
   // them.
   if (base_count <= budget_segment_count_ + max_extra_segment_count_ / 2) base_count = budget_segment_count_;
-  const uint64_t max_bytes =
-      subtract_saturating(get_space_within(base_count + max_extra_segment_count_), kBlockBytes);
-  // Restarts leave the last third for epoch starts and releases.
+  return get_space_within(base_count + max_extra_segment_count_);
+}
+
+uint64_t LogStore::get_reserve_bytes() const {
+  const uint64_t max_bytes = subtract_saturating(get_max_space(), kBlockBytes);
+  // Restarts and other control records leave the last third for epoch starts and releases.
   const uint64_t max_initial_bytes = subtract_saturating(max_bytes, reserve_.max_excess_bytes / 3);
-  return std::max(
-      {std::min(reserve_.min_free_bytes, max_bytes), std::min(reserve_.initial_free_bytes, max_initial_bytes),
-       std::min(reserve_.control_free_bytes, subtract_saturating(get_max_catch_up_bytes(), kBlockBytes))});
+  // Control records must fill two segments before a compaction can free one.
+  const uint64_t max_control_bytes =
+      std::max(max_initial_bytes, subtract_saturating(get_max_catch_up_bytes(), kBlockBytes));
+  return std::max({std::min(reserve_.min_free_bytes, max_bytes),
+                   std::min(reserve_.initial_free_bytes, max_initial_bytes),
+                   std::min(reserve_.control_free_bytes, max_control_bytes)});
+}
+
+uint64_t LogStore::get_max_excess_catch_up_bytes() const {
+  if (get_max_catch_up_bytes() > reserve_.batch_bytes + kBlockBytes) return 0;
+  return has_unrecovered_tail() || !select_padded_segment(end_.batch_index) ? get_max_space() : 0;
 }
 
 uint64_t LogStore::get_max_catch_up_bytes() const {
@@ -410,13 +429,15 @@ Result<void> LogStore::save_snapshot() {
         [&](const IndexEntry& entry) { return entry.start.batch_index <= stored.durable_end.batch_index; });
   }
   lock.unlock();
+  const BatchIndex replay_start_index = stored.durable_end.batch_index;
   const Result<void> saved = snapshot_files_.save(files_, std::move(stored));
   lock.lock();
   lacks_snapshot_space_ = !saved && saved.error().code == ErrorCode::kNoSpace;
   RWAL_RETURN_IF_ERROR(saved);
   segments_.erase(segments_.begin(), segments_.begin() + std::ssize(released));
   trimmed_ = snapshot.trimmed;
-  if (is_reseed) end_ = trimmed_;
+  replay_start_index_ = replay_start_index;
+  if (is_reseed) acknowledged_end_ = end_ = trimmed_;
   RWAL_RETURN_IF_ERROR(release_segments(released));
   update_reserve();
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -43,8 +44,8 @@ class LogStore {
 
   /// Reorders `commands`, so that a snapshot does not split one flush into two.
   void order_commands(std::span<StorageCommand> commands) const;
-  /// Executes a nonempty prefix of `commands` and returns its length. After kNoSpace the call may be
-  /// repeated. After any other error, the process must end.
+  /// Executes a nonempty prefix of `commands` and returns its length. If `is_resource_exhausted`, the call
+  /// may be repeated. After any other error, the process must end.
   Result<size_t> execute_commands(std::span<const StorageCommand> commands);
   /// Saves `snapshot` and removes all batches after its `applied` position, even committed ones, in one
   /// atomic step. The store must be reopened afterwards.
@@ -113,7 +114,10 @@ class LogStore {
   Result<void> install_compacted_segment(Segment compacted, const SegmentId& old_id, const LogPosition& end);
   Result<void> scrub_snapshot();
   Result<void> find_deleted_files();
+  [[nodiscard]] Result<bool> are_metadata_files_linked() const;
   Result<void> check_metadata_files();
+  /// Checks the files that a recovery reads before the current segment. Requires `write_mutex_`.
+  Result<void> check_replayed_files();
   Result<void> restore_metadata_files();
 
   // These require `mutex_`.
@@ -123,6 +127,11 @@ class LogStore {
   [[nodiscard]] uint64_t get_current_segment_space() const;
   /// Returns the space that remains if the log may have `segment_count` segments.
   [[nodiscard]] uint64_t get_space_within(uint64_t segment_count) const;
+  /// Returns the space that remains within the bound on the directory's size.
+  [[nodiscard]] uint64_t get_max_space() const;
+  /// Returns the limit for `StorageState::excess_catch_up_bytes`, or 0 while a compaction can make room.
+  [[nodiscard]] uint64_t get_max_excess_catch_up_bytes() const;
+  [[nodiscard]] std::optional<ReplayGap> find_replay_gap() const;
   /// Returns the part of `reserve_` that the bound on the directory's size allows.
   [[nodiscard]] uint64_t get_reserve_bytes() const;
   [[nodiscard]] uint64_t get_max_catch_up_bytes() const;
@@ -150,7 +159,7 @@ class LogStore {
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<File> probe_file_;
   uint64_t last_segment_sequence_ = 0;
-  bool is_modified_ = false;
+  std::atomic<bool> is_modified_ = false;  ///< May be read without the mutex.
   Result<void> failure_;
 
   /// Never held during I/O. Guards the members below it. Adding or removing a segment needs both mutexes.
@@ -158,6 +167,9 @@ class LogStore {
   std::deque<Segment> segments_;
   LogPosition trimmed_;
   LogPosition end_;
+  BatchIndex replay_start_index_;  ///< A recovery from the newest snapshot replays the batches after it.
+  LogPosition acknowledged_end_;   ///< The end of the last flush that followed no `ReplayGap`.
+  std::shared_ptr<File> identity_file_;
   uint64_t flush_count_ = 0;
   SpaceReserve reserve_;
   bool lacks_snapshot_space_ = false;

@@ -14,7 +14,7 @@ Result<bool> LogStore::prepare_step(uint64_t max_bytes) {
   Result<bool> has_progress = compact_segment();
   if (has_progress && !*has_progress) return false;
   RWAL_RETURN_IF_ERROR(files_.remove_file(kRepairName));
-  if (!has_progress && has_progress.error().code == ErrorCode::kNoSpace) return false;
+  if (!has_progress && is_resource_exhausted(has_progress.error())) return false;
   return has_progress;
 }
 

@@ -95,10 +95,45 @@ Result<void> LogStore::find_deleted_files() {
   return {};
 }
 
+Result<void> LogStore::check_replayed_files() {
+  RWAL_ASSIGN_OR_RETURN(const bool are_linked, are_metadata_files_linked());
+  if (!are_linked) RWAL_RETURN_IF_ERROR(restore_metadata_files());
+  for (size_t count = segments_.size();
+       count > 1 && segments_[count - 1].start.batch_index > replay_start_index_; --count) {
+    const Segment& segment = segments_[count - 2];
+    if (segment.file == nullptr || segment.is_detached) continue;
+    const SegmentPool::Entry entry{segment.file_number, segment.file};
+    RWAL_ASSIGN_OR_RETURN(const bool is_usable, is_attached(entry));
+    if (!is_usable) RWAL_RETURN_IF_ERROR(discard_detached_file(entry));
+  }
+  return {};
+}
+
+std::optional<ReplayGap> LogStore::find_replay_gap() const {
+  // Nothing was flushed yet, and the snapshot that closes a gap would discard an unrecovered tail.
+  if (!is_modified_) return std::nullopt;
+  for (size_t count = segments_.size();
+       count > 1 && segments_[count - 1].start.batch_index > replay_start_index_; --count) {
+    if (segments_[count - 2].is_damaged)
+      return ReplayGap{acknowledged_end_, segments_[count - 1].start.batch_index};
+  }
+  return std::nullopt;
+}
+
+Result<bool> LogStore::are_metadata_files_linked() const {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<File> identity_file = identity_file_;
+  lock.unlock();
+  RWAL_ASSIGN_OR_RETURN(const bool is_linked, identity_file->is_linked_as(kIdentityName));
+  if (!is_linked) return false;
+  return snapshot_files_.are_linked();
+}
+
 Result<void> LogStore::check_metadata_files() {
-  RWAL_ASSIGN_OR_RETURN(const auto names, files_.list_files());
-  RWAL_ASSIGN_OR_RETURN(const bool are_snapshots_linked, snapshot_files_.are_linked());
-  if (has_metadata_files(names) && are_snapshots_linked) return {};
+  // A recovery fails if the directory cannot be listed.
+  RWAL_RETURN_IF_ERROR(files_.list_files());
+  RWAL_ASSIGN_OR_RETURN(const bool are_linked, are_metadata_files_linked());
+  if (are_linked) return {};
   const std::lock_guard write_lock(write_mutex_);
   if (failure_ && !has_unrecovered_tail()) failure_ = restore_metadata_files();
   return failure_;
@@ -108,6 +143,10 @@ Result<void> LogStore::restore_metadata_files() {
   RWAL_ASSIGN_OR_RETURN(const StoredSnapshot newest, read_newest_snapshot(files_));
   RWAL_RETURN_IF_ERROR(write_identity(files_, {log_id_, segment_bytes_}));
   RWAL_RETURN_IF_ERROR(snapshot_files_.open(files_, newest.save_count));
+  RWAL_ASSIGN_OR_RETURN(auto identity_file, files_.open_file(kIdentityName));
+  std::unique_lock lock(mutex_);
+  identity_file_.swap(identity_file);
+  lock.unlock();
   return save_snapshot();
 }
 

@@ -25,7 +25,6 @@ RWAL_DEFINE_LAYOUT(StoredSnapshot, save_count, snapshot, last_segment_sequence, 
 
 namespace {
 
-constexpr const char* kIdentityName = "identity";
 constexpr const char* kNewIdentityName = "identity.new";
 constexpr const char* kLostIdentityRemedy =
     "; the directory's log is unknown: if the other nodes run, move the directory away and start this node, "
@@ -156,11 +155,6 @@ Result<StoredSnapshot> read_newest_snapshot(FileSystem& files) {
     if (stored && stored->value.save_count > newest.save_count) newest = std::move(stored->value);
   }
   return newest;
-}
-
-bool has_metadata_files(const std::vector<std::string>& names) {
-  return std::ranges::all_of(std::array{kIdentityName, kSnapshotNames[0], kSnapshotNames[1]},
-                             [&](const char* name) { return has_name(names, name); });
 }
 
 Result<void> remove_log_files(FileSystem& files) {

@@ -10,6 +10,8 @@
 
 namespace rwal {
 
+inline constexpr const char* kIdentityName = "identity";
+
 /// The contents of the `identity` file.
 struct StoreIdentity {
   LogId log_id;
@@ -42,9 +44,6 @@ struct StoredSnapshot {
 
 /// Returns the newest intact snapshot, or an empty one. Writes nothing.
 Result<StoredSnapshot> read_newest_snapshot(FileSystem& files);
-
-/// Returns true if `names` includes the identity and both snapshot files.
-bool has_metadata_files(const std::vector<std::string>& names);
 
 /// Durably removes the segments, the snapshots and, last, the identity.
 Result<void> remove_log_files(FileSystem& files);

@@ -23,6 +23,8 @@ Result<void> SegmentPool::add_unused_files(const RecoveredLog& log) {
 Result<SegmentPool::Entry> SegmentPool::find_file() {
   for (bool has_progress = true;;) {
     if (const std::lock_guard lock(mutex_); !ready_.empty()) return ready_.front();
+    if (!has_progress && lacks_descriptors_)
+      return make_error(ErrorCode::kOverloaded, "cannot open file={}", kPartialName);
     if (!has_progress)
       return make_error(ErrorCode::kNoSpace, "no space for a segment of segment_bytes={}", segment_bytes_);
     RWAL_ASSIGN_OR_RETURN(has_progress, prepare_step(kMaxIoBytes));
@@ -47,12 +49,13 @@ Result<bool> SegmentPool::prepare_step(uint64_t max_bytes) {
   const uint64_t file_number = *unprepared_.begin();
   lock.unlock();
   const Result<void> result = prewrite_file(file_number, max_bytes);
+  lacks_descriptors_ = !result && result.error().code == ErrorCode::kOverloaded;
   if (result) return true;
-  if (result.error().code != ErrorCode::kNoSpace) return make_error(result.error());
+  if (!is_resource_exhausted(result.error())) return make_error(result.error());
   partial_file_.reset();
   RWAL_RETURN_IF_ERROR(files_.remove_file(kPartialName));
   lock.lock();
-  is_file_system_full_ = !unprepared_.empty();
+  if (!lacks_descriptors_) is_file_system_full_ = !unprepared_.empty();
   return false;
 }
 
@@ -69,6 +72,7 @@ std::vector<SegmentPool::Entry> SegmentPool::list_ready_files() const {
 void SegmentPool::describe_space(StorageState& state) const {
   const std::lock_guard lock(mutex_);
   state.is_file_system_full = is_file_system_full_;
+  state.lacks_descriptors = lacks_descriptors_ && !unprepared_.empty();
   state.has_unprepared_segment = !unprepared_.empty();
   const Space space = measure_space(/*selects_extra=*/false);
   state.unprepared_bytes = space.unprepared_bytes;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <set>
@@ -56,6 +57,7 @@ class SegmentPool {
   std::mutex prepare_mutex_;  ///< Held during I/O. Guards the next two members.
   std::shared_ptr<File> partial_file_;
   uint64_t partial_bytes_ = 0;
+  std::atomic<bool> lacks_descriptors_ = false;
 
   mutable std::mutex mutex_;
   std::deque<Entry> ready_;

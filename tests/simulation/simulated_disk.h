@@ -36,6 +36,7 @@ class SimulatedDisk {
 
   // Faults that lose durable data.
   void flip_bit();
+  void delete_file(const std::string& name);
   void delete_segment();
   void delete_all_segments();
   void save_image() { image_ = {files_.save_image(), was_reserve_exhausted_}; }
@@ -63,7 +64,6 @@ class SimulatedDisk {
   };
 
   [[nodiscard]] bool is_extra_segment(const std::string& name) const;
-  void delete_file(const std::string& name);
   void replace_files(const Image& image);
   std::vector<std::string> list_files(std::string_view prefix);
   std::optional<std::string> draw_file_name(std::string_view prefix);

@@ -102,7 +102,7 @@ void Session::fail_if_primary_changed() {
 void Session::fail_on_receive_timeout() {
   if (get_time() >= get_probe_time()) {
     is_probe_sent_ = true;
-    send(WatchTopology{});
+    send(WatchTopology{.ignores_consumer_list = true});
   }
   if (get_time() < receive_deadline_) return;
   if (const Duration idle_time = get_idle_time(); idle_time < receive_timeout_) {

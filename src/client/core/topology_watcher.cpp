@@ -44,10 +44,22 @@ class TopologyWatcher::WatchSession final : public Session {
 
  private:
   void handle_message(Message& message) override {
-    const auto* topology = std::get_if<Topology>(&message);
+    auto* topology = std::get_if<Topology>(&message);
     if (topology == nullptr) return fail_on_unexpected_message(message);
     probe_time_ = get_time() + kProbeInterval;
+    restore_consumer_list(*topology);
     watcher_.handle_answer(address_, *topology, get_time());
+  }
+
+  /// A checkpoint request becomes visible only together with its list of lagging consumers.
+  void restore_consumer_list(Topology& topology) {
+    if (std::exchange(topology.omits_consumer_list, false)) {
+      topology.is_checkpoint_requested = is_checkpoint_requested_;
+      topology.lagging_consumers = lagging_consumers_;
+    } else {
+      is_checkpoint_requested_ = topology.is_checkpoint_requested;
+      lagging_consumers_ = topology.lagging_consumers;
+    }
   }
 
   void handle_connection_failure(const Error& cause) override {
@@ -65,7 +77,7 @@ class TopologyWatcher::WatchSession final : public Session {
       probe_time_ = get_time();
     }
     if (probe_time_ <= get_time()) {
-      send(WatchTopology{});
+      send(WatchTopology{.retains_consumer_list = true});
       probe_time_ = kNoDeadline;
       set_message_expected(true);
     }
@@ -77,6 +89,8 @@ class TopologyWatcher::WatchSession final : public Session {
   TimePoint probe_time_ = kNoDeadline;
   bool is_node_suspected_ = false;
   LogId stopped_log_id_;
+  bool is_checkpoint_requested_ = false;
+  std::vector<std::string> lagging_consumers_;
 };
 
 TopologyWatcher::TopologyWatcher(ClientCore& core, std::vector<std::string> servers, Topology expected,

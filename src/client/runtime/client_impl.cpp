@@ -20,18 +20,6 @@ Result<void> check_log_id_known(const TopologyWatcher& watcher) {
   return make_error(watcher.make_unavailable_error("no running node has reported its log_id"));
 }
 
-/// Continues a partial list of lagging consumers with the names that followed it in `previous_names`.
-std::vector<std::string> complete_consumer_list(const Topology& topology,
-                                                std::vector<std::string> previous_names) {
-  std::vector<std::string> names = topology.lagging_consumers;
-  if (!topology.is_consumer_list_partial || names.empty()) return names;
-  const std::set<std::string> prefix(names.begin(), names.end());
-  for (auto name = std::ranges::find(previous_names, names.front()); name != previous_names.end(); ++name) {
-    if (!prefix.contains(*name)) names.push_back(std::move(*name));
-  }
-  return names;
-}
-
 }  // namespace
 
 Client::Impl::~Impl() {
@@ -126,7 +114,7 @@ Result<void> Client::Impl::wait_for_report(ClientThread& thread, TimePoint deadl
 void Client::Impl::publish_topology(const TopologyWatcher& watcher) {
   is_checkpoint_requested_ = watcher.get_topology().is_checkpoint_requested;
   const std::scoped_lock lock(mutex_);
-  lagging_consumers_ = complete_consumer_list(watcher.get_topology(), std::move(lagging_consumers_));
+  lagging_consumers_ = watcher.get_topology().lagging_consumers;
   ++report_count_;
   report_received_.notify_all();
 }

@@ -94,10 +94,12 @@ void LocalLog::handle_storage_progress(uint64_t command_count, StorageState stor
   disk_.record_completions(command_count);
   storage_ = std::move(storage);
   commands_until_truncated_ = subtract_saturating(commands_until_truncated_, command_count);
-  if (commands_until_truncated_ == 0) durable_end_ = storage_.durable_end;
+  const std::optional<ReplayGap>& gap = storage_.replay_gap;
+  if (commands_until_truncated_ == 0)
+    durable_end_ = gap ? select_later(durable_end_, gap->acknowledged_end) : storage_.durable_end;
   remove_segment_ends_after(durable_end_, storage_);
   evict_batches();
-  if (storage_.needs_compaction) save_snapshot_if_due();
+  if (storage_.needs_compaction || gap) save_snapshot_if_due();
 }
 
 bool LocalLog::is_committed(const LogPosition& position) const {
@@ -174,7 +176,11 @@ void LocalLog::save_snapshot_if_due() {
   const BatchIndex due_index =
       ends.size() < segment_count ? BatchIndex{} : ends[ends.size() - segment_count].batch_index;
   const bool is_outdated = snapshot_applied_index_ < due_index && state_.end.batch_index >= due_index;
-  if (!is_outdated && snapshot_trimmed_index_ == state_.trimmed.batch_index) return;
+  const std::optional<ReplayGap>& gap = storage_.replay_gap;
+  const bool closes_gap =
+      gap && gap->end_index != closed_gap_index_ && gap->end_index <= state_.end.batch_index;
+  if (!is_outdated && !closes_gap && snapshot_trimmed_index_ == state_.trimmed.batch_index) return;
+  if (closes_gap) closed_gap_index_ = gap->end_index;
   snapshot_applied_index_ = state_.end.batch_index;
   snapshot_trimmed_index_ = state_.trimmed.batch_index;
   disk_.submit_command(SaveSnapshot{create_snapshot(state_)});

@@ -176,6 +176,8 @@ SpaceReport Retention::create_space_report() const {
                      .is_file_system_full = storage.is_file_system_full};
   report.extra_free_bytes = storage.extra_free_bytes;
   report.catch_up_bytes = storage.catch_up_bytes;
+  report.excess_catch_up_bytes = storage.excess_catch_up_bytes;
+  report.log_budget = options_.log_budget;
   report.min_checkpoint_lsn = find_min_checkpoint_lsn();
   if (!storage.segment_ends.empty()) report.oldest_segment_end = storage.segment_ends.front();
   const uint64_t low_bytes =

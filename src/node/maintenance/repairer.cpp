@@ -90,12 +90,16 @@ void Repairer::fetch_batches() {
     if (peer.is_connected && peer.control_connection != 0) connections.push_back(peer.control_connection);
   }
   repair_->fetch_deadline = now_ + repair_->fetch_timeout_factor * options_.failure_timeout;
-  if (const size_t source = source_index_ % (connections.size() + 1); source < connections.size()) {
+  // Commits may wait for this repair, and a deleted file is still readable through its descriptor.
+  const size_t source_count = connections.size() + (log_.get_storage().replay_gap ? 2 : 1);
+  if (const size_t source = source_index_ % source_count; source < connections.size()) {
     network_.send(connections[source], FetchBatches{index});
     repair_->is_awaiting_peer = true;
   } else if (!repair_->archive_read) {
     repair_->archive_read =
-        loader_.read_archive({index, kTransferBytes}, log_.get_state().get_archive_view());
+        source > connections.size()
+            ? loader_.read_store({index, kTransferBytes, ReadPriority::kCommitPath})
+            : loader_.read_archive({index, kTransferBytes}, log_.get_state().get_archive_view());
     if (!repair_->archive_read) handle_batches({});
   }
 }

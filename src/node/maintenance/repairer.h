@@ -37,7 +37,7 @@ class Repairer {
     LogPosition supplied_end;
     /// When to give up on the current source. Empty while no fetch is in progress.
     std::optional<TimePoint> fetch_deadline;
-    BatchLoader::PendingRead archive_read;
+    BatchLoader::PendingRead archive_read;  ///< Or a read of this node's store.
     bool is_awaiting_peer = false;
     /// In units of `failure_timeout`. It doubles at each expiry, because repeated fetches congest a slow
     /// link.

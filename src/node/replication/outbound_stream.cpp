@@ -249,8 +249,13 @@ bool OutboundStream::has_space_for(const Batch& batch) const {
   if (batch.get_index() <= ack_->durable_end.batch_index) return true;
   const SpaceReport& space = ack_->space;
   const uint64_t excluded_bytes = batch.get_header().commit_count > 0 ? space.extra_free_bytes : 0;
+  // A follower exceeds its budget only for a log that no trim shortens, and that no higher budget still
+  // admits.
+  const bool may_exceed_budget = space.log_budget >= options_.log_budget && space.oldest_segment_end &&
+                                 space.oldest_segment_end->batch_index > log_.get_state().trimmed.batch_index;
   const uint64_t writable_bytes =
-      std::max(subtract_saturating(space.writable_bytes, excluded_bytes), space.catch_up_bytes);
+      std::max({subtract_saturating(space.writable_bytes, excluded_bytes), space.catch_up_bytes,
+                may_exceed_budget ? space.excess_catch_up_bytes : 0});
   return estimate_remaining_space(writable_bytes, ack_->durable_end, batch.get_end()) > 0;
 }
 

@@ -33,8 +33,8 @@ Result<void> ClientRouter::route_message(ConnectionId connection, ClientConnecti
     if (const auto result = route_request(connection, client.hello, *request); !result) {
       network_.send(connection, Response{request->request_id, result.error()});
     }
-  } else if (std::holds_alternative<WatchTopology>(message)) {
-    publisher_.add_watcher(connection, now_);
+  } else if (const auto* watch = std::get_if<WatchTopology>(&message)) {
+    publisher_.add_watcher(connection, *watch, now_);
   } else {
     return reject_message(message);
   }

@@ -32,7 +32,9 @@ class StatePublisher {
         problems_(problems) {}
 
   void handle_tick();
-  void add_watcher(ConnectionId connection, TimePoint now) { broadcaster_.add_watcher(connection, now); }
+  void add_watcher(ConnectionId connection, const WatchTopology& watch, TimePoint now) {
+    broadcaster_.add_watcher(connection, watch, now);
+  }
   void remove_watcher(ConnectionId connection) { broadcaster_.remove_watcher(connection); }
   /// Sends a heartbeat if one is due or the role has changed, and the topology if it has changed.
   void publish_changes();

@@ -70,6 +70,11 @@ void StorageReporter::add_disk_problems(std::vector<Problem>& problems) const {
                                     storage.capacity_bytes, options_.log_budget),
                         "free space on it, or lower log_budget", "file_system_full"});
   }
+  if (storage.lacks_descriptors) {
+    problems.push_back({"no file descriptor is available for a new segment",
+                        "raise the process's RLIMIT_NOFILE or the system's fs.file-max",
+                        "descriptors_exhausted"});
+  }
   if (const auto& range = storage.damaged_range) {
     problems.push_back({fmt::format("lsn={} to {} is damaged on disk", range->start.lsn + 1, range->end.lsn),
                         "keep the other nodes running until it is repaired, and check the disk",

@@ -58,5 +58,23 @@ TEST_F(TopologyWatcherTest, DetectsSilentNodeAndItsReturn) {
   EXPECT_TRUE(core.get_watcher().find_primary());
 }
 
+TEST_F(TopologyWatcherTest, ReportsCheckpointRequestOnlyWithWholeConsumerList) {
+  const std::vector<std::string> names{"first", "second"};
+  const auto publish_request = [&](bool omits_consumer_list) {
+    Topology& topology = topologies.at("n1");
+    topology.is_checkpoint_requested = true;
+    topology.omits_consumer_list = omits_consumer_list;
+    topology.lagging_consumers = omits_consumer_list ? std::vector<std::string>{} : names;
+    publish_topology("n1");
+    return core.get_watcher().get_topology();
+  };
+  EXPECT_FALSE(publish_request(/*omits_consumer_list=*/true).is_checkpoint_requested);
+  for (const bool omits_consumer_list : {false, true}) {
+    const Topology topology = publish_request(omits_consumer_list);
+    EXPECT_TRUE(topology.is_checkpoint_requested);
+    EXPECT_EQ(topology.lagging_consumers, names);
+  }
+}
+
 }  // namespace
 }  // namespace rwal

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "node/node_components.h"
+#include "support/sample_batches.h"
 #include "unit/node/null_environment.h"
 
 namespace rwal {
@@ -75,6 +76,28 @@ TEST(ParallelStreamTest, SendsOnTheConnectionWithTheFewestUnacknowledgedBytes) {
   network.unacknowledged_bytes = {{1, 100}, {2, 4}, {3, 0}};
   for (uint64_t barrier = 1; barrier <= 10; ++barrier) stream.send_batches(barrier, /*needs_standby=*/false);
   EXPECT_EQ(network.unacknowledged_bytes, (std::map<ConnectionId, uint64_t>{{1, 100}, {2, 7}, {3, 7}}));
+}
+
+TEST(ExcessCatchUpTest, UsesExcessSpaceUnlessFollowerHasLowerBudget) {
+  for (const uint64_t follower_budget : {256 * kMiB, 512 * kMiB}) {
+    QueueingNetwork network;
+    NodeComponents node({.node = "n1", .log_budget = 512 * kMiB}, {network, network, network, network});
+    node.log.append_batch(create_batch({}, "first"));
+    const LogPosition follower_end = node.log.get_end();
+    node.log.append_batch(create_batch(follower_end, "second"));
+    uint64_t last_stream_id = 0;
+    OutboundStream stream(node.options, node.now, node.network, node.observer, node.retention, last_stream_id,
+                          node.log, node.loader, {.connection = 1, .standby_incarnation = 1});
+    ASSERT_TRUE(stream.handle_started({.incarnation = 1, .end = follower_end}));
+    ASSERT_TRUE(stream.handle_ack({.epoch = follower_end.epoch,
+                                   .durable_end = follower_end,
+                                   .space = {.oldest_segment_end = follower_end,
+                                             .excess_catch_up_bytes = kMiB,
+                                             .log_budget = follower_budget}}));
+    network.unacknowledged_bytes.clear();
+    stream.send_batches(/*barrier=*/0, /*needs_standby=*/false);
+    EXPECT_EQ(network.unacknowledged_bytes[1], follower_budget == node.options.log_budget ? 1 : 0);
+  }
 }
 
 }  // namespace

@@ -13,10 +13,17 @@ class TopologyBroadcasterTest : public testing::Test, public NullEnvironment {
                           SendPriority /*priority*/) override {
     const auto& topology = std::get<Topology>(message);
     for (const std::string& name : topology.lagging_consumers) sent_bytes_ += name.size();
+    name_counts_.push_back(topology.lagging_consumers.size());
     if (topology == topology_) informed_watchers_.insert(connection);
   }
 
+  void publish_consumers(size_t consumer_count) {
+    topology_.lagging_consumers.resize(consumer_count, std::string(32, 'c'));
+    broadcaster_.publish_topology(topology_);
+  }
+
   Topology topology_;
+  std::vector<size_t> name_counts_;  ///< Of each sent message.
   uint64_t sent_bytes_ = 0;
   std::set<ConnectionId> informed_watchers_;
   TopologyBroadcaster broadcaster_{*this};
@@ -30,11 +37,27 @@ TEST_F(TopologyBroadcasterTest, DeliversLongConsumerListToAllWatchersAtBoundedRa
       topology_.lagging_consumers.erase(topology_.lagging_consumers.begin());
       broadcaster_.publish_topology(topology_);
     }
-    for (ConnectionId watcher = 1; watcher <= 100; ++watcher) broadcaster_.add_watcher(watcher, {});
+    for (ConnectionId watcher = 1; watcher <= 100; ++watcher)
+      broadcaster_.add_watcher(watcher, {.retains_consumer_list = true}, {});
     broadcaster_.handle_tick();
     ASSERT_LT(std::exchange(sent_bytes_, 0), 2 * kMiB);
   }
   EXPECT_EQ(informed_watchers_.size(), 100);
+}
+
+TEST_F(TopologyBroadcasterTest, SendsLongConsumerListInFirstAnswerOnly) {
+  publish_consumers(100);
+  for (int probe = 0; probe < 2; ++probe) broadcaster_.add_watcher(1, {.retains_consumer_list = true}, {});
+  EXPECT_EQ(name_counts_, (std::vector<size_t>{100, 0}));
+}
+
+TEST_F(TopologyBroadcasterTest, SendsWholeConsumerListInEachMessageToClientOfEarlierRelease) {
+  publish_consumers(100);
+  for (int probe = 0; probe < 2; ++probe) broadcaster_.add_watcher(1, {}, {});
+  topology_.epoch = Epoch{2};
+  for (const size_t consumer_count : {99, 98, 97}) publish_consumers(consumer_count);
+  broadcaster_.handle_tick();
+  EXPECT_EQ(name_counts_, (std::vector<size_t>{100, 100, 99, 97}));
 }
 
 }  // namespace

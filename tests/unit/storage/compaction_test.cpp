@@ -98,5 +98,44 @@ TEST_F(FullStoreTest, ClosesOnlySegmentIfFullFileSystemAdmitsNoCommit) {
   expect_recovery();
 }
 
+TEST(ControlReserveTest, LastsUntilCompactionWithProportionsOfDefaultBudget) {
+  constexpr uint64_t kUnitBytes = 32 * kKiB;
+  StoreModel model(/*seed=*/1, /*segment_bytes=*/4 * kUnitBytes);
+  // The bound allows three extra segments.
+  model.options.reserve = {.min_free_bytes = 3 * kUnitBytes / 2,
+                           .batch_bytes = kUnitBytes,
+                           .max_excess_bytes = 11 * kUnitBytes,
+                           .control_free_bytes = 9 * kUnitBytes / 2};
+  ASSERT_TRUE(model.open_store());
+  while (model.store->get_state().free_bytes > 5 * kUnitBytes) ASSERT_TRUE(model.append_batches(1, 3900));
+  for (int flush_count = 0; flush_count < 200; ++flush_count) {
+    ASSERT_TRUE(model.append_batches(1, 500) && model.save_snapshot(model.get_end_index()));
+    model.prepare_segments();
+    ASSERT_GT(model.store->get_state().get_writable_bytes(), 4 * kUnitBytes) << flush_count;
+  }
+}
+
+TEST_F(FullStoreTest, OffersExcessSpaceAboveLoweredBudgetOnlyIfNoCompactionCanMakeRoom) {
+  fill_store(2500);
+  options.log_budget /= 2;
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(store->get_state().excess_catch_up_bytes, 0);
+  while (get_end_index() < 200) {
+    prepare_segments();
+    const StorageState state = store->get_state();
+    ASSERT_GE(std::max(state.catch_up_bytes, state.excess_catch_up_bytes), options.reserve.batch_bytes);
+    ASSERT_TRUE(append_batches(1, 2500) && save_snapshot(get_end_index(), 3));
+  }
+}
+
+TEST_F(FullStoreTest, OffersExcessSpaceAboveLoweredBudgetIfUnrecoveredTailPreventsCompaction) {
+  fill_store(1500);
+  files.get_bytes(format_segment_name(13))[kBlockBytes + kFrameHeaderSize] ^= 1;
+  options.log_budget /= 2;
+  ASSERT_TRUE(open_store() && store->get_tail_damage());
+  prepare_segments();
+  EXPECT_GE(store->get_state().excess_catch_up_bytes, options.reserve.batch_bytes);
+}
+
 }  // namespace
 }  // namespace rwal

@@ -83,5 +83,21 @@ TEST_F(DetachedFileTest, ReportsAndRepairsLastSegmentOfFullLog) {
   expect_recovery();
 }
 
+TEST_F(DetachedFileTest, FlushAfterDeletionOfIdentityIsRecoveredWithoutScrub) {
+  ASSERT_TRUE(append_through(3));
+  files.delete_file("identity");
+  ASSERT_TRUE(append_through(4));
+  expect_recovery();
+}
+
+TEST_F(DetachedFileTest, FlushAfterDeletionOfSnapshotIsRecoveredWithoutScrub) {
+  ASSERT_TRUE(append_through(100) && save_snapshot(100, 90) && append_through(130));
+  for (const char* name : {"snapshot-0", "snapshot-1"}) {
+    files.delete_file(name);
+    ASSERT_TRUE(append_batches(1));
+    expect_recovery();
+  }
+}
+
 }  // namespace
 }  // namespace rwal

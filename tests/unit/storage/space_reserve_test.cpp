@@ -74,5 +74,37 @@ TEST_F(SpaceReserveTest, ReportsOnlyExistingSpaceOnFullFileSystem) {
   EXPECT_FALSE(get_prepared_state().is_file_system_full);
 }
 
+/// Fails each `open_file` while `lacks_descriptors` is set.
+struct DescriptorLimitedFileSystem : FileSystem {
+  Result<std::shared_ptr<File>> open_file(const std::string& name) override {
+    if (lacks_descriptors) return make_error(ErrorCode::kOverloaded, "injected EMFILE");
+    return files.open_file(name);
+  }
+  Result<std::vector<std::string>> list_files() override { return files.list_files(); }
+  Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
+    return files.rename_file(old_name, new_name);
+  }
+  Result<void> remove_file(const std::string& name) override { return files.remove_file(name); }
+  Result<void> sync_directory() override { return files.sync_directory(); }
+
+  MemoryFileSystem files{1};
+  bool lacks_descriptors = false;
+};
+
+TEST(SegmentPoolTest, ReportsLackOfDescriptorsInsteadOfFullFileSystem) {
+  DescriptorLimitedFileSystem files;
+  SegmentPool pool(files, 32 * kKiB, /*file_count=*/2);
+  ASSERT_TRUE(pool.add_unused_files({}));
+  for (const bool lacks_descriptors : {true, false}) {
+    files.lacks_descriptors = lacks_descriptors;
+    EXPECT_EQ(pool.prepare_step(kMiB).value(), !lacks_descriptors);
+    StorageState state;
+    pool.describe_space(state);
+    EXPECT_FALSE(state.is_file_system_full);
+    EXPECT_EQ(state.lacks_descriptors, lacks_descriptors);
+    EXPECT_EQ(state.capacity_bytes, 64 * kKiB);
+  }
+}
+
 }  // namespace
 }  // namespace rwal
