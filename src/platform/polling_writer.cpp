@@ -26,10 +26,16 @@ ssize_t PollingWriter::write_vectors(int descriptor, std::span<const iovec> vect
   const auto vector_count = static_cast<int>(vectors.size());
   std::unique_lock lock(mutex_, std::defer_lock);
   ssize_t result = 0;
-  if (may_poll && has_ring_ && lock.try_lock() &&
+  bool is_submitted = false;
+  if (may_poll && has_ring_ && lock.try_lock() && !has_submit_failed_ &&
       TimePoint::clock::now() - completion_time_ < poll_duration_) {
     io_uring_prep_writev2(io_uring_get_sqe(&ring_), descriptor, vectors.data(), vector_count, offset, flags);
-    result = submit_and_poll();
+    // A write that was not submitted stays in the queue, so the ring must not be used again.
+    has_submit_failed_ = io_uring_submit(&ring_) != 1;
+    is_submitted = !has_submit_failed_;
+  }
+  if (is_submitted) {
+    result = poll_completion();
     if (result < 0) errno = static_cast<int>(-std::exchange(result, -1));
   } else {
     result = pwritev2(descriptor, vectors.data(), vector_count, offset, flags);
@@ -38,10 +44,7 @@ ssize_t PollingWriter::write_vectors(int descriptor, std::span<const iovec> vect
   return result;
 }
 
-ssize_t PollingWriter::submit_and_poll() {
-  // Returning an error of the ring itself would leave this write's completion to the next write.
-  const int submitted_count = io_uring_submit(&ring_);
-  RWAL_ASSERT(submitted_count == 1, "io_uring_submit returned result={}", submitted_count);
+ssize_t PollingWriter::poll_completion() {
   poll_policy_.record_work(TimePoint::clock::now());
   while (io_uring_cq_ready(&ring_) == 0 && poll_policy_.should_poll()) poll_policy_.yield_core();
   if (io_uring_cq_ready(&ring_) == 0) poll_policy_.record_block();

@@ -26,12 +26,13 @@ class PollingWriter {
 
  private:
   /// Returns the byte count or a negated error number.
-  ssize_t submit_and_poll();
+  ssize_t poll_completion();
 
   const Duration poll_duration_;
   io_uring ring_{};
   const bool has_ring_;
   std::mutex mutex_;  ///< Held during a write that may poll. Concurrent writes do not poll.
+  bool has_submit_failed_ = false;
   PollPolicy poll_policy_;
   TimePoint completion_time_;
 };

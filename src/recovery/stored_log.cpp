@@ -30,17 +30,12 @@ class StateBuilder : public RecoveryHandler {
   BatchIndex max_index_;
 };
 
-}  // namespace
-
-Result<StoredLog> read_stored_log(FileSystem& files, BatchIndex max_index) {
-  RWAL_ASSIGN_OR_RETURN(const auto identity, read_identity(files));
-  if (!identity) return make_error(ErrorCode::kNotFound, "the data directory holds no log");
-  StoredLog log{.identity = *identity};
-  RWAL_ASSIGN_OR_RETURN(log.directory_version, read_directory_version(files));
+/// Completes `log`, which has only its identity and version.
+Result<StoredLog> replay_stored_log(FileSystem& files, StoredLog log, BatchIndex max_index) {
   StateBuilder builder(log, max_index);
   RWAL_ASSIGN_OR_RETURN(const StoredSnapshot snapshot, read_newest_snapshot(files));
   RWAL_ASSIGN_OR_RETURN(const RecoveredLog recovered,
-                        recover_log(files, snapshot, identity->segment_bytes, builder));
+                        recover_log(files, snapshot, log.identity.segment_bytes, builder));
   log.end = select_earlier(recovered.end, log.state.end);
   log.is_tail_damaged = recovered.tail_damage.has_value();
   log.short_file_names = recovered.short_file_names;
@@ -51,6 +46,39 @@ Result<StoredLog> read_stored_log(FileSystem& files, BatchIndex max_index) {
       log.segments.push_back({segments[index], end});
   }
   return log;
+}
+
+}  // namespace
+
+Result<StoredLog> read_stored_log(FileSystem& files, BatchIndex max_index) {
+  RWAL_ASSIGN_OR_RETURN(const auto identity, read_identity(files));
+  if (!identity) return make_error(ErrorCode::kNotFound, "the data directory holds no log");
+  StoredLog log{.identity = *identity};
+  RWAL_ASSIGN_OR_RETURN(log.directory_version, read_directory_version(files));
+  return replay_stored_log(files, std::move(log), max_index);
+}
+
+Result<void> restore_lost_identity(FileSystem& files, LogId log_id) {
+  const auto stored = read_identity(files);
+  if (stored) return {};
+  if (stored.error().code != ErrorCode::kCorruption) return make_error(stored.error());
+  StoreIdentity identity{log_id};
+  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
+  for (const std::string& name : names) {
+    if (!parse_segment_name(name)) continue;
+    RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(name));
+    RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
+    // With further damage, the segment size is unknown.
+    if (file_bytes == 0 || file_bytes % kBlockBytes != 0 ||
+        (identity.segment_bytes != 0 && file_bytes != identity.segment_bytes))
+      return make_error(stored.error());
+    identity.segment_bytes = file_bytes;
+  }
+  if (identity.segment_bytes == 0) return make_error(stored.error());
+  RWAL_ASSIGN_OR_RETURN(const StoredLog log,
+                        replay_stored_log(files, {.identity = identity}, BatchIndex{UINT64_MAX}));
+  if (!log.has_own_epoch()) return make_error(stored.error());
+  return write_identity(files, identity);
 }
 
 Result<std::vector<SegmentDamage>> find_damaged_segments(const StoredLog& log) {

@@ -35,6 +35,10 @@ struct StoredLog {
 /// except in `segments`.
 Result<StoredLog> read_stored_log(FileSystem& files, BatchIndex max_index = BatchIndex{UINT64_MAX});
 
+/// Writes a damaged or missing identity again if the last epoch of the stored log has `log_id`. Otherwise
+/// fails without a change.
+Result<void> restore_lost_identity(FileSystem& files, LogId log_id);
+
 struct SegmentDamage {
   DamagedRange range;
   std::string description;

@@ -3,6 +3,7 @@
 #include "node/log/record_check.h"
 #include "platform/posix_file_system.h"
 #include "recovery/operations/previous_address.h"
+#include "recovery/stored_log.h"
 #include "storage/metadata_files.h"
 
 namespace rwal {
@@ -28,6 +29,12 @@ Result<std::optional<StoreIdentity>> read_directory_identity(const NodeConfig& n
   return read_identity(**files);
 }
 
+Result<void> restore_directory_identity(const NodeConfig& node, LogId log_id) {
+  if (read_directory_identity(node)) return {};
+  RWAL_ASSIGN_OR_RETURN(const auto files, open_data_directory(node.data_directory, AccessMode::kReadWrite));
+  return restore_lost_identity(*files, log_id);
+}
+
 }  // namespace
 
 Result<LogId> select_log_id(EtcdStore& etcd, const Result<MetadataReply>& reply, const NodeConfig& node) {
@@ -44,6 +51,7 @@ Result<LogId> select_log_id(EtcdStore& etcd, const Result<MetadataReply>& reply,
     const auto exclusion = find_exclusion(record, record.log_id, {node.name}, node.address);
     if (exclusion) return make_error(convert_to_error(*exclusion));
     RWAL_RETURN_IF_ERROR(check_previous_member_stopped(record, {node.name, node.address}, node.tls));
+    RWAL_RETURN_IF_ERROR(restore_directory_identity(node, record.log_id));
     return record.log_id;
   }
   if (reply.error().code != ErrorCode::kNotFound) return make_error(reply.error());

@@ -92,6 +92,9 @@ Result<Envelope<StoreIdentity>> read_intact_identity(FileSystem& files) {
   RWAL_ASSIGN_OR_RETURN(const auto copies, read_identity_copies(*file));
   if (copies[0].envelope) return copies[0].envelope;
   Error cause = copies[0].envelope.error();
+  // The read of a truncated file fails with kIoError.
+  if (const auto size = file->get_size(); size && *size < 2 * kBlockBytes)
+    cause.code = ErrorCode::kCorruption;
   cause.message += kLostIdentityRemedy;
   return make_read_error(kIdentityName, cause);
 }

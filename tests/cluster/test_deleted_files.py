@@ -22,12 +22,32 @@ def test_node_restores_deleted_metadata_files_and_exits_without_its_directory(de
     deployment.append_records(["second"])
 
 
+def test_node_restores_lost_identity_from_its_log(deployment):
+    deployment.start_cluster()
+    deployment.append_records(["first"])
+    identity = deployment.get_data_directory("n3") / "identity"
+    for byte_count in (8192, 0, None):
+        assert deployment.read_records("--node=n3", "--to=1") == ["first"]
+        wait_until(lambda: b"first" in identity.with_name("segment-0000").read_bytes())
+        deployment.kill_node("n3")
+        expected = identity.read_bytes()
+        identity.unlink()
+        if byte_count is not None:
+            identity.write_bytes(bytes(byte_count))
+        deployment.start_node("n3")
+        assert deployment.read_records("--node=n3", "--to=1") == ["first"]
+        assert identity.read_bytes() == expected
+
+
 def test_node_without_intact_identity_names_a_remedy_that_works(deployment):
     deployment.start_cluster()
     deployment.append_records(["first"])
     deployment.kill_node("n3")
     directory = deployment.get_data_directory("n3")
-    (directory / "identity").write_bytes(bytes(8192))
+    # Without a readable epoch, nothing identifies the directory's log.
+    for path in directory.iterdir():
+        with path.open("r+b") as file:
+            file.write(bytes(8192))
     assert deployment.start_node("n3").wait(TIMEOUT_SECONDS) == 1
     assert "move the directory away" in deployment.read_node_logs()
     directory.rename(directory.with_name("moved"))

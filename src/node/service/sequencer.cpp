@@ -8,6 +8,10 @@ constexpr uint64_t kTargetBatchBytes = 256 * kKiB;
 constexpr uint64_t kMaxLightWriterReserveBytes = 2 * kMiB;
 constexpr size_t kMaxDeferredCount = 65536;
 
+bool holds_one_segment(const SpaceReport& space) {
+  return space.is_file_system_full && !space.oldest_segment_end;
+}
+
 }  // namespace
 
 Sequencer::Sequencer(const NodeOptions& options, const TimePoint& now, const BatchClock& clock,
@@ -179,9 +183,19 @@ Result<void> Sequencer::check_log_space(SpaceClass space_class) const {
     result = make_error(ErrorCode::kLogFull, "node={} has free_bytes={} of log_budget={}{}: {}", node,
                         space.free_bytes, options_.log_budget,
                         space.is_file_system_full ? " and a full file system" : "",
-                        retention_.describe_holder(tail_).description);
+                        holds_one_segment(space) ? "it has no closed segment that a trim could free"
+                                                 : retention_.describe_holder(tail_).description);
   });
   return result;
+}
+
+bool Sequencer::is_file_system_too_small() const {
+  bool is_too_small = false;
+  visit_space_reports([&](const std::string& /*node*/, const SpaceReport& space) {
+    is_too_small |=
+        holds_one_segment(space) && !retention_.has_space_for(SpaceClass::kCommit, space.free_bytes);
+  });
+  return is_too_small;
 }
 
 Lsn Sequencer::find_min_checkpoint_lsn() const {

@@ -53,6 +53,8 @@ class Sequencer {
   [[nodiscard]] AdmissionLimits get_admission_limits() const;
   /// Fails with kLogFull if entries of `space_class` do not fit until a consumer or the archive advances.
   [[nodiscard]] Result<void> check_log_space(SpaceClass space_class) const;
+  /// Returns true if a member's full file system has neither space for a commit nor a segment to recycle.
+  [[nodiscard]] bool is_file_system_too_small() const;
   /// Returns true if a consumer that moves from `old_lsn` to `new_lsn` passes some node's oldest segment.
   [[nodiscard]] bool is_segment_passed(Lsn old_lsn, Lsn new_lsn) const;
   /// Returns the lsn below which a consumer holds more than half of any node's space, or keeps the log full.

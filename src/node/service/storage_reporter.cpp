@@ -40,8 +40,10 @@ void StorageReporter::add_retention_problems(const Sequencer& sequencer, NodeSta
       retention_.describe_holder(sequencer.get_tail_state(), progress_.is_archive_stalled());
   if (!space) {
     status.seconds_until_full = 0;
-    status.problems.push_back({fmt::format("commits are refused with log_full: {}", space.error().message),
-                               holder.action, "log_full"});
+    status.problems.push_back(
+        {fmt::format("commits are refused with log_full: {}", space.error().message),
+         sequencer.is_file_system_too_small() ? "free space on the full file system" : holder.action,
+         "log_full"});
   } else if (status.held_bytes > options_.log_budget / 2 ||
              retention_.get_released_lsn(log_.get_state()) < sequencer.find_min_checkpoint_lsn()) {
     status.problems.push_back({fmt::format("more than half of log_budget is in use: {}", holder.description),

@@ -79,5 +79,28 @@ TEST(FullLogTest, RequestsCheckpointAtHalfOfSmallerStandby) {
   EXPECT_LT(healthy.get_status().held_bytes, 3 * kMiB);
 }
 
+TEST(FullLogTest, BlamesNoConsumerIfFileSystemHoldsOneSegment) {
+  HealthyCluster healthy(1, 10ms, 3, 500, 2 * kMiB);
+  World world(1, HealthyCluster::create_trace_sink(), HealthyCluster::create_scenario(3, 2 * kMiB));
+  Cluster cluster(world);
+  for (NodeHost& host : cluster.hosts) {
+    // The snapshot files take more than one segment, and less than two.
+    host.get_disk().get_files().set_capacity(3 * world.scenario.segment_bytes);
+  }
+  observe_swaps(world);
+  Problem problem;
+  cluster.wait_until("the log is not full", [&] {
+    for (const NodeHost& host : cluster.hosts) {
+      for (const Problem& reported : host.get_status().problems) {
+        if (reported.kind == "log_full") problem = reported;
+      }
+    }
+    return problem.kind == "log_full";
+  });
+  EXPECT_EQ((problem.description + problem.action).find("consumer"), std::string::npos)
+      << problem.description;
+  EXPECT_NE(problem.action.find("file system"), std::string::npos) << problem.action;
+}
+
 }  // namespace
 }  // namespace rwal::simulation

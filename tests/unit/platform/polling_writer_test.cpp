@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <future>
 
@@ -75,6 +76,21 @@ TEST_P(PollingWriterTest, StoresConcurrentFlushesOfDataDirectory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PollDurations, PollingWriterTest, testing::Values(0s, 1h));
+
+TEST_P(PollingWriterTest, WritesWithoutRingAfterFailedSubmission) {
+  const int descriptor = memfd_create("segment", MFD_CLOEXEC);
+  // The ring gets the lowest unused descriptor.
+  const int ring_descriptor = fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
+  close(ring_descriptor);
+  PollingWriter writer(1h);
+  ASSERT_EQ(dup2(descriptor, ring_descriptor), ring_descriptor);
+  char byte = 'x';
+  const iovec vector{&byte, 1};
+  for (off_t offset = 0; offset < 4; ++offset)
+    EXPECT_EQ(writer.write_vectors(descriptor, {&vector, 1}, offset, 0, /*may_poll=*/true), 1);
+  EXPECT_EQ(lseek(descriptor, 0, SEEK_END), 4);
+  close(descriptor);
+}
 
 }  // namespace
 }  // namespace rwal
