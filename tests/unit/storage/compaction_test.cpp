@@ -107,7 +107,7 @@ TEST(ControlReserveTest, LastsUntilCompactionWithProportionsOfDefaultBudget) {
                            .max_excess_bytes = 11 * kUnitBytes,
                            .control_free_bytes = 9 * kUnitBytes / 2};
   ASSERT_TRUE(model.open_store());
-  while (model.store->get_state().free_bytes > 5 * kUnitBytes) ASSERT_TRUE(model.append_batches(1, 3900));
+  while (model.store->get_state().free_bytes > 5 * kUnitBytes) ASSERT_TRUE(model.append_batches(1, 3800));
   for (int flush_count = 0; flush_count < 200; ++flush_count) {
     ASSERT_TRUE(model.append_batches(1, 500) && model.save_snapshot(model.get_end_index()));
     model.prepare_segments();
