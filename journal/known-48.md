@@ -1,15 +1,12 @@
-# known-48: a node with a damaged identity exits and names no remedy
+# known-48: a node with a damaged identity did not start
 
-A model tester of the known issues damaged both copies of the identity. The guarantees said that a node with a damaged disk
-catches up by itself.
+A model tester of the known issues damaged both copies of the identity.
 
-**Cause.** Only the identity says which log a directory holds. Without it, a node that adopted the segments could serve another
-log, and one that discarded them could destroy the last copy of a log. The refusal is right, but it had no remedy, and the
-guarantees contradicted the disk format.
+**Cause.** Only the identity was used to tell which log a directory holds. The first fix only named a remedy.
 
-**Fix.** The error names the remedy, also for a missing identity, and the guarantees state the refusal. The node still does not
-start by itself.
+**Fix.** The log's last epoch has the `log_id` too, and the files have the segment size. If that id equals etcd's, the node writes
+the identity again. Otherwise it changes nothing and names the remedy.
 
-**Test.** `test_node_without_intact_identity_names_a_remedy_that_works`.
+**Test.** `test_node_restores_lost_identity_from_its_log`, and `test_node_without_intact_identity_names_a_remedy_that_works`.
 
-**Cost.** None.
+**Cost.** One more replay at that start.
