@@ -50,6 +50,7 @@ Result<void> apply_options(std::span<const rwal_option> named_options, ClientOpt
       named_options,
       {{"log_name", make_assigner(options.log_name, parse_text)},
        {"log_id", make_assigner(options.log_id, parse_log_id)},
+       {"deny_list_file", make_assigner(options.deny_list_file, parse_text)},
        {"is_operator", make_assigner(options.is_operator, parse_boolean)},
        {"connections_per_thread", make_assigner(options.connections_per_thread, parse_unsigned)},
        {"coalescing_interval", make_assigner(options.coalescing_interval, parse_duration)},

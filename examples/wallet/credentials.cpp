@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <ctime>
 #include <fstream>
 #include <sstream>
 #include <utility>
@@ -49,6 +50,12 @@ std::string format_serial_number(const X509* certificate) {
   const ASN1_INTEGER* const number = X509_get0_serialNumber(certificate);
   const unsigned char* const bytes = ASN1_STRING_get0_data(number);
   return fmt::format("{:02X}", fmt::join(bytes, bytes + ASN1_STRING_length(number), ""));
+}
+
+int64_t get_expiry_time(const X509* certificate) {
+  std::tm fields{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &fields);
+  return timegm(&fields);
 }
 
 bool is_within_validity_period(const X509* certificate) {
@@ -114,7 +121,8 @@ Result<void> TlsCredentials::authorize_peer(const X509* certificate, const X509*
   const std::string role = get_subject_field(certificate, NID_organizationalUnitName);
   const std::string name = get_subject_field(certificate, NID_commonName);
   const std::string serial_number = format_serial_number(certificate);
-  if (const std::scoped_lock lock(mutex_); is_revoked_ && is_revoked_(name, serial_number)) {
+  if (const std::scoped_lock lock(mutex_);
+      is_revoked_ && is_revoked_(name, serial_number, get_expiry_time(certificate))) {
     return format_failure(ErrorCode::kPermissionDenied,
                           "deny_list_file has revoked the certificate with name={:?} serial={}", name,
                           serial_number);
@@ -153,7 +161,7 @@ Result<void> TlsCredentials::reload_certificates() {
 
 Result<void> TlsCredentials::reload_deny_list() {
   if (options_.deny_list_file.empty()) return {};
-  RWAL_ASSIGN_OR_RETURN(RevocationCheck is_revoked, load_deny_list(options_.deny_list_file));
+  RWAL_ASSIGN_OR_RETURN(ExactRevocationCheck is_revoked, load_deny_list_with_expiry(options_.deny_list_file));
   const std::scoped_lock lock(mutex_);
   is_revoked_.swap(is_revoked);
   ++reload_count_;

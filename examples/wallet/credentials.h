@@ -48,7 +48,7 @@ class TlsCredentials {
 
   mutable std::mutex mutex_;  ///< Guards the next two members. Never held during I/O.
   std::shared_ptr<SSL_CTX> context_;
-  RevocationCheck is_revoked_;
+  ExactRevocationCheck is_revoked_;
 
   std::jthread thread_;
 };

@@ -1,4 +1,3 @@
-#include <rwal/revocation.h>
 
 #include <CLI/CLI.hpp>
 #include <fstream>
@@ -197,6 +196,7 @@ Result<ClientOptions> build_client_options(const Arguments& arguments) {
   RWAL_ASSIGN_OR_RETURN(ClientOptions options,
                         config_path.empty() ? Result<ClientOptions>() : load_client_options(config_path));
   if (!arguments.servers.empty()) options.servers = arguments.servers;
+  if (!arguments.network.deny_list_file.empty()) options.deny_list_file = arguments.network.deny_list_file;
   for (const auto file : {&TlsOptions::ca_file, &TlsOptions::certificate_file, &TlsOptions::key_file}) {
     if ((arguments.tls.*file).empty()) continue;
     if (!options.tls) options.tls.emplace();
@@ -224,14 +224,12 @@ Result<NetworkOptions> build_network_options(const Arguments& arguments) {
     return format_failure(ErrorCode::kInvalidArgument, "--deny-list requires TLS");
   NetworkOptions options = arguments.network;
   options.tls = client_options.tls;
+  options.deny_list_file = client_options.deny_list_file;
   return options;
 }
 
 Result<void> run_serve_command(const Arguments& arguments) {
-  RWAL_ASSIGN_OR_RETURN(NetworkOptions network, build_network_options(arguments));
-  if (network.deny_list_file.empty() && !arguments.config_path.empty()) {
-    RWAL_ASSIGN_OR_RETURN(network.deny_list_file, load_deny_list_path(arguments.config_path));
-  }
+  RWAL_ASSIGN_OR_RETURN(const NetworkOptions network, build_network_options(arguments));
   RWAL_ASSIGN_OR_RETURN(const Client client, connect_client(arguments));
   return run_server(client, arguments.instance, network, arguments.listen_address);
 }

@@ -21,7 +21,7 @@ inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(3);
 
 // The tag changes with the layout of this header's structs. A program that was compiled with other layouts
 // then fails to link or to load.
-struct [[gnu::abi_tag("v3")]] ClientOptions {
+struct [[gnu::abi_tag("v4")]] ClientOptions {
   /// HOST:PORT of one or more nodes. The client learns the other nodes from them.
   std::vector<std::string> servers;
   /// Without it the client uses plain TCP, which only nodes with `allow_insecure_network` accept.
@@ -49,9 +49,12 @@ struct [[gnu::abi_tag("v3")]] ClientOptions {
   /// For monitoring and administration tools. The client uses connections that each node reserves beyond
   /// `max_connections`, and cannot open writers or readers. `rwal history` lists its checkpoints.
   bool is_operator = false;
+  /// With `tls`, the client rejects the nodes that this deny list revokes, and follows changes of the file.
+  /// `connect` fails with kInvalidArgument if it cannot read the file.
+  std::string deny_list_file{};
 };
 
-/// Reads `servers`, `tls` and `log_name` from a cluster configuration file.
+/// Reads `servers`, `tls`, `log_name` and `deny_list_file` from a cluster configuration file.
 Result<ClientOptions> load_client_options(const std::string& config_path);
 
 struct WriterOptions {

@@ -2,6 +2,7 @@
 
 // Lets an engine's own server refuse the certificates that the log's deny list revokes.
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -14,7 +15,16 @@ namespace rwal {
 using RevocationCheck = std::function<bool(const std::string& name, const std::string& serial_number)>;
 
 /// Reads the deny list at `path` once. Fails with kInvalidArgument if it is missing or has an invalid line.
+/// The check has no expiry time, so an entry with `notAfter` matches every certificate with its serial
+/// number.
 Result<RevocationCheck> load_deny_list(const std::string& path);
+
+/// Like `RevocationCheck`. `expiry_time` is the certificate's `notAfter` as a Unix time in seconds.
+using ExactRevocationCheck =
+    std::function<bool(const std::string& name, const std::string& serial_number, int64_t expiry_time)>;
+
+/// Like `load_deny_list`, but distinguishes the certificates of two authorities that have one serial number.
+Result<ExactRevocationCheck> load_deny_list_with_expiry(const std::string& path);
 
 /// Returns the `deny_list_file` of a cluster configuration file, or an empty string if it has none.
 Result<std::string> load_deny_list_path(const std::string& config_path);

@@ -131,7 +131,7 @@ const char* rwal_get_error_message(void);
 
 rwal_status rwal_connect_client(const rwal_client_options* options, int64_t timeout_ns, rwal_client** client);
 /// `named_options`: log_name, log_id, is_operator, connections_per_thread, coalescing_interval,
-/// poll_duration.
+/// poll_duration, deny_list_file.
 rwal_status rwal_connect_client_with_options(const rwal_client_options* options,
                                              const rwal_option* named_options, size_t option_count,
                                              int64_t timeout_ns, rwal_client** client);

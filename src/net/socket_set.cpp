@@ -21,6 +21,9 @@ constexpr size_t kMaxSocketWriteBytes = kMiB;
 constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
 /// At `max_handshakes`, a handshake that started this long ago is closed in favor of a new one.
 constexpr Duration kHandshakeEvictionAge = std::chrono::seconds(2);
+/// A primary takes the close of a lease connection for a crash. If it has renewed its revoked certificate,
+/// the holder must reconnect first, so the old descriptor stays open for this time, without any I/O.
+constexpr Duration kRevocationLingerTime = std::chrono::seconds(5);
 
 /// Returns true if the remote side closed an accepted connection before its handshake started. A backlog of
 /// such handshakes would make each new connection time out too.
@@ -109,8 +112,12 @@ void SocketSet::close_socket(ConnectionId id, const Error& reason) {
   if (!sockets_.contains(id)) return;
   const std::shared_ptr<Socket> socket = remove_socket(*find_socket(id));
   write_until_full(*socket);
-  // A forked child may hold a duplicate of the descriptor.
-  shutdown(socket->descriptor.get(), SHUT_WR);
+  if (socket->is_revoked && !socket->is_between_nodes && socket->purpose == ConnectionPurpose::kControl) {
+    lingering_descriptors_.emplace_back(TimePoint::clock::now() + kRevocationLingerTime, socket->descriptor);
+  } else {
+    // A forked child may hold a duplicate of the descriptor.
+    shutdown(socket->descriptor.get(), SHUT_WR);
+  }
   if (socket->connection.get_kind() == ConnectionKind::kUnidentified) return;
   events_.push_back({id, make_error(reason.code, "address={}: {}", socket->connection.get_remote_address(),
                                     reason.message)});
@@ -211,7 +218,8 @@ TimePoint SocketSet::write_sockets() {
                 [](const Socket& socket) -> int64_t { return socket.counted_unsent_bytes; });
   for (const auto& queue : write_queues_) has_remaining_writes |= !queue.empty();
   if (has_remaining_writes || !events_.empty()) return {};
-  return timers_.empty() ? handshake_time : std::min(handshake_time, timers_.begin()->first);
+  return std::min({handshake_time, timers_.empty() ? TimePoint::max() : timers_.begin()->first,
+                   lingering_descriptors_.empty() ? TimePoint::max() : lingering_descriptors_.front().first});
 }
 
 void SocketSet::write_remaining_output() {
@@ -257,6 +265,9 @@ void SocketSet::set_timer(Socket& socket, TimePoint time) {
 }
 
 void SocketSet::run_timers() {
+  for (; !lingering_descriptors_.empty() && lingering_descriptors_.front().first <= now_;
+       lingering_descriptors_.pop_front())
+    shutdown(lingering_descriptors_.front().second.get(), SHUT_WR);
   while (!timers_.empty() && timers_.begin()->first <= now_) {
     const ConnectionId id = timers_.begin()->second;
     if (Socket& socket = *find_socket(id); now_ < socket.setup_deadline) {

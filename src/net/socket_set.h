@@ -148,6 +148,9 @@ class SocketSet {
   size_t partial_frame_bytes_ = 0;
   size_t unsent_bytes_ = 0;
 
+  /// The descriptors that `close_socket` has left open, with the time at which each closes.
+  std::deque<std::pair<TimePoint, FileDescriptor>> lingering_descriptors_;
+
   ConnectLimiter connect_limiter_;
   HandshakeQueue handshake_queue_;
   size_t running_step_count_ = 0;

@@ -169,7 +169,8 @@ Error TlsSession::describe_failure(int ssl_error) const {
   const std::string reason = take_openssl_error();
   if (const auto result = SSL_get_verify_result(ssl_.get()); result != X509_V_OK) {
     return format_error(ErrorCode::kPermissionDenied,
-                        "the remote certificate fails verification against ca_file: {}",
+                        "the remote certificate fails verification against {}: {}",
+                        result == X509_V_ERR_CERT_REVOKED ? "deny_list_file" : "ca_file",
                         X509_verify_cert_error_string(result));
   }
   if (alert == SSL_AD_HANDSHAKE_FAILURE) {

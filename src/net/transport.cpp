@@ -10,7 +10,7 @@
 #include "net/message_trace.h"
 #include "net/segment_counts.h"
 #include "net/socket_set.h"
-#include "pki/certificate_store.h"
+#include "pki/deny_list_watcher.h"
 
 namespace rwal {
 namespace {
@@ -66,6 +66,10 @@ class TcpTransport final : public Transport, private EventGroup {
   TcpTransport(TransportOptions options, EventHandler handler)
       : options_(std::move(options)), handler_(std::move(handler)), selector_(options_) {}
   ~TcpTransport() override { TcpTransport::stop(); }
+
+  void set_deny_list_watcher(std::unique_ptr<DenyListWatcher> watcher) {
+    deny_list_watcher_ = std::move(watcher);
+  }
 
   void start_loops() {
     const size_t loop_count = selector_.get_loop_count();
@@ -416,16 +420,23 @@ class TcpTransport final : public Transport, private EventGroup {
   std::vector<NetworkEvent> group_;
   size_t next_event_index_ = 0;
   TimePoint wakeup_time_ = TimePoint::max();
+  std::unique_ptr<DenyListWatcher> deny_list_watcher_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Transport>> Transport::create(TransportOptions options, EventHandler handler) {
+  std::unique_ptr<DenyListWatcher> deny_list_watcher;
   if (options.tls) {
     RWAL_ASSIGN_OR_RETURN(options.certificates, CertificateStore::open({*options.tls}));
+    if (!options.deny_list_file.empty()) {
+      RWAL_ASSIGN_OR_RETURN(deny_list_watcher,
+                            DenyListWatcher::start(options.deny_list_file, options.certificates));
+    }
   }
   try {
     auto transport = std::make_unique<TcpTransport>(std::move(options), std::move(handler));
+    transport->set_deny_list_watcher(std::move(deny_list_watcher));
     transport->start_loops();
     return transport;
   } catch (const std::runtime_error& error) {

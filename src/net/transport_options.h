@@ -42,6 +42,7 @@ struct TransportOptions {
 
   /// The transport reloads these files on demand.
   std::optional<TlsOptions> tls;
+  std::string deny_list_file{};  ///< Applies with `tls`. May be empty.
   /// Replaces `tls` with a store that the caller has opened.
   std::shared_ptr<CertificateStore> certificates;
   /// Bounds each step of a new connection: name resolution with the TCP handshake, the wait in the node's

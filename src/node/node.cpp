@@ -70,8 +70,11 @@ void Node::set_unix_time_offset(Duration offset) { components_->clock.set_unix_t
 
 void Node::handle_tick() {
   Components& node = *components_;
-  for (const ConnectionClosure& closure : node.access.take_revoked_connections())
+  for (const ConnectionClosure& closure : node.access.take_revoked_connections()) {
+    if (PrimaryServices* services = node.primary.find_services())
+      services->engines.leases.detach_holder(closure.connection);
     node.router.close_connection(closure);
+  }
   node.peers.handle_tick();
   node.handshake_priority.handle_tick();
   node.record_monitor.handle_tick();

@@ -4,9 +4,12 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/multiprecision/cpp_int.hpp>
 #include <sstream>
+#include <vector>
 
 #include "base/names.h"
+#include "rwal/utc_time.h"
 
 namespace rwal {
 namespace {
@@ -14,6 +17,9 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 /// RFC 5280 limits a serial number to 20 bytes.
 constexpr size_t kMaxSerialDigitCount = 40;
+/// A serial number of up to 32 bits is not random, so two authorities can both have issued it.
+constexpr size_t kMaxSequentialDigitCount = 8;
+constexpr std::string_view kExpiryKey = "notafter=";
 
 bool is_unquoted_character(unsigned char character) {
   return std::isalnum(character) != 0 ||
@@ -46,20 +52,68 @@ std::string parse_entry_value(const std::string& text) {
   return is_delimited && is_valid_line_end({end, text.end()}) ? std::string(text.begin(), end) : "";
 }
 
-/// Returns false if `line` is invalid.
-bool add_entry(const std::string& line, DenyList& list) {
-  const size_t separator = line.find('=');
-  if (separator == std::string::npos) return false;
-  const std::string key = boost::to_lower_copy(boost::trim_copy(line.substr(0, separator)));
-  const std::string value = parse_entry_value(boost::trim_copy(line.substr(separator + 1)));
-  if (value.empty() || !is_printable_utf8(value)) return false;
-  if (key == "name") {
-    list.names.insert(value);
-    return true;
+/// No message has the line, because a wrong path could name a key file.
+Result<void> make_syntax_error() {
+  return make_error(
+      {ErrorCode::kInvalidArgument,
+       "is not serial=HEXADECIMAL, serial=HEXADECIMAL notAfter=RFC3339_TIME or name=NAME; put each "
+       "entry on its own line, and quote a NAME that has spaces or other special characters"});
+}
+
+/// `number` is normalized `text`. Returns it, and for a random number also the decimal reading of `text`. At
+/// most one of the two belongs to a certificate.
+std::vector<std::string> list_serial_numbers(const std::string& text, const std::string& number) {
+  if (text.find_first_not_of("0123456789") != std::string::npos || number.empty()) return {number};
+  std::string converted =
+      normalize_serial_number(boost::multiprecision::uint256_t(number).str(0, std::ios::hex));
+  if (converted.size() <= kMaxSequentialDigitCount) return {number};
+  return {number, std::move(converted)};
+}
+
+/// `text` follows `serial=`.
+Result<void> add_serial_entry(std::string text, DenyList& list) {
+  std::optional<int64_t> expiry_time;
+  const size_t comment_index = std::min(text.find('#'), text.size());
+  if (const size_t key_index = boost::to_lower_copy(text).find(kExpiryKey); key_index < comment_index) {
+    const size_t time_index = key_index + kExpiryKey.size();
+    const auto time = parse_utc_time(
+        boost::trim_copy_if(text.substr(time_index, comment_index - time_index), boost::is_any_of(" \t\"'")));
+    if (!time || !is_valid_line_end(text.substr(comment_index))) return make_syntax_error();
+    expiry_time = std::chrono::floor<std::chrono::seconds>(time->time_since_epoch()).count();
+    text.resize(key_index);
   }
-  const std::string& digits = *list.serial_numbers.insert(normalize_serial_number(value)).first;
-  return key == "serial" && digits.size() <= kMaxSerialDigitCount &&
-         digits.find_first_not_of("0123456789ABCDEF") == std::string::npos;
+  const std::string value = parse_entry_value(text);
+  const std::string number = normalize_serial_number(value);
+  if (value.empty() || number.size() > kMaxSerialDigitCount ||
+      number.find_first_not_of("0123456789ABCDEF") != std::string::npos)
+    return make_syntax_error();
+  if (!expiry_time && number.size() <= kMaxSequentialDigitCount) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "is ambiguous: several authorities can have issued serial={}; replace it with the output of "
+        "`openssl x509 -noout -serial -enddate -dateopt iso_8601 -in FILE | paste -s`",
+        number);
+  }
+  for (const std::string& serial_number : list_serial_numbers(value, number)) {
+    if (expiry_time) {
+      list.expiry_times_by_serial_number[serial_number].insert(*expiry_time);
+    } else {
+      list.serial_numbers.insert(serial_number);
+    }
+  }
+  return {};
+}
+
+Result<void> add_entry(const std::string& line, DenyList& list) {
+  const size_t separator = line.find('=');
+  if (separator == std::string::npos) return make_syntax_error();
+  const std::string key = boost::to_lower_copy(boost::trim_copy(line.substr(0, separator)));
+  const std::string text = boost::trim_copy(line.substr(separator + 1));
+  if (key == "serial") return add_serial_entry(text, list);
+  const std::string name = parse_entry_value(text);
+  if (key != "name" || name.empty() || !is_printable_utf8(name)) return make_syntax_error();
+  list.names.insert(name);
+  return {};
 }
 
 }  // namespace
@@ -70,22 +124,24 @@ std::string normalize_serial_number(std::string digits) {
   return digits.erase(0, digits.find_first_not_of('0', digits.starts_with("0X") ? 2 : 0));
 }
 
-Result<DenyList> parse_deny_list(std::string_view text) {
+Result<void> add_deny_list_entries(std::string_view text, DenyList& list) {
   std::string normalized = boost::replace_all_copy(std::string(text), "\r\n", "\n");
   std::ranges::replace(normalized, '\r', '\n');
-  DenyList list;
+  Result<void> result;
   std::istringstream lines(normalized);
   std::string line;
   for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
     if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
-    // The message omits the line, because a wrong path could name a key file.
-    if (!is_valid_line_end(line) && !add_entry(line, list)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "line {} is not serial=HEXADECIMAL or name=NAME; put each entry on its own line, and "
-                        "quote a NAME that has spaces or other special characters",
-                        line_number);
-    }
+    if (is_valid_line_end(line)) continue;
+    if (const Result<void> added = add_entry(line, list); !added && result)
+      result = make_error(added.error().code, "line {} {}", line_number, added.error().message);
   }
+  return result;
+}
+
+Result<DenyList> parse_deny_list(std::string_view text) {
+  DenyList list;
+  RWAL_RETURN_IF_ERROR(add_deny_list_entries(text, list));
   return list;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "protocol/identity.h"
@@ -10,9 +11,13 @@ namespace rwal {
 struct DenyList {
   std::set<std::string> names;
   std::set<std::string> serial_numbers;
+  /// The Unix times in seconds at which the revoked certificates with a serial number expire.
+  std::map<std::string, std::set<int64_t>> expiry_times_by_serial_number{};
 
   [[nodiscard]] bool contains(const Identity& identity) const {
-    return names.contains(identity.name) || serial_numbers.contains(identity.serial_number);
+    const auto entry = expiry_times_by_serial_number.find(identity.serial_number);
+    return names.contains(identity.name) || serial_numbers.contains(identity.serial_number) ||
+           (entry != expiry_times_by_serial_number.end() && entry->second.contains(identity.expiry_time));
   }
   friend bool operator==(const DenyList&, const DenyList&) = default;
 };
@@ -20,7 +25,12 @@ struct DenyList {
 /// Returns the hexadecimal `digits` in the form of `Identity::serial_number`.
 std::string normalize_serial_number(std::string digits);
 
-/// Each line of `text` is `serial=HEXADECIMAL`, `name=NAME`, `name="NAME"` or empty. `#` starts a comment.
+/// Each line of `text` is `serial=NUMBER`, `serial=NUMBER notAfter=TIME`, `name=NAME`, `name="NAME"` or
+/// empty.
+/// `#` starts a comment.
 Result<DenyList> parse_deny_list(std::string_view text);
+
+/// Adds every valid line of `text` to `list`, and returns the error of the first invalid line.
+Result<void> add_deny_list_entries(std::string_view text, DenyList& list);
 
 }  // namespace rwal

@@ -102,6 +102,9 @@ def test_deny_list_ends_the_connections_of_one_certificate(deployment, deny_list
 
 def test_deny_list_disconnects_a_node_until_its_certificate_is_renewed(deployment, deny_list_path):
     spare = deployment.wait_until_synchronized()["spare"]
+    # Only a client without the deny list gets the status of the revoked node.
+    config_lines = deployment.config_path.read_text().splitlines(keepends=True)
+    deployment.config_path.write_text("".join(line for line in config_lines if "deny_list_file" not in line))
     deny_list_path.write_text(run_openssl(deployment, f"x509 -noout -serial -in {spare}.crt"))
     deployment.wait_for_status(lambda status: has_problem(status, f"{spare}: no primary"))
     deployment.append_records(["later"])

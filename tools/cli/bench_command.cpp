@@ -116,6 +116,7 @@ class BenchCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const ClientOptions client, connection_.get_client_options());
     bench_.client.servers = client.servers;
     bench_.client.tls = client.tls;
+    bench_.client.deny_list_file = client.deny_list_file;
     bench_.client.log_name = client.log_name;
     bench_.timeout = connection_.get_timeout();
     bench_.payload.run_id = generate_random_id();

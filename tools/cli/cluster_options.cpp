@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "config/units.h"
+#include "rwal/revocation.h"
 
 namespace rwal {
 namespace {
@@ -68,6 +69,11 @@ Result<ClientOptions> ConnectionOptions::get_client_options() const {
   } else if (file_count != 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--tls-ca, --tls-certificate and --tls-key require each other");
+  }
+  // `Client::connect` reports a missing file.
+  if (std::error_code error; options.tls && std::filesystem::exists(options.deny_list_file, error)) {
+    if (const auto list = load_deny_list(options.deny_list_file); !list)
+      fmt::print(stderr, "warning: {}\n", list.error().message);
   }
   return options;
 }

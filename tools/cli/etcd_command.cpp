@@ -31,8 +31,9 @@ std::vector<NodeProbe> probe_all_nodes(const ClusterConfig& config) {
 /// Fails if the node of `probe` has another address in its log's last epoch, and a process still serves it
 /// there.
 Result<void> check_not_a_copy(const ClusterConfig& config, const NodeProbe& probe) {
-  RWAL_ASSIGN_OR_RETURN(Client client,
-                        Client::connect({.servers = {probe.target.address}, .tls = config.client_tls}));
+  RWAL_ASSIGN_OR_RETURN(Client client, Client::connect({.servers = {probe.target.address},
+                                                        .tls = config.client_tls,
+                                                        .deny_list_file = config.deny_list_file}));
   RWAL_ASSIGN_OR_RETURN(
       const auto history,
       extract_response<std::vector<EpochHistoryEntry>>(

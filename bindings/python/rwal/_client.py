@@ -1,6 +1,7 @@
 """The blocking client."""
 
 import ctypes
+import os
 from collections.abc import Hashable
 from datetime import datetime
 from functools import partial
@@ -72,6 +73,7 @@ class Client(Resource):
             connections_per_thread=options.connections_per_thread or None,
             coalescing_interval=format_duration(options.coalescing_interval),
             poll_duration=format_duration(options.poll_duration),
+            deny_list_file=None if options.deny_list_file is None else os.fsdecode(options.deny_list_file),
         )
         open_handle = partial(Handle, library.rwal_connect_client_with_options, library.rwal_close_client,
                               ctypes.byref(_encode_options(options)), *named_options)

@@ -33,7 +33,7 @@ class TlsOptions:
 
 @dataclass(frozen=True, kw_only=True)
 class ClientOptions:
-    """`servers`, `tls` and `log_name` override the file at `config_path`.
+    """`servers`, `tls`, `log_name` and `deny_list_file` override the file at `config_path`.
 
     None, or a count of zero, selects the default. Durations are in seconds.
     """
@@ -49,6 +49,7 @@ class ClientOptions:
     connections_per_thread: int = 0
     coalescing_interval: float | None = None
     poll_duration: float | None = None
+    deny_list_file: FilePath | None = None
 
 
 @dataclass(slots=True)

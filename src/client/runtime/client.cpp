@@ -50,7 +50,8 @@ Result<Value> call_primary(Client::Impl& client, const RequestBody& request, Tim
 
 Result<ClientOptions> load_client_options(const std::string& config_path) {
   RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, load_client_config(config_path));
-  ClientOptions options{.tls = config.client_tls, .log_name = config.log_name};
+  ClientOptions options{
+      .tls = config.client_tls, .log_name = config.log_name, .deny_list_file = config.deny_list_file};
   for (const NodeConfig& node : config.nodes) options.servers.push_back(node.address);
   return options;
 }

@@ -45,7 +45,9 @@ Result<std::unique_ptr<ClientThread>> ClientThread::start(const ClientOptions& o
   thread->can_caller_send_ =
       options.thread_count * options.connections_per_thread <= kMaxCallerConnectionCount;
   RWAL_ASSIGN_OR_RETURN(thread->transport_,
-                        Transport::create({.tls = options.tls, .poll_duration = options.poll_duration},
+                        Transport::create({.tls = options.tls,
+                                           .deny_list_file = options.deny_list_file,
+                                           .poll_duration = options.poll_duration},
                                           std::bind_front(&ClientThread::handle_events, thread.get())));
   std::random_device random_device;
   const uint64_t random_seed = std::uniform_int_distribution<uint64_t>()(random_device);

@@ -80,6 +80,13 @@ void LeaseService::handle_disconnect(ConnectionId connection) {
   }
 }
 
+void LeaseService::detach_holder(ConnectionId connection) {
+  const auto entry = leases_by_connection_.find(connection);
+  if (entry == leases_by_connection_.end()) return;
+  if (Lease& lease = entry->second->second; lease.holder_connection == connection)
+    lease.holder_connection = 0;
+}
+
 void LeaseService::handle_tick() {
   if (const auto heartbeat_time = find_heartbeat_time_())
     clock_.check_silence(std::max(*heartbeat_time, request_time_));

@@ -22,6 +22,9 @@ class LeaseService {
   /// The caller sends a returned state, or a returned error as `LeaseRefused`.
   Result<std::optional<LeaseState>> handle_request(ConnectionId connection, const LeaseRequest& request);
   void handle_disconnect(ConnectionId connection);
+  /// Call before this node closes `connection`, whose holder may be running. Its lease then ends only by
+  /// timeout.
+  void detach_holder(ConnectionId connection);
   void handle_tick();
 
   /// Fails with kWriterFenced if `open` is a takeover, and its `expected_holder` has lost the name or has a

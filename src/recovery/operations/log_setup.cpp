@@ -36,7 +36,7 @@ Result<void> check_no_archived_history(const ClusterConfig& config) {
 
 Result<bool> query_inherits_archive(const ClusterConfig& config, LogId log_id) {
   constexpr std::chrono::seconds kQueryTimeout{10};
-  ClientOptions options{.tls = config.client_tls};
+  ClientOptions options{.tls = config.client_tls, .deny_list_file = config.deny_list_file};
   for (const NodeConfig& node : config.nodes) options.servers.push_back(node.address);
   RWAL_ASSIGN_OR_RETURN(Client connection, Client::connect(options, kQueryTimeout));
   AdminClient client(std::move(connection));

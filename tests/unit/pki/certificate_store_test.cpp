@@ -48,16 +48,33 @@ TEST_F(CertificateStoreTest, CertificateExpiresWithItsAuthority) {
 }
 
 TEST(DenyListTest, AcceptsFilesAsEditorsAndOpenSslWriteThem) {
-  const DenyList list =
-      parse_deny_list("\xEF\xBB\xBFSerial = 0a:B1\r\n\r\n# n3\r\nname=\"Old engine\" # lost\nserial=0x0F")
-          .value();
-  EXPECT_EQ(list, (DenyList{{"Old engine"}, {"AB1", "F"}}));
+  const DenyList list = parse_deny_list(
+                            "\xEF\xBB\xBFSerial = 0a:B1:00:00:00\r\n\r\n# n3\r\nname=\"Old engine\" # "
+                            "lost\nserial=0x0F00000000")
+                            .value();
+  EXPECT_EQ(list, (DenyList{{"Old engine"}, {"AB1000000", "F00000000"}}));
 }
 
 TEST(DenyListTest, AcceptsQuotedNamesConcatenatedFilesAndCarriageReturns) {
   EXPECT_EQ(
       parse_deny_list("# lost\rname='a, b #1'\r\xEF\xBB\xBFname=c.example\n#name=d\n# was name=e").value(),
       (DenyList{{"a, b #1", "c.example"}, {}}));
+}
+
+TEST(DenyListTest, RequiresExpiryTimeWithSequentialSerialNumber) {
+  const Result<DenyList> ambiguous = parse_deny_list("serial=1000");
+  ASSERT_FALSE(ambiguous);
+  EXPECT_THAT(ambiguous.error().message, HasSubstr("line 1 is ambiguous"));
+  const DenyList list = parse_deny_list("serial=1000\tnotAfter=1970-01-01 00:01:00Z # lost").value();
+  EXPECT_TRUE(list.contains({.serial_number = "1000", .expiry_time = 60}));
+  EXPECT_FALSE(list.contains({.serial_number = "1000", .expiry_time = 61}));
+  EXPECT_FALSE(list.contains({.serial_number = "3E8", .expiry_time = 60}));
+}
+
+TEST(DenyListTest, MatchesRandomSerialNumberInDecimalOrHexadecimal) {
+  const DenyList list = parse_deny_list("serial=1311768467463790320\nserial=0123456789012345").value();
+  EXPECT_TRUE(list.contains({.serial_number = "123456789ABCDEF0"}));
+  EXPECT_TRUE(list.contains({.serial_number = "123456789012345"}));
 }
 
 TEST(DenyListTest, NamesInvalidLine) {
@@ -72,6 +89,10 @@ TEST(DenyListTest, NamesInvalidLine) {
                                  "name=aserial=0F",
                                  "serial=0Fname=a",
                                  "serial=0F 1A",
+                                 "serial=0F00000000 1A",
+                                 "serial=0F00000000name=a",
+                                 "serial=0F notAfter=2030-01-01",
+                                 "serial=0F notAfter=2030-01-01T00:00:00Zname=a",
                                  R"(name="a", "b")",
                                  R"(name="a"name="b")",
                                  R"(name="a)",

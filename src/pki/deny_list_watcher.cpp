@@ -1,0 +1,46 @@
+#include "pki/deny_list_watcher.h"
+
+#include <condition_variable>
+
+namespace rwal {
+namespace {
+
+constexpr Duration kDenyListReloadInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+Result<std::unique_ptr<DenyListWatcher>> DenyListWatcher::start(std::string path,
+                                                                std::shared_ptr<CertificateStore> store) {
+  std::unique_ptr<DenyListWatcher> watcher(new DenyListWatcher(std::move(path), std::move(store)));
+  RWAL_RETURN_IF_ERROR(watcher->reload_file());
+  try {
+    watcher->thread_ = std::jthread(std::bind_front(&DenyListWatcher::run_reloads, watcher.get()));
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot start the thread for deny_list_file: {}", error.what());
+  }
+  return watcher;
+}
+
+Result<void> DenyListWatcher::reload_file() {
+  RWAL_ASSIGN_OR_RETURN(std::string text, read_credential_file("deny_list_file", path_));
+  if (text == text_) return {};
+  text_ = std::move(text);
+  if (Result<DenyList> list = parse_deny_list(text_)) {
+    list_ = std::move(*list);
+  } else {
+    std::ignore = add_deny_list_entries(text_, list_);
+  }
+  store_->set_deny_list(list_);
+  return {};
+}
+
+void DenyListWatcher::run_reloads(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any condition;
+  while (!condition.wait_for(lock, stop_token, kDenyListReloadInterval,
+                             [&] { return stop_token.stop_requested(); }))
+    std::ignore = reload_file();
+}
+
+}  // namespace rwal
