@@ -67,6 +67,12 @@ Result<RestorePoint> load_point_at_time(ArchiveReader& reader, const ChainPoint&
                       "time={} is after the archived history, which ends at time={} with lsn={}",
                       format_utc_time(time), format_utc_time(UtcTime(head.unix_time)), head.position.lsn);
   }
+  if (next.batch_index > head.get_index() && time == UtcTime(head.unix_time)) {
+    return make_error(ErrorCode::kNotFound,
+                      "the archived history ends at time={}, and later commits may have the same time; pass "
+                      "--to-lsn {} to restore the archived ones",
+                      format_utc_time(time), head.position.lsn);
+  }
   return load_point_at_batch(reader, next.batch_index - 1);
 }
 

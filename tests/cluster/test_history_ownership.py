@@ -66,6 +66,28 @@ def test_copy_needs_no_source_once_its_restore_has_exited(deployment, file_url, 
     assert copy.read_records("--from=1") == RECORDS
 
 
+def test_commands_include_the_last_objects_without_index_keys(deployment, file_url, copy):
+    deployment.append_and_archive(*RECORDS[:2])
+    deployment.append_and_archive(*RECORDS[2:])
+    deployment.kill_nodes()
+    source = deployment.directory / "archive"
+    (index_directory,) = source.glob("*/index")
+    shutil.rmtree(index_directory)
+    assert "intact: lsn=1 to lsn=4" in deployment.run_executable("verify", file_url).stdout
+    assert RECORDS[-1] in deployment.run_executable("read", f"--archive={file_url}").stdout
+    copy.run_command("restore", "--node=n1", f"--source={file_url}")
+    assert not index_directory.exists()
+
+    for size in -20, 10:  # Truncates the last chunk, and then the header.
+        for path in source.glob(f"*/data/**/*-{4:020}.batch-*"):
+            path.write_bytes(path.read_bytes()[:size])
+        deployment.run_executable("verify", file_url, expected_status=1)
+        assert RECORDS[1] in deployment.run_executable("read", f"--archive={file_url}", "--to=2").stdout
+    shutil.rmtree(source)
+    start_nodes(copy)
+    assert copy.read_records("--from=1") == RECORDS
+
+
 def test_moved_archive_serves_and_expires_the_history_below_its_missing_objects(deployment, file_url):
     def expire_history(lsn, *options):
         return deployment.run_command("archive", "expire", f"--before-time={times[lsn]}", *options)

@@ -45,6 +45,7 @@ Result<ArchiveReader> DigestOption::open_reader(ObjectStore& store, std::string 
   ArchiveReader reader(store, log_id);
   reader.set_scan_concurrency(std::min(2 * get_core_count(), kMaxScanConcurrency));
   if (token) RWAL_RETURN_IF_ERROR(select_archive_branch(reader, *token));
+  reader.include_unindexed_objects();
   return reader;
 }
 

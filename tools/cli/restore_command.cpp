@@ -107,21 +107,22 @@ class RestoreCommand : public Command {
         "later snapshot shows them\n");
   }
 
-  /// A crash or a copy of the store can leave the last objects without index keys.
-  static Result<void> print_unindexed_objects(ArchiveReader& reader) {
+  /// The history of `reader` omits the last objects of release 0.1 if they lack their index keys.
+  Result<void> check_unindexed_objects(ArchiveReader& reader) const {
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
-    RWAL_ASSIGN_OR_RETURN(const auto objects,
+    RWAL_ASSIGN_OR_RETURN(const ContinuingObjects later,
                           list_continuing_objects(reader.get_store(), reader.get_log_id(), view.head));
-    if (objects.empty()) return {};
-    fmt::print(
-        "the last objects, through lsn={}, lack their index keys; only a restore that ends the log adds "
-        "them\n",
-        objects.back().name.last_lsn);
-    return {};
+    if (later.objects.empty() || !later.objects.front().name.is_format1()) return {};
+    const std::string text = fmt::format(
+        "the last objects, through lsn={}, lack their index keys; only a restore that ends the log adds them",
+        later.objects.back().name.last_lsn);
+    if (request_.source_url.empty() || request_.target.lsn) return write_output(text + "\n");
+    return make_error(ErrorCode::kCorruption, "{}; pass --to-lsn {} to omit them", text,
+                      view.head.position.lsn);
   }
 
   Result<RestorePoint> load_point(ArchiveReader& reader) const {
-    RWAL_RETURN_IF_ERROR(print_unindexed_objects(reader));
+    RWAL_RETURN_IF_ERROR(check_unindexed_objects(reader));
     if (is_dry_run_ || first_lsn_) RWAL_RETURN_IF_ERROR(verify_history(reader));
     RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_restore_point(reader, request_.target));
     RWAL_RETURN_IF_ERROR(digest_.prove_restore_point(reader, request_.target, point));

@@ -51,6 +51,11 @@ Result<BatchIndex> find_last_archived_index(ObjectStore& store, LogId log_id) {
 
 Result<std::optional<ArchiveView>> find_last_readable_view(ObjectStore& store, LogId log_id, Lsn min_lsn) {
   RWAL_ASSIGN_OR_RETURN(const ArchiveMarker marker, read_archive_marker(store, log_id));
+  if (const auto view = find_last_view(store, log_id); view && view->head.position.lsn < min_lsn) {
+    RWAL_ASSIGN_OR_RETURN(const ContinuingObjects later, list_continuing_objects(store, log_id, view->head));
+    if (!later.objects.empty() && later.objects.back().name.last_lsn >= min_lsn)
+      return create_object_view(later.objects.back().header);
+  }
   RWAL_ASSIGN_OR_RETURN(auto name, find_last_object(store, log_id));
   while (name && name->last_lsn >= min_lsn) {
     const Result<StoredObject> object = StoredObject::open(store, *name);
@@ -65,19 +70,31 @@ Result<std::optional<ArchiveView>> find_last_readable_view(ObjectStore& store, L
   return marker.parent->view.value_or(create_legacy_view(marker.parent->end));
 }
 
-Result<std::vector<StoredObject>> list_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint head) {
-  std::vector<StoredObject> objects;
+Result<ContinuingObjects> list_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint head) {
+  ContinuingObjects result;
+  const auto add_object = [&](const ObjectName& name) -> Result<void> {
+    RWAL_ASSIGN_OR_RETURN(StoredObject object, StoredObject::open(store, name));
+    // The objects of two uploaders can overlap.
+    RWAL_ASSIGN_OR_RETURN(const ChainPoint point, name.starts_after(head.get_index())
+                                                      ? Result<ChainPoint>(object.header.get_previous())
+                                                      : object.read_point(head.get_index()));
+    if (point == head) head = result.objects.emplace_back(std::move(object)).header.get_end();
+    return {};
+  };
+  BatchIndex damaged_index;
   RWAL_RETURN_IF_ERROR(
       visit_objects(store, log_id, head.position.lsn, [&](const ObjectName& name) -> Result<bool> {
-        if (name.first_batch_index <= head.get_index()) return true;
-        Result<StoredObject> object = StoredObject::open(store, name);
-        if (is_damage(object)) return true;
-        RWAL_RETURN_IF_ERROR(object);
-        if (object->header.get_previous() == head)
-          head = objects.emplace_back(std::move(*object)).header.get_end();
+        if (name.last_batch_index <= head.get_index()) return true;
+        const Result<void> added = add_object(name);
+        if (!is_damage(added)) RWAL_RETURN_IF_ERROR(added);
+        if (!added && !name.starts_after(head.get_index() + 1)) {
+          result.completeness = added;
+          damaged_index = std::max(damaged_index, name.last_batch_index);
+        }
         return true;
       }));
-  return objects;
+  if (damaged_index <= head.get_index()) result.completeness = {};
+  return result;
 }
 
 }  // namespace rwal

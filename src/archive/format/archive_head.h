@@ -18,7 +18,12 @@ Result<BatchIndex> find_last_archived_index(ObjectStore& store, LogId log_id);
 /// nothing unless the remaining history reaches `min_lsn`.
 Result<std::optional<ArchiveView>> find_last_readable_view(ObjectStore& store, LogId log_id, Lsn min_lsn);
 
-/// Returns, in order, the data objects that continue the digest chain from `head`.
-Result<std::vector<StoredObject>> list_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint head);
+struct ContinuingObjects {
+  std::vector<StoredObject> objects;  ///< In the order of the chain.
+  Result<void> completeness;          ///< Failed if the object that follows them is damaged.
+};
+
+/// Returns the data objects that continue the digest chain from `head`, with or without index keys.
+Result<ContinuingObjects> list_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint head);
 
 }  // namespace rwal

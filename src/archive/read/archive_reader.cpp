@@ -17,6 +17,21 @@ ArchiveReader::ArchiveReader(ObjectStore& store, LogId log_id, uint64_t max_cach
       cache_(std::make_shared<ChunkCache>(max_cache_bytes, max_scan_count)) {}
 
 Result<ArchiveView> ArchiveReader::get_view() {
+  RWAL_ASSIGN_OR_RETURN(ArchiveView view, get_indexed_view());
+  if (!should_extend_view_) return view;
+  RWAL_ASSIGN_OR_RETURN(const ContinuingObjects later, list_continuing_objects(store_, log_id_, view.head));
+  RWAL_RETURN_IF_ERROR(later.completeness);
+  for (const StoredObject& object : later.objects) {
+    // Format 1 has no links, so only an index key leads to such an object.
+    if (object.name.is_format1()) break;
+    unindexed_objects_.push_back(object.name);
+    view = create_object_view(object.header);
+  }
+  set_view(view);
+  return view;
+}
+
+Result<ArchiveView> ArchiveReader::get_indexed_view() {
   if (view_) return *view_;
   RWAL_ASSIGN_OR_RETURN(const auto fork_index, read_fork_mark(store_, log_id_));
   if (fork_index) {

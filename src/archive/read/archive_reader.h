@@ -26,7 +26,14 @@ class ArchiveReader {
                 size_t max_scan_count = 0);
 
   /// Selects the branch and its end. All views of one reader must be of the same branch.
-  void set_view(const ArchiveView& view) { view_ = view; }
+  void set_view(const ArchiveView& view) {
+    view_ = view;
+    should_extend_view_ = false;
+  }
+  /// Until `set_view`, the history also has the last objects that lack their index keys, except in format 1.
+  void include_unindexed_objects() { should_extend_view_ = true; }
+  /// Returns the objects that `get_view` has added for `include_unindexed_objects`.
+  [[nodiscard]] const std::vector<ObjectName>& get_unindexed_objects() const { return unindexed_objects_; }
   /// Lets a reader with a view also find the objects of its branch whose links are lost.
   void set_epoch_history(std::vector<EpochHistoryEntry> epochs) {
     locator_.set_epoch_history(std::move(epochs));
@@ -68,6 +75,7 @@ class ArchiveReader {
   Result<std::optional<Snapshot>> find_snapshot(BatchIndex max_index);
 
  private:
+  Result<ArchiveView> get_indexed_view();
   /// Returns the chunk that holds `start`.
   Result<std::shared_ptr<const Chunk>> load_chunk(const ReadStart& start);
 
@@ -76,6 +84,8 @@ class ArchiveReader {
   size_t scan_concurrency_ = 1;
   ObjectLocator locator_;
   std::optional<ArchiveView> view_;
+  bool should_extend_view_ = false;
+  std::vector<ObjectName> unindexed_objects_;
   std::shared_ptr<ChunkCache> cache_;
 };
 

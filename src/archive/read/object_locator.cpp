@@ -61,9 +61,9 @@ Result<std::vector<LocatedObject>> list_log_objects_at(const ArchivedLog& log, c
     if (name.ends_at(point) || (may_pass_through && (objects.empty() || scope == KeyScope::kAllCovering)))
       RWAL_RETURN_IF_ERROR(add_matching_object(log, name, point, damaged, objects));
   }
-  if (!objects.empty() || names.empty()) return objects;
+  if (!objects.empty()) return objects;
   // An uploader writes index entries concurrently, so after its crash an object can lack one although a later
-  // one exists.
+  // one exists. A copy of the store can lack all of the last entries.
   RWAL_RETURN_IF_ERROR(
       visit_objects(*log.store, log.log_id, point.position.lsn, [&](const ObjectName& name) -> Result<bool> {
         if (name.ends_at(point))
@@ -87,6 +87,12 @@ Result<std::vector<ObjectName>> list_candidates(const ArchivedLog& log, const Re
     return std::pair(name.starts_after(target) ? name.first_batch_index.value : 0, !name.is_format1());
   });
   return names;
+}
+
+/// `epoch` is the entry of the epoch of `end`, or null.
+bool is_in_same_epoch(const ChainPoint& point, const ChainPoint& end, const EpochHistoryEntry* epoch) {
+  return point.position.epoch == end.position.epoch &&
+         (epoch == nullptr || point.get_index() >= epoch->start_batch_index);
 }
 
 }  // namespace
@@ -153,16 +159,29 @@ Result<std::optional<LocatedObject>> ObjectLocator::find_unlinked_object(const R
     return std::nullopt;
   const bool continues_compared_chain =
       end == unlinked_end_ || object->header.get_previous() == unlinked_end_;
-  if (epoch != nullptr &&
-      (!continues_compared_chain || unlinked_end_.get_index() < epoch->start_batch_index)) {
-    RWAL_ASSIGN_OR_RETURN(const EpochStartMatch match, compare_epoch_start(store_, log_id_, end, *epoch));
-    // Another branch causes a fork mark unless it was written after the loss, and thus after the next link.
-    if (match == EpochStartMatch::kDifferent ||
-        (match == EpochStartMatch::kUnknown && end.unix_time > next_link_time_))
-      return std::nullopt;
+  if (!continues_compared_chain || !is_in_same_epoch(unlinked_end_, end, epoch)) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_of_branch, has_same_epoch_start(object->header, end, epoch));
+    if (!is_of_branch) return std::nullopt;
   }
   unlinked_end_ = end;
   return object;
+}
+
+Result<bool> ObjectLocator::has_same_epoch_start(const ObjectHeader& header, const ChainPoint& end,
+                                                 const EpochHistoryEntry* epoch) {
+  // The digest of a point that both chains have covers the start of its epoch.
+  for (const ObjectLink& link : header.links) {
+    const auto known = failed_search_links_.find(link.end.get_index());
+    if (is_in_same_epoch(link.end, end, epoch) && known != failed_search_links_.end() &&
+        known->second.end == link.end)
+      return true;
+  }
+  if (epoch == nullptr) return false;
+  RWAL_ASSIGN_OR_RETURN(const EpochStartMatch match, compare_epoch_start(store_, log_id_, end, *epoch));
+  if (match != EpochStartMatch::kUnknown) return match == EpochStartMatch::kEqual;
+  // A copied cluster starts a new epoch, so it shares the first one unless it was copied before any batch.
+  return epoch->start_batch_index == BatchIndex{1} && epoch->start.unix_time <= end.unix_time &&
+         end.unix_time <= next_link_time_;
 }
 
 Result<std::optional<LocatedObject>> ObjectLocator::find_object_after_loss(const ArchiveView& view,
@@ -210,7 +229,7 @@ Result<std::optional<LocatedObject>> ObjectLocator::search_chain(const ChainPoin
   RWAL_ASSIGN_OR_RETURN(auto object, follow_links(is_reached, damaged));
   if (object) return object;
   // A second upload merges a lost object with its successors. Links can still lead to the first upload.
-  const auto links = std::exchange(known_links_, {});
+  const auto& links = failed_search_links_ = std::exchange(known_links_, {});
   const auto first =
       std::ranges::find_if(links, [&](const auto& entry) { return is_reached(entry.second.end); });
   if (first == links.end()) return std::nullopt;

@@ -75,6 +75,10 @@ class ObjectLocator {
   Result<LocatedObject> find_chained_object(const ChainPoint& head, const ReadStart& target,
                                             DamagedObjects& damaged);
   Result<std::optional<LocatedObject>> find_unlinked_object(const ReadStart& target, DamagedObjects& damaged);
+  /// Returns true if the epoch of `end`, in the object of `header`, is known to start as in this branch.
+  /// `epoch` is null if it precedes `epochs_`.
+  Result<bool> has_same_epoch_start(const ObjectHeader& header, const ChainPoint& end,
+                                    const EpochHistoryEntry* epoch);
   /// Adds the ancestors whose markers were unavailable when the lineage was loaded.
   Result<void> extend_lineage();
   /// Adds to `error` the other objects that the search for `target` may read.
@@ -92,6 +96,7 @@ class ObjectLocator {
   std::vector<ArchivedLog> lineage_;
   /// Links that earlier searches passed, so that a sequential reader takes few steps for each object.
   std::map<BatchIndex, ObjectLink> known_links_;
+  std::map<BatchIndex, ObjectLink> failed_search_links_;  ///< `known_links_` of the last failed search.
 };
 
 std::string format_read_start(const ReadStart& start);

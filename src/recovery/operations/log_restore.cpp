@@ -105,15 +105,18 @@ Result<void> complete_index(const ClusterConfig& config, EtcdStore& etcd, const 
                             const RestoreRequest& request, ArchiveReader& reader) {
   ObjectStore& store = reader.get_store();
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
-  RWAL_ASSIGN_OR_RETURN(const auto objects, list_continuing_objects(store, reader.get_log_id(), view.head));
-  if (objects.empty()) return {};
+  RWAL_ASSIGN_OR_RETURN(const ContinuingObjects later,
+                        list_continuing_objects(store, reader.get_log_id(), view.head));
+  std::vector<ObjectName> names = reader.get_unindexed_objects();
+  for (const StoredObject& object : later.objects) names.push_back(object.name);
+  if (names.empty()) return {};
   RWAL_ASSIGN_OR_RETURN(const OldLog log, OldLog::open(config, etcd, &store, reader.get_log_id()));
   RWAL_ASSIGN_OR_RETURN(const LogState state, log.load_last_archived_state());
   ReplacedLogs logs;
   logs.add_log(log, state);
   RWAL_RETURN_IF_ERROR(check_old_logs_stopped(logs, node, request));
-  for (const StoredObject& object : objects) RWAL_RETURN_IF_ERROR(store_index_entry(store, object.name));
-  reader.set_view(create_object_view(objects.back().header));
+  for (const ObjectName& name : names) RWAL_RETURN_IF_ERROR(store_index_entry(store, name));
+  if (!later.objects.empty()) reader.set_view(create_object_view(later.objects.back().header));
   return {};
 }
 

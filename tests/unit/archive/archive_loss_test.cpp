@@ -141,6 +141,28 @@ TEST_F(ArchiveLossTest, RejectsALaterBranchWhoseEpochStartIsLost) {
   EXPECT_TRUE(is_damage(create_reader().read_batches({BatchIndex{80}})));
 }
 
+TEST_F(ArchiveLossTest, RejectsAConcurrentBranchWhoseEpochStartIsLost) {
+  upload_range(0, 50);
+  start_epoch(50, Duration(2));
+  upload_range(60, 100);
+  epochs_.push_back(start_epoch(50, Duration(3)));
+  upload_range(150, kBatchCount);
+  ArchiveReader reader = create_reader();
+  for (uint64_t index = 1; index <= kBatchCount; ++index)
+    ASSERT_EQ(reader.read_batches({BatchIndex{index}}).has_value(), index <= 50 || index > 150) << index;
+}
+
+TEST_F(ArchiveLossTest, AcceptsAnUnlinkedObjectThatSharesALinkWithinItsEpoch) {
+  epochs_.push_back(start_epoch(1, Duration(2)));
+  upload_range(0, kBatchCount);
+  const std::vector<ObjectName> names = list_names();
+  ASSERT_GT(names.size(), 26);
+  for (const size_t index : {0, 1, 19, 20, 21, 22, 23})
+    ASSERT_TRUE(delete_object_and_index_entry(store_, names[index]));
+  ASSERT_TRUE(is_damage(create_node_reader(kBatchCount).read_batches({names[18].last_batch_index})));
+  EXPECT_TRUE(create_reader().read_batches({names[18].last_batch_index}));
+}
+
 TEST_F(ArchiveLossTest, ReportsLostObjectsAmongObjectsInColdStorage) {
   upload_range(0, kBatchCount);
   std::vector<ObjectName> names = list_names();

@@ -72,11 +72,16 @@ TEST_F(RestorePointTest, EndsAtExactlyEachLsn) {
 }
 
 TEST_F(RestorePointTest, KeepsTheCommitsAndConsumersThroughATime) {
+  archive_batch(1);
   for (const int64_t time : {20, 29, 30, 39, 40}) {
     const RestorePoint point = load_at_time(time).value();
     EXPECT_EQ(point.get_last_lsn().value, time < 40 ? 4 : 8);
     EXPECT_EQ(point.state.consumers.contains("engine"), time >= 30);
   }
+}
+
+TEST_F(RestorePointTest, RefusesTheTimeOfTheLastArchivedBatch) {
+  EXPECT_EQ(get_error_code(load_at_time(40)), ErrorCode::kNotFound);
 }
 
 TEST_F(RestorePointTest, RefusesATargetOutsideTheHistory) {
