@@ -1,4 +1,4 @@
-# A copy wrote under an empty mount point
+# archive-1: A copy wrote under an empty mount point
 
 Found by a model tester (part: archive).
 

@@ -1,4 +1,4 @@
-# Pruning left an object without an index entry
+# archive-10: Pruning left an object without an index entry
 
 Found by a model tester (part: archive).
 

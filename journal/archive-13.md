@@ -1,4 +1,4 @@
-# An expiry failed on cold objects
+# archive-13: An expiry failed on cold objects
 
 Found by a model tester (part: archive).
 

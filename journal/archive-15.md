@@ -1,4 +1,4 @@
-# Archiving never resumed after a hung mount was replaced
+# archive-15: Archiving never resumed after a hung mount was replaced
 
 Found by a model tester (part: archive).
 

@@ -1,4 +1,4 @@
-# With small flushes, no object was checked
+# archive-3: With small flushes, no object was checked
 
 Found by a model tester (part: archive).
 

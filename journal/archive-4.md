@@ -1,4 +1,4 @@
-# No search found a second upload
+# archive-4: No search found a second upload
 
 Found by a model tester (part: archive).
 

@@ -1,4 +1,4 @@
-# The first range after a gap was never uploaded again
+# archive-6: The first range after a gap was never uploaded again
 
 Found by a model tester (part: archive).
 

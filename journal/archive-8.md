@@ -1,4 +1,4 @@
-# The auditor's script rejected an intact archive
+# archive-8: The auditor's script rejected an intact archive
 
 Found by a model tester (part: archive).
 

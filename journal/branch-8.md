@@ -1,4 +1,4 @@
-# One unreadable object fills the log
+# branch-8: One unreadable object fills the log
 
 Found by a model tester (part: branch). The store answered each request for one live object with status 500. The check cannot tell that from
 an outage, so it releases nothing, and the replacement of the checker discarded its error. Status now keeps that error, with the key, until

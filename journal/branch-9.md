@@ -1,4 +1,4 @@
-# Status advised waiting for a failed check
+# branch-9: Status advised waiting for a failed check
 
 Found by a model tester (part: branch). The advice of `log_full` considered only the progress of uploads. It now also names the remedies if the
 check before recycling has failed or is overdue. `ArchiveCoordinatorTest.DoesNotAdviseWaitingWhileTheCheckIsStalled` shows it.

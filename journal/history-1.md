@@ -1,4 +1,4 @@
-# A reseed recycled the whole log unchecked
+# history-1: A reseed recycled the whole log unchecked
 
 Found by a model tester (part: history).
 

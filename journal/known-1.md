@@ -1,4 +1,4 @@
-# Recycling continued through an outage
+# known-1: Recycling continued through an outage
 
 Found by a model tester (part: known).
 

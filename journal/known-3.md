@@ -1,4 +1,4 @@
-# Recycling outran the check of a slow store
+# known-3: Recycling outran the check of a slow store
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# The source's expiry removed a new copy's history
+# known-33: The source's expiry removed a new copy's history
 
 Found by a model tester (part: known).
 

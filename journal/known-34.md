@@ -1,4 +1,4 @@
-# The loss of a cold recycled object was not detected
+# known-34: The loss of a cold recycled object was not detected
 
 Found by a model tester (part: known).
 

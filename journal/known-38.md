@@ -1,4 +1,4 @@
-# A node served a copied cluster's commit
+# known-38: A node served a copied cluster's commit
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# One future time blocked all later expiry
+# known-39: One future time blocked all later expiry
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# Crashes left temporary files in the archive
+# known-44: Crashes left temporary files in the archive
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# A token of the store seemed to authorize an expiry
+# known-50: A token of the store seemed to authorize an expiry
 
 Found by a model tester (part: known).
 

@@ -1,4 +1,4 @@
-# A copy's status hid its dependence on the source
+# lead-12: A copy's status hid its dependence on the source
 
 Found by a model tester (part: lead).
 

@@ -1,4 +1,4 @@
-# Every expiry failed on MinIO with Object Lock
+# lead-24: Every expiry failed on MinIO with Object Lock
 
 Found by a model tester (part: lead).
 

@@ -1,4 +1,4 @@
-# A cold first object blocked a search by time
+# lead-30: A cold first object blocked a search by time
 
 Found by a model tester (part: lead).
 

@@ -1,4 +1,4 @@
-# An expiry kept the object with a restore point
+# lead-31: An expiry kept the object with a restore point
 
 Found by a model tester (part: lead).
 

@@ -1,4 +1,4 @@
-# An applied expiry failed with `unavailable`
+# lead-32: An applied expiry failed with `unavailable`
 
 Found by a model tester (part: lead).
 

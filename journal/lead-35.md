@@ -1,4 +1,4 @@
-# One client's archive readers made another's read fail
+# lead-35: One client's archive readers made another's read fail
 
 Found by a model tester (part: lead).
 

@@ -1,4 +1,4 @@
-# Recycling continued while status reported a lost store
+# lead-4: Recycling continued while status reported a lost store
 
 Found by a model tester (part: lead).
 

@@ -1,4 +1,4 @@
-# A new log's first burst was recycled unchecked
+# lead-5: A new log's first burst was recycled unchecked
 
 Found by a model tester (part: lead).
 

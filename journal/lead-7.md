@@ -1,4 +1,4 @@
-# A drill's store passed as the archive of its source
+# lead-7: A drill's store passed as the archive of its source
 
 Found by a model tester (part: lead).
 

@@ -1,4 +1,4 @@
-# A copied cluster beside an idle log went unnoticed
+# lead-9: A copied cluster beside an idle log went unnoticed
 
 Found by a model tester (part: lead).
 
