@@ -124,11 +124,14 @@ def test_wrong_location_wrong_token_and_incomplete_copy_get_clear_errors(deploym
     assert "not an archive" in get_script_error(deployment.directory, token)
 
     shutil.rmtree(directory / token[:16] / "index")
-    assert "holds no batch" in deployment.run_executable(
-        "read", f"--archive={file_url}", expected_status=1).stderr
+    output = deployment.run_executable("read", f"--archive={file_url}").stdout
+    assert output == '{"lsn":1,"records":["payout"]}\n'
     paths = list(directory.glob(f"*/data/**/*.lsn-{1:020}-{1:020}.*"))
     paths[0].write_bytes(b"")
     assert f"{paths[0]} is damaged" in get_script_error(directory, token)
     for path in paths:
         path.unlink()
     assert "no object has batch_index=" in get_script_error(directory, token)
+    shutil.rmtree(directory / token[:16] / "data")
+    assert "holds no batch" in deployment.run_executable(
+        "read", f"--archive={file_url}", expected_status=1).stderr
