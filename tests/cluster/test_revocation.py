@@ -5,7 +5,7 @@ import json
 import pytest
 
 import rwal
-from certificates import CERTIFICATES, issue_certificate, run_client, run_openssl
+from certificates import issue_certificate, run_client, run_openssl
 from deployment import TIMEOUT_SECONDS, wait_until
 from test_access_limits import start_with_deny_list
 from test_wallet_server import is_served
