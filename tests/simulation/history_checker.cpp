@@ -78,12 +78,8 @@ CommitKey HistoryChecker::record_submission(uint32_t writer_index) {
 void HistoryChecker::record_outcome(CommitKey key, const Outcome& outcome) {
   require(!std::exchange(get_commit(key).has_outcome, true), "one_outcome: {} has two outcomes", key);
   if (outcome.kind != OutcomeKind::kUnknown) return record_resolution(key, outcome);
-  // The log cannot tell a writer that is cut off from one that has crashed. So a generation may expire once
-  // those that clients need fill the table: one for each unknown outcome, and two for each writer.
-  const size_t needed_count = unknown_generations_.size() + 2 * writers_.size();
-  require(outcome.reason.code != ErrorCode::kExpired || needed_count >= max_generation_count_,
-          "resolution: {} expired while its writer awaited it", key);
-  unknown_generations_.insert(outcome.commit_id.generation);
+  require(outcome.reason.code != ErrorCode::kExpired, "resolution: {} expired while its writer awaited it",
+          key);
 }
 
 void HistoryChecker::record_resolution(CommitKey key, const Outcome& outcome) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -14,8 +13,6 @@ namespace rwal::simulation {
 /// Compares what clients submit and receive with the committed log. Each method throws `Violation`.
 class HistoryChecker {
  public:
-  void set_max_generation_count(uint64_t count) { max_generation_count_ = count; }
-
   /// Appends `key` to the committed log.
   void record_commit(CommitKey key);
 
@@ -63,8 +60,6 @@ class HistoryChecker {
 
   CommitState& get_commit(CommitKey key);
 
-  uint64_t max_generation_count_ = UINT64_MAX;
-  std::set<uint64_t> unknown_generations_;
   std::vector<CommitKey> log_;
   std::vector<WriterState> writers_;
   std::map<std::string, uint32_t> last_writer_by_name_;

@@ -135,7 +135,17 @@ bool mark_archive(Cluster& cluster) {
                 host.get_status().role != Role::kStopped,
             "stop_rule: node={} stops without a restart", host.get_node());
   }
-  require_failover(cluster);
+  NodeHost& primary = get_primary(cluster);
+  primary.cut_power(world.random.draw_duration(1ms, 500ms));
+  cluster.wait_until("supersession: a node does not start beside a continuous member", [&] {
+    const NodeStatus status = primary.get_status();
+    // A node that completes its start before its first read of the mark stops, and needs another restart.
+    if (status.role == Role::kStopped) primary.kill_process(1ms);
+    return status.role != Role::kStopped && status.role != Role::kStarting &&
+           std::ranges::count(status.problems, "log_superseded", &Problem::kind) > 0;
+  });
+  require_progress(cluster);
+  require_convergence(cluster);
   restart_all_nodes(cluster);
   world.scheduler.run_for(1500ms);
   require(are_all_stopped(cluster), "supersession: a node starts without a continuous member");

@@ -229,11 +229,13 @@ void SimulatedNetwork::schedule_delivery(ConnectionId receiver, Duration delay) 
 }
 
 void SimulatedNetwork::deliver_packets(ConnectionId receiver) {
+  Duration& timeout = sockets_[receiver].retransmission_timeout;
   if (is_blocked(receiver)) {
-    const Duration retransmission_timeout = context_.random.draw_duration(20ms, 400ms);
-    schedule_delivery(receiver, retransmission_timeout);
-    return;
+    timeout = has_backoff_ && timeout > Duration{} ? std::min<Duration>(2 * timeout, 4s)
+                                                   : context_.random.draw_duration(20ms, 400ms);
+    return schedule_delivery(receiver, timeout);
   }
+  timeout = {};
   std::list<Packet>& inbound = sockets_[receiver].inbound;
   while (!inbound.empty() && inbound.front().arrival_time <= context_.get_time()) {
     if (sockets_[receiver].is_in_handshake) return;

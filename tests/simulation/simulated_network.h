@@ -56,6 +56,9 @@ class SimulatedNetwork {
   /// Makes every connection look idle and every host unresponsive from now on, so that processes replace
   /// those that are progressing.
   void hide_progress() { is_progress_hidden_ = true; }
+  /// Doubles a connection's retransmission timeout at each attempt from now on, so that a packet can arrive
+  /// seconds after the end of a partition, and after those of a later connection.
+  void enable_backoff() { has_backoff_ = true; }
   void set_capacity(size_t host_index, const HostCapacity& capacity) {
     hosts_[host_index].capacity = capacity;
   }
@@ -100,6 +103,7 @@ class SimulatedNetwork {
     std::list<Packet> unsent;               ///< Inbound packets that wait for the sender's link.
     std::optional<TimePoint> backlog_time;  ///< When a segment last arrived and left a rest in `unsent`.
     TimePoint delayed_until;
+    Duration retransmission_timeout{};  ///< Of the first inbound packet.
     SegmentCounts inbound_counts;
     std::list<Packet> inbound;
   };
@@ -148,6 +152,7 @@ class SimulatedNetwork {
   /// The receivers with unsent packets, in round-robin order.
   std::map<LinkId, std::list<ConnectionId>> link_queues_;
   bool is_progress_hidden_ = false;
+  bool has_backoff_ = false;
 };
 
 }  // namespace rwal::simulation

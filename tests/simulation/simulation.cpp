@@ -25,6 +25,7 @@ void report_crash(int signal_number) {
 
 void run_phases(World& world) {
   prepare_world(world);
+  world.network.enable_backoff();
   Cluster cluster(world);
   FaultInjector injector(cluster);
   world.scheduler.run_for(world.random.draw_duration(1500ms, 6s));
@@ -44,7 +45,6 @@ void run_phases(World& world) {
 }  // namespace
 
 void prepare_world(World& world) {
-  world.history.set_max_generation_count(world.scenario.node_options.max_generation_count);
   observe_swaps(world);
   require(write_archive_marker(world.object_store, {world.scenario.node_options.log_id}).has_value(),
           "archive: writing the marker failed");

@@ -6,8 +6,10 @@
 namespace rwal {
 namespace {
 
-/// Until the table is full, a generation is kept for at least this long after its last reference.
+/// Until the table is nearly full, a generation is kept for at least this long after its last reference.
 constexpr Duration kMinGenerationIdleTime = std::chrono::minutes(10);
+/// The time that a writer always has to reconnect, because the primary cannot tell whether it has crashed.
+constexpr Duration kMinAwaitedIdleTime = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -23,7 +25,7 @@ GenerationExpiry::GenerationExpiry(const TimePoint& now, const WriterTable& tabl
   std::ranges::sort(ids_by_last_use);
   for (const auto& [last_use, id] : ids_by_last_use) {
     TrackedGeneration& entry = entries_[id];
-    entry.is_finished = id < last_used_ids.at(table.generations.at(id).writer_id);
+    if (id < last_used_ids.at(table.generations.at(id).writer_id)) entry.kind = Kind::kFinished;
     enqueue_generation(id, entry);
   }
 }
@@ -45,25 +47,35 @@ void GenerationExpiry::remove_reference(uint64_t generation) {
     enqueue_generation(generation, entry->second);
 }
 
-void GenerationExpiry::mark_finished(uint64_t generation) {
+void GenerationExpiry::set_kind(uint64_t generation, Kind kind) {
   if (!entries_.contains(generation)) return;
   add_reference(generation);
-  entries_.at(generation).is_finished = true;
+  entries_.at(generation).kind = kind;
   remove_reference(generation);
 }
 
-Result<uint64_t> GenerationExpiry::select_generation() const {
+Result<uint64_t> GenerationExpiry::select_generation(bool may_use_reserve) const {
   // The free quarter lets writers reopen after a failover, when the new primary has no references yet.
   if (entries_.size() < max_count_ - max_count_ / 4) return 0;
-  // Neither frequent timeouts nor frequent disconnects can displace all generations of the other kind.
-  const IdleQueue& queue = finished_.size() >= unfinished_.size() ? finished_ : unfinished_;
-  const bool is_full = entries_.size() >= max_count_;
-  if ((is_full && queue.size() > max_count_ / 8) ||
-      (!queue.empty() && now_ - queue.front().start_time >= kMinGenerationIdleTime))
-    return queue.front().generation;
-  if (!is_full) return 0;
-  return make_error(ErrorCode::kOverloaded, "connected writers use most of max_generation_count={}",
-                    max_count_);
+  const uint64_t reserve_count = max_count_ / 8;
+  const bool is_nearly_full = entries_.size() >= max_count_ - reserve_count;
+  const IdleQueue& awaited = queues_.at(static_cast<size_t>(Kind::kAwaited));
+  // Generations of one kind cannot displace all those of another.
+  const IdleQueue* longest = nullptr;
+  for (const IdleQueue& queue : queues_) {
+    Duration min_idle_time = kMinGenerationIdleTime;
+    if (is_nearly_full) min_idle_time = &queue == &awaited ? kMinAwaitedIdleTime : Duration{};
+    if (queue.size() > (longest == nullptr ? reserve_count : longest->size()) &&
+        now_ - queue.front().start_time >= min_idle_time)
+      longest = &queue;
+  }
+  if (longest != nullptr) return longest->front().generation;
+  const bool is_reserved = is_nearly_full && !may_use_reserve && awaited.size() > reserve_count;
+  if (entries_.size() < max_count_ && !is_reserved) return 0;
+  return make_error(
+      ErrorCode::kOverloaded,
+      "writers that are connected, or were within the last {}s, use most of max_generation_count={}",
+      to_seconds(kMinAwaitedIdleTime), max_count_);
 }
 
 void GenerationExpiry::enqueue_generation(uint64_t generation, TrackedGeneration& entry) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <list>
 #include <unordered_map>
 
@@ -12,6 +13,12 @@ namespace rwal {
 /// awaits. Each method ignores a generation that is not tracked, such as zero.
 class GenerationExpiry {
  public:
+  enum class Kind : uint8_t {
+    kAwaited,   ///< The writer may reconnect for outcomes that it has not received.
+    kFinished,  ///< The writer has reported every outcome, so only `ResolveCommit` can need the generation.
+    kEvicted,   ///< The writer exceeded its client's share. Its connection still receives the outcomes.
+  };
+
   /// Tracks the generations of `table`, whose writers have lost their connection to the previous primary.
   GenerationExpiry(const TimePoint& now, const WriterTable& table, uint64_t max_count);
 
@@ -21,12 +28,13 @@ class GenerationExpiry {
   /// A generation with a reference is never selected.
   void add_reference(uint64_t generation);
   void remove_reference(uint64_t generation);
-  /// The writer has reported every outcome, so only `ResolveCommit` can still need the generation.
-  void mark_finished(uint64_t generation);
+  void set_kind(uint64_t generation, Kind kind);
+  void mark_finished(uint64_t generation) { set_kind(generation, Kind::kFinished); }
 
   /// Returns a generation to forget before the next open, or zero if there is no need. Fails with kOverloaded
-  /// if the table is full of generations that are in use.
-  [[nodiscard]] Result<uint64_t> select_generation() const;
+  /// if the table is full of generations that writers use or may await. Without `may_use_reserve`, awaited
+  /// ones cause that failure an eighth of the table earlier.
+  [[nodiscard]] Result<uint64_t> select_generation(bool may_use_reserve) const;
 
  private:
   struct IdleGeneration {
@@ -36,19 +44,18 @@ class GenerationExpiry {
   using IdleQueue = std::list<IdleGeneration>;
   struct TrackedGeneration {
     uint64_t reference_count = 0;
-    bool is_finished = false;
+    Kind kind = Kind::kAwaited;
     IdleQueue::iterator position;  ///< Valid while `reference_count` is zero.
   };
 
-  IdleQueue& get_queue(const TrackedGeneration& entry) { return entry.is_finished ? finished_ : unfinished_; }
+  IdleQueue& get_queue(const TrackedGeneration& entry) { return queues_.at(static_cast<size_t>(entry.kind)); }
   void enqueue_generation(uint64_t generation, TrackedGeneration& entry);
 
   const TimePoint& now_;
   const uint64_t max_count_;
   std::unordered_map<uint64_t, TrackedGeneration> entries_;
-  /// The generations without a reference, oldest first.
-  IdleQueue finished_;
-  IdleQueue unfinished_;
+  /// The generations without a reference, oldest first, by `Kind`.
+  std::array<IdleQueue, 3> queues_;
 };
 
 }  // namespace rwal

@@ -232,6 +232,8 @@ void WriterService::evict_session(Session& session) {
       network_.send(connection, refused);
     });
   }
+  for (const uint64_t generation : {session.awaited_generation, session.opening_generation})
+    expiry_.set_kind(generation, GenerationExpiry::Kind::kEvicted);
   remove_session(session);
 }
 
@@ -262,11 +264,14 @@ Result<void> WriterService::forget_generation(uint64_t generation, SpaceClass sp
   return {};
 }
 
-Result<void> WriterService::expire_generations(SpaceClass space_class) {
+Result<void> WriterService::expire_generations(const OpenWriter& open) {
+  // A client that crashes repeatedly with many writers must not prevent reopenings or takeovers.
+  const bool may_use_reserve = open.writer_id != 0 || !open.name.empty();
+  RWAL_ASSIGN_OR_RETURN(uint64_t generation, expiry_.select_generation(may_use_reserve));
   // Two for each open let the table shrink again.
-  for (int count = 0; count < 2; ++count) {
-    RWAL_ASSIGN_OR_RETURN(const uint64_t generation, expiry_.select_generation());
-    if (generation != 0) RWAL_RETURN_IF_ERROR(forget_generation(generation, space_class));
+  for (int count = 0; count < 2 && generation != 0; ++count) {
+    RWAL_RETURN_IF_ERROR(forget_generation(generation, get_space_class(open)));
+    generation = expiry_.select_generation(may_use_reserve).value_or(0);
   }
   return {};
 }
@@ -289,7 +294,7 @@ Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& ope
   }
   if (open.commit_prefix && !open.commit_prefix->empty())
     RWAL_RETURN_IF_ERROR(validate_name_size("commit_prefix", *open.commit_prefix));
-  RWAL_RETURN_IF_ERROR(expire_generations(get_space_class(open)));
+  RWAL_RETURN_IF_ERROR(expire_generations(open));
   record.lease_timeout = lease_timeout;
   const LogState& tail = sequencer_.get_tail_state();
   const auto takeover = plan_prefix_period(tail, open, sequencer_.get_end_lsn() + 1);

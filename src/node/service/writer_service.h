@@ -77,7 +77,7 @@ class WriterService {
   void set_awaited_generation(Session& session, uint64_t generation);
   Result<void> forget_generation(uint64_t generation, SpaceClass space_class);
   /// Makes space for one more generation in the writer table.
-  Result<void> expire_generations(SpaceClass space_class);
+  Result<void> expire_generations(const OpenWriter& open);
   Result<WriterOpenRecord> append_open_record(const OpenWriter& open, std::optional<Duration> lease_timeout);
   void send_opened(ConnectionId connection, const WriterOpenRecord& record, Lsn end_lsn);
   void queue_run(QueuedCommits queued);

@@ -87,6 +87,8 @@ class ClientFaultTest : public testing::Test {
  protected:
   static constexpr size_t kGenerationCount = 64;
   static constexpr size_t kWriterCount = 20;
+  /// For this long, the generation of a crashed writer cannot expire.
+  static constexpr Duration kReconnectTime = 10s;
 
   explicit ClientFaultTest(size_t node_count = 3, Duration failure_timeout = 20s)
       : world_(1, HealthyCluster::create_trace_sink(), create_scenario(node_count, failure_timeout)) {
@@ -116,6 +118,14 @@ class ClientFaultTest : public testing::Test {
     while (client_.writers.size() < kWriterCount) ASSERT_TRUE(client_.open_writer(""));
   }
 
+  /// Opens a writer and ends it without a release, as a crash does. Returns the result of the open.
+  Result<Lsn> abandon_writer(Duration timeout) {
+    const Result<Lsn> result = other_client_.open_writer("", timeout);
+    other_client_.channel.fail_connection({ErrorCode::kUnavailable});
+    other_client_.writers.clear();
+    return result;
+  }
+
   World world_;
   Cluster cluster_{world_};
   ScriptedClient client_{world_, "client"};
@@ -137,13 +147,50 @@ TEST_F(ClientFaultTest, ConfirmsCommitsOfWritersThatReconnectDuringStall) {
 TEST_F(ClientFaultTest, KeepsEmptyGenerationsOfConnectedWriters) {
   open_writers();
   for (size_t count = 0; count < 2 * kGenerationCount; ++count) {
-    ASSERT_TRUE(other_client_.open_writer(""));
-    other_client_.channel.fail_connection({ErrorCode::kUnavailable});
-    other_client_.writers.clear();
+    if (count % (kGenerationCount / 2) == 0) run_for(kReconnectTime);
+    ASSERT_TRUE(abandon_writer(3s));
   }
   client_.hold_next_message<SubmitCommits>();
   client_.submit_commits(60s);
   run_for(5s);
+  EXPECT_EQ(client_.confirmed_count, kWriterCount);
+}
+
+TEST_F(ClientFaultTest, KeepsGenerationsOfDisconnectedWritersWhileOthersCrash) {
+  open_writers();
+  client_.submit_commits(60s);
+  run_for(400us);
+  ASSERT_EQ(client_.confirmed_count, 0);
+  client_.channel.fail_connection({ErrorCode::kUnavailable});
+  client_.pause_for(8s);
+  while (world_.get_time() < client_.get_resume_time()) std::ignore = abandon_writer(1s);
+  run_for(10s);
+  EXPECT_EQ(client_.confirmed_count, kWriterCount);
+}
+
+TEST_F(ClientFaultTest, KeepsLeastRecentlyUsedGenerationsAfterFailover) {
+  open_writers();
+  for (size_t count = kWriterCount; count < kGenerationCount; ++count) std::ignore = abandon_writer(3s);
+  client_.hold_next_message<SubmitCommits>();
+  client_.submit_commits(60s);
+  run_for(10ms);
+  client_.pause_for(5s);
+  const NodeHost* standby = find_host(Role::kStandby);
+  ASSERT_TRUE(other_client_.call_primary(StartSwitchover{standby->get_node()}));
+  run_for(1s);
+  ASSERT_EQ(find_host(Role::kPrimary), standby);
+  std::ignore = abandon_writer(1s);
+  run_for(15s);
+  EXPECT_EQ(client_.confirmed_count, kWriterCount);
+}
+
+TEST_F(ClientFaultTest, CrashedWritersPreventNeitherReopeningNorTakeover) {
+  open_writers();
+  for (size_t count = 0; abandon_writer(3s); ++count) ASSERT_LT(count, kGenerationCount);
+  EXPECT_TRUE(other_client_.open_writer("ledger", 1s));
+  client_.channel.fail_connection({ErrorCode::kUnavailable});
+  client_.submit_commits(1s);
+  run_for(1s);
   EXPECT_EQ(client_.confirmed_count, kWriterCount);
 }
 
@@ -162,7 +209,7 @@ TEST_F(ClientFaultTest, RefusesWritersBeyondGenerationLimitUntilOthersClose) {
 
   other_client_.channel.fail_connection({ErrorCode::kUnavailable});
   other_client_.writers.clear();
-  run_for(1s);
+  run_for(kReconnectTime + 1s);
   ASSERT_TRUE(client_.open_writer(""));
   client_.submit_commits(60s);
   run_for(1s);
