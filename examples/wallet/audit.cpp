@@ -34,6 +34,22 @@ std::string format_acknowledgment(const Receipt& receipt) {
   return fmt::format("{} {}\n", receipt.id, receipt.balance);
 }
 
+Result<AcknowledgmentSnapshot> AcknowledgmentSnapshot::read_file(const std::string& path) {
+  AcknowledgmentSnapshot snapshot;
+  snapshot.file_.open(path);
+  for (std::string line; std::getline(snapshot.file_, line);)
+    snapshot.text_.append(line).append(snapshot.file_.eof() ? "" : "\n");
+  if (!snapshot.file_.eof()) return format_failure(ErrorCode::kIoError, "{:?}: cannot read the file", path);
+  if (snapshot.text_.empty() || snapshot.text_.ends_with('\n')) snapshot.file_.close();
+  return snapshot;
+}
+
+std::istringstream AcknowledgmentSnapshot::take_lines() {
+  file_.clear();
+  if (std::string rest; std::getline(file_, rest)) text_.append(rest).append(file_.eof() ? "" : "\n");
+  return std::istringstream(std::move(text_));
+}
+
 Result<AcknowledgmentCounts> check_acknowledgments(const Ledger& ledger, std::istream& input) {
   AcknowledgmentCounts counts;
   std::istringstream fields;
@@ -60,7 +76,6 @@ Result<AcknowledgmentCounts> check_acknowledgments(const Ledger& ledger, std::is
                             receipt.id, receipt.balance, hint);
     }
   }
-  if (!input.eof()) return format_failure(ErrorCode::kIoError, "cannot read the file");
   return counts;
 }
 

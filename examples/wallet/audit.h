@@ -1,6 +1,7 @@
 #pragma once
 
-#include <istream>
+#include <fstream>
+#include <sstream>
 
 #include "log_entries.h"
 
@@ -14,6 +15,20 @@ Result<Position> recompute_ledger(const Client& client, const std::string& datab
 
 /// Returns one line of an acknowledgment file.
 std::string format_acknowledgment(const Receipt& receipt);
+
+/// The lines that a file has at one time. Create it before the replay, which then includes all their payouts
+/// even if the file grows.
+class AcknowledgmentSnapshot {
+ public:
+  static Result<AcknowledgmentSnapshot> read_file(const std::string& path);
+
+  /// Completes a last line that had no line break, with what the file has received since.
+  std::istringstream take_lines();
+
+ private:
+  std::ifstream file_;
+  std::string text_;
+};
 
 struct AcknowledgmentCounts {
   uint64_t found_count = 0;

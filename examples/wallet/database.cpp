@@ -171,10 +171,11 @@ Result<void> Database::copy_checkpoint(const std::string& path) {
   }
   if (position->lsn == Lsn{})
     return format_failure(ErrorCode::kNotFound, "database={:?} has no checkpoint yet", path_);
-  RWAL_RETURN_IF_ERROR(open_private_file(path));
-  if (execute_sql("VACUUM INTO ?", {get_file_name(path)})) return sync_file_and_directory(path);
-  return format_failure(ErrorCode::kIoError, "cannot create database={:?}: {}", path,
-                        sqlite3_errmsg(connection_.get()));
+  return create_database_atomically(path, [&](const std::string& partial_path) -> Result<void> {
+    if (execute_sql("VACUUM INTO ?", {get_file_name(partial_path)})) return {};
+    return format_failure(ErrorCode::kIoError, "cannot create database={:?}: {}", path,
+                          sqlite3_errmsg(connection_.get()));
+  });
 }
 
 Result<void> Database::upgrade_schema() {

@@ -27,14 +27,28 @@ Result<std::shared_ptr<std::FILE>> open_file(const std::string& path, int flags)
   return std::shared_ptr<std::FILE>(file, std::fclose);
 }
 
-}  // namespace
-
-Result<std::shared_ptr<std::FILE>> open_private_file(const std::string& path) {
-  return open_file(path, O_RDWR | O_CREAT);
+/// SQLite would apply the auxiliary files of an earlier database to a new one at `path`.
+void remove_auxiliary_files(const std::string& path) {
+  for (const char* suffix : {"-journal", "-shm", "-wal"}) std::filesystem::remove(path + suffix);
 }
 
+/// Also follows a link whose target is absent.
+std::string resolve_links(std::filesystem::path path) {
+  while (std::filesystem::is_symlink(path)) path = path.parent_path() / std::filesystem::read_symlink(path);
+  return path;
+}
+
+Result<void> check_absent_or_empty(const std::string& path) {
+  if (!std::filesystem::exists(path) ||
+      (std::filesystem::is_regular_file(path) && std::filesystem::is_empty(path)))
+    return {};
+  return format_failure(ErrorCode::kIoError, "cannot create database={:?}: output file already exists", path);
+}
+
+}  // namespace
+
 Result<std::shared_ptr<std::FILE>> lock_private_file(const std::string& path) {
-  RWAL_ASSIGN_OR_RETURN(auto file, open_private_file(path));
+  RWAL_ASSIGN_OR_RETURN(auto file, open_file(path, O_RDWR | O_CREAT));
   if (flock(fileno(file.get()), LOCK_EX | LOCK_NB) == 0) return file;
   return format_failure(ErrorCode::kAlreadyExists, "{:?} is locked by another instance", path);
 }
@@ -73,6 +87,28 @@ Result<void> sync_file_and_directory(const std::string& path) {
     if (fsync(fileno(file.get())) != 0) return format_system_failure("sync", entry);
   }
   return {};
+}
+
+Result<void> create_database_atomically(const std::string& path,
+                                        const std::function<Result<void>(const std::string&)>& write_file) {
+  RWAL_RETURN_IF_ERROR(check_absent_or_empty(path));
+  const std::string resolved_path = resolve_links(path);
+  const std::string partial_path = resolved_path + "-partial";
+  RWAL_ASSIGN_OR_RETURN(const auto partial_file, lock_private_file(partial_path));
+  const Result<void> status = [&]() -> Result<void> {
+    std::filesystem::resize_file(partial_path, 0);
+    remove_auxiliary_files(partial_path);
+    RWAL_RETURN_IF_ERROR(write_file(partial_path));
+    RWAL_RETURN_IF_ERROR(sync_file_and_directory(partial_path));
+    // An instance may have created the file meanwhile.
+    RWAL_RETURN_IF_ERROR(check_absent_or_empty(path));
+    remove_auxiliary_files(resolved_path);
+    std::filesystem::rename(partial_path, resolved_path);
+    return {};
+  }();
+  if (status) return sync_file_and_directory(resolved_path);
+  std::filesystem::remove(partial_path);
+  return status;
 }
 
 }  // namespace rwal::wallet

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -12,10 +13,8 @@
 
 namespace rwal::wallet {
 
-/// Opens `path`. If it is absent, creates it with access for its owner only.
-Result<std::shared_ptr<std::FILE>> open_private_file(const std::string& path);
-/// Like `open_private_file`, and locks the file until it is closed. Fails with kAlreadyExists if it is
-/// locked.
+/// Opens `path`, and locks the file until it is closed. If it is absent, creates it with access for its owner
+/// only. Fails with kAlreadyExists if it is locked.
 Result<std::shared_ptr<std::FILE>> lock_private_file(const std::string& path);
 
 /// Returns true if `path` is not in WAL mode, but has a write-ahead log. That log is left from a database
@@ -34,5 +33,10 @@ std::array<uint64_t, 2> read_inode_numbers(const std::string& path);
 
 /// Makes the file `path` and the entries of its directory durable.
 Result<void> sync_file_and_directory(const std::string& path);
+
+/// Calls `write_file` with the path of an empty file, and then durably renames that to `path`, which must be
+/// absent or empty. An incomplete file at `path` would open as a wallet without a checkpoint.
+Result<void> create_database_atomically(const std::string& path,
+                                        const std::function<Result<void>(const std::string&)>& write_file);
 
 }  // namespace rwal::wallet

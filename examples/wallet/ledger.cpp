@@ -1,5 +1,6 @@
 #include "ledger.h"
 
+#include <algorithm>
 #include <limits>
 #include <utility>
 
@@ -11,6 +12,12 @@ namespace {
 /// The last page is partly used.
 constexpr uint64_t kMaxPageCount = kIdWindowSize / kIdsPerPage + 1;
 constexpr uint64_t kMaxId = std::numeric_limits<int64_t>::max();
+/// A page with fewer receipts is sparse.
+constexpr size_t kDenseReceiptCount = kIdsPerPage / 8;
+constexpr size_t kMaxSparsePageCount = 256;
+/// An id belongs to a counter if this many of the recent requests have other ids within kNeighborDistance.
+constexpr int kMinNeighborCount = 8;
+constexpr uint64_t kNeighborDistance = uint64_t{1} << 19U;
 
 Result<void> validate_transaction(const Transaction& transaction) {
   const auto& [id, player, kind, amount] = transaction;
@@ -51,7 +58,39 @@ Result<LedgerEntry> Ledger::execute_transaction(const Transaction& transaction) 
     return format_failure(ErrorCode::kInvalidArgument, "id={} is more than {} above highest_id={}",
                           transaction.id, kMaxIdIncrease, highest_id_);
   }
+  recent_ids_[++request_count_ % recent_ids_.size()] = transaction.id;
+  if (is_scattered_id(transaction.id)) {
+    last_scattered_request_ = request_count_;
+    return format_failure(
+        ErrorCode::kInvalidArgument,
+        "id={} is not near the ids in use, and scattered ids have reached their limit of {} "
+        "pages; take ids from the shared counter",
+        transaction.id, kMaxSparsePageCount);
+  }
   return apply_transaction(transaction);
+}
+
+bool Ledger::is_scattered_id(uint64_t id) const {
+  // A counter with large gaps has only sparse pages, but its ids arrive near the highest one.
+  const bool has_recent_refusal =
+      last_scattered_request_ && request_count_ - *last_scattered_request_ < recent_ids_.size();
+  if (id + kIdWindowSize >= highest_id_ && !has_recent_refusal) return false;
+  const uint64_t page_index = id / kIdsPerPage;
+  if (receipt_pages_.contains(page_index)) return false;
+  const auto previous_page = receipt_pages_.find(page_index - 1);
+  if (previous_page != receipt_pages_.end() && previous_page->second.receipt_count >= kDenseReceiptCount)
+    return false;
+  const auto is_neighbor = [&](uint64_t other_id) {
+    return other_id != 0 && other_id != id &&
+           std::max(id, other_id) - std::min(id, other_id) <= kNeighborDistance;
+  };
+  if (std::ranges::count_if(recent_ids_, is_neighbor) >= kMinNeighborCount) return false;
+  size_t sparse_page_count = 0;
+  for (auto page = receipt_pages_.rbegin(); page != receipt_pages_.rend(); ++page) {
+    if (page->second.receipt_count < kDenseReceiptCount && ++sparse_page_count == kMaxSparsePageCount)
+      return true;
+  }
+  return false;
 }
 
 Result<LedgerEntry> Ledger::apply_transaction(const Transaction& transaction) {

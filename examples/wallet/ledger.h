@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <optional>
@@ -61,6 +62,8 @@ class Ledger {
  public:
   /// Errors, which change nothing:
   ///   kInvalidArgument  A field is out of range, or the id is over kMaxIdIncrease above the highest one.
+  ///                     Or the id is apart from the counter, and such ids have used their share of the
+  ///                     window.
   ///   kAlreadyExists    The id has a receipt.
   ///   kExpired          The id is below the window, so it may have been executed.
   Result<LedgerEntry> execute_transaction(const Transaction& transaction);
@@ -98,6 +101,9 @@ class Ledger {
     bool has_confirmed_receipt = false;
   };
 
+  /// Returns true if `id` needs a new page, nothing shows that it comes from the counter, and too many pages
+  /// are sparse. Without this limit, such ids would move the window above the counter.
+  [[nodiscard]] bool is_scattered_id(uint64_t id) const;
   Result<LedgerEntry> apply_transaction(const Transaction& transaction);
   void store_receipt(const Receipt& receipt, uint32_t fingerprint);
 
@@ -107,6 +113,9 @@ class Ledger {
   uint64_t window_start_id_ = 0;
   uint64_t highest_id_ = 0;
   uint64_t highest_confirmed_id_ = 0;
+  std::array<uint64_t, 64> recent_ids_{};  ///< A ring buffer of the latest requests, also refused ones.
+  uint64_t request_count_ = 0;
+  std::optional<uint64_t> last_scattered_request_;  ///< A value of `request_count_`.
 };
 
 }  // namespace rwal::wallet

@@ -1,6 +1,7 @@
 
 #include <CLI/CLI.hpp>
-#include <fstream>
+#include <csignal>
+#include <sstream>
 
 #include "audit.h"
 #include "bench.h"
@@ -249,12 +250,18 @@ Result<void> run_load_command(const Arguments& arguments) {
 
 Result<void> run_audit_command(const Arguments& arguments) {
   RWAL_ASSIGN_OR_RETURN(const Client client, connect_client(arguments));
+  std::vector<AcknowledgmentSnapshot> snapshots;
+  for (const std::string& path : arguments.audited_paths) {
+    RWAL_ASSIGN_OR_RETURN(AcknowledgmentSnapshot snapshot, AcknowledgmentSnapshot::read_file(path));
+    snapshots.push_back(std::move(snapshot));
+  }
   Ledger ledger;
   RWAL_ASSIGN_OR_RETURN(const Position position, recompute_ledger(client, arguments.instance.database_path,
                                                                   arguments.instance.engine.timeout, ledger));
   fmt::print("all {} balances are correct through lsn={}\n", kPlayerCount, position.lsn.value);
-  for (const std::string& path : arguments.audited_paths) {
-    std::ifstream input(path);
+  for (size_t index = 0; index < snapshots.size(); ++index) {
+    const std::string& path = arguments.audited_paths[index];
+    std::istringstream input = snapshots[index].take_lines();
     const auto counts = check_acknowledgments(ledger, input);
     if (!counts) return format_failure(counts.error().code, "{:?}: {}", path, counts.error().message);
     RWAL_RETURN_IF_ERROR(
@@ -312,6 +319,8 @@ int run_program(int argument_count, char** argument_values) {
 }  // namespace rwal::wallet
 
 int main(int argc, char** argv) {
+  // An instance must outlive the reader of its diagnostics. A failure to write a result is reported.
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
   try {
     return rwal::wallet::run_program(argc, argv);
   } catch (const std::exception& exception) {

@@ -1,12 +1,14 @@
 """The wallet reports only what it has done, checked or made durable."""
 
 import json
+import os
 import re
 import subprocess
+from contextlib import suppress
 
 import pytest
 
-from deployment import NODES
+from deployment import NODES, TIMEOUT_SECONDS, wait_until
 from engine_instances import WALLET, run_engine_command
 from test_wallet_server import EXPIRED, INVALID_ARGUMENT, send_requests
 from wallet_protocol import PAYOUT, READ_BALANCE, TRANSACTION
@@ -51,15 +53,58 @@ def test_audit_checks_payouts_below_id_window(deployment, server):
         assert result.returncode == expected_status, (text, result.stderr)
 
 
+def test_audit_finds_payouts_that_are_acknowledged_while_it_runs(deployment, server):
+    address = server.wait_for_state("active")
+    assert send_requests(address, (TRANSACTION, 7, 1, PAYOUT, 500)) == [500]
+    file_path, pipe_path = deployment.directory / "payouts.txt", deployment.directory / "payouts.pipe"
+    file_path.write_text("1 5")
+    os.mkfifo(pipe_path)
+    audit = deployment.start_process(
+        WALLET, "audit", f"--config={deployment.config_path}", "--timeout=60s", "--database=a.db",
+        f"--acknowledgments={file_path}", f"--acknowledgments={pipe_path}",
+        stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    descriptors = []
+
+    def open_pipe():
+        with suppress(OSError):  # It has no reader yet.
+            descriptors.append(os.open(pipe_path, os.O_WRONLY | os.O_NONBLOCK))
+        return descriptors or audit.poll() is not None
+
+    wait_until(open_pipe)
+    assert descriptors, audit.stdout.read()
+    # The audit has read the incomplete line of the first file.
+    with open(descriptors[0], "w") as pipe, file_path.open("a", buffering=1) as file:
+        file.write("00\n")
+        assert send_requests(address, (TRANSACTION, 7, 2, PAYOUT, 100)) == [600]
+        pipe.write("2 600\n")
+    output = audit.communicate(timeout=TIMEOUT_SECONDS)[0]
+    assert audit.returncode == 0 and output.count(": 1 payouts found exactly once") == 2, output
+
+
+def test_instance_serves_after_reader_of_its_standard_error_has_exited(deployment, server):
+    assert send_requests(server.wait_for_state("active"), (TRANSACTION, 7, 1, PAYOUT, 500)) == [500]
+    follower = deployment.start_process(
+        WALLET, "serve", f"--config={deployment.config_path}", "--timeout=30s", "--database=b.db",
+        "--listen=127.0.0.1:0", "--poll-duration=0s", stderr=subprocess.PIPE, text=True)
+    address = next(line for line in follower.stderr if line.startswith("following")).split("=")[-1].strip()
+    follower.stderr.close()
+    server.stop_process()
+    wait_until(lambda: send_requests(address, (READ_BALANCE, 7)) == [500])
+
+
 def test_seed_syncs_directory_after_it_deletes_journal(deployment, server):
     assert send_requests(server.wait_for_state("active"), (TRANSACTION, 7, 1, PAYOUT, 500)) == [500]
     server.stop_process()
     trace = subprocess.check_output(
-        ["strace", "--decode-fds=path", "--trace=unlink,unlinkat,fsync,fdatasync", "--output=/dev/stdout",
-         "--env=ASAN_OPTIONS=detect_leaks=0", WALLET, "seed", "--from=a.db", "--database=backup.db"],
+        ["strace", "--decode-fds=path", "--trace=/^(unlink|rename),fsync,fdatasync",
+         "--output=/dev/stdout", "--env=ASAN_OPTIONS=detect_leaks=0", WALLET, "seed", "--from=a.db",
+         "--database=backup.db"],
         cwd=deployment.directory, text=True)
     directory = re.escape(str(deployment.directory.resolve()))
-    assert re.search(rf"sync\(\d+<{directory}>\)", trace.rpartition("backup.db-journal")[2]), trace
+    after_journal = trace.rpartition("backup.db-partial-journal")[2]
+    assert re.search(rf"sync\(\d+<{directory}/backup.db-partial>\).*rename.*sync\(\d+<{directory}>\)",
+                     after_journal, re.DOTALL), trace
+    assert re.search(rf"sync\(\d+<{directory}>\)", trace.rpartition("-journal")[2]), trace
 
 
 def test_overload_gives_results_at_disk_rate_and_refuses_other_requests(deployment, server):

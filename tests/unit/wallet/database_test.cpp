@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 #include <sqlite3.h>
+#include <sys/resource.h>
 
+#include <csignal>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 
@@ -228,6 +231,36 @@ TEST_F(DatabaseTest, RefusesToCopyDatabaseWithoutCheckpoint) {
     EXPECT_NE(copied.error().message.find(empty_path), std::string::npos);
     EXPECT_FALSE(std::filesystem::exists(copy_path));
   }
+}
+
+TEST_F(DatabaseTest, InterruptedCopyLeavesNoDatabaseAndCanBeRepeated) {
+  const std::string copy_path = directory_ + "/copy.db";
+  const auto copy_until_file_size_limit = [&] {
+    Database source = Database::open_for_reading(path_).value();
+    ASSERT_TRUE(source.load_checkpoint(loaded_));
+    std::ignore = std::signal(SIGXFSZ, std::_Exit);
+    const rlimit limit{8192, 8192};
+    setrlimit(RLIMIT_FSIZE, &limit);
+    std::ignore = source.copy_checkpoint(copy_path);
+  };
+  EXPECT_EXIT(copy_until_file_size_limit(), testing::ExitedWithCode(SIGXFSZ), "");
+  EXPECT_FALSE(std::filesystem::exists(copy_path));
+  ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(copy_path));
+  EXPECT_EQ(load_ledger(copy_path), (Position{kLogId, Lsn{5}}));
+}
+
+TEST_F(DatabaseTest, CopyReplacesEmptyFileAndFilesOfDeletedDatabase) {
+  const std::string copy_path = directory_ + "/copy.db";
+  ASSERT_TRUE(std::ofstream(copy_path));
+  for (const char* suffix : {"-journal", "-wal"}) ASSERT_TRUE(std::ofstream(copy_path + suffix) << "stale");
+  ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(copy_path));
+  EXPECT_EQ(load_ledger(copy_path), (Position{kLogId, Lsn{5}}));
+}
+
+TEST_F(DatabaseTest, CopyCreatesTargetOfSymbolicLink) {
+  std::filesystem::create_symlink("copy.db", directory_ + "/link.db");
+  ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(directory_ + "/link.db"));
+  EXPECT_EQ(load_ledger(directory_ + "/copy.db"), (Position{kLogId, Lsn{5}}));
 }
 
 class DamagedDatabaseTest : public DatabaseTest, public testing::WithParamInterface<std::string> {};

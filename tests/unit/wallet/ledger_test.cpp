@@ -4,6 +4,7 @@
 
 #include "support/error_code.h"
 #include "wallet/audit.h"
+#include "wallet/hash.h"
 
 namespace rwal::wallet {
 namespace {
@@ -29,12 +30,21 @@ class LedgerTest : public testing::Test {
     for (uint64_t id = 1 + kIdsPerPage; id <= 1 + kIdWindowSize; id += kIdsPerPage) confirm_payout(id);
   }
 
+  /// Submits `count` payouts with random ids below 2^`bit_count`, and confirms those that are executed.
+  void submit_scattered_ids(int count, unsigned bit_count) {
+    for (; count > 0; --count) {
+      const uint64_t id = hash_values({++scattered_id_count_}) >> (64 - bit_count);
+      if (id >= kIdWindowSize && execute_payout(id, 1)) ledger_.confirm_transaction(id);
+    }
+  }
+
   Result<AcknowledgmentCounts> check_text(const std::string& text) {
     std::istringstream input(text);
     return check_acknowledgments(ledger_, input);
   }
 
   Ledger ledger_;
+  uint64_t scattered_id_count_ = 0;
 };
 
 TEST_F(LedgerTest, DeclinesOverdraftAndRemembersIt) {
@@ -63,6 +73,43 @@ TEST_F(LedgerTest, DistantIdExpiresNoOtherId) {
   EXPECT_EQ(get_error_code(execute_payout(1'800'000'000'000, 1)), ErrorCode::kInvalidArgument);
   EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
   EXPECT_TRUE(execute_payout(2, 1));
+}
+
+TEST_F(LedgerTest, ScatteredIdsExpireNoIdOfCounter) {
+  for (const unsigned bit_count : {28, 32, 38}) {
+    ledger_ = {};
+    confirm_payout(1);
+    submit_scattered_ids(200'000, bit_count);
+    EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 1})) << bit_count;
+    EXPECT_TRUE(execute_payout(2, 1)) << bit_count;
+  }
+}
+
+TEST_F(LedgerTest, CounterAdvancesAmongScatteredIds) {
+  for (uint64_t id = 2; id < 3 * kIdsPerPage; ++id) {
+    ASSERT_NO_FATAL_FAILURE(confirm_payout(id)) << id;
+    submit_scattered_ids(20, 38);
+  }
+  EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
+}
+
+TEST_F(LedgerTest, CounterResumesAfterGapBelowScatteredIds) {
+  submit_scattered_ids(10'000, 38);
+  constexpr uint64_t kFirstId = kIdWindowSize / 2;
+  for (int attempt = 0; attempt < 100; ++attempt)
+    ASSERT_EQ(get_error_code(execute_payout(kFirstId, 1)), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(ledger_.find_receipt(kFirstId), std::nullopt);
+  for (uint64_t id = kFirstId + 1; id < kFirstId + 8; ++id) std::ignore = execute_payout(id, 1);
+  EXPECT_TRUE(execute_payout(kFirstId + 8, 1));
+  EXPECT_TRUE(execute_payout(kFirstId, 1));
+}
+
+TEST_F(LedgerTest, AcceptsEveryIdOfSparseCounterOutOfOrder) {
+  constexpr uint64_t kStride = kIdWindowSize / 4;
+  for (uint64_t id = 2 * kStride; id < 1000 * kStride; id += 2 * kStride) {
+    confirm_payout(id);
+    confirm_payout(id - kStride);
+  }
 }
 
 TEST_F(LedgerTest, RevertedTransactionMovesNeitherFullWindowNorHighestId) {
