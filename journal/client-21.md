@@ -1,16 +1,18 @@
-# client-21: Python aborted at its exit after a cancelled call
+# client-21: Python crashed at its exit after a cancelled call
 
 **Found by.** A model tester of the clients.
 
-**Symptom.** `FATAL: exception not rethrown` after a cancelled `list_consumers`.
+**Symptom.** `FATAL: exception not rethrown`, or SIGSEGV, after a cancelled `list_consumers`.
 
-**Cause.** CPython ends a thread that calls back during finalization with `pthread_exit`, and the C function caught that
-unwinding.
+**Cause.** The abandoned call called back into Python. During finalization, CPython ends such a thread with `pthread_exit`, and
+the C function caught that unwinding. After finalization there is no interpreter: the backtrace is `rwal_list_consumers`,
+libffi's closure, `PyThreadState_New`.
 
-**Fix.** Both list functions call their callback outside the exception guard.
+**Failed attempt.** Calling the callback outside the exception guard removed only the abort. That change remains for other callers.
 
-**Test.** `InterruptedCallerTest.ThreadCanExitInListCallback`.
+**Fix.** The package passes no callback to the library. `rwal_copy_consumers` and `rwal_copy_lagging_consumers` fill an array.
 
-**Cost.** None.
+**Test.** `test_call_that_is_answered_after_finalization_does_not_crash` holds the process in an exit handler until the answer has
+arrived, and got SIGSEGV without the fix. `InterruptedCallerTest.ThreadCanExitInListCallback` covers the abort.
 
-**Open.** In one of two runs of its script, one process ended with SIGSEGV. The cause is not known.
+**Cost.** Two more C functions, and a temporary array of 272 KiB for each call.

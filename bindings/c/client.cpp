@@ -1,3 +1,6 @@
+#include <span>
+#include <string_view>
+
 #include "conversion.h"
 #include "named_options.h"
 
@@ -37,6 +40,19 @@ rwal_status visit_list(const auto& get_list, const auto& visit) {
   for (const Element& element : elements) visit(element);
   return status;
 }
+
+/// Fills the output parameters of `rwal_copy_consumers` from callbacks.
+struct ConsumerArray {
+  std::span<rwal_consumer> elements;
+  size_t count = 0;
+
+  static void add_consumer(void* context, const char* name, uint64_t lsn) {
+    auto& array = *static_cast<ConsumerArray*>(context);
+    if (array.count++ >= array.elements.size()) return;
+    rwal_consumer& consumer = array.elements[array.count - 1] = {.name = {}, .lsn = lsn};
+    std::string_view(name).copy(std::data(consumer.name), RWAL_NAME_SIZE - 1);
+  }
+};
 
 }  // namespace
 
@@ -130,4 +146,21 @@ rwal_status rwal_list_lagging_consumers(const rwal_client* client, rwal_name_cal
                                         void* context) {
   return visit_list<std::string>([&] { return client->client.list_lagging_consumers(); },
                                  [&](const std::string& name) { callback(context, name.c_str()); });
+}
+
+rwal_status rwal_copy_consumers(rwal_client* client, int64_t timeout_ns, rwal_consumer* consumers,
+                                size_t capacity, size_t* count) {
+  ConsumerArray array{{consumers, capacity}};
+  const rwal_status status = rwal_list_consumers(client, timeout_ns, ConsumerArray::add_consumer, &array);
+  if (status == RWAL_OK) *count = array.count;
+  return status;
+}
+
+rwal_status rwal_copy_lagging_consumers(const rwal_client* client, rwal_consumer* consumers, size_t capacity,
+                                        size_t* count) {
+  ConsumerArray array{{consumers, capacity}};
+  const rwal_status status = rwal_list_lagging_consumers(
+      client, [](void* context, const char* name) { ConsumerArray::add_consumer(context, name, 0); }, &array);
+  if (status == RWAL_OK) *count = array.count;
+  return status;
 }

@@ -119,6 +119,11 @@ typedef struct rwal_active_instance {
   char address[RWAL_NAME_SIZE];
 } rwal_active_instance;
 
+typedef struct rwal_consumer {
+  char name[RWAL_NAME_SIZE];
+  uint64_t lsn;
+} rwal_consumer;
+
 /// `outcome` and its strings are valid during the call. Must not block.
 typedef void (*rwal_outcome_callback)(void* context, const rwal_outcome* outcome);
 typedef void (*rwal_consumer_callback)(void* context, const char* consumer, uint64_t lsn);
@@ -152,6 +157,12 @@ bool rwal_is_checkpoint_requested(const rwal_client* client);
 /// Calls `callback` for each consumer that causes the checkpoint request, slowest first, before it returns.
 rwal_status rwal_list_lagging_consumers(const rwal_client* client, rwal_name_callback callback,
                                         void* context);
+/// The two lists without a callback, for a runtime that may shut down during the call. They write at most
+/// `capacity` elements. `count` receives the length of the whole list. A lagging consumer's `lsn` is zero.
+rwal_status rwal_copy_consumers(rwal_client* client, int64_t timeout_ns, rwal_consumer* consumers,
+                                size_t capacity, size_t* count);
+rwal_status rwal_copy_lagging_consumers(const rwal_client* client, rwal_consumer* consumers, size_t capacity,
+                                        size_t* count);
 
 rwal_status rwal_get_active_instance(rwal_client* client, const char* engine, int64_t timeout_ns,
                                      rwal_active_instance* active);

@@ -6,6 +6,7 @@ import gc
 import multiprocessing
 import os
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -189,6 +190,46 @@ def test_cancellation_ends_event_loop_with_pending_calls(connect, deployment):
             await asyncio.wait_for(use_client(client, writer, reader), 0.2)
 
     asyncio.run(run_client())
+
+
+EXITING_PROGRAM = """
+import ctypes, os, sys, threading
+import rwal
+
+def report_call(frame, event, _argument):
+    if event == "return" and frame.f_code.co_name == "_get_handle" and frame.f_back.f_code.co_name[0] == "<":
+        is_calling.set()
+
+client = rwal.Client.connect(rwal.ClientOptions(config_path=sys.argv[1]), 60)
+print("connected", flush=True)
+os.read(0, 1)
+is_calling = threading.Event()
+# The worker then keeps the interpreter lock until it is in the library.
+sys.setswitchinterval(3600)
+threading.setprofile(report_call)
+worker = threading.Thread(target=client.list_consumers, args=(3600,), daemon=True)
+worker.start()
+is_calling.wait()
+print(worker.native_id, flush=True)
+# These handlers run in reverse order, after the interpreter is finalized.
+libc = ctypes.CDLL(None)
+libc.__cxa_atexit(libc.getchar, None, None)
+libc.__cxa_atexit(libc.close, 1, None)
+"""
+
+
+def test_call_that_is_answered_after_finalization_does_not_crash(connect, deployment, config_path):
+    connect().advance_checkpoint("audit", 0, TIMEOUT)
+    process = deployment.start_process(
+        "env", f"PYTHONPATH={Path(rwal.__file__).parents[1]}", sys.executable, "-c", EXITING_PROGRAM,
+        config_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    assert process.stdout.readline() == b"connected\n"
+    with pause_nodes(deployment):
+        process.stdin.write(b"\n")
+        worker_id = int(process.stdout.read())
+    wait_until(lambda: not Path(f"/proc/{process.pid}/task/{worker_id}").exists())
+    process.stdin.close()
+    assert process.wait(TIMEOUT_SECONDS) == 0
 
 
 @isolate_process

@@ -2,7 +2,7 @@
 
 import ctypes
 import os
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from datetime import datetime
 from functools import partial
 from typing import Self
@@ -13,8 +13,7 @@ from ._handle import Handle, Resource
 from ._library import (
     ActiveInstanceStruct,
     ClientOptionsStruct,
-    ConsumerCallback,
-    NameCallback,
+    ConsumerStruct,
     OutcomeStruct,
     ReleasedRangeStruct,
     check_status,
@@ -34,6 +33,17 @@ from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, Outcome
 from ._writer import Writer
 
 _LOG_ID_SIZE = 17
+_MAX_CONSUMER_COUNT = 1024
+
+
+def _read_consumers(copy_consumers: Callable[..., None]) -> dict[str, int]:
+    """Calls `copy_consumers(consumers, capacity, count)`, again if a log has more than the usual limit."""
+    count = ctypes.c_size_t(_MAX_CONSUMER_COUNT)
+    while True:
+        consumers = (ConsumerStruct * count.value)()
+        copy_consumers(consumers, len(consumers), count)
+        if count.value <= len(consumers):
+            return {decode_text(consumer.name): consumer.lsn for consumer in consumers[:count.value]}
 
 
 def _encode_options(options: ClientOptions) -> ClientOptionsStruct:
@@ -172,10 +182,7 @@ class Client(Resource):
 
     def list_consumers(self, timeout: float = DEFAULT_TIMEOUT) -> dict[str, int]:
         """Returns the lsn of each consumer."""
-        consumers: dict[str, int] = {}
-        callback = ConsumerCallback(lambda _context, name, lsn: consumers.update({decode_text(name): lsn}))
-        self._call_function(library.rwal_list_consumers, (), timeout, callback, None)
-        return consumers
+        return _read_consumers(partial(self._call_function, library.rwal_copy_consumers, (), timeout))
 
     def get_active_instance(self, engine: str, timeout: float = DEFAULT_TIMEOUT) -> ActiveInstance | None:
         """Returns None if `engine` has no active instance. A paused one counts until its lease ends."""
@@ -205,9 +212,5 @@ class Client(Resource):
 
     def list_lagging_consumers(self) -> list[str]:
         """Returns the consumers that cause the checkpoint request, slowest first. Sends no request."""
-        handle, names = self._get_handle(), list[str]()
-        callback = NameCallback(lambda _context, name: names.append(decode_text(name)))
-        # On the main thread, ctypes would discard a signal handler's exception together with one name.
-        call_interruptibly(
-            lambda _timeout_ns: check_status(library.rwal_list_lagging_consumers(handle, callback, None)), 0)
-        return names
+        copy_consumers = partial(library.rwal_copy_lagging_consumers, self._get_handle())
+        return list(_read_consumers(lambda *outputs: check_status(copy_consumers(*outputs))))

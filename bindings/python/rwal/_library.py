@@ -66,10 +66,12 @@ class ActiveInstanceStruct(ctypes.Structure):
     ]
 
 
-ConsumerCallback = ctypes.CFUNCTYPE(None, c_void_p, c_char_p, c_uint64)
-NameCallback = ctypes.CFUNCTYPE(None, c_void_p, c_char_p)
+class ConsumerStruct(ctypes.Structure):
+    _fields_ = [("name", ctypes.c_char * _NAME_SIZE), ("lsn", c_uint64)]
 
-# The result type, then the argument types.
+
+# The result type, then the argument types. No function takes a callback, because a call can outlive the
+# interpreter.
 _SIGNATURES: dict[str, list[Any]] = {
     "rwal_get_status_name": [c_char_p, c_int],
     "rwal_get_error_message": [c_char_p],
@@ -81,8 +83,8 @@ _SIGNATURES: dict[str, list[Any]] = {
     "rwal_resolve_commit_on_branch": [c_int, c_void_p, c_char_p, c_char_p, c_int64, POINTER(OutcomeStruct)],
     "rwal_advance_checkpoint_on_branch": [c_int, c_void_p, c_char_p, c_uint64, c_char_p, c_int64, c_void_p],
     "rwal_remove_consumer": [c_int, c_void_p, c_char_p, c_int64],
-    "rwal_list_consumers": [c_int, c_void_p, c_int64, ConsumerCallback, c_void_p],
-    "rwal_list_lagging_consumers": [c_int, c_void_p, NameCallback, c_void_p],
+    "rwal_copy_consumers": [c_int, c_void_p, c_int64, c_void_p, c_size_t, POINTER(c_size_t)],
+    "rwal_copy_lagging_consumers": [c_int, c_void_p, c_void_p, c_size_t, POINTER(c_size_t)],
     "rwal_is_checkpoint_requested": [c_bool, c_void_p],
     "rwal_get_active_instance": [c_int, c_void_p, c_char_p, c_int64, POINTER(ActiveInstanceStruct)],
     "rwal_wait_for_instance_change": [
