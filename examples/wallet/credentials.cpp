@@ -145,6 +145,16 @@ Result<void> TlsCredentials::reload_certificates() {
     return format_failure(ErrorCode::kInvalidArgument,
                           "certificate_file={:?} has expired or is not valid yet", files.certificate_file);
   }
+  if (is_renewal) {
+    const auto get_log_name = [](const std::shared_ptr<SSL_CTX>& source) {
+      return get_subject_field(SSL_CTX_get0_certificate(source.get()), NID_organizationName);
+    };
+    if (get_log_name(context) != get_log_name(get_context())) {
+      return format_failure(ErrorCode::kInvalidArgument,
+                            "certificate_file={:?} has log_name={:?}, expected {:?}", files.certificate_file,
+                            get_log_name(context), get_log_name(get_context()));
+    }
+  }
   for (const int purpose : {X509_PURPOSE_SSL_CLIENT, X509_PURPOSE_SSL_SERVER}) {
     if (is_renewal && verify_own_certificate(get_context().get(), purpose) &&
         !verify_own_certificate(context.get(), purpose)) {

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import struct
@@ -223,6 +224,15 @@ def test_server_applies_deny_list_and_renewed_certificate_without_a_restart(depl
 
     expected_line = run_openssl(deployment, "x509 -noout -serial -in engine.crt")
     wait_until(lambda: f"serial={get_server_serial_number()}\n" == expected_line)
+
+
+def test_server_keeps_its_certificate_if_renewal_names_another_log(deployment):
+    deployment.start_cluster("--tls")
+    server = WalletServer(deployment, "a", "--timeout=30s", *issue_certificate(deployment, "write", "engine"))
+    address = server.wait_for_state("active")
+    issue_certificate(deployment, "write", "engine", "--log-name=bonus")
+    wait_until(lambda: re.search('previous contents stay in use: .* log_name="bonus"', server.read_log()))
+    assert is_served(deployment, address, "admin")
 
 
 def test_serve_rejects_bad_options_before_it_registers_a_consumer(deployment):
