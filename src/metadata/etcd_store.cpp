@@ -55,6 +55,14 @@ Result<MetadataReply> decode_reply(const std::string& key, const std::string& re
   return records.begin()->second;
 }
 
+Result<int64_t> decode_store_revision(const std::string& response) {
+  try {
+    return std::stoll(json::parse(response).at("header").at("revision").get<std::string>());
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kUnavailable, "etcd sent an invalid response: {}", exception.what());
+  }
+}
+
 }  // namespace
 
 Result<EtcdStore> EtcdStore::open(const ClusterConfig& config) {
@@ -111,6 +119,25 @@ Result<MetadataReply> EtcdStore::create_record(const EpochRecord& record, Durati
 Result<MetadataReply> EtcdStore::probe_write(Duration timeout) {
   // No key has this revision. etcd still replicates the transaction, and checks its quota and permissions.
   return swap_record(-1, {}, timeout);
+}
+
+Result<std::optional<LogId>> EtcdStore::find_previous_log_id(Duration timeout) {
+  // A shared etcd can have millions of revisions, so the step grows with the distance.
+  constexpr int64_t kDistancePerStep = 16;
+  json request = {{"key", encode_base64(key_)}};
+  RWAL_ASSIGN_OR_RETURN(const auto current, session_->post_request("/v3/kv/range", request.dump(), timeout));
+  RWAL_ASSIGN_OR_RETURN(const int64_t last_revision, decode_store_revision(current));
+  for (int64_t distance = 1; distance < last_revision; distance += 1 + distance / kDistancePerStep) {
+    request["revision"] = std::to_string(last_revision - distance);
+    const auto response = session_->post_request("/v3/kv/range", request.dump(), timeout);
+    if (!response && response.error().message.find("has been compacted") != std::string::npos) break;
+    RWAL_RETURN_IF_ERROR(response);
+    RWAL_ASSIGN_OR_RETURN(const RecordMap records, decode_records(*response, std::nullopt));
+    for (const auto& [log_name, reply] : records) {
+      if (reply && reply->record.active) return reply->record.log_id;
+    }
+  }
+  return std::nullopt;
 }
 
 Result<RecordMap> EtcdStore::list_records(Duration timeout) {

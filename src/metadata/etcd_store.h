@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "config/config.h"
@@ -49,6 +50,9 @@ class EtcdStore {
   Result<MetadataReply> create_record(const EpochRecord& record, Duration timeout = kEtcdTimeout);
   /// Like `read_record`, but also fails if a swap would. Does not change etcd's revision.
   Result<MetadataReply> probe_write(Duration timeout = kEtcdTimeout);
+  /// Searches etcd's uncompacted revisions for the last record of this key that had an active epoch. It can
+  /// miss one that existed for less than 1/16 of the revisions since. `timeout` applies to each request.
+  Result<std::optional<LogId>> find_previous_log_id(Duration timeout = kEtcdTimeout);
   /// Returns the records of all logs. `timeout` applies to each page of them.
   Result<RecordMap> list_records(Duration timeout = kEtcdTimeout);
 

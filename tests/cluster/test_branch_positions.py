@@ -9,6 +9,7 @@ import rwal
 
 from deployment import (BUILD_DIRECTORY, NODES, TIMEOUT_SECONDS, format_commit_line, get_node_status,
                         parse_json_lines, wait_until)
+from etcd_control import delete_record, get_revision, run_etcdctl
 
 
 def connect_client(deployment):
@@ -106,6 +107,31 @@ def test_position_of_an_abandoned_recovery_is_not_accepted_after_a_second_one(de
     for options in (), (f"--log-id={abandoned_id}",):
         assert_mismatch(deployment, "read", "--from=4", *options)
     assert deployment.read_records("--from=4", f"--log-id={old_id}") == ["old 4"]
+
+
+def test_position_of_a_log_that_init_has_replaced_needs_a_log_id(deployment):
+    deployment.start_cluster()
+    deployment.append_records(["old 1", "old 2"])
+    old_id = deployment.get_status()["log_id"]
+    assert deployment.read_records("--from=2") == ["old 2"]
+    deployment.kill_nodes()
+    # The record of a log that never ran must not hide the earlier one.
+    for _ in range(2):
+        delete_record(deployment)
+        run_etcdctl(deployment, "put", "/other", "value")
+        assert f"replaces log_id={old_id}" in deployment.run_command("init")
+    for node in NODES:
+        shutil.rmtree(deployment.get_data_directory(node))
+        deployment.start_node(node)
+    deployment.append_records(["1", "2", "3"])
+    for options in (), (f"--log-id={old_id}",):
+        assert_mismatch(deployment, "read", "--from=3", *options)
+        assert_mismatch(deployment, "checkpoint", "--consumer=engine", "--lsn=2", *options)
+    assert deployment.read_records("--from=1") == ["1", "2", "3"]
+    assert deployment.read_records("--from=3", f"--log-id={deployment.get_status()['log_id']}") == ["3"]
+
+    run_etcdctl(deployment, "compact", str(get_revision(deployment)))
+    assert "replaces" not in deployment.run_command("init", "--set=log_name=other")
 
 
 def test_wallet_with_a_checkpoint_above_a_restore_fails(deployment, file_url):

@@ -135,8 +135,8 @@ class DevCluster {
       return std::filesystem::exists(node.data_directory) && !std::filesystem::is_empty(node.data_directory);
     };
     if (std::ranges::none_of(config.nodes, has_data)) {
-      const Result<LogId> log_id = create_log(config, format_version_);
-      if (!log_id && log_id.error().code != ErrorCode::kAlreadyExists) return make_error(log_id.error());
+      const Result<EpochRecord> record = create_log(config, format_version_);
+      if (!record && record.error().code != ErrorCode::kAlreadyExists) return make_error(record.error());
     }
     RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
     RWAL_RETURN_IF_ERROR(etcd.read_record());

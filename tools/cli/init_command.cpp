@@ -14,8 +14,13 @@ class InitCommand : public Command {
 
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_.load_config());
-    RWAL_ASSIGN_OR_RETURN(const LogId log_id, create_log(config));
-    fmt::print("created log {:?} with log_id={:016x}\n", config.log_name, log_id);
+    RWAL_ASSIGN_OR_RETURN(const EpochRecord record, create_log(config));
+    fmt::print("created log {:?} with log_id={:016x}\n", config.log_name, record.log_id);
+    for (const RelatedBranch& branch : record.related_branches) {
+      fmt::print(
+          "it replaces log_id={:016x}, so a stored lsn needs its log_id: pass --log-id or set RWAL_LOG_ID\n",
+          branch.log_id);
+    }
     return ExitStatus::kSuccess;
   }
 

@@ -1,10 +1,16 @@
 #include "client/core/buffer_budget.h"
 
+#include <algorithm>
+
+#include "format/commit.h"
+
 namespace rwal {
 namespace {
 
 /// A lone writer can use 8/9 of the budget.
 constexpr size_t kMaxShareToFreeRatio = 8;
+/// Holds the largest commit with its record headers.
+constexpr size_t kMaxReservedBytes = kMaxCommitBytesLimit + kMaxCommitBytesLimit / 8;
 
 }  // namespace
 
@@ -38,8 +44,12 @@ void BufferBudget::release_bytes(Share& share, size_t size) {
 }
 
 bool BufferBudget::try_acquire(Share& share, size_t size) {
+  const size_t held_bytes = share;
+  // A writer leaves as much as it holds, or another writer's larger commit would never fit.
+  const size_t reserved_bytes = writer_count_ > 1 ? std::min(held_bytes, kMaxReservedBytes) : 0;
+  const size_t min_free_bytes = std::max(held_bytes / kMaxShareToFreeRatio, reserved_bytes);
   size_t free_bytes = free_bytes_;
-  while (size <= free_bytes && share / kMaxShareToFreeRatio <= free_bytes - size) {
+  while (size <= free_bytes && min_free_bytes <= free_bytes - size) {
     if (free_bytes_.compare_exchange_weak(free_bytes, free_bytes - size)) {
       share += size;
       return true;

@@ -65,6 +65,7 @@ bool ReaderSession::is_receiving_message() const {
 }
 
 void ReaderSession::handle_message(Message& message) {
+  if (is_range_complete()) return;
   message_time_ = get_time();
   first_answer_deadline_ = kNoDeadline;
   if (auto* batches = std::get_if<ReadBatches>(&message)) {
@@ -80,6 +81,7 @@ void ReaderSession::handle_message(Message& message) {
 }
 
 void ReaderSession::handle_connection_failure(const Error& cause) {
+  if (is_range_complete()) return;
   is_at_tail_ = false;
   penalize_peer(kFailurePenalty);
   // The trimmed commits may all be before `from_unix_time_`, which a new search decides.
@@ -90,7 +92,7 @@ void ReaderSession::handle_connection_failure(const Error& cause) {
 }
 
 TimePoint ReaderSession::advance() {
-  if (error_) return kNoDeadline;
+  if (error_ || is_range_complete()) return kNoDeadline;
   // A transfer that fills the link also delays the topology's probes, so the node may appear to have failed.
   if (is_receiving_message()) return get_time() + kReadKeepaliveInterval;
   fail_on_receive_timeout();

@@ -21,8 +21,8 @@ class ReaderSession final : public Session {
 
   /// Returns true if `take_batches` would return a batch or an error.
   [[nodiscard]] bool has_result() const { return !batches_.empty() || error_; }
-  /// Returns true if a node serves this reader and has no further commit.
-  [[nodiscard]] bool is_at_tail() const { return is_at_tail_; }
+  /// Returns true if a node serves this reader and has no further commit, or the reader needs none.
+  [[nodiscard]] bool is_at_tail() const { return is_at_tail_ || is_range_complete(); }
   /// Returns nothing until a node has accepted the reader, and lsn 0 if it starts at the first retained lsn.
   [[nodiscard]] std::optional<Lsn> get_start_lsn() const;
   /// Returns true if `from_time` is after all commits of the node. That node may lag, so `get_start_lsn` has
@@ -51,6 +51,8 @@ class ReaderSession final : public Session {
   void handle_connection_failure(const Error& cause) override;
   TimePoint advance() override;
 
+  /// Returns true if no node can add to the reader's results, so that a failure is not an error.
+  [[nodiscard]] bool is_range_complete() const { return has_passed_to_lsn() && get_start_lsn(); }
   void handle_started(const SubscriptionStarted& started);
   void handle_batches(ReadBatches& message);
   /// For a reader without a start: fails it, and returns false, if its whole range is below `first_lsn`.

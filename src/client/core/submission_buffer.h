@@ -20,8 +20,13 @@ class SubmissionBuffer {
  public:
   /// `coalescer` later calls `source`, which must call `take_commits`.
   SubmissionBuffer(BufferBudget& budget, Coalescer& coalescer, Coalescer::Source& source)
-      : budget_(budget), coalescer_(coalescer), source_(source) {}
-  ~SubmissionBuffer() { coalescer_.cancel_dispatch(source_); }
+      : budget_(budget), coalescer_(coalescer), source_(source) {
+    budget_.add_writer();
+  }
+  ~SubmissionBuffer() {
+    coalescer_.cancel_dispatch(source_);
+    budget_.remove_writer();
+  }
 
   /// Only with `may_block` does it wait for space in the budget. Returns false, without an effect, if
   /// that wait ends at `block_deadline`, before `deadline`.

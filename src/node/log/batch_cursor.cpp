@@ -1,9 +1,13 @@
 #include "node/log/batch_cursor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rwal {
 namespace {
+
+/// A lone reader has no read between two of its reads, so its competition must outlast that interval.
+constexpr size_t kContendedReadCount = 16;
 
 tl::unexpected<Error> make_trimmed_error(const LogPosition& trimmed) {
   return make_error(ErrorCode::kTrimmed, "the log is retained only from first_lsn={}", trimmed.lsn + 1);
@@ -30,15 +34,16 @@ BatchLoader::PendingRead BatchLoader::handle_read_result(uint64_t read_id,
   // access.
   if (!batches && &queue == &archive_reads_ && batches.error().code != ErrorCode::kTrimmed)
     batches.error().code = ErrorCode::kUnavailable;
-  PendingRead read = std::move(queue.started.extract(read_id).mapped());
+  PendingRead read = std::move(queue.started.extract(read_id).mapped().read);
   *read = std::move(batches);
   start_reads(queue);
   return read;
 }
 
-BatchLoader::PendingRead BatchLoader::queue_read(ReadQueue& queue, const ReadRequest& request) {
+BatchLoader::PendingRead BatchLoader::queue_read(ReadQueue& queue, const ReadRequest& request,
+                                                 size_t process_hash) {
   auto read = std::make_shared<PendingRead::element_type>();
-  queue.waiting.push_back({request, read});
+  queue.waiting.push_back({request, read, process_hash});
   start_reads(queue);
   return read;
 }
@@ -48,6 +53,12 @@ void BatchLoader::assign_read(const PendingRead& read, size_t process_hash) {
   if (!waiting.empty() && waiting.back().read.lock() == read) waiting.back().process_hash = process_hash;
 }
 
+bool BatchLoader::can_start_read(const ReadQueue& queue, size_t process_hash) const {
+  if (&queue == &archive_reads_ || process_hash == 0 || queue.contended_count == 0) return true;
+  return std::ranges::none_of(queue.started,
+                              [&](const auto& entry) { return entry.second.process_hash == process_hash; });
+}
+
 void BatchLoader::start_reads(ReadQueue& queue) {
   if (queue.waiting.size() >= queue.purge_size) {
     std::erase_if(queue.waiting, [](const auto& entry) { return entry.read.expired(); });
@@ -55,16 +66,22 @@ void BatchLoader::start_reads(ReadQueue& queue) {
   }
   while (!queue.waiting.empty() && queue.started.size() < kMaxStartedReads) {
     // The subtraction wraps, so this is the oldest read of the next process in cyclic order.
-    const auto next = &queue != &archive_reads_
-                          ? queue.waiting.begin()
-                          : std::ranges::min_element(queue.waiting, {}, [&](const WaitingRead& entry) {
-                              return entry.process_hash - queue.last_process_hash - 1;
-                            });
+    const auto next = std::ranges::min_element(queue.waiting, {}, [&](const WaitingRead& entry) {
+      return std::pair(!can_start_read(queue, entry.process_hash),
+                       entry.process_hash - queue.last_process_hash - 1);
+    });
+    if (!can_start_read(queue, next->process_hash)) return;
     const auto [request, read, process_hash] = *next;
     queue.waiting.erase(next);
     if (read.expired()) continue;
     queue.last_process_hash = process_hash;
-    queue.started[++last_read_id_] = read.lock();
+    if (process_hash != 0) {
+      const size_t previous_hash = std::exchange(queue.last_client_hash, process_hash);
+      const bool is_contended = previous_hash != 0 && previous_hash != process_hash;
+      queue.contended_count =
+          is_contended ? kContendedReadCount : subtract_saturating(queue.contended_count, 1);
+    }
+    queue.started[++last_read_id_] = {read.lock(), process_hash};
     if (&queue != &archive_reads_) {
       storage_.read_batches(last_read_id_, request);
     } else {
@@ -125,7 +142,7 @@ Result<void> BatchCursor::start_read(ReadStart start, const LogPosition& limit) 
   const ReadRequest request{start, read_bytes_, priority_, read_limit_};
   if (is_reading_archive_ && !std::holds_alternative<Lsn>(start)) return make_trimmed_error(trimmed);
   RWAL_ASSIGN_OR_RETURN(read_, is_reading_archive_ ? loader_->read_trimmed(request, log_->get_state())
-                                                   : loader_->read_store(request));
+                                                   : loader_->read_store(request, process_hash_));
   return {};
 }
 

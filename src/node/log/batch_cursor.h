@@ -26,8 +26,9 @@ class BatchLoader {
   /// Assigns a new read of the archive to the process with `process_hash`. Processes take turns.
   void assign_read(const PendingRead& read, size_t process_hash);
 
-  PendingRead read_store(const ReadRequest& request) {
-    return queue_read(store_reads_[request.priority], request);
+  /// `process_hash` is zero for the node's own reads. Competing processes have one started read each.
+  PendingRead read_store(const ReadRequest& request, size_t process_hash = 0) {
+    return queue_read(store_reads_[request.priority], request, process_hash);
   }
   /// Returns null if there is no archive.
   PendingRead read_archive(const ReadRequest& request, const ArchiveView& view) {
@@ -46,15 +47,23 @@ class BatchLoader {
     size_t process_hash = 0;
   };
 
+  struct StartedRead {
+    PendingRead read;
+    size_t process_hash = 0;
+  };
+
   /// Reads wait here rather than in a port, so that those of disconnected readers are dropped.
   struct ReadQueue {
     std::deque<WaitingRead> waiting;
-    std::map<uint64_t, PendingRead> started;
+    std::map<uint64_t, StartedRead> started;
     size_t last_process_hash = 0;  ///< Of the last started read.
     size_t purge_size = 0;         ///< The size of `waiting` at which its expired reads are next removed.
+    size_t last_client_hash = 0;   ///< The last `last_process_hash` that was not zero.
+    size_t contended_count = 0;    ///< For this many further reads of clients, processes count as competing.
   };
 
-  PendingRead queue_read(ReadQueue& queue, const ReadRequest& request);
+  PendingRead queue_read(ReadQueue& queue, const ReadRequest& request, size_t process_hash = 0);
+  [[nodiscard]] bool can_start_read(const ReadQueue& queue, size_t process_hash) const;
   void start_reads(ReadQueue& queue);
 
   StoragePort& storage_;
@@ -90,6 +99,7 @@ class BatchCursor {
   /// Starts the next read while batches of the previous one remain.
   void read_ahead(const LogPosition& limit);
   void set_read_bytes(uint64_t read_bytes) { read_bytes_ = read_bytes; }
+  void set_process_hash(size_t process_hash) { process_hash_ = process_hash; }
 
   [[nodiscard]] bool is_reading() const { return read_ != nullptr; }
   /// Returns null unless `is_reading`.
@@ -105,6 +115,7 @@ class BatchCursor {
   ReadStart next_;
   uint64_t read_bytes_;
   ReadPriority priority_;
+  size_t process_hash_ = 0;
   BatchLoader::PendingRead read_;
   bool is_reading_archive_ = false;
   /// Later batches in the result of `read_` may have been truncated since it started.

@@ -43,6 +43,8 @@ Result<void> ReaderService::handle_subscribe(ConnectionId connection, const Subs
     return make_error(ErrorCode::kTrimmed, "lsn={} is trimmed: first_lsn={}", from_lsn, first_lsn);
   }
   Subscription subscription{{}, connection, BatchCursor(log_, loader_, from_lsn), subscribe.credit_bytes};
+  const auto path = get_process_path(clients_.get_connections().at(connection).hello);
+  subscription.process_hash = boost::hash_range(path.begin(), path.end());
   if (subscribe.to_lsn) subscription.to_lsn = *subscribe.to_lsn;
   if (subscribe.from_unix_time) {
     RWAL_ASSIGN_OR_RETURN(const TimeRun run,
@@ -193,6 +195,7 @@ Result<std::vector<Batch>> ReaderService::take_batches(Subscription& subscriptio
   const uint64_t read_bytes =
       std::clamp(kTotalReadBytes / (replaying_count_ + 1), kTotalMessageBytes / kMaxReaderCount, kMaxIoBytes);
   cursor.set_read_bytes(read_bytes);
+  cursor.set_process_hash(subscription.process_hash);
   auto batches =
       cursor.take_transfer(log_.get_committed_end(), message_bytes, kRoundWorkBytes / kLookupWorkBytes);
   // More readers keep the disk busy without it.
@@ -206,9 +209,7 @@ Result<std::vector<Batch>> ReaderService::take_batches(Subscription& subscriptio
 void ReaderService::assign_pending_read(const Subscription& subscription) {
   const auto& read =
       subscription.search ? subscription.search->get_pending_read() : subscription.cursor.get_pending_read();
-  if (!read) return;
-  const auto path = get_process_path(clients_.get_connections().at(subscription.connection).hello);
-  loader_.assign_read(read, boost::hash_range(path.begin(), path.end()));
+  if (read) loader_.assign_read(read, subscription.process_hash);
 }
 
 void ReaderService::wait_for_batches(Subscription& subscription) {

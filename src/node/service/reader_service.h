@@ -56,6 +56,7 @@ class ReaderService {
     BatchLoader::PendingRead awaited_read;
     bool is_replaying = false;  ///< From a read of the store or the archive until the tail.
     Lsn to_lsn{UINT64_MAX};
+    size_t process_hash = 0;
     Lsn sent_lsn;  ///< Of the last commit that `cursor` has returned.
   };
   using Queue = boost::intrusive::list<Subscription, boost::intrusive::constant_time_size<false>>;

@@ -77,20 +77,23 @@ Result<std::unique_ptr<ObjectStore>> open_configured_archive(const ClusterConfig
   return open_object_store(config.archive_url, config.allow_insecure_network);
 }
 
-Result<LogId> create_log(const ClusterConfig& config, uint32_t format_version) {
+Result<EpochRecord> create_log(const ClusterConfig& config, uint32_t format_version) {
   RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
   Result<MetadataReply> reply = etcd.read_record();
   if (!reply && reply.error().code == ErrorCode::kNotFound) {
+    EpochRecord record{.log_id = generate_log_id(), .initial_format_version = format_version};
+    // Programs may have stored lsns of the deleted log, which shares no commit with this one.
+    RWAL_ASSIGN_OR_RETURN(const std::optional<LogId> previous_id, etcd.find_previous_log_id());
+    if (previous_id) record.related_branches.push_back({.log_id = *previous_id});
     // The marker comes first, so that a failure leaves no log whose archive the nodes would refuse.
-    const LogId log_id = generate_log_id();
     if (!config.archive_url.empty()) {
       RWAL_RETURN_IF_ERROR(check_no_archived_history(config));
-      RWAL_RETURN_IF_ERROR(write_marker(config, log_id));
+      RWAL_RETURN_IF_ERROR(write_marker(config, record.log_id));
     }
-    reply = etcd.create_record({.log_id = log_id, .initial_format_version = format_version});
+    reply = etcd.create_record(record);
   }
   RWAL_RETURN_IF_ERROR(reply);
-  if (reply->is_swapped) return reply->record.log_id;
+  if (reply->is_swapped) return reply->record;
   return make_error(ErrorCode::kAlreadyExists, "log {:?} already exists with log_id={:016x}", config.log_name,
                     reply->record.log_id);
 }

@@ -2,6 +2,7 @@
 
 #include "archive/store/object_store.h"
 #include "config/config.h"
+#include "format/epoch_record.h"
 #include "format/format_version.h"
 
 namespace rwal {
@@ -16,7 +17,8 @@ struct ContinuedLog {
 Result<std::unique_ptr<ObjectStore>> open_configured_archive(const ClusterConfig& config);
 
 /// Creates the log in etcd and, if `archive_url` is set, its archive marker. Fails with kAlreadyExists.
-Result<LogId> create_log(const ClusterConfig& config, uint32_t format_version = kMaxFormatVersion);
+/// If etcd's history shows a deleted log of the same name, that is the record's only related branch.
+Result<EpochRecord> create_log(const ClusterConfig& config, uint32_t format_version = kMaxFormatVersion);
 
 /// Writes the marker of the existing log to `archive_url`. That marker names no parent, so a log that may
 /// inherit archived history requires `abandons_archive`.

@@ -141,6 +141,31 @@ TEST_F(ReaderSessionTest, KeepsReportingThatItsWholeRangeIsTrimmed) {
   }
 }
 
+TEST_F(ReaderSessionTest, StaysAtTailAfterToLsnWhenLaterCommitsAreTrimmed) {
+  ReaderSession range_reader(core, {.from_lsn = Lsn{5}, .to_lsn = Lsn{5}});
+  finish_events();
+  deliver_message(SubscriptionStarted{Lsn{5}, Lsn{5}});
+  deliver_commit(Lsn{5});
+  ASSERT_EQ(range_reader.take_batches().value().size(), 1);
+  deliver_message(SubscriptionEnded{{ErrorCode::kTrimmed, "lsn=6 is trimmed"}});
+  EXPECT_FALSE(range_reader.has_result());
+  EXPECT_TRUE(range_reader.is_at_tail());
+}
+
+TEST_F(ReaderSessionTest, NeedsNoNodeAfterToLsn) {
+  ReaderSession range_reader(core, {.from_lsn = Lsn{9}, .to_lsn = Lsn{9}});
+  finish_events();
+  deliver_message(SubscriptionStarted{Lsn{9}, Lsn{9}});
+  deliver_commit(Lsn{9});
+  break_connection();
+  advance_time(1s);
+  EXPECT_TRUE(range_reader.is_at_tail());
+  for (const Message& message : messages) {
+    const auto* subscribe = std::get_if<Subscribe>(&message);
+    EXPECT_FALSE(subscribe != nullptr && subscribe->from_lsn == Lsn{10});
+  }
+}
+
 TEST_F(ReaderSessionTest, RepeatsSearchOfNodeThatLags) {
   ReaderSession time_reader(core, {.from_time = UtcTime(1h)});
   finish_events();

@@ -1,5 +1,7 @@
 #include "client/core/writer_session.h"
 
+#include <list>
+
 #include "session_fixture.h"
 
 namespace rwal {
@@ -384,6 +386,25 @@ TEST_F(NamedWriterSessionTest, NeverReopensAfterFence) {
   ASSERT_FALSE(open_result);
   EXPECT_EQ(open_result.error().code, ErrorCode::kWriterFenced);
   EXPECT_THAT(messages, IsEmpty());
+}
+
+TEST_F(WriterSessionTest, BuffersCommitBelowItsShareBesideBusyWriters) {
+  constexpr size_t kBusyCount = 8;
+  std::list<WriterSession> busy_writers;
+  while (busy_writers.size() < kBusyCount) busy_writers.emplace_back(core, channel, budget, "");
+  const std::string record(750, 'b');
+  for (size_t round = 0; round < budget.get_max_bytes() / record.size(); ++round) {
+    for (WriterSession& busy_writer : busy_writers)
+      busy_writer.get_buffer().submit_commit(std::array{Record(record)}, now, now + 3s, false, {});
+  }
+  buffer_commit(std::string(budget.get_max_bytes() / (kBusyCount + 1) - 2 * kKiB, 'a'));
+  EXPECT_THAT(outcomes, IsEmpty());
+}
+
+TEST_F(WriterSessionTest, LetsOnlyWriterUseMostOfTheBuffer) {
+  { const WriterSession closed_writer(core, channel, budget, ""); }
+  for (int index = 0; index < 85; ++index) buffer_commit(std::string(budget.get_max_bytes() / 100, 'a'));
+  EXPECT_THAT(outcomes, IsEmpty());
 }
 
 }  // namespace

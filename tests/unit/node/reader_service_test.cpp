@@ -55,14 +55,18 @@ class ReaderServiceTest : public testing::Test, public NullEnvironment {
 
   void run_until_idle() {
     for (run_round(); node_.readers.has_ready_reader() || !reads_.empty(); run_round()) {
-      if (node_.readers.has_ready_reader()) continue;
-      const auto read = reads_.extract(reads_.begin());
-      requested_bytes_ += read.mapped().max_bytes;
-      const std::span result = std::span(batches_).subspan(std::get<Lsn>(read.mapped().start).value - 1);
-      const std::vector<Batch> batches(result.begin(), result.end());
-      node_.scheduler.record_read_result(read.key(), batches);
-      node_.readers.handle_read_completion(node_.loader.handle_read_result(read.key(), batches));
+      if (!node_.readers.has_ready_reader()) complete_read(kBatchCount);
     }
+  }
+
+  void complete_read(size_t max_batch_count) {
+    const auto read = reads_.extract(reads_.begin());
+    requested_bytes_ += read.mapped().max_bytes;
+    const std::span result = std::span(batches_).subspan(std::get<Lsn>(read.mapped().start).value - 1);
+    const std::vector<Batch> batches(result.begin(),
+                                     result.begin() + std::min(result.size(), max_batch_count));
+    node_.scheduler.record_read_result(read.key(), batches);
+    node_.readers.handle_read_completion(node_.loader.handle_read_result(read.key(), batches));
   }
 
   std::vector<Batch> batches_;
@@ -92,6 +96,25 @@ TEST_F(ReaderServiceTest, ShrinksReadsWhenManyReadersReplayFromStore) {
   EXPECT_EQ(std::ranges::count(received_counts_, kBatchCount), 200);
   EXPECT_LE(max_round_batch_count_, 1024);
   EXPECT_LT(requested_bytes_, 96 * kMiB);
+}
+
+TEST_F(ReaderServiceTest, SharesTheStoreEquallyBetweenProcesses) {
+  constexpr ConnectionId kOtherConnection = 33;
+  subscribe_readers(kOtherConnection - 1);
+  ASSERT_TRUE(node_.clients.add_connection(kOtherConnection, {.process_id = 2}));
+  ASSERT_TRUE(node_.readers.handle_subscribe(kOtherConnection, {.from_lsn = Lsn{1}, .credit_bytes = kMiB}));
+  const auto complete_reads = [&](int read_count) {
+    for (int index = 0; index < read_count; ++index) {
+      while (node_.readers.has_ready_reader()) run_round();
+      complete_read(1);
+    }
+  };
+  complete_reads(200);
+  EXPECT_NEAR(received_counts_[kOtherConnection], 100, 5);
+
+  node_.readers.handle_disconnect(kOtherConnection);
+  complete_reads(50);
+  EXPECT_GT(reads_.size(), 1);
 }
 
 TEST_F(ReaderServiceTest, GivesSingleReaderTheLargestRead) {
