@@ -9,7 +9,7 @@
 
 namespace rwal::load {
 
-/// Parses a number with a unit of ns, us, ms, s, m or h, for example "250ms".
+/// Parses a number with a unit of ns, us, ms, s, m, h or d, for example "250ms".
 Result<Timeout> parse_duration(std::string_view text);
 
 /// Returns $RWAL_CONFIG, or an empty string. Use it as the initial value of --config: with CLI11's `envname`,

@@ -7,10 +7,10 @@ Duration ConsumerClient::run_step() {
   check_tail();
   if (!reader_ || reader_->has_result()) {
     open_reader(checkpoint_lsn_ + 1);
-  } else if (world.random.draw_bool(0.03)) {
+  } else if (world.random.draw_bool(world.scenario.reread_probability)) {
     open_reader(Lsn{world.random.draw_integer(1, next_lsn_.value)});
   }
-  if (world.get_time() >= hold_end_) checkpoint_lsn_ = std::max(checkpoint_lsn_, get_read_lsn());
+  if (world.get_time() >= hold_end_) checkpoint_lsn_ = std::max(checkpoint_lsn_, select_checkpoint_lsn());
   if (confirmed_checkpoint_lsn_ < checkpoint_lsn_) {
     send_request(AdvanceCheckpoint{{"audit", checkpoint_lsn_}},
                  [this, lsn = std::optional(checkpoint_lsn_)](const Result<ResponseBody>& response) {
@@ -20,6 +20,17 @@ Duration ConsumerClient::run_step() {
   // As the only consumer, the second one could release what this one needs.
   if (confirmed_checkpoint_lsn_) change_second_consumer();
   return world.random.draw_duration(20ms, 600ms);
+}
+
+Lsn ConsumerClient::select_checkpoint_lsn() {
+  World& world = get_world();
+  const CheckpointMode mode = world.scenario.checkpoint_mode;
+  if (mode == CheckpointMode::kPeriodic) return get_read_lsn();
+  if (mode == CheckpointMode::kSmallSteps)
+    return std::min(get_read_lsn(), checkpoint_lsn_ + world.random.draw_magnitude(1, 200));
+  if (!get_core().get_watcher().get_topology().is_checkpoint_requested) return checkpoint_lsn_;
+  world.count_event("checkpoint.requested");
+  return get_read_lsn();
 }
 
 void ConsumerClient::change_second_consumer() {

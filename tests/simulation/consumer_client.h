@@ -18,6 +18,7 @@ class ConsumerClient final : public ClientProcess {
 
  private:
   Duration run_step() override;
+  [[nodiscard]] Lsn select_checkpoint_lsn();
   void change_second_consumer();
   void open_reader(Lsn from_lsn);
   void read_commits();

@@ -38,9 +38,12 @@ void LogChecker::record_submitted_command(const std::string& node, const Storage
     state.durable = &find_ancestor(*state.durable, truncation->end.batch_index);
   } else if (const auto* save = std::get_if<SaveSnapshot>(&command)) {
     const LogPosition& trimmed = save->snapshot.trimmed;
-    commit_batch(node, get_batch(save->snapshot.applied.get_rank()));
-    require(are_commits_ignored_ || trimmed.lsn <= trimmed_lsn_,
-            "retention: node={} recycles lsn={} above trimmed_lsn={}", node, trimmed.lsn, trimmed_lsn_);
+    BatchState& applied = get_batch(save->snapshot.applied.get_rank());
+    commit_batch(node, applied);
+    const bool is_replaced = lost_end_ != nullptr && is_prefix(applied, *lost_end_);
+    const Lsn max_lsn = is_replaced ? lost_trimmed_lsn_ : trimmed_lsn_;
+    require(are_commits_ignored_ || trimmed.lsn <= max_lsn,
+            "retention: node={} recycles lsn={} above trimmed_lsn={}", node, trimmed.lsn, max_lsn);
     if (state.submitted->end.batch_index < trimmed.batch_index) {
       state.submitted = &get_batch(trimmed.get_rank());
       state.durable = &get_batch({});
@@ -215,6 +218,7 @@ void LogChecker::rewind_to_common_prefix(BatchState& batch) {
   lost_end_ = &get_batch(committed_.back()->end.get_rank());
   while (!is_prefix(*committed_.back(), batch)) committed_.pop_back();
   // `discarded_ranges_` stays: a spare and the archive still have the replaced trims and expiries.
+  lost_trimmed_lsn_ = trimmed_lsn_;
   consumers_.clear();
   archived_lsn_ = trimmed_lsn_ = {};
   is_archive_overridden_ = false;

@@ -111,6 +111,7 @@ class LogChecker {
   std::map<Lsn, Lsn> discarded_ranges_;  ///< The first lsn of each range, by its last lsn.
   bool are_commits_lost_ = false;
   BatchState* lost_end_ = nullptr;  ///< The last committed batch of the replaced branch.
+  Lsn lost_trimmed_lsn_;            ///< Of the replaced branch.
   bool are_commits_ignored_ = false;
   bool are_stops_allowed_ = false;
 };

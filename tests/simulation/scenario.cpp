@@ -39,6 +39,10 @@ Scenario draw_scenario(Random& random) {
   scenario.max_record_bytes = random.draw_magnitude(256, 8000);
   scenario.max_burst_interval = scenario.writer_count * random.draw_duration(40ms, 400ms);
   if (random.draw_bool(0.4)) scenario.initial_format_version = kMinFormatVersion;
+  if (random.draw_bool(0.25)) scenario.max_flush_latency = 60ms;
+  if (random.draw_bool(0.4))
+    scenario.checkpoint_mode = random.draw_element({CheckpointMode::kOnRequest, CheckpointMode::kSmallSteps});
+  if (random.draw_bool(0.25)) scenario.reread_probability = 0;
   return scenario;
 }
 

@@ -9,6 +9,9 @@
 
 namespace rwal::simulation {
 
+/// When and how far the consumer checkpoints.
+enum class CheckpointMode : uint8_t { kPeriodic, kOnRequest, kSmallSteps };
+
 /// The cluster and the load of one seed.
 struct Scenario {
   NodeOptions node_options;                  ///< Without the fields that differ between nodes.
@@ -20,11 +23,15 @@ struct Scenario {
 
   Duration network_latency{};
   Duration flush_latency{};
+  /// If it is not zero, each disk has its own latency between `flush_latency` and this one.
+  Duration max_flush_latency{};
   Duration etcd_latency{};
 
   size_t writer_count = 0;
   uint64_t max_record_bytes = 0;
   Duration max_burst_interval{};  ///< Of each writer.
+  CheckpointMode checkpoint_mode = CheckpointMode::kPeriodic;
+  double reread_probability = 0.03;  ///< Of each step of the consumer.
 };
 
 /// Adds the nodes n1, n2, ..., and assigns the racks in turn.

@@ -6,6 +6,11 @@
 
 namespace rwal::simulation {
 
+SimulatedDisk::SimulatedDisk(World& world) : world_(world), files_(world.random.draw_seed()) {
+  if (world.scenario.max_flush_latency > flush_latency_)
+    flush_latency_ = world.random.draw_duration(flush_latency_, world.scenario.max_flush_latency);
+}
+
 Duration SimulatedDisk::draw_latency() {
   const TimePoint now = world_.get_time();
   const Duration latency = std::max<Duration>(now < slowdown_end_ ? 20ms : 0ms, flush_latency_);
@@ -66,9 +71,12 @@ void SimulatedDisk::check_budget(const std::string& node, bool is_reserve_exhaus
   const uint64_t log_budget = world_.scenario.node_options.log_budget;
   const uint64_t segment_bytes = world_.scenario.segment_bytes;
   const uint64_t reserve_bytes = std::max(log_budget, 4 * kMiB) * 5 / 128;
-  uint64_t max_bytes = log_budget * 105 / 100;
+  uint64_t max_bytes = log_budget;
   if (has_extra_segment && was_reserve_exhausted_)
     max_bytes += std::min(20 * kMiB, (reserve_bytes + segment_bytes - 1) / segment_bytes * segment_bytes);
+  // The limits of a snapshot's tables are not scaled to the budget, so it has its documented size.
+  for (const std::string& name : list_files("snapshot"))
+    max_bytes += std::min<uint64_t>(files_.get_bytes(name).size(), 10 * kMiB);
   const uint64_t total_bytes = files_.get_total_bytes();
   if (total_bytes <= max_bytes) return;
   std::string sizes;

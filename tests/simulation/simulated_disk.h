@@ -10,7 +10,7 @@ namespace rwal::simulation {
 /// The files of one host, their latency and their faults. It outlasts the node's processes.
 class SimulatedDisk {
  public:
-  explicit SimulatedDisk(World& world) : world_(world), files_(world.random.draw_seed()) {}
+  explicit SimulatedDisk(World& world);
 
   [[nodiscard]] MemoryFileSystem& get_files() { return files_; }
   /// Returns the duration of an operation that starts now.

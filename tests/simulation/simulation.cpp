@@ -9,6 +9,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/faults.h"
 #include "simulation/history_trial.h"
+#include "simulation/lasting_fault_trial.h"
 #include "simulation/liveness.h"
 #include "simulation/recycled_history.h"
 #include "simulation/stop_trial.h"
@@ -39,6 +40,8 @@ void run_phases(World& world) {
     const HistoryTrial& trial = list_history_trials()[world.random.draw_index(list_history_trials().size())];
     world.trace("starting {}", trial.event_name);
     if (trial.run(cluster)) world.count_event(trial.event_name);
+  } else if (world.random.draw_bool(0.4)) {
+    run_lasting_fault_trial(cluster);
   }
 }
 
@@ -87,6 +90,7 @@ std::vector<std::string> list_missing_events(const Counters& counters) {
                                  "change.applied",
                                  "change.not_found",
                                  "change.outcome_unknown",
+                                 "checkpoint.requested",
                                  "commit.confirmed",
                                  "commit.refused.log_full",
                                  "commit.refused.overloaded",
@@ -101,6 +105,7 @@ std::vector<std::string> list_missing_events(const Counters& counters) {
                                  "feed.direct",
                                  "feed.relayed",
                                  "format.upgraded",
+                                 "lasting_fault.survived",
                                  "read.commit_lsn",
                                  "read.from_time",
                                  "read.trimmed",

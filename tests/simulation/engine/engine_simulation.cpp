@@ -82,6 +82,8 @@ SimulationResult run_engine_simulation(uint64_t seed, TraceSink trace_sink) {
   Scenario scenario = draw_scenario(random);
   // The faults of an archive destroy commits that an instance may need.
   scenario.has_archive = false;
+  // An instance cannot take over unless two flushes fit in its `timeout`.
+  scenario.max_flush_latency = std::min<Duration>(scenario.max_flush_latency, 10ms);
   scenario.node_options.max_generation_count += 16;  // Two for each writer of the engines.
   return run_world(seed, std::move(trace_sink), scenario, run_engine_phases);
 }
