@@ -97,7 +97,8 @@ RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log)
                    (6, is_synchronized), (7, is_shutting_down), (8, has_leader), (9, reachable_nodes),
                    (10, handover), (11, archive), (14, unix_time), (15, send_time), (16, network),
                    (17, trial_switchover), (18, blocking_problem), (30, supports_relay), (31, relayed_spares),
-                   (40, name_holder_addresses), (70, timeout_counts), (71, padding), (50, is_tail_stale));
+                   (40, name_holder_addresses), (70, timeout_counts), (71, padding), (50, is_tail_stale),
+                   (80, unreached_peers));
 RWAL_DEFINE_FIELDS(Fence, (1, epoch));
 RWAL_DEFINE_FIELDS(Fenced, (1, epoch), (2, sender), (3, log));
 RWAL_DEFINE_FIELDS(StartStream, (1, epoch), (2, stream_id), (3, history));

@@ -106,6 +106,8 @@ struct Heartbeat {
   std::map<std::string, uint64_t> timeout_counts;
   std::string padding;         ///< Tests that the path carries packets of the full MTU.
   bool is_tail_stale = false;  ///< The sender cannot exclude that a later epoch has replaced its own.
+  /// The sender's connected peers from which the receiver gets no heartbeats.
+  std::vector<NodeAddress> unreached_peers;
 };
 
 struct Fence {

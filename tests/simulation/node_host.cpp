@@ -91,6 +91,8 @@ bool NodeHost::is_log_intact() {
 void NodeHost::start_process() {
   NodeOptions options = world_.scenario.node_options;
   options.node = node_;
+  std::erase_if(options.nodes,
+                [&](const NodeAddress& entry) { return unlisted_peers_.contains(entry.node); });
   for (NodeAddress& entry : options.nodes) entry.address += address_suffix_;
   options.rack = world_.scenario.racks.at(node_);
   options.unix_time_offset = world_.clocks.draw_offset(node_);

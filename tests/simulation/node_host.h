@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "simulation/node_process.h"
 
@@ -19,6 +20,8 @@ class NodeHost {
   void pause_process(Duration duration);
   /// Changes the address of every node in the configuration of the next process.
   void set_address_suffix(std::string suffix) { address_suffix_ = std::move(suffix); }
+  /// Omits `peers` from the configuration of the next process.
+  void set_unlisted_peers(std::set<std::string> peers) { unlisted_peers_ = std::move(peers); }
   /// Resumes or restarts the node, and ends the disk's temporary faults.
   void heal();
 
@@ -38,6 +41,7 @@ class NodeHost {
   World& world_;
   std::string node_;
   std::string address_suffix_;
+  std::set<std::string> unlisted_peers_;
   size_t index_;
   SimulatedDisk disk_;
   std::vector<std::unique_ptr<NodeProcess>> processes_;

@@ -75,6 +75,7 @@ void PeerTable::handle_tick() {
   // While this node itself was paused, its peers were not silent.
   const Duration pause = options_.compute_pause(now_ - std::exchange(tick_time_, now_));
   apply_node_records();
+  add_unlisted_members();
   has_reached_active_epoch_ |= state_.end.epoch >= membership_.get_active_epoch() && has_continuous_member();
   for (auto& [node, peer] : peers_) {
     peer.heartbeat_time = std::min(now_, peer.heartbeat_time + pause);
@@ -188,6 +189,30 @@ void PeerTable::handle_heartbeat(ConnectionId connection, const PeerHello& hello
   peer.heartbeat_transit = now_.time_since_epoch() - peer.state.send_time;
   update_monotonic_offset(peer, options_.node, is_new_process);
   peer.is_connected = peer.receives_from(options_.node);
+  for (const NodeAddress& node : peer.state.unreached_peers) add_unlisted_peer(node);
+}
+
+void PeerTable::add_unlisted_peer(const NodeAddress& node) {
+  if (node.node == options_.node || is_excluded(node.node)) return;
+  Peer& peer = peers_.try_emplace(node.node, Peer{{.member = {node.node}}}).first->second;
+  if (peer.address.empty()) peer.address = node.address;
+}
+
+void PeerTable::add_unlisted_members() {
+  // In a copy or a moved cluster, the epoch's addresses are those of the original.
+  if (!membership_.active || !has_address_in_last_epoch(state_, options_.node, own_address_)) return;
+  for (const auto& [node, address] : state_.history.back().start.addresses) {
+    if (membership_.active->find_member(node) != nullptr) add_unlisted_peer({node, address});
+  }
+}
+
+std::vector<NodeAddress> PeerTable::list_unreached_peers(const Peer& receiver) const {
+  std::vector<NodeAddress> nodes;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.is_connected && &peer != &receiver && !receiver.receives_from(node))
+      nodes.push_back({node, peer.address});
+  }
+  return nodes;
 }
 
 bool PeerTable::handle_disconnect(ConnectionId connection) {
@@ -227,6 +252,7 @@ void PeerTable::broadcast_heartbeat(Heartbeat heartbeat) {
       peer.max_segment_bytes = std::max<size_t>(
           peer.max_segment_bytes, network_.get_segment_counts(peer.control_connection).max_segment_bytes);
     }
+    std::get<Heartbeat>(message).unreached_peers = list_unreached_peers(peer);
     std::get<Heartbeat>(message).padding.resize(
         is_padded ? std::clamp(peer.max_segment_bytes, kMinPaddingBytes, kMaxPaddingBytes) : 0);
     network_.send(peer.control_connection, message);

@@ -104,6 +104,10 @@ class PeerTable {
   [[nodiscard]] std::vector<NodeAddress> list_addresses() const;
 
  private:
+  /// Has no effect if the node has an address or is removed.
+  void add_unlisted_peer(const NodeAddress& node);
+  void add_unlisted_members();
+  [[nodiscard]] std::vector<NodeAddress> list_unreached_peers(const Peer& receiver) const;
   void apply_node_records();
   void apply_recorded_address(const NodeRecord& record);
   /// Returns true if this cluster, and not only the one that it was copied from, is known to have the node.
