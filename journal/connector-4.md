@@ -8,6 +8,6 @@ Found by a model tester (clients and connectors).
 
 **Fix.** The cursor alternates between the primary and any node while it gets nothing, at doubling intervals from 250 ms.
 
-**Test.** None. `rwal node remove` now needs etcd, so the trigger no longer occurs.
+**Test.** `UntrimmedLogTest.CursorLeavesPrimaryThatServesNothing` pauses the primary, because `rwal node remove` now needs etcd.
 
 **Cost.** None.

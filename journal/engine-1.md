@@ -12,9 +12,15 @@ last commit.
 `replay_log` skip a range of any consumer of the engine that begins at or before the checkpoint. The field needs no new
 format. The tutorial now stores the host's position.
 
-**Limit.** Hosts and nodes of 0.3 record no range. A checkpoint that they have already passed cannot be told from an old
-backup, so it is still refused.
+**Mixed releases.** A node of 0.3 drops the range from requests and snapshots. A running host therefore repeats it with each
+checkpoint, and the primary records it again if it is missing. A missing range can only cause `trimmed`, never a wrong state.
 
-**Test.** `EngineHostTest.RestartsAcrossTrimmedCommitsOnlyIfNoneIsItsOwn`.
+**Removed consumers.** A range is erased with its consumer. That is no bug: the log retains nothing for a removed consumer, and
+the start is refused unless another consumer's range covers the gap.
 
-**Cost.** One more request at each start.
+**Limit.** Hosts of 0.3 record no range, and a stopped host cannot repeat one. A checkpoint that the log has then passed cannot
+be told from an old backup, so it is still refused. The changelog has the upgrade step.
+
+**Test.** `EngineHostTest.RestartsAcrossTrimmedCommitsOnlyIfNoneIsItsOwn`, `EngineHostTest.RecordsSkippedRangeAgainAfterLogHasDroppedIt`.
+
+**Cost.** One more request at each start, and at each checkpoint of an idle engine on a shared log.

@@ -116,6 +116,9 @@ class Writer {
                                   Timeout timeout = kDefaultTimeout);
 
  private:
+  friend class HostDriver;
+  Result<Lsn> reset_with_reservation(Timeout reservation_duration, Timeout timeout);
+
   std::shared_ptr<Impl> impl_;
 };
 

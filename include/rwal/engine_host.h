@@ -107,7 +107,8 @@ class EngineHost {
   explicit EngineHost(std::shared_ptr<Impl> impl);
   EngineHost(EngineHost&&) noexcept;
   EngineHost& operator=(EngineHost&&) noexcept;
-  /// Calls `stop`, which waits for all callbacks, so a callback must not destroy the host.
+  /// Calls `stop`. In a callback it instead waits only for the methods of the engine that are running, and
+  /// saves no final checkpoint. The host calls no further method, but still runs the pending callbacks.
   ~EngineHost();
 
   /// Loads the checkpoint, registers the consumer and applies the log through its current end. `engine` must

@@ -79,6 +79,8 @@ struct OpenWriter {
   std::optional<Duration> deadline;
   std::optional<uint64_t> min_result_index;  ///< When this copy was sent.
   uint64_t unanswered_count = 0;
+  /// For this long, the primary delays the commits of other writers that have `commit_prefix`.
+  std::optional<Duration> reservation_duration;
 };
 
 /// Consecutive sequences of a generation that have consecutive lsns.
@@ -323,6 +325,7 @@ struct Response {
 /// The last message before a node closes a connection because of its input, its certificate or a limit.
 struct ConnectionRejected {
   Error reason;
+  bool has_other_log_name = false;  ///< The node's `log_name` is not that of the `ClientHello`.
 };
 
 }  // namespace rwal

@@ -59,7 +59,7 @@ RWAL_DEFINE_FIELDS(SpaceReport, (1, free_bytes), (2, writable_bytes), (3, oldest
                    (4, requested_trim), (5, is_file_system_full), (6, extra_free_bytes), (7, catch_up_bytes),
                    (8, min_checkpoint_lsn), (9, excess_catch_up_bytes), (10, log_budget));
 
-RWAL_DEFINE_FIELDS(ConnectionRejected, (1, reason));
+RWAL_DEFINE_FIELDS(ConnectionRejected, (1, reason), (2, has_other_log_name));
 RWAL_DEFINE_FIELDS(WatchTopology, (1, retains_consumer_list), (2, ignores_consumer_list));
 RWAL_DEFINE_FIELDS(Topology, (1, log_id), (2, node), (3, role), (4, is_synchronized),
                    (5, is_checkpoint_requested), (6, epoch), (7, primary), (8, nodes), (9, max_commit_bytes),
@@ -67,7 +67,7 @@ RWAL_DEFINE_FIELDS(Topology, (1, log_id), (2, node), (3, role), (4, is_synchroni
                    (14, lagging_consumers), (15, omits_consumer_list), (20, send_time));
 RWAL_DEFINE_FIELDS(OpenWriter, (1, log_id), (2, writer_id), (3, previous_generation), (4, name),
                    (5, open_token), (10, expected_holder), (11, commit_prefix), (20, deadline),
-                   (21, min_result_index), (22, unanswered_count));
+                   (21, min_result_index), (22, unanswered_count), (40, reservation_duration));
 RWAL_DEFINE_FIELDS(WriterOpened, (1, writer_id), (2, generation), (3, end_lsn), (4, previous),
                    (5, window_bytes), (6, open_token), (7, max_commit_bytes));
 RWAL_DEFINE_FIELDS(CommitsRefused, (1, generation), (2, first_sequence), (3, reason));

@@ -221,5 +221,46 @@ TEST_F(EngineCallsTest, BlockingCallInCallbackAborts) {
   EXPECT_DEATH(confirm_read_in_callback(), "blocking call");
 }
 
+TEST_F(EngineCallsTest, CallbackMayDestroyHost) {
+  const auto destroy_in_callback = [&]<typename TestEngine>(const char* instance, const std::string& record) {
+    auto engine = std::make_unique<TestEngine>();
+    engine->on_save = [] { ADD_FAILURE() << "the host saved a checkpoint"; };
+    auto token = std::make_shared<int>();
+    const std::weak_ptr<int> host_token = token;
+    options_.on_warning = [token = std::move(token)](std::string_view) {};
+    std::optional<EngineHost> host(start_active_host(*engine, instance));
+    options_.on_warning = nullptr;
+    host->submit_commit(std::array<Record, 1>{record}, [&](const Result<Lsn>& lsn) {
+      EXPECT_EQ(lsn.has_value(), record == name_);
+      host.reset();
+      engine.reset();
+    });
+    EXPECT_TRUE(wait_until([&] { return host_token.expired(); })) << instance;
+  };
+  destroy_in_callback.operator()<BlockingEngine>("host-thread", name_);
+  destroy_in_callback.operator()<DiscardingEngine>("network-thread", name_);
+  destroy_in_callback.operator()<DiscardingEngine>("calling-thread", "other prefix");
+}
+
+TEST_F(EngineCallsTest, PipelinedCommitOvertakesConflictingCommitAfterReset) {
+  DiscardingEngine engine;
+  EngineHost host = start_active_host(engine);
+  Writer writer = client_.open_writer({}, kTimeout).value();
+  int confirmed_count = 0;
+  // Each round after a conflict can succeed, unless this thread misses the reservation.
+  EXPECT_TRUE(wait_until([&] {
+    EXPECT_TRUE(host.keep_active());
+    const auto outcome = std::make_shared<std::promise<Outcome>>();
+    writer.submit_commit(std::array<Record, 1>{name_}, kTimeout,
+                         [outcome](const Outcome& result) { outcome->set_value(result); });
+    std::future<Outcome> future = outcome->get_future();
+    future.wait_for(20ms);
+    if (submit_value(host, "overtaking").get()) ++confirmed_count;
+    EXPECT_TRUE(future.get().is_confirmed());
+    std::ignore = submit_value(host, "conflicting").get();
+    return confirmed_count == 3;
+  }));
+}
+
 }  // namespace
 }  // namespace rwal

@@ -1,6 +1,7 @@
 // The log retains what an instance needs for its next start.
 
 #include "client/runtime/admin_client.h"
+#include "client/runtime/engine_requests.h"
 #include "cluster/engine_host_fixture.h"
 
 namespace rwal {
@@ -49,6 +50,36 @@ TEST_F(EngineHostTest, RestartsAcrossTrimmedCommitsOnlyIfNoneIsItsOwn) {
   options_.commit_prefix.clear();
   options_.instance = "other-prefix";
   EXPECT_EQ(get_error_code(EngineHost::start(client_, engine, options_)), ErrorCode::kTrimmed);
+
+  // Without the consumers' skipped ranges, nothing proves that the trimmed commits were not the engine's.
+  options_.commit_prefix = name_;
+  for (const char* suffix : {"-a", "-copy"}) ASSERT_TRUE(client_.remove_consumer(name_ + suffix, kTimeout));
+  EXPECT_EQ(get_error_code(EngineHost::start(client_, engine, options_)), ErrorCode::kTrimmed);
+}
+
+TEST_F(EngineHostTest, RecordsSkippedRangeAgainAfterLogHasDroppedIt) {
+  OwnPositionEngine engine;
+  EngineHost host = start_active_host(engine);
+  const Lsn own_lsn = commit_value(host, "payout").value();
+  const Lsn last_lsn = commit_with_other_writer("other").lsn;
+  const auto has_range = [&] {
+    const auto ranges = get_engine_info(client_, {name_}, kTimeout).value().skipped_ranges;
+    return !ranges.empty() && ranges[0].first_lsn == own_lsn + 1 && ranges[0].last_lsn == last_lsn;
+  };
+  ASSERT_TRUE(wait_until([&] {
+    host.request_checkpoint();
+    return host.keep_active() && has_range();
+  }));
+  // These requests leave the state that a node of release 0.3 has.
+  for (const Lsn lsn : {own_lsn, last_lsn}) {
+    const AdvanceCheckpoint request{.checkpoint = {name_ + "-a", lsn},
+                                    .position_log_id = start_.log_id,
+                                    .engine = name_,
+                                    .may_rewind = true};
+    ASSERT_TRUE(advance_engine_consumer(client_, request, kTimeout));
+  }
+  ASSERT_TRUE(host.stop());
+  EXPECT_TRUE(has_range());
 }
 
 TEST_F(EngineHostTest, ConsumerRetainsReplayFromOlderCheckpoint) {

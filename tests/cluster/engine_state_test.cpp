@@ -1,6 +1,8 @@
 // Instances at one position have the same state, or have ended with an error.
 
+#include "client/runtime/admin_client.h"
 #include "cluster/engine_host_fixture.h"
+#include "engine/runtime/commit_cursor.h"
 
 namespace rwal {
 namespace {
@@ -69,6 +71,76 @@ TEST_F(EngineHostTest, InstanceWhosePrefixSkipsCommitsOfActiveInstanceEnds) {
   EXPECT_EQ(get_error_code(replay_log(client_, start_, options_,
                                       std::bind_front(&BlockingEngine::apply_commit, &follower_engine))),
             ErrorCode::kInvalidArgument);
+}
+
+// The log must have lsn 1 and keep its primary, so test_engine_host.py gives these tests their own cluster.
+using UntrimmedLogTest = EngineHostTest;
+
+TEST_F(UntrimmedLogTest, CorrectsPrefixThatSelectedNoCommit) {
+  const Values expected{name_ + "/before", name_ + "/during"};
+  ASSERT_TRUE(commit_with_other_writer(expected[0]).is_confirmed());
+  options_.commit_prefix = name_ + "/mistyped";
+  BlockingEngine mistyped_engine;
+  EngineHost mistyped = start_active_host(mistyped_engine);
+  const Lsn lsn = commit_with_other_writer(expected[1]).lsn;
+  ASSERT_TRUE(wait_until([&] { return mistyped.keep_active() && mistyped.get_position().lsn == lsn; }));
+  ASSERT_TRUE(mistyped.stop());
+
+  options_.commit_prefix = name_;
+  const auto get_start_error = [&](BlockingEngine& engine, const char* instance) {
+    options_.instance = instance;
+    return get_error_code(EngineHost::start(client_, engine, options_));
+  };
+  BlockingEngine engine;
+  EXPECT_EQ(get_start_error(engine, "b"), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_start_error(mistyped_engine, "a"), ErrorCode::kInvalidArgument);
+  ASSERT_TRUE(AdminClient(client_).call_primary(WriterRemovalRecord{name_}, kTimeout));
+  // The log has no skipped range for this instance.
+  EXPECT_EQ(get_start_error(mistyped_engine, "copy"), ErrorCode::kInvalidArgument);
+  ASSERT_TRUE(start_active_host(engine, "b").stop());
+  EXPECT_EQ(engine.get_values(), expected);
+  for (const char* instance : {"a", "copy"})
+    EXPECT_EQ(get_start_error(mistyped_engine, instance), ErrorCode::kInvalidArgument);
+
+  EngineHost host = start_active_host(engine, "b");
+  ASSERT_TRUE(commit_value(host, "own"));
+  BlockingEngine follower_engine;
+  start_host(follower_engine, "c");
+  EXPECT_EQ(follower_engine.get_values(), engine.get_values());
+  EXPECT_EQ(read_logged_values(), engine.get_values());
+}
+
+TEST_F(UntrimmedLogTest, KeepsPrefixThatSelectedCommitAfterWriterRemoval) {
+  ASSERT_TRUE(commit_with_other_writer(name_ + "/2").is_confirmed());
+  options_.commit_prefix = name_ + "/1";
+  BlockingEngine engine;
+  ASSERT_TRUE(start_active_host(engine).commit_records(std::array<Record, 1>{options_.commit_prefix}));
+  ASSERT_TRUE(AdminClient(client_).call_primary(WriterRemovalRecord{name_}, kTimeout));
+  options_.commit_prefix = name_ + "/2";
+  BlockingEngine other_engine;
+  EXPECT_EQ(get_error_code(EngineHost::start(client_, other_engine, options_)), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(other_engine.get_values(), ElementsAre());
+}
+
+TEST_F(UntrimmedLogTest, CursorLeavesPrimaryThatServesNothing) {
+  const Lsn lsn = commit_with_other_writer("other").lsn;
+  for (const char* node : {"n1", "n2", "n3"}) {
+    ASSERT_TRUE(wait_until([&] {
+      const auto commits = client_.open_reader({.from_lsn = lsn, .node = node}).and_then([](Reader reader) {
+        return reader.read_commits(1s).map([](auto span) { return span.size(); });
+      });
+      return commits.value_or(0) > 0;
+    }));
+  }
+  pid_t process_id = 0;
+  const std::string primary = AdminClient(client_).get_topology().primary;
+  std::ifstream(config_path_.parent_path() / (primary + ".pid")) >> process_id;
+  ASSERT_GT(process_id, 1);
+  kill(process_id, SIGSTOP);
+  EXPECT_TRUE(wait_until([&] { return is_process_stopped(process_id); }));
+  EXPECT_TRUE(
+      CommitCursor(client_, start_.log_id).wait_for_commits(lsn, kTimeout, {.prefers_primary = true}));
+  kill(process_id, SIGCONT);
 }
 
 TEST_F(EngineHostTest, ReplayWithoutCorrectNameSkipsNoCommitOfEngine) {

@@ -6,7 +6,15 @@ from deployment import BUILD_DIRECTORY
 def test_engine_host_on_running_cluster(deployment, monkeypatch):
     deployment.start_cluster()
     monkeypatch.setenv("RWAL_CONFIG", str(deployment.config_path))
-    subprocess.run([BUILD_DIRECTORY / "bin/engine_host_test"], check=True, timeout=600)
+    subprocess.run([BUILD_DIRECTORY / "bin/engine_host_test", "--gtest_filter=-UntrimmedLogTest.*"],
+                   check=True, timeout=600)
+
+
+def test_engine_host_on_untrimmed_log(deployment, monkeypatch):
+    deployment.start_cluster("--set=failure_timeout=60s")
+    monkeypatch.setenv("RWAL_CONFIG", str(deployment.config_path))
+    subprocess.run([BUILD_DIRECTORY / "bin/engine_host_test", "--gtest_filter=UntrimmedLogTest.*"],
+                   check=True, timeout=600)
 
 
 def test_engine_host_checks_prefixes_and_consumers_in_format_2(deployment, monkeypatch):

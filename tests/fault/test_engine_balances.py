@@ -114,4 +114,5 @@ def test_commit_in_flight_during_restore_under_another_name_has_unknown_outcome(
         deployment.start_node(node)
     errors = instance.wait_for_exit()
     assert instance.process.returncode == 1 and "log_name=restored" in errors.splitlines()[-1], errors
+    assert "log_mismatch" in errors.splitlines()[-1], errors
     assert "outcome_unknown" in {event[2] for event in instance.list_events("failed")}

@@ -180,6 +180,7 @@ void Session::receive_message(Message& message) {
         *std::exchange(topology->send_time, std::nullopt) - get_time().time_since_epoch();
   }
   if (const auto* rejection = std::get_if<ConnectionRejected>(&message)) {
+    handle_rejection(*rejection);
     fail_connection(
         format_error(rejection->reason.code, "address={}: {}", peer_.address, rejection->reason.message));
   } else if (topology != nullptr && policy_.probes_primary) {

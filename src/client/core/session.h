@@ -48,6 +48,8 @@ class Session : public ClientTask {
 
  protected:
   virtual void handle_message(Message& message) = 0;
+  /// Precedes the `handle_connection_failure` of a connection that the node rejects.
+  virtual void handle_rejection(const ConnectionRejected& /*rejection*/) {}
   /// The connection is closed already.
   virtual void handle_connection_failure(const Error& cause) = 0;
 

@@ -62,7 +62,12 @@ class TopologyWatcher::WatchSession final : public Session {
     }
   }
 
+  void handle_rejection(const ConnectionRejected& rejection) override {
+    has_other_log_name_ = rejection.has_other_log_name;
+  }
+
   void handle_connection_failure(const Error& cause) override {
+    watcher_.record_log_name(address_, std::exchange(has_other_log_name_, false));
     probe_time_ = kNoDeadline;
     // A stopped node may be a leftover of an earlier branch, so its answer alone does not bind the client. If
     // it exits before any running node has answered, the client predates whatever replaces that log.
@@ -88,6 +93,7 @@ class TopologyWatcher::WatchSession final : public Session {
   std::string address_;
   TimePoint probe_time_ = kNoDeadline;
   bool is_node_suspected_ = false;
+  bool has_other_log_name_ = false;
   LogId stopped_log_id_;
   bool is_checkpoint_requested_ = false;
   std::vector<std::string> lagging_consumers_;
@@ -168,6 +174,7 @@ bool TopologyWatcher::is_address_listed(const std::string& address) const {
 
 void TopologyWatcher::handle_answer(const std::string& address, const Topology& topology, TimePoint now) {
   if (core_.get_branch().get_log_id() == LogId{}) selector_.record_answer(address, topology, now);
+  record_log_name(address, /*has_other_log_name=*/false);
   held_answers_[address] = topology;
   apply_held_answers(now);
 }
@@ -178,8 +185,24 @@ void TopologyWatcher::handle_failure(const std::string& address, Error cause, Ti
   // What another log's node answers at a stale address says nothing about the client's log.
   if (is_permanent_error(cause) && !own_addresses_.empty() && !own_addresses_.contains(address))
     cause.code = ErrorCode::kUnavailable;
+  if (is_log_replaced() && own_addresses_.contains(address)) cause.code = ErrorCode::kLogMismatch;
   record_report(address, make_error(cause));
   apply_held_answers(now);
+}
+
+void TopologyWatcher::record_log_name(const std::string& address, bool has_other_log_name) {
+  if (has_other_log_name) {
+    other_log_addresses_.insert(address);
+  } else {
+    other_log_addresses_.erase(address);
+  }
+}
+
+bool TopologyWatcher::is_log_replaced() const {
+  return !other_log_addresses_.empty() &&
+         std::ranges::all_of(own_addresses_, [this](const std::string& address) {
+           return other_log_addresses_.contains(address) || !is_address_listed(address);
+         });
 }
 
 void TopologyWatcher::apply_held_answers(TimePoint now) {

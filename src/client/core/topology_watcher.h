@@ -52,6 +52,9 @@ class TopologyWatcher {
   [[nodiscard]] bool is_address_listed(const std::string& address) const;
   void handle_answer(const std::string& address, const Topology& topology, TimePoint now);
   void handle_failure(const std::string& address, Error cause, TimePoint now);
+  void record_log_name(const std::string& address, bool has_other_log_name);
+  /// Returns true if a log of another name answers at each current address of the client's log.
+  [[nodiscard]] bool is_log_replaced() const;
   /// Binds the client if the answers so far select a log, and then accepts or rejects each of them.
   void apply_held_answers(TimePoint now);
   void record_topology(const std::string& address, const Topology& topology);
@@ -68,6 +71,7 @@ class TopologyWatcher {
   std::map<std::string, Topology> held_answers_;  ///< By address. They wait for `selector_`.
   std::set<std::string>
       own_addresses_;  ///< Those that have served the client's log, or that its nodes have listed.
+  std::set<std::string> other_log_addresses_;  ///< Their last answer had another `log_name`.
   std::map<std::string, std::unique_ptr<WatchSession>> sessions_;
 };
 

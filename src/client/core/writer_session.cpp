@@ -34,7 +34,7 @@ WriterSession::~WriterSession() {
   channel_.remove_writer(open_token_, queue_.get_generation());
 }
 
-void WriterSession::open(TimePoint deadline, OpenCallback callback) {
+void WriterSession::open(TimePoint deadline, OpenCallback callback, Duration reservation_duration) {
   if (open_call_) {
     return callback(make_error(ErrorCode::kInvalidArgument, "another reset of writer={} is running", name_));
   }
@@ -42,7 +42,7 @@ void WriterSession::open(TimePoint deadline, OpenCallback callback) {
   if (!name_.empty()) buffer_.begin_reset();
   // No earlier commit of a named writer may be sent again, or it would appear above the reported end.
   if (!is_idle()) queue_.fail_all();
-  open_call_ = OpenCall{deadline, std::move(callback)};
+  open_call_ = OpenCall{deadline, std::move(callback), reservation_duration};
   schedule_advance();
 }
 
@@ -228,6 +228,8 @@ void WriterSession::send_open() {
     open.min_result_index = core_.get_watcher().get_topology().min_result_index;
     open.unanswered_count = unanswered_open_count_;
   }
+  if (open_call_ && open_call_->reservation_duration > Duration{})
+    open.reservation_duration = open_call_->reservation_duration;
   channel_.send(open);
   state_ = State::kOpening;
   open_time_ = get_time();

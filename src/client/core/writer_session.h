@@ -25,7 +25,8 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   /// See `OpenWriter::commit_prefix`. Call it before the first `open`.
   void set_commit_prefix(std::optional<std::string> prefix) { commit_prefix_ = std::move(prefix); }
   /// Starts a new generation and reports the end of the log. Implements `Writer::reset` as well.
-  void open(TimePoint deadline, OpenCallback callback);
+  /// See `OpenWriter` for `reservation_duration`.
+  void open(TimePoint deadline, OpenCallback callback, Duration reservation_duration = {});
   /// Takes the commits. It is the only part of the session that other threads may use.
   SubmissionBuffer& get_buffer() { return buffer_; }
 
@@ -56,6 +57,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   struct OpenCall {
     TimePoint deadline;
     OpenCallback callback;
+    Duration reservation_duration{};
     bool is_sent = false;  ///< The last `OpenWriter` was sent after the call.
   };
 

@@ -40,14 +40,14 @@ class Writer::Impl {
                                                 std::move(callback), make_deadline(max_block_time, now));
   }
 
-  Result<Lsn> open(Timeout timeout) {
+  Result<Lsn> open(Timeout timeout, Timeout reservation_duration = {}) {
     RWAL_RETURN_IF_ERROR(client_->check_process());
     const TimePoint deadline = make_deadline(timeout);
     // The session brackets its own part. This covers the hand-offs between the threads too.
     const bool is_named = !options_.name.empty();
     if (is_named) session_->get_buffer().begin_reset();
     auto end_lsn = thread_.run_operation<Result<Lsn>>(
-        [&](ClientCore&, const auto& complete) { session_->open(deadline, complete); });
+        [&](ClientCore&, const auto& complete) { session_->open(deadline, complete, reservation_duration); });
     if (end_lsn) start_lsn_ = *end_lsn;
     if (is_named) session_->get_buffer().end_reset(end_lsn.has_value());
     return end_lsn;
@@ -131,6 +131,10 @@ uint64_t Writer::get_writer_id() const { return impl_->get_writer_id(); }
 Lsn Writer::get_start_lsn() const { return impl_->get_start_lsn(); }
 
 Result<Lsn> Writer::reset(Timeout timeout) { return impl_->open(timeout); }
+
+Result<Lsn> Writer::reset_with_reservation(Timeout reservation_duration, Timeout timeout) {
+  return impl_->open(timeout, reservation_duration);
+}
 
 Result<void> Writer::advance_checkpoint(const std::string& consumer, Lsn lsn, Timeout timeout) {
   return advance_checkpoint(consumer, lsn, LogId{}, timeout);

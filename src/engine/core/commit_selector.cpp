@@ -14,15 +14,27 @@ Result<CommitSelector::Selection> CommitSelector::select_commit(Lsn lsn, std::sp
     return selection;
   }
   // The first active instance has also applied the commits before its period.
-  const auto next_period =
-      std::ranges::upper_bound(periods_.begin() + 1, periods_.end(), lsn, {}, &PrefixPeriod::first_lsn);
-  const std::optional<std::string>& active_prefix = std::prev(next_period)->commit_prefix;
+  size_t index =
+      std::ranges::upper_bound(periods_.begin() + 1, periods_.end(), lsn, {}, &PrefixPeriod::first_lsn) -
+      periods_.begin() - 1;
+  if (index < unused_period_count_) {
+    if (const std::string prefix = periods_[index].commit_prefix.value_or("");
+        records.front().starts_with(prefix)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "commit_prefix={:?} cannot replace commit_prefix={:?}, which has now selected lsn={}",
+                        commit_prefix_, prefix, lsn);
+    }
+    index = unused_period_count_;
+    if (index >= periods_.size()) return selection;
+  }
+  const std::optional<std::string>& active_prefix = periods_[index].commit_prefix;
   if (!active_prefix || records.front().starts_with(*active_prefix) == is_selected) return selection;
   return make_error(
       ErrorCode::kInvalidArgument,
-      "commit_prefix={:?} would {} lsn={}, which the active instance {} with commit_prefix={:?}",
+      "commit_prefix={:?} would {} lsn={}, which the active instance {} with commit_prefix={:?}{}",
       commit_prefix_, is_selected ? "apply" : "skip", lsn, is_selected ? "skipped" : "applied",
-      *active_prefix);
+      *active_prefix,
+      is_selected ? "; if that prefix has never selected a commit, run `rwal writer remove` first" : "");
 }
 
 Result<void> CommitSelector::update_info(const EngineInfo& info) {

@@ -16,7 +16,10 @@ class CommitSelector {
     kNeedsInfo,  ///< Ask again after `update_info` with a newer `EngineInfo`.
   };
 
-  explicit CommitSelector(std::string commit_prefix) : commit_prefix_(std::move(commit_prefix)) {}
+  /// The prefixes of the first `unused_period_count` periods have selected no commit, so the engine had no
+  /// state. The next period then counts as the first one.
+  explicit CommitSelector(std::string commit_prefix, size_t unused_period_count = 0)
+      : commit_prefix_(std::move(commit_prefix)), unused_period_count_(unused_period_count) {}
 
   /// Thread-safe.
   [[nodiscard]] bool has_prefix(std::span<const Record> records) const {
@@ -33,6 +36,7 @@ class CommitSelector {
 
  private:
   const std::string commit_prefix_;
+  const size_t unused_period_count_;
   Lsn known_lsn_;  ///< `periods_` is complete through this lsn.
   std::vector<PrefixPeriod> periods_;
   bool has_unverified_selection_ = false;  ///< A commit was selected or skipped while `periods_` was empty.

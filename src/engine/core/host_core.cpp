@@ -5,6 +5,10 @@ namespace {
 
 /// While the log is full or unavailable, a step is repeated at most this often.
 constexpr Duration kStepRetryInterval = std::chrono::milliseconds(50);
+/// The engine spends about one of this many parts of a reservation on the recovery from its conflict.
+constexpr int kReservationFactor = 6;
+/// Exceeds the time in which an idle engine notices a conflict, so that one with a low rate also commits.
+constexpr Duration kMinReservationDuration = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -44,6 +48,11 @@ Duration HostCore::get_step_timeout(TimePoint now) const {
                                     : options_.timeout;
 }
 
+Duration HostCore::get_reservation_duration() const {
+  if (!has_conflict_ || !has_call_since_reset_) return {};
+  return std::max(kMinReservationDuration, kReservationFactor * recovery_duration_);
+}
+
 HostCore::Step HostCore::find_follower_step() const {
   // A follower competes for the name only once it has the whole log, so the most current one wins.
   if (applied_lsn_ < target_lsn_) return Step::kRead;
@@ -55,6 +64,7 @@ HostCore::Step HostCore::find_follower_step() const {
 void HostCore::finish_step(const Result<void>& result, TimePoint now) {
   const Step step = std::exchange(step_, Step::kNone);
   delivered_count_ = admitted_count_ - submitted_count_ - deliveries_.size();
+  if (step == Step::kRead && has_conflict_ && !conflict_time_) conflict_time_ = now;
   if (step == Step::kRead || step == Step::kFetchInfo)
     has_read_failed_ = !result && phase_ == Phase::kCatchingUp;
   if (!result) {
@@ -77,6 +87,8 @@ void HostCore::finish_step(const Result<void>& result, TimePoint now) {
   if (phase_ != Phase::kCatchingUp || needs_info_ || applied_lsn_ < target_lsn_) return;
   phase_ = Phase::kOpen;
   ++open_count_;
+  if (conflict_time_) recovery_duration_ = now - *std::exchange(conflict_time_, std::nullopt);
+  has_conflict_ = false;
   abandonment_.reset();
   resolution_deadline_ = TimePoint::max();
 }
@@ -105,6 +117,7 @@ void HostCore::handle_writer_opened(const Result<Lsn>& end_lsn, TimePoint now) {
   if (!end_lsn) return finish_step(make_error(end_lsn.error()), now);
   retry_time_ = step_ == Step::kResetWriter && is_transient_error(reason_) ? now + kStepRetryInterval : now;
   if (!is_ended()) phase_ = Phase::kCatchingUp;
+  has_call_since_reset_ = false;
   target_lsn_ = *end_lsn;
   needs_info_ = true;
   finish_step({}, now);
@@ -130,6 +143,7 @@ std::optional<bool> HostCore::select_commit(Lsn lsn, std::span<const Record> rec
     return true;
   }
   // The engine may have made later changes.
+  has_conflict_ = true;
   abandon_confirmed_commits(format_error(ErrorCode::kPredecessorFailed,
                                          "another writer has committed lsn={} for this pipelined engine; "
                                          "give it a commit_prefix that only it uses",
@@ -145,6 +159,7 @@ void HostCore::take_deliveries(std::vector<Delivery>& deliveries) {
 
 Result<void> HostCore::admit_commit(std::span<const Record> records) {
   check_has_been_active("a commit");
+  has_call_since_reset_ = true;
   if (!is_ended() && !selector_.has_prefix(records)) {
     const std::string message = fmt::format(
         "the commit has no first record that starts with commit_prefix={:?}", options_.commit_prefix);
@@ -186,6 +201,7 @@ void HostCore::defer_refusal(void* ticket, const Error& reason) {
 
 Result<void> HostCore::admit_read(void* ticket, TimePoint now) {
   check_has_been_active("a call of confirm_read");
+  has_call_since_reset_ = true;
   const bool may_have_failed_changes =
       options_.is_pipelined && (needs_discard_ || (has_step() && may_call_engine_));
   if (is_ended() || may_have_failed_changes) return make_error(reason_);

@@ -47,14 +47,20 @@ class HostCore {
     Result<Lsn> result;
   };
 
-  HostCore(Options options, Lsn applied_lsn)
-      : options_(std::move(options)), selector_(options_.commit_prefix), applied_lsn_(applied_lsn) {}
+  /// See `CommitSelector` for `unused_period_count`.
+  HostCore(Options options, Lsn applied_lsn, size_t unused_period_count = 0)
+      : options_(std::move(options)),
+        selector_(options_.commit_prefix, unused_period_count),
+        applied_lsn_(applied_lsn) {}
 
   /// Starts the next step, unless one is running. Without `may_call_engine` the step changes no engine state.
   Step start_step(TimePoint now, bool may_call_engine);
   [[nodiscard]] Step find_step(TimePoint now, bool may_call_engine) const;
   /// Returns the timeout of the step's request to the log.
   [[nodiscard]] Duration get_step_timeout(TimePoint now) const;
+  /// Returns `OpenWriter::reservation_duration` for kResetWriter. It is zero unless a commit of another
+  /// writer has caused the reset of a pipelined engine that is in use.
+  [[nodiscard]] Duration get_reservation_duration() const;
   void finish_step(const Result<void>& result, TimePoint now);
   void handle_info(const Result<EngineInfo>& info, TimePoint now);
   void handle_lease_state(const Result<bool>& has_ended, TimePoint now);
@@ -175,6 +181,12 @@ class HostCore {
   std::deque<Delivery> deliveries_;
   std::optional<Error> abandonment_;  ///< The result of each further confirmed commit, until the reset.
   TimePoint resolution_deadline_ = TimePoint::max();
+
+  // Of a pipelined engine. A conflict is a commit of another writer that causes a reset.
+  bool has_conflict_ = false;
+  bool has_call_since_reset_ = false;
+  std::optional<TimePoint> conflict_time_;
+  Duration recovery_duration_{};  ///< From the last conflict until the engine could commit again.
 
   // Totals of this instance's commits.
   uint64_t admitted_count_ = 0;

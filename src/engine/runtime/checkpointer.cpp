@@ -7,7 +7,6 @@
 #include "client/runtime/admin_client.h"
 #include "client/runtime/engine_requests.h"
 #include "engine/core/skipped_range.h"
-#include "engine/runtime/engine_call.h"
 
 namespace rwal {
 namespace {
@@ -74,12 +73,15 @@ void Checkpointer::save_checkpoint() {
       create_skipped_range(options_.commit_prefix, driver_.get_last_selected_lsn(), position.lsn);
   if (position != saved_position_) {
     driver_.count_save_event();
-    status_ = call_engine("save_checkpoint", [&] { return engine_.save_checkpoint(position); });
+    status_ = driver_.get_engine_guard().call_method("save_checkpoint",
+                                                     [&] { return engine_.save_checkpoint(position); });
     driver_.count_save_event();
     if (!status_) return driver_.end_host(status_.error());
     saved_position_ = position;
   }
-  if (position.lsn <= consumer_lsn_ || driver_.has_apply_failed()) return;
+  // A node of release 0.3 drops the range, so the request is repeated although the consumer does not move.
+  const bool repeats_range = skipped_range && position.lsn == consumer_lsn_;
+  if ((position.lsn <= consumer_lsn_ && !repeats_range) || driver_.has_apply_failed()) return;
   // If this call fails, the next checkpoint repeats it.
   const auto advanced = advance_engine_consumer(client_,
                                                 {.checkpoint = {consumer_, position.lsn, skipped_range},
@@ -107,7 +109,8 @@ void Checkpointer::evict_stalled_consumers(Timeout eviction_timeout) {
 }
 
 void Checkpointer::report_warning(const std::string& message) const {
-  if (options_.on_warning) return options_.on_warning(message);
+  const CallbackScope scope;
+  if (options_.on_warning && !driver_.is_engine_detached()) return options_.on_warning(message);
   std::ignore = std::fputs((message + "\n").c_str(), stderr);
 }
 

@@ -4,13 +4,16 @@
 
 #include <algorithm>
 #include <system_error>
+#include <utility>
 
 #include "client/runtime/admin_client.h"
 #include "client/runtime/engine_requests.h"
 #include "client/runtime/interruption_blockers.h"
+#include "client/runtime/shared_impl.h"
 #include "engine/core/skipped_range.h"
 #include "engine/runtime/checkpointer.h"
 #include "engine/runtime/engine_call.h"
+#include "engine/runtime/prefix_correction.h"
 
 namespace rwal {
 namespace {
@@ -46,9 +49,9 @@ Result<Lsn> register_consumer(Client& client, const EngineOptions& options, cons
 
 /// Registers the consumer and returns its lsn. Advances `position` past commits that the engine does not
 /// need.
-Result<Lsn> register_instance(Client& client, const EngineOptions& options, Position& position) {
+Result<Lsn> register_instance(Client& client, const EngineOptions& options, const EngineInfo& info,
+                              Position& position) {
   const Lsn checkpoint_lsn = position.lsn;
-  RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(client, {options.name}, options.timeout));
   position.lsn = find_resume_lsn(info, options.commit_prefix, checkpoint_lsn);
   Result<Lsn> consumer_lsn = register_consumer(client, options, position, checkpoint_lsn);
   const bool is_new = options.is_new_engine && checkpoint_lsn == Lsn{} && info.periods.empty() &&
@@ -65,9 +68,9 @@ class EngineHost::Impl {
  public:
   /// `start` is the last known position with the state of `checkpoint`, on the log's own branch.
   Impl(const Client& client, Engine& engine, EngineOptions options, LeasedWriter writer,
-       const Position& checkpoint, const Position& start, Lsn consumer_lsn)
+       const Position& checkpoint, const Position& start, Lsn consumer_lsn, size_t unused_period_count)
       : options_(std::move(options)),
-        driver_(client, engine, options_, std::move(writer), start, checkpoint.lsn),
+        driver_(client, engine, options_, std::move(writer), start, checkpoint.lsn, unused_period_count),
         checkpointer_(client, engine, options_, driver_, checkpoint, consumer_lsn) {}
 
   ~Impl() { std::ignore = stop(); }
@@ -79,6 +82,15 @@ class EngineHost::Impl {
 
   /// A child of `fork` lacks the threads, so it must neither stop nor destroy the host.
   [[nodiscard]] bool is_inherited() const { return getpid() != process_id_; }
+
+  [[nodiscard]] bool is_detached() const { return driver_.is_engine_detached(); }
+
+  /// The engine may be destroyed after this call. A callback cannot wait for the threads of the host.
+  void release_engine() {
+    if (is_inherited()) return;
+    if (CallbackScope::is_entered() || is_on_network_thread()) return driver_.detach_engine();
+    std::ignore = stop();
+  }
 
   Result<void> stop() {
     if (is_inherited())
@@ -100,8 +112,15 @@ class EngineHost::Impl {
 
 EngineHost::EngineHost(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 EngineHost::EngineHost(EngineHost&&) noexcept = default;
-EngineHost& EngineHost::operator=(EngineHost&&) noexcept = default;
-EngineHost::~EngineHost() = default;
+
+EngineHost& EngineHost::operator=(EngineHost&& other) noexcept {
+  const EngineHost previous(std::exchange(impl_, std::move(other.impl_)));
+  return *this;
+}
+
+EngineHost::~EngineHost() {
+  if (impl_) impl_->release_engine();
+}
 
 Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const EngineOptions& options) {
   RWAL_RETURN_IF_ERROR(validate_options(options));
@@ -116,15 +135,19 @@ Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const
   RWAL_ASSIGN_OR_RETURN(Position start, verify_position(handle, checkpoint, options.timeout));
   RWAL_RETURN_IF_ERROR(
       writer.wait_for_instance_name(options.timeout + std::max(options.lease_timeout, kMaxFollowerDelay)));
-  RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_instance(handle, options, start));
+  RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(handle, {options.name}, options.timeout));
+  RWAL_ASSIGN_OR_RETURN(const size_t unused_period_count, count_unused_periods(client, options, info, start));
+  RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_instance(handle, options, info, start));
   std::optional<SignalBlocker> signal_blocker(std::in_place);  // For the threads of the host.
   std::shared_ptr<Impl> impl;
   try {
-    impl = std::shared_ptr<Impl>(
-        new Impl(client, engine, options, std::move(writer), checkpoint, start, consumer_lsn),
-        [](Impl* host) {
-          if (!host->is_inherited()) delete host;
-        });
+    impl = std::shared_ptr<Impl>(new Impl(client, engine, options, std::move(writer), checkpoint, start,
+                                          consumer_lsn, unused_period_count),
+                                 [](Impl* host) {
+                                   if (host->is_inherited()) return;
+                                   if (host->is_detached()) return delete_on_new_thread(host);
+                                   delete host;
+                                 });
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::kIoError, "cannot start a thread of the engine host: {}", error.what());
   }
@@ -165,13 +188,16 @@ void EngineHost::submit_commit(std::span<const Record> records, CommitCallback c
       inner(lsn);
     };
   }
-  impl_->get_driver().submit_commit(records, std::move(callback));
+  const CallbackScope scope;
+  // The temporary outlives a host that the callback destroys.
+  std::shared_ptr(impl_)->get_driver().submit_commit(records, std::move(callback));
 }
 
 Result<void> EngineHost::confirm_read() { return impl_->get_driver().confirm_read(); }
 
 void EngineHost::confirm_read(ReadCallback callback) {
-  impl_->get_driver().confirm_read(std::move(callback));
+  const CallbackScope scope;
+  std::shared_ptr(impl_)->get_driver().confirm_read(std::move(callback));
 }
 
 void EngineHost::request_checkpoint() { impl_->request_checkpoint(); }

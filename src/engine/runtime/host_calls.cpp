@@ -264,6 +264,7 @@ void HostDriver::send_barrier(TimePoint now) {
 void HostDriver::run_host_thread() {
   pthread_setname_np(pthread_self(), "rwal-engine");
   is_host_thread = true;
+  const CallbackScope scope;
   const Timeout idle_interval = std::max(kStepInterval, options_.timeout / kTimeoutCheckCount);
   for (Lock lock(mutex_); !core_.is_ended() || !core_.is_idle() || callback_count_ > 0;) {
     bool has_progress = has_host_step() && run_step(lock, /*may_call_engine=*/pipelined_engine_ == nullptr);

@@ -5,7 +5,6 @@
 #include "client/runtime/admin_client.h"
 #include "client/runtime/engine_requests.h"
 #include "engine/core/lease_policy.h"
-#include "engine/runtime/engine_call.h"
 
 namespace rwal {
 namespace {
@@ -43,7 +42,7 @@ void HostDriver::LoopCall::report_progress() const {
 }
 
 HostDriver::HostDriver(Client client, Engine& engine, const EngineOptions& options, LeasedWriter writer,
-                       const Position& start, Lsn checkpoint_lsn)
+                       const Position& start, Lsn checkpoint_lsn, size_t unused_period_count)
     : client_(std::move(client)),
       engine_(engine),
       pipelined_engine_(dynamic_cast<PipelinedEngine*>(&engine)),
@@ -53,7 +52,8 @@ HostDriver::HostDriver(Client client, Engine& engine, const EngineOptions& optio
       cursor_(client_, log_id_),
       applied_lsn_(start.lsn),
       last_selected_lsn_(checkpoint_lsn),
-      core_({options.commit_prefix, pipelined_engine_ != nullptr, options.timeout}, start.lsn),
+      core_({options.commit_prefix, pipelined_engine_ != nullptr, options.timeout}, start.lsn,
+            unused_period_count),
       backlog_(AdminClient(client_).get_max_buffered_bytes(), options.timeout) {
   lease_thread_ = std::jthread(std::bind_front(&HostDriver::renew_lease, this));
   host_thread_ = std::jthread([this] { run_host_thread(); });
@@ -128,6 +128,11 @@ void HostDriver::stop() {
   writer_.reset();
 }
 
+void HostDriver::detach_engine() {
+  end_host({ErrorCode::kClosed, "the engine host is destroyed"});
+  engine_guard_.detach_engine();
+}
+
 void HostDriver::end_host(const Error& reason) {
   const Lock lock(mutex_);
   core_.end_host(reason);
@@ -166,7 +171,7 @@ std::optional<Result<void>> HostDriver::run_step(Lock& lock, bool may_call_engin
     case Step::kDiscard:
       ++engine_call_count_;
       execute_request(&HostCore::finish_step, [this] {
-        return call_engine("discard_unconfirmed", [this] {
+        return engine_guard_.call_method("discard_unconfirmed", [this] {
           pipelined_engine_->discard_unconfirmed();
           return Result<void>();
         });
@@ -180,8 +185,12 @@ std::optional<Result<void>> HostDriver::run_step(Lock& lock, bool may_call_engin
       break;
     case Step::kTakeOver:
     case Step::kForceTakeover:
-    case Step::kResetWriter:
       execute_request(&HostCore::handle_writer_opened, [&] { return open_writer(step, timeout); });
+      break;
+    case Step::kResetWriter:
+      execute_request(&HostCore::handle_writer_opened, [&, duration = core_.get_reservation_duration()] {
+        return writer_->get_writer().reset_with_reservation(duration, timeout);
+      });
       break;
   }
   publish_state();
@@ -281,7 +290,6 @@ size_t HostDriver::apply_deliveries() {
 }
 
 Result<Lsn> HostDriver::open_writer(Step step, Timeout timeout) {
-  if (step == Step::kResetWriter) return writer_->get_writer().reset(timeout);
   RWAL_RETURN_IF_ERROR(step == Step::kTakeOver ? writer_->take_over(timeout)
                                                : writer_->force_takeover(timeout));
   writer_id_ = writer_->get_writer().get_writer_id();
@@ -294,7 +302,7 @@ Result<void> HostDriver::apply_commits() {
   for (std::span<const EngineCommit> remaining = commits_; count && !remaining.empty();) {
     const auto group = remaining.first(std::min(remaining.size(), HostCore::kMaxGroupSize));
     ++engine_call_count_;
-    count = call_engine("apply_commit", [&] { return engine_.apply_commits(group); });
+    count = engine_guard_.call_method("apply_commit", [&] { return engine_.apply_commits(group); });
     ++engine_call_count_;
     if (count && (*count == 0 || *count > group.size())) {
       count = make_error(ErrorCode::kInvalidArgument, "apply_commits returned count={} for commit_count={}",

@@ -10,6 +10,7 @@
 #include "engine/core/apply_backlog.h"
 #include "engine/core/commit_call.h"
 #include "engine/runtime/commit_cursor.h"
+#include "engine/runtime/engine_guard.h"
 #include "engine/runtime/wakeup.h"
 
 namespace rwal {
@@ -22,7 +23,7 @@ class HostDriver {
   /// `start` is the position of the engine's state on the log's own branch. The engine has no commit after
   /// `checkpoint_lsn` and through `start`.
   HostDriver(Client client, Engine& engine, const EngineOptions& options, LeasedWriter writer,
-             const Position& start, Lsn checkpoint_lsn);
+             const Position& start, Lsn checkpoint_lsn, size_t unused_period_count = 0);
   ~HostDriver() { stop(); }
 
   /// Applies the log through its current end.
@@ -36,6 +37,11 @@ class HostDriver {
   void confirm_read(ReadCallback callback);
   /// Waits for the submitted commits and ends the lease.
   void stop();
+
+  /// Ends the host, waits only for the running methods of the engine, and calls no further one.
+  void detach_engine();
+  [[nodiscard]] bool is_engine_detached() const { return engine_guard_.is_detached(); }
+  EngineGuard& get_engine_guard() { return engine_guard_; }
 
   void end_host(const Error& reason);
   void observe_log_end(Lsn commit_lsn);
@@ -167,6 +173,7 @@ class HostDriver {
   const ForkDetector fork_detector_;
   Client client_;
   Engine& engine_;
+  EngineGuard engine_guard_;
   PipelinedEngine* const pipelined_engine_;  ///< Null unless `engine_` is one.
   const EngineOptions& options_;
   const LogId log_id_;

@@ -2,6 +2,7 @@
 #include "engine/core/commit_selector.h"
 #include "engine/core/skipped_range.h"
 #include "engine/runtime/commit_cursor.h"
+#include "engine/runtime/prefix_correction.h"
 
 namespace rwal {
 
@@ -11,7 +12,8 @@ Result<Position> replay_log(const Client& client, const Position& position, cons
   RWAL_ASSIGN_OR_RETURN(Position end, verify_position(handle, position, options.timeout));
   RWAL_ASSIGN_OR_RETURN(const EngineInfo info,
                         get_engine_info(handle, {options.name, options.commit_prefix}, options.timeout));
-  CommitSelector selector(options.commit_prefix);
+  RWAL_ASSIGN_OR_RETURN(const size_t unused_period_count, count_unused_periods(client, options, info, end));
+  CommitSelector selector(options.commit_prefix, unused_period_count);
   RWAL_RETURN_IF_ERROR(selector.update_info(info));
   end.lsn = find_resume_lsn(info, options.commit_prefix, end.lsn);
   for (CommitCursor cursor(client, end.log_id); end.lsn < info.commit_lsn;) {

@@ -28,7 +28,7 @@ Result<void> MessageRouter::route_message(ConnectionId connection, Message messa
 }
 
 void MessageRouter::close_connection(const ConnectionClosure& closure) {
-  network_.send(closure.connection, ConnectionRejected{closure.reason});
+  network_.send(closure.connection, ConnectionRejected{closure.reason, closure.has_other_log_name});
   network_.close(closure.connection);
   handle_disconnect(closure.connection);
 }
@@ -40,10 +40,14 @@ bool MessageRouter::handle_disconnect(ConnectionId connection) {
 }
 
 Result<void> MessageRouter::add_client(ConnectionId connection, ClientHello hello) {
-  // Not kLogMismatch, which is final: another node may serve the client's log.
+  // Not kLogMismatch, which is final: only the client can tell whether another node serves its log.
   if (!hello.log_name.empty() && hello.log_name != options_.log_name) {
-    return make_error(ErrorCode::kUnavailable, "the client has log_name={:?}, but node={} has log_name={}",
-                      hello.log_name, options_.node, options_.log_name);
+    close_connection(
+        {connection,
+         format_error(ErrorCode::kUnavailable, "the client has log_name={:?}, but node={} has log_name={}",
+                      hello.log_name, options_.node, options_.log_name),
+         /*has_other_log_name=*/true});
+    return {};
   }
   RWAL_RETURN_IF_ERROR(access_.authorize_client(hello.sender));
   RWAL_ASSIGN_OR_RETURN(const auto eviction, clients_.add_connection(connection, std::move(hello)));

@@ -20,6 +20,7 @@ struct ClientConnection {
 struct ConnectionClosure {
   ConnectionId connection = 0;
   Error reason;
+  bool has_other_log_name = false;  ///< See `ConnectionRejected`.
 };
 
 /// The connections of clients, and their admission.

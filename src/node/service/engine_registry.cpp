@@ -18,6 +18,7 @@ EngineInfo create_engine_info(const LogState& state, const std::string& engine, 
     info.consumers.push_back({consumer, lsn});
     if (const auto range = state.engines.skipped_ranges.find(consumer);
         range != state.engines.skipped_ranges.end()) {
+      info.skipped_ranges.resize(info.consumers.size() - 1);  // A range has the index of its consumer.
       // A recovery moves the consumer back if it discards commits.
       info.skipped_ranges.emplace_back(range->second).last_lsn = std::min(range->second.last_lsn, lsn);
     }

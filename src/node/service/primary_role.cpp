@@ -30,6 +30,7 @@ void PrimaryRole::stop_primary(const Error& reason) {
 }
 
 void PrimaryRole::advance_commit_path(Shipper& shipper, bool is_epoch_active) {
+  if (services_) services_->writers.apply_reservations();
   if (is_epoch_active) {
     log_.commit_through(shipper.get_replicated_index());
     // After a stall the window must shrink first, or copying a full window would delay the confirmations.

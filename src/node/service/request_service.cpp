@@ -147,6 +147,9 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
     // The instance cannot start, and so cannot release a full log, without this record.
     if (adoption && !is_rewound)
       RWAL_RETURN_IF_ERROR(append_checkpoint({name, old_lsn}, adoption, SpaceClass::kRelease));
+    // A node of release 0.3 has dropped the range. If the record is refused, the host repeats the request.
+    if (lsn == old_lsn && request.checkpoint.skipped_range && !tail.engines.skipped_ranges.contains(name))
+      std::ignore = append_checkpoint(request.checkpoint, std::nullopt, SpaceClass::kCheckpoint);
   }
   return CheckpointAdvanced{previous_released_lsn, get_released_lsn()};
 }

@@ -50,6 +50,7 @@ void WriterService::handle_open(ConnectionId connection, const ClientHello& clie
     session.writer_id = record->writer_id;
     session.opening_generation = record->generation;
     sessions_.set_generation(session, record->generation);
+    reservations_.reserve_prefix(open, record->generation, now_);
     sequencer_.defer_action([this, connection, record = *record, end_lsn = sequencer_.get_end_lsn()] {
       send_opened(connection, record, end_lsn);
     });
@@ -223,6 +224,8 @@ void WriterService::evict_session(Session& session) {
   const Error reason = format_error(
       ErrorCode::kOverloaded, "the primary serves max_writer_count={}, and this process has the most writers",
       kMaxWriterCount);
+  apply_reservations();
+  reservations_.release_runs(session.generation, arrivals_);
   queue_arrivals();
   if (const auto queued = intake_.take_commits(session.id); !queued.empty()) refuse_commits(queued, reason);
   if (session.generation != 0) {

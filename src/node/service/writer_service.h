@@ -7,6 +7,7 @@
 
 #include "node/service/generation_expiry.h"
 #include "node/service/intake_queue.h"
+#include "node/service/prefix_reservations.h"
 #include "node/service/sequencer.h"
 #include "node/service/writer_sessions.h"
 
@@ -31,6 +32,7 @@ class WriterService {
         log_(log),
         sequencer_(sequencer),
         expiry_(now, sequencer.get_tail_state().writers, options.max_generation_count),
+        reservations_(options.max_intake_bytes / 4),
         intake_(options.max_intake_bytes),
         random_(options.random_seed + log.get_end().epoch.value) {}
 
@@ -40,6 +42,8 @@ class WriterService {
   void handle_release(ConnectionId connection, const ReleaseWriter& release);
   void handle_disconnect(ConnectionId connection);
 
+  /// Precedes `sequence_commits` and `queue_arrivals` in each round.
+  void apply_reservations() { reservations_.delay_runs(arrivals_, now_); }
   /// Gives lsns to as many queued commits as the sequencer admits.
   void sequence_commits();
   /// Replaces `sequence_commits` while no epoch is active.
@@ -51,8 +55,10 @@ class WriterService {
   /// Tells every writer that this node is no longer the primary.
   void end_writers(const Error& reason);
 
-  /// Returns when `refuse_overdue_commits` may next have work.
-  [[nodiscard]] TimePoint get_refusal_time() const { return intake_.get_refusal_time(); }
+  /// Returns when `refuse_overdue_commits` or `apply_reservations` may next have work.
+  [[nodiscard]] TimePoint get_refusal_time() const {
+    return std::min(intake_.get_refusal_time(), reservations_.get_release_time());
+  }
   [[nodiscard]] uint64_t get_writer_count() const { return sessions_.size(); }
   /// Returns the token of each writer of `connection`.
   [[nodiscard]] std::vector<uint64_t> list_open_tokens(ConnectionId connection) const {
@@ -98,6 +104,7 @@ class WriterService {
   GenerationExpiry expiry_;
   /// The runs of the current round. They enter `intake_` only if they have to wait.
   std::vector<QueuedCommits> arrivals_;
+  PrefixReservations reservations_;
   IntakeQueue intake_;
   std::mt19937_64 random_;
   std::deque<UnconfirmedRun> unconfirmed_;

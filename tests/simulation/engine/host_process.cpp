@@ -141,19 +141,21 @@ void HostProcess::open_writer(Step step) {
     writer_->set_commit_prefix(options_.core.commit_prefix);
     writer_index_ = get_world().history.add_writer(options_.engine);
   }
-  writer_->open(get_time() + options_.core.timeout,
-                [this, step, start_time = get_time()](const Result<Lsn>& end_lsn) {
-                  if (end_lsn) {
-                    get_world().history.record_open(writer_index_, *end_lsn);
-                    get_world().count_event(step == Step::kResetWriter ? "engine.reset" : "engine.takeover");
-                    if (step != Step::kResetWriter) handle_takeover(start_time);
-                    if (step != Step::kResetWriter)
-                      lease_.start_renewal(writer_->get_writer_id(),
-                                           [this] { return std::exchange(is_renewal_requested_, false); });
-                  }
-                  host_core_.handle_writer_opened(end_lsn, get_time());
-                  post_event([this] { start_step(); });
-                });
+  writer_->open(
+      get_time() + options_.core.timeout,
+      [this, step, start_time = get_time()](const Result<Lsn>& end_lsn) {
+        if (end_lsn) {
+          get_world().history.record_open(writer_index_, *end_lsn);
+          get_world().count_event(step == Step::kResetWriter ? "engine.reset" : "engine.takeover");
+          if (step != Step::kResetWriter) handle_takeover(start_time);
+          if (step != Step::kResetWriter)
+            lease_.start_renewal(writer_->get_writer_id(),
+                                 [this] { return std::exchange(is_renewal_requested_, false); });
+        }
+        host_core_.handle_writer_opened(end_lsn, get_time());
+        post_event([this] { start_step(); });
+      },
+      host_core_.get_reservation_duration());
 }
 
 void HostProcess::call_engine(Action call) {

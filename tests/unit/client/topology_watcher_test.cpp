@@ -30,6 +30,20 @@ TEST_F(TopologyWatcherTest, OutageIsUnavailableAlthoughAStaleAddressServesAnothe
   EXPECT_EQ(error.code, ErrorCode::kUnavailable);
 }
 
+TEST_F(TopologyWatcherTest, ReportsLogMismatchOnlyIfEveryAddressHasAnotherLogName) {
+  topologies.clear();
+  const auto reject_connection = [&](const char* node) {
+    advance_time(200ms);
+    core.handle_message(watch_connections.at(node),
+                        ConnectionRejected{{ErrorCode::kUnavailable}, /*has_other_log_name=*/true});
+    return core.get_watcher().make_unavailable_error("").code;
+  };
+  core.handle_disconnect(watch_connections.at("n3"));
+  EXPECT_EQ(reject_connection("n1"), ErrorCode::kUnavailable);
+  EXPECT_EQ(reject_connection("n2"), ErrorCode::kUnavailable);
+  EXPECT_EQ(reject_connection("n3"), ErrorCode::kLogMismatch);
+}
+
 TEST_F(TopologyWatcherTest, RejectedHandshakeIsRepeatedAndKeepsTheWatches) {
   const Error rejection{ErrorCode::kPermissionDenied, "certificate expired"};
   const auto previous_connections = watch_connections;

@@ -33,5 +33,16 @@ TEST(CommitSelectorTest, FailsIfFirstTakeoverContradictsEarlierSelections) {
   }
 }
 
+TEST(CommitSelectorTest, ReplacesUnusedPrefixUntilItSelectsCommit) {
+  CommitSelector selector("counter/", /*unused_period_count=*/1);
+  ASSERT_TRUE(selector.update_info({Lsn{9}, {{Lsn{5}, "countr/"}}}));
+  EXPECT_EQ(selector.select_commit(Lsn{1}, kVersion1Records), CommitSelector::Selection::kApply);
+  EXPECT_EQ(selector.select_commit(Lsn{9}, kVersion2Records), CommitSelector::Selection::kApply);
+  EXPECT_FALSE(selector.select_commit(Lsn{9}, std::array<Record, 1>{"countr/1"}));
+  ASSERT_TRUE(selector.update_info({Lsn{9}, {{Lsn{5}, "countr/"}, {Lsn{10}, "counter/1"}}}));
+  EXPECT_EQ(selector.select_commit(Lsn{1}, kVersion1Records), CommitSelector::Selection::kApply);
+  EXPECT_FALSE(selector.select_commit(Lsn{9}, kVersion2Records));
+}
+
 }  // namespace
 }  // namespace rwal

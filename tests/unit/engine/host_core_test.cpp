@@ -162,5 +162,40 @@ TEST_P(HostCoreTest, StopReadsCommitsOfOtherWritersBeforeConfirmedOnes) {
   EXPECT_EQ(deliveries.at(0).result.value_or(Lsn{}), Lsn{2});
 }
 
+TEST_P(HostCoreTest, ReservesPrefixOnlyAfterConflictOfPipelinedEngineInUse) {
+  if (!GetParam()) return;
+  // Returns the reservation of the reset, which takes 100 ms.
+  const auto recover_from_conflict = [&](bool has_call) {
+    const Lsn lsn = core_.get_applied_lsn() + 1;
+    core_.observe_log_end(lsn);
+    EXPECT_EQ(core_.start_step(now_, /*may_call_engine=*/false), Step::kRead);
+    EXPECT_FALSE(core_.select_commit(lsn, kRecords));
+    core_.finish_step({}, now_);
+    EXPECT_FALSE(has_call && core_.admit_commit(kRecords));
+    discard_if_pipelined();
+    expect_step(Step::kResetWriter);
+    const Duration duration = core_.get_reservation_duration();
+    core_.handle_writer_opened(lsn, now_ += 100ms);
+    expect_step(Step::kFetchInfo);
+    core_.handle_info(EngineInfo{Lsn{9}}, now_);
+    expect_step(Step::kRead);
+    core_.advance_to(lsn);
+    core_.finish_step({}, now_);
+    return duration;
+  };
+  ASSERT_TRUE(core_.admit_commit(kRecords));
+  deliver_outcome({.kind = OutcomeKind::kRefused, .reason = {ErrorCode::kTooLarge}});
+  discard_if_pipelined();
+  expect_step(Step::kResetWriter);
+  EXPECT_EQ(core_.get_reservation_duration(), 0ms);
+  core_.handle_writer_opened(Lsn{}, now_);
+  expect_step(Step::kFetchInfo);
+  core_.handle_info(EngineInfo{Lsn{9}}, now_);
+
+  EXPECT_EQ(recover_from_conflict(/*has_call=*/true), 250ms);
+  EXPECT_EQ(recover_from_conflict(/*has_call=*/true), 600ms);
+  EXPECT_EQ(recover_from_conflict(/*has_call=*/false), 0ms);
+}
+
 }  // namespace
 }  // namespace rwal
