@@ -30,11 +30,18 @@ EtcdSession EtcdSession::clone() const {
   return session;
 }
 
+EtcdSession EtcdSession::clone_for_checks() const {
+  EtcdSession session = clone();
+  session.is_for_checks_ = true;
+  return session;
+}
+
 EtcdSession EtcdSession::clone_for_member(const std::string& endpoint) const {
   EtcdConfig config = config_;
   config.endpoints = {endpoint};
   EtcdSession session(config, /*inspects_certificates=*/true);
   session.token_ = token_;
+  session.is_for_checks_ = true;
   return session;
 }
 
@@ -45,7 +52,9 @@ Result<std::string> EtcdSession::post_request(std::string_view path, const std::
   // never do so. Without the token, the request is denied at once.
   std::string token = get_token();
   if (token == std::exchange(unanswered_token_, {})) token.clear();
-  Result<std::string> response = transport_.post_request(path, body, timeout, {token});
+  EtcdRequestOptions options{token};
+  if (is_for_checks_) options.min_attempt_interval = timeout / (std::ssize(config_.endpoints) + 1);
+  Result<std::string> response = transport_.post_request(path, body, timeout, options);
   if (!response && Clock::now() >= deadline) unanswered_token_ = token;
   if (response && token.empty()) set_token({});  // Authentication is disabled.
   if (!is_denied(response) || config_.user.empty()) return response;
@@ -53,7 +62,8 @@ Result<std::string> EtcdSession::post_request(std::string_view path, const std::
   if (password == denial_.password && Clock::now() < denial_.retry_time) return make_error(denial_.error);
 
   const Result<void> authenticated = authenticate(password, deadline - Clock::now());
-  response = authenticated ? transport_.post_request(path, body, deadline - Clock::now(), {get_token()})
+  options.token = get_token();
+  response = authenticated ? transport_.post_request(path, body, deadline - Clock::now(), options)
                            : make_error(authenticated.error());
   if (is_denied(response)) denial_ = {password, Clock::now() + kDenialRetryInterval, response.error()};
   return response;

@@ -15,7 +15,10 @@ class EtcdSession {
 
   /// Returns a session for another thread. Both use one token, so requests of either keep it valid.
   [[nodiscard]] EtcdSession clone() const;
-  /// Like `clone`, but the session uses only `endpoint`, and inspects its certificates.
+  /// Like `clone`, for periodic checks. Each attempt can cost a TLS handshake, so this session starts about
+  /// one for each endpoint within the timeout.
+  [[nodiscard]] EtcdSession clone_for_checks() const;
+  /// Like `clone_for_checks`, but the session uses only `endpoint`, and inspects its certificates.
   [[nodiscard]] EtcdSession clone_for_member(const std::string& endpoint) const;
 
   /// See `EtcdTransport::post_request`.
@@ -46,6 +49,7 @@ class EtcdSession {
   EtcdConfig config_;
   EtcdTransport transport_;
   std::shared_ptr<SharedToken> token_ = std::make_shared<SharedToken>();
+  bool is_for_checks_ = false;
   Denial denial_;
   std::string unanswered_token_;  ///< That of the last request, if it timed out.
 };

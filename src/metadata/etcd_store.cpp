@@ -77,6 +77,10 @@ Result<EtcdStore> EtcdStore::open(const ClusterConfig& config) {
 
 EtcdStore EtcdStore::open_log(const std::string& log_name) const { return {log_name, session_->clone()}; }
 
+EtcdStore EtcdStore::open_for_checks() const {
+  return {key_.substr(kKeyPrefix.size()), session_->clone_for_checks()};
+}
+
 EtcdMemberMonitor EtcdStore::create_member_monitor() const { return {*session_, key_}; }
 
 EtcdStore::EtcdStore(const std::string& log_name, EtcdSession session)

@@ -34,6 +34,9 @@ class EtcdStore {
   /// Returns a store for `log_name` in the same etcd. It has its own connections, so another thread may use
   /// it.
   [[nodiscard]] EtcdStore open_log(const std::string& log_name) const;
+  /// Like `open_log` for this log, but the store repeats a slow request later. See
+  /// `EtcdSession::clone_for_checks`.
+  [[nodiscard]] EtcdStore open_for_checks() const;
   [[nodiscard]] EtcdMemberMonitor create_member_monitor() const;
 
   EtcdStore(EtcdStore&&) noexcept;

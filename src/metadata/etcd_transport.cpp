@@ -192,10 +192,10 @@ class Attempt {
 };
 
 Error describe_failure(const EtcdConfig& config, const std::vector<EndpointState>& states) {
-  const auto rejection = std::ranges::find(states, ErrorCode::kPermissionDenied, &EndpointState::code);
-  if (rejection != states.end())
-    return format_error(rejection->code, "etcd rejected the request: {}", rejection->error);
-  Error error{ErrorCode::kUnavailable, "etcd request failed"};
+  // One endpoint's rejection can come from a proxy, while the failures of the others are the cause.
+  const bool is_denied = std::ranges::count(states, ErrorCode::kPermissionDenied, &EndpointState::code) > 0;
+  Error error = is_denied ? Error{ErrorCode::kPermissionDenied, "an etcd endpoint rejected the request"}
+                          : Error{ErrorCode::kUnavailable, "etcd request failed"};
   for (size_t index = 0; index < states.size(); ++index) {
     error.message += fmt::format("; {}: {}", config.endpoints[index], states[index].error);
   }

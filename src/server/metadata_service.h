@@ -19,7 +19,7 @@ class MetadataService final : public MetadataPort {
   /// `archive` is null without `archive_url`.
   MetadataService(EtcdStore etcd, ObjectStore* archive, const NodeOptions& options, NodeDriver& driver)
       : etcd_(std::move(etcd)),
-        check_etcd_(etcd_.open_log(options.log_name)),
+        check_etcd_(etcd_.open_for_checks()),
         archive_(archive),
         log_id_(options.log_id),
         driver_(driver) {}

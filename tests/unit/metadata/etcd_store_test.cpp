@@ -1,5 +1,6 @@
 #include "metadata/etcd_store.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <sys/wait.h>
@@ -7,8 +8,10 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "dev_cluster/child_processes.h"
+#include "metadata/etcd_member_monitor.h"
 #include "metadata/etcd_transport.h"
 #include "net/base64.h"
 #include "net/resolver.h"
@@ -47,6 +50,41 @@ class EtcdStoreTest : public testing::Test {
     getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
     return fmt::format("{}://127.0.0.1:{}", scheme, ntohs(address.sin_port));
   }
+
+  /// The port accepts connections, and answers no request.
+  std::string open_silent_url() {
+    std::string url = reserve_url("http");
+    EXPECT_EQ(listen(reserved_sockets_.back(), 100), 0);
+    EXPECT_EQ(fcntl(reserved_sockets_.back(), F_SETFL, O_NONBLOCK), 0);
+    return url;
+  }
+
+  /// Returns the number of connections to the last reserved port since the previous call.
+  int count_new_connections() {
+    int connection_count = 0;
+    for (int descriptor = 0;
+         (descriptor = accept4(reserved_sockets_.back(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;
+         ++connection_count)
+      close(descriptor);
+    return connection_count;
+  }
+
+  /// Answers each request to the last reserved port with the HTTP status 403, until `stop_last_listener`.
+  std::jthread start_rejecting_server() {
+    EXPECT_EQ(listen(reserved_sockets_.back(), 100), 0);
+    return std::jthread([listener = reserved_sockets_.back()] {
+      constexpr std::string_view kResponse =
+          "HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+      for (int descriptor = 0; (descriptor = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;
+           close(descriptor)) {
+        // The request ends with its JSON object.
+        for (char character = 0; character != '}' && recv(descriptor, &character, 1, 0) == 1;) continue;
+        send(descriptor, kResponse.data(), kResponse.size(), MSG_NOSIGNAL);
+      }
+    });
+  }
+
+  void stop_last_listener() { shutdown(reserved_sockets_.back(), SHUT_RDWR); }
 
   /// Returns a self-signed certificate that is its own authority.
   TlsOptions create_certificate(const std::string& name) {
@@ -169,6 +207,33 @@ TEST_F(EtcdStoreTest, SwapsWhileAnyOneMemberIsSilent) {
     signal_member(index, SIGCONT);
     std::ranges::rotate(config.etcd.endpoints, config.etcd.endpoints.begin() + 1);
   }
+}
+
+TEST_F(EtcdStoreTest, PeriodicChecksOpenAtMostTwoConnectionsToSlowEndpoint) {
+  const EtcdStore store = open_store(
+      {.allow_insecure_network = true, .etcd = {.endpoints = {open_silent_url()}, .user = "rwal"}});
+  EXPECT_EQ(get_error_code(store.open_for_checks().read_record(1s)), ErrorCode::kUnavailable);
+  EXPECT_LE(count_new_connections(), 2);
+  store.create_member_monitor().check_next_member(1s);
+  EXPECT_LE(count_new_connections(), 2);
+}
+
+TEST_F(EtcdStoreTest, PeriodicCheckBypassesSilentEndpoint) {
+  ClusterConfig config = start_etcd(1);
+  config.etcd.endpoints.insert(config.etcd.endpoints.begin(), open_silent_url());
+  EtcdStore store = open_store(config).open_for_checks();
+  EXPECT_TRUE(wait_until([&] { return get_error_code(store.read_record()) == ErrorCode::kNotFound; }));
+}
+
+TEST_F(EtcdStoreTest, RejectionByOneEndpointNamesAllEndpoints) {
+  const ClusterConfig config{.allow_insecure_network = true,
+                             .etcd = {.endpoints = {reserve_url("http"), reserve_url("http")}}};
+  const std::jthread proxy = start_rejecting_server();
+  const Result<MetadataReply> reply = open_store(config).read_record(kTestTimeout);
+  stop_last_listener();
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().message, HasSubstr(config.etcd.endpoints[0] + ": Failed to connect"));
+  EXPECT_THAT(reply.error().message, HasSubstr(config.etcd.endpoints[1] + ": HTTP status 403"));
 }
 
 TEST_F(EtcdStoreTest, SkipsEndpointThatRefusesConnections) {
