@@ -6,7 +6,7 @@
 
 **Cause.** Decimal digits are also valid hexadecimal digits.
 
-**Fix.** A number of more than 32 bits matches in both readings. A shorter one is refused without `notAfter`, and is hexadecimal with it.
+**Fix.** A number of more than 32 bits matches in both readings. A shorter one is hexadecimal.
 
 **Test.** `MatchesRandomSerialNumberInDecimalOrHexadecimal`.
 

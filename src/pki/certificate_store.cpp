@@ -62,6 +62,10 @@ Result<bool> CertificateStore::reload_files() {
         options_.files.certificate_file, now < context.start_time ? "is not valid yet" : "has expired",
         format_certificate_time(context.start_time), format_certificate_time(context.expiry_time));
   }
+  if (const std::string log_name = copy_context().identity.log_name; context.identity.log_name != log_name) {
+    return make_error(ErrorCode::kInvalidArgument, "certificate_file={} has log_name={}, expected {}",
+                      options_.files.certificate_file, context.identity.log_name, log_name);
+  }
   // If the previous certificate fails too, `ca_file` may have only the authority of the remote side.
   if (const TlsContext previous = copy_context(); !context.verification_error.empty() &&
                                                   previous.verification_error.empty() &&

@@ -25,11 +25,9 @@ Result<void> DenyListWatcher::reload_file() {
   RWAL_ASSIGN_OR_RETURN(std::string text, read_credential_file("deny_list_file", path_));
   if (text == text_) return {};
   text_ = std::move(text);
-  if (Result<DenyList> list = parse_deny_list(text_)) {
-    list_ = std::move(*list);
-  } else {
-    std::ignore = add_deny_list_entries(text_, list_);
-  }
+  if (parse_deny_list(text_)) list_ = {};
+  // A client does not know the previous authorities, and would reject nodes that have refused such an entry.
+  std::ignore = add_deny_list_entries(text_, list_, [](const std::string&) { return true; });
   store_->set_deny_list(list_);
   return {};
 }

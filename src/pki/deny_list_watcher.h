@@ -8,7 +8,7 @@ namespace rwal {
 
 /// Applies a client's deny list file to its `CertificateStore`, and reads it again on its own thread.
 /// While the file has an invalid line, which the nodes report, the previous entries and the valid lines
-/// apply.
+/// apply. It skips the serial numbers of up to 32 bits that lack `notAfter`.
 class DenyListWatcher {
  public:
   /// Fails with kInvalidArgument if the file at `path` cannot be read.

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -190,6 +191,24 @@ Result<Identity> read_identity(const X509* certificate, ErrorCode error_code) {
                       role.error().message);
   return Identity{read_subject_field(certificate, NID_organizationName), *role, std::move(name),
                   read_serial_number(certificate), convert_time(X509_get0_notAfter(certificate))};
+}
+
+std::set<std::string> list_authority_keys(const TlsContext& context) {
+  STACK_OF(X509)* stack = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context.handle.get()));
+  std::vector<OpenSslPointer<X509, X509_free>> authorities;
+  while (X509* authority = sk_X509_pop(stack)) authorities.emplace_back(authority);
+  sk_X509_free(stack);
+  std::set<std::string> keys;
+  for (const auto& authority : authorities) {
+    const auto is_subordinate = [&](const auto& other) {
+      return (X509_get_extension_flags(other.get()) & EXFLAG_SI) == 0 &&
+             X509_check_issued(authority.get(), other.get()) == X509_V_OK;
+    };
+    if (std::ranges::any_of(authorities, is_subordinate)) continue;
+    const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(authority.get());
+    keys.emplace(ASN1_STRING_get0_data(key), ASN1_STRING_get0_data(key) + ASN1_STRING_length(key));
+  }
+  return keys;
 }
 
 std::string format_certificate_time(int64_t unix_time) {

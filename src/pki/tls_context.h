@@ -43,6 +43,9 @@ Result<TlsContext> load_tls_context(const TlsOptions& options,
 /// Fails with `error_code` if the subject of `certificate` has no valid role.
 Result<Identity> read_identity(const X509* certificate, ErrorCode error_code);
 
+/// Returns the public key of each authority in `ca_file`, except those that have issued another one there.
+std::set<std::string> list_authority_keys(const TlsContext& context);
+
 /// Returns the RFC 3339 form of a Unix time in seconds.
 std::string format_certificate_time(int64_t unix_time);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -25,12 +26,17 @@ struct DenyList {
 /// Returns the hexadecimal `digits` in the form of `Identity::serial_number`.
 std::string normalize_serial_number(std::string digits);
 
+/// Returns true if an entry with this serial number of up to 32 bits, and without `notAfter`, is invalid. A
+/// valid one revokes that number of every authority. An empty function accepts all.
+using AmbiguityCheck = std::function<bool(const std::string& serial_number)>;
+
 /// Each line of `text` is `serial=NUMBER`, `serial=NUMBER notAfter=TIME`, `name=NAME`, `name="NAME"` or
 /// empty.
 /// `#` starts a comment.
-Result<DenyList> parse_deny_list(std::string_view text);
+Result<DenyList> parse_deny_list(std::string_view text, const AmbiguityCheck& is_ambiguous = {});
 
 /// Adds every valid line of `text` to `list`, and returns the error of the first invalid line.
-Result<void> add_deny_list_entries(std::string_view text, DenyList& list);
+Result<void> add_deny_list_entries(std::string_view text, DenyList& list,
+                                   const AmbiguityCheck& is_ambiguous = {});
 
 }  // namespace rwal

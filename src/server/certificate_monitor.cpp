@@ -47,7 +47,9 @@ Result<CertificateMonitor> CertificateMonitor::open(const ClusterConfig& config,
                                                                               .reloads_on_demand = false}));
   }
   monitor.deny_list_file_ = config.deny_list_file;
+  // No authority is recorded yet, so the node starts with every deny list of release 0.3.
   RWAL_RETURN_IF_ERROR(monitor.reload_deny_list());
+  monitor.record_authorities();
   return monitor;
 }
 
@@ -58,7 +60,9 @@ CertificateState CertificateMonitor::reload_files(Logger& logger) {
     report_reload(fmt::format("{} certificates", name), store->reload_files(), logger, state);
     report_expiry(name, store->get_context().expiry_time, state);
   }
+  record_authorities();
   report_reload("deny list entries", reload_deny_list(), logger, state);
+  report_ambiguous_entry(state);
   state.deny_list = deny_list_;
   return state;
 }
@@ -67,13 +71,29 @@ Result<bool> CertificateMonitor::reload_deny_list() {
   if (deny_list_file_.empty()) return false;
   RWAL_ASSIGN_OR_RETURN(std::string text, read_credential_file("deny_list_file", deny_list_file_));
   if (text == deny_list_text_) return false;
-  Result<DenyList> list = parse_deny_list(text);
+  Result<DenyList> list = parse_deny_list(text, [this](const std::string& serial_number) {
+    return authority_keys_.size() > 1 && !(deny_list_ && deny_list_->serial_numbers.contains(serial_number));
+  });
   if (!list)
     return make_error(list.error().code, "deny_list_file={}: {}", deny_list_file_, list.error().message);
   node_certificates_->set_deny_list(*list);
   deny_list_ = std::make_shared<DenyList>(std::move(*list));
   deny_list_text_ = std::move(text);
   return true;
+}
+
+void CertificateMonitor::record_authorities() {
+  if (node_certificates_) authority_keys_.merge(list_authority_keys(node_certificates_->get_context()));
+}
+
+void CertificateMonitor::report_ambiguous_entry(CertificateState& state) const {
+  if (authority_keys_.size() <= 1) return;
+  const Result<DenyList> list = parse_deny_list(deny_list_text_, [](const std::string&) { return true; });
+  if (list) return;
+  state.problems.push_back(
+      {fmt::format("an entry revokes a serial number of every authority: deny_list_file={}: {}",
+                   deny_list_file_, list.error().message),
+       "correct the file before another authority issues that number", "deny_list_ambiguous"});
 }
 
 void CertificateMonitor::report_reload(const std::string& subject, const Result<bool>& has_changed,

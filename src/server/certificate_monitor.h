@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "config/config.h"
 #include "node/service/certificate_state.h"
 #include "pki/certificate_store.h"
@@ -24,11 +26,16 @@ class CertificateMonitor {
  private:
   /// Returns true if the list has changed.
   Result<bool> reload_deny_list();
+  void record_authorities();
+  void report_ambiguous_entry(CertificateState& state) const;
   void report_reload(const std::string& subject, const Result<bool>& has_changed, Logger& logger,
                      CertificateState& state);
 
   std::shared_ptr<CertificateStore> node_certificates_;
   std::shared_ptr<CertificateStore> etcd_certificates_;
+  /// The public keys of the authorities that this process has trusted, except those of issuers of
+  /// authorities.
+  std::set<std::string> authority_keys_;
   std::string deny_list_file_;
   std::string deny_list_text_;
   std::shared_ptr<const DenyList> deny_list_;

@@ -3,7 +3,7 @@
 #include <cstdlib>
 
 #include "config/units.h"
-#include "rwal/revocation.h"
+#include "pki/tls_context.h"
 
 namespace rwal {
 namespace {
@@ -72,8 +72,11 @@ Result<ClientOptions> ConnectionOptions::get_client_options() const {
   }
   // `Client::connect` reports a missing file.
   if (std::error_code error; options.tls && std::filesystem::exists(options.deny_list_file, error)) {
-    if (const auto list = load_deny_list(options.deny_list_file); !list)
-      fmt::print(stderr, "warning: {}\n", list.error().message);
+    const std::string text = read_credential_file("deny_list_file", options.deny_list_file).value_or("");
+    if (const auto list = parse_deny_list(text, [](const std::string&) { return true; }); !list) {
+      fmt::print(stderr, "warning: this client skips an entry of deny_list_file={}: {}\n",
+                 options.deny_list_file, list.error().message);
+    }
   }
   return options;
 }

@@ -128,6 +128,7 @@ void S3Attempt::set_connection_options(const S3Options& options, bool is_retry) 
   if (!options.ca_file.empty()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, options.ca_file.c_str());
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+    curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);  // The authorities can change.
   }
   // A new connection probably reaches another of the endpoint's servers.
   if (is_retry) curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, 1L);

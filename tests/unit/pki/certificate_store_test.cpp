@@ -35,6 +35,17 @@ TEST_F(CertificateStoreTest, ReloadRejectsExpiredCertificate) {
   EXPECT_EQ(store->get_context().identity.serial_number, serial_number);
 }
 
+TEST_F(CertificateStoreTest, ReloadRejectsCertificateOfAnotherLog) {
+  const auto store = CertificateStore::open({.files = issue_files(1), .reloads_on_demand = false}).value();
+  ASSERT_TRUE(
+      issue_certificate(directory_.get_path(), {"default", "write", "engine", {}, std::chrono::days(1)}));
+  const Result<bool> result = store->reload_files();
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("has log_name=default, expected wallet"));
+  issue_files(1);
+  EXPECT_TRUE(store->reload_files().value());
+}
+
 TEST_F(CertificateStoreTest, LoadsRenewedFilesOnDemand) {
   const auto store = CertificateStore::open({issue_files(-1)}).value();
   issue_files(1);
@@ -62,7 +73,7 @@ TEST(DenyListTest, AcceptsQuotedNamesConcatenatedFilesAndCarriageReturns) {
 }
 
 TEST(DenyListTest, RequiresExpiryTimeWithSequentialSerialNumber) {
-  const Result<DenyList> ambiguous = parse_deny_list("serial=1000");
+  const Result<DenyList> ambiguous = parse_deny_list("serial=1000", [](const std::string&) { return true; });
   ASSERT_FALSE(ambiguous);
   EXPECT_THAT(ambiguous.error().message, HasSubstr("line 1 is ambiguous"));
   const DenyList list = parse_deny_list("serial=1000\tnotAfter=1970-01-01 00:01:00Z # lost").value();
@@ -71,10 +82,24 @@ TEST(DenyListTest, RequiresExpiryTimeWithSequentialSerialNumber) {
   EXPECT_FALSE(list.contains({.serial_number = "3E8", .expiry_time = 60}));
 }
 
+TEST(DenyListTest, AcceptsSequentialSerialNumberOfPreviousRelease) {
+  const Result<DenyList> list = parse_deny_list("serial=1000");
+  ASSERT_TRUE(list);
+  EXPECT_TRUE(list->contains({.serial_number = "1000", .expiry_time = 60}));
+  EXPECT_FALSE(list->contains({.serial_number = "3E8", .expiry_time = 60}));
+}
+
 TEST(DenyListTest, MatchesRandomSerialNumberInDecimalOrHexadecimal) {
   const DenyList list = parse_deny_list("serial=1311768467463790320\nserial=0123456789012345").value();
   EXPECT_TRUE(list.contains({.serial_number = "123456789ABCDEF0"}));
   EXPECT_TRUE(list.contains({.serial_number = "123456789012345"}));
+}
+
+TEST(DenyListTest, AcceptsLatestExpiryTimeAndEntryInComment) {
+  const Result<DenyList> list =
+      parse_deny_list("serial=0F\tnotAfter=9999-12-31 23:59:59Z\n# serial=1A\tnotAfter=2030-01-01 00:00:00Z");
+  ASSERT_TRUE(list);
+  EXPECT_EQ(*list, (DenyList{.expiry_times_by_serial_number = {{"F", {253402300799}}}}));
 }
 
 TEST(DenyListTest, NamesInvalidLine) {
@@ -98,6 +123,8 @@ TEST(DenyListTest, NamesInvalidLine) {
                                  R"(name="a)",
                                  "name=a # lostserial=0F",
                                  "# lostname=a",
+                                 "# lostserial=0F\tnotAfter=2030-01-01 00:00:00Z",
+                                 "name=a # ticket 7serial=0F\tnotAfter=2030-01-01 00:00:00Z",
                                  R"(# lostname="a b")",
                                  "name=engine-*",
                                  "name=a#1",
