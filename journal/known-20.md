@@ -1,13 +1,20 @@
-# known-20: any write certificate takes a writer name (open)
+# known-20: any write certificate takes a writer name
 
 **Found by.** A model tester of the recorded bugs.
 
 **How it showed.** A second application with its own certificate fenced the engine and advanced its consumer.
 
-**Cause.** Writer names have no owner.
+**Cause.** Writer names had no owner.
 
-**Fix.** None was implemented. The first takeover by an engine's second instance, with its own certificate, is the same request from an
-equally unknown certificate. Telling them apart needs a list of certificates for each name that an operator maintains. Enforcing an empty
-list would stop the takeovers of engines that follow the manual of 0.3.
+**Fix.** The record of an open names the owner, in a field that 0.3 skips. Another certificate gets `permission_denied`, unless
+`writer_certificates` lists it, or it is an instance that takes over a leased name.
 
-**Test.** `known-other-certificate-takes-writer-and-consumer` in `tests/reproductions` still shows it.
+The takeover that 0.3 documents for instances with a certificate each consists of the same requests as this bug, so no default can permit
+one and refuse the other. Names that 0.3 has created therefore stay shared, and a leased name admits every instance. A list closes both.
+Refusing only while the holder is connected was rejected: it would block the takeover from a paused instance, and protect no stopped one.
+
+**Test.** `WriterOwnershipTest` and `test_another_certificate_cannot_open_a_writer_name`. `test_consumer_follows_its_writer_name_to_another_certificate`
+now lists its two certificates; its assertions are unchanged.
+
+**Cost.** A new application whose instances have different certificate names and no lease needs a list. A name becomes shared again if a primary of
+0.3 hands it over, or lacks the owner in its snapshot. Each open of a name adds about 50 bytes to the log.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -50,6 +51,8 @@ struct ClusterConfig {
   EtcdConfig etcd;
   std::optional<TlsOptions> client_tls;
   std::filesystem::path deny_list_file;
+  /// The certificate names that may open a writer name, by writer name.
+  std::map<std::string, std::vector<std::string>> writer_certificates;
   std::vector<NodeConfig> nodes;
 };
 

@@ -17,6 +17,7 @@ using std::filesystem::path;
 using Validator = Result<void> (*)(std::string_view);
 
 constexpr std::string_view kNodesPrefix = "nodes.";
+constexpr std::string_view kWriterCertificatesPrefix = "writer_certificates.";
 
 Result<void> validate_nonempty(std::string_view text) {
   if (text.empty()) return make_error(ErrorCode::kInvalidArgument, "the value is empty");
@@ -176,6 +177,10 @@ Result<void> validate_etcd(const EtcdConfig& etcd) {
 }  // namespace
 
 Result<Setting> bind_setting(std::string_view key, ClusterConfig& config, const path& base_directory) {
+  if (key.starts_with(kWriterCertificatesPrefix)) {
+    const std::string writer_name(key.substr(kWriterCertificatesPrefix.size()));
+    return bind_string_list(std::string(key), config.writer_certificates[writer_name], validate_nonempty);
+  }
   std::vector<Setting> settings;
   if (key.starts_with(kNodesPrefix)) {
     const std::string_view node_key = key.substr(kNodesPrefix.size());
@@ -194,7 +199,7 @@ Result<Setting> bind_setting(std::string_view key, ClusterConfig& config, const 
     if (setting.key == key) return setting;
     keys.emplace_back(setting.key);
   }
-  if (!key.starts_with(kNodesPrefix)) keys.emplace_back("nodes.NAME.*");
+  if (!key.starts_with(kNodesPrefix)) keys.insert(keys.end(), {"writer_certificates.NAME", "nodes.NAME.*"});
   return make_error(ErrorCode::kInvalidArgument, "unknown key {:?}; the keys are {}", key,
                     fmt::join(keys, ", "));
 }

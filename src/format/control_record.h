@@ -26,6 +26,20 @@ struct EpochStartRecord {
   std::vector<RelatedBranch> related_branches;
 };
 
+/// Which certificates, other than those of the role `admin`, may take a writer name from its owner.
+enum class WriterSharing : uint8_t {
+  kNone,
+  kInstances,  ///< Those of an engine's instances, which request the lease of the name.
+  kAll,        ///< The rule of release 0.3, for the names that it has created.
+};
+
+/// The client that last opened a writer name.
+struct WriterOwner {
+  std::string certificate_name;  ///< Never that of an `admin`. Empty if only an `admin` has opened the name.
+  WriterSharing sharing = WriterSharing::kNone;
+  std::string client_digest{};  ///< Identifies the `Client`. Empty for release 0.2.
+};
+
 /// Starts a generation: a dense run of sequences, from 1, that one writer sends over one connection.
 struct WriterOpenRecord {
   uint64_t writer_id = 0;
@@ -36,6 +50,7 @@ struct WriterOpenRecord {
   uint64_t open_token = 0;
   std::optional<Duration> lease_timeout{};  ///< Of the holder, for later primaries.
   std::optional<PrefixPeriod> period{};     ///< Replaces an `EnginePrefixRecord` in format 2.
+  std::optional<WriterOwner> owner{};       ///< Of `name`.
 };
 
 struct WriterCloseRecord {

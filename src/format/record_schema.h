@@ -9,8 +9,9 @@ namespace rwal {
 RWAL_DEFINE_FIELDS(RelatedBranch, (1, log_id), (2, shared_lsn));
 RWAL_DEFINE_FIELDS(EpochStartRecord, (1, log_id), (2, primary), (3, standbys), (4, unix_time), (5, cause),
                    (20, addresses), (21, related_branches));
+RWAL_DEFINE_FIELDS(WriterOwner, (1, certificate_name), (2, sharing), (3, client_digest));
 RWAL_DEFINE_FIELDS(WriterOpenRecord, (1, writer_id), (2, generation), (3, previous_generation), (4, name),
-                   (5, open_token), (40, lease_timeout), (41, period));
+                   (5, open_token), (40, lease_timeout), (41, period), (50, owner));
 RWAL_DEFINE_FIELDS(WriterCloseRecord, (1, generation), (2, is_forgotten));
 RWAL_DEFINE_FIELDS(SkippedRange, (1, first_lsn), (2, last_lsn), (3, prefix_checksum));
 RWAL_DEFINE_FIELDS(CheckpointRecord, (1, consumer), (2, lsn), (40, skipped_range), (41, engine));

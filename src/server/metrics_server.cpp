@@ -10,6 +10,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <map>
 
 #include "net/socket.h"
 #include "platform/thread.h"
@@ -72,17 +73,21 @@ class BeastMetricsServer final : public MetricsServer {
       if (error) {
         asio::steady_timer timer(context_, kAcceptRetryDelay);
         co_await timer.async_wait(asio::use_awaitable);
-      } else if (connection_count_ < kMaxConnectionCount) {
-        ++connection_count_;
+      } else {
+        // Idle connections must not exclude a liveness probe, so a new connection replaces the oldest.
+        if (streams_.size() >= kMaxConnectionCount) streams_.extract(streams_.begin()).mapped()->close();
+        const uint64_t index = next_stream_index_++;
+        const auto stream = streams_[index] = std::make_shared<beast::tcp_stream>(std::move(socket));
         // A timeout, a failed handshake or a malformed request is an exception that only closes the socket.
-        asio::co_spawn(context_, serve_connection(std::move(socket)),
-                       [this](const std::exception_ptr&) { --connection_count_; });
+        asio::co_spawn(context_, serve_connection(*stream), [this, index, stream](const std::exception_ptr&) {
+          stream->close();
+          streams_.erase(index);
+        });
       }
     }
   }
 
-  asio::awaitable<void> serve_connection(Socket socket) {
-    beast::tcp_stream stream(std::move(socket));
+  asio::awaitable<void> serve_connection(beast::tcp_stream& stream) {
     stream.expires_after(kConnectionTimeout);
     const std::optional<TlsContext> tls = get_tls_context_();
     if (!tls) co_return co_await serve_request(stream, true);
@@ -129,8 +134,9 @@ class BeastMetricsServer final : public MetricsServer {
   TlsSource get_tls_context_;
   const NodeMetrics& metrics_;
   StatusSource get_status_;
-  size_t connection_count_ = 0;
   asio::io_context context_;
+  std::map<uint64_t, std::shared_ptr<beast::tcp_stream>> streams_;  ///< In the order of their acceptance.
+  uint64_t next_stream_index_ = 0;
   Tcp::acceptor acceptor_{context_};
   std::thread thread_;
 };

@@ -92,6 +92,7 @@ NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& n
   options.network_thread_count = std::max<uint64_t>(config.network_threads, 1);
   options.min_archive_retention = config.min_archive_retention;
   options.allows_start_without_archive = config.allow_start_without_archive;
+  options.writer_certificates = config.writer_certificates;
   options.shared_settings = list_shared_settings(config);
   for (const NodeConfig& member : config.nodes) options.nodes.push_back({member.name, member.address});
   return options;

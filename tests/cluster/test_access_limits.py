@@ -114,6 +114,16 @@ def test_metrics_endpoint_does_not_buffer_an_endless_chunk_header(deployment):
             assert connection.recv(100) == b""
 
 
+def test_idle_connections_do_not_exclude_a_liveness_probe(deployment):
+    deployment.start_cluster()
+    address = ("127.0.0.1", deployment.base_port + 1)
+    with ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_connection(address, TIMEOUT_SECONDS))
+                   for _ in range(300)]
+        sockets[-1].sendall(b"GET /livez HTTP/1.1\r\nHost: n1\r\n\r\n")
+        assert sockets[-1].recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+
+
 def test_client_rejects_a_top_level_key_inside_a_table(deployment):
     (deployment.directory / "client.toml").write_text(
         f'[nodes.n1]\naddress = "127.0.0.1:{deployment.base_port}"\n[nodes.n1.tls]\ndeny_list_file = "a"\n')

@@ -13,7 +13,8 @@ from deployment import TIMEOUT_SECONDS, get_node_status, has_problem, wait_until
 def deny_list_path(deployment):
     path = deployment.directory / "denied.txt"
     path.write_text("")
-    deployment.start_cluster("--tls", "--set=failure_timeout=30s", f"--set=deny_list_file={path}")
+    deployment.start_cluster("--tls", "--set=failure_timeout=30s", f"--set=deny_list_file={path}",
+                             "--set=writer_certificates.engine=first,second")
     deployment.append_records(["confidential"] * 5)
     return path
 
@@ -68,6 +69,22 @@ def test_consumer_follows_its_writer_name_to_another_certificate(deployment):
         with pytest.raises(rwal.Error, match="permission_denied"):
             first.advance_checkpoint("wallet", 5, timeout=TIMEOUT_SECONDS)
         assert first.list_consumers(TIMEOUT_SECONDS) == {"wallet": 2}
+
+
+def test_another_certificate_cannot_open_a_writer_name(deployment):
+    with connect_engine(deployment, "first") as first, connect_engine(deployment, "other") as other:
+        with first.open_writer("wallet", timeout=TIMEOUT_SECONDS) as writer:
+            run_client(deployment, "switchover", list_tls_options("admin"))
+            with pytest.raises(rwal.Error, match=r'denied.*certificates."wallet" = \["first", "other"]'):
+                other.open_writer("wallet", timeout=TIMEOUT_SECONDS)
+            assert writer.commit_records([b"payout"], timeout=TIMEOUT_SECONDS) == rwal.Confirmed(6)
+        with pytest.raises(rwal.Error, match="permission_denied.*writer_certificates does not list"):
+            other.open_writer("engine", timeout=TIMEOUT_SECONDS)
+        run_client(deployment, "append --writer=wallet", list_tls_options("admin"))
+        with pytest.raises(rwal.Error, match="permission_denied"):
+            other.open_writer("wallet", timeout=TIMEOUT_SECONDS)
+        run_client(deployment, "writer remove --writer=wallet", list_tls_options("admin"))
+        run_client(deployment, "append --writer=wallet", list_tls_options("other"))
 
 
 def test_certificate_of_removed_node_has_no_rights(deployment, deny_list_path):

@@ -29,6 +29,7 @@ void apply_writer_open(LogState& state, const WriterOpenRecord& open, uint64_t m
   state.writers.apply_open(open, max_generation_count);
   if (open.name.empty()) return;
   if (open.lease_timeout) state.writers.names[open.name].lease_timeout = open.lease_timeout;
+  if (open.owner) state.writers.names[open.name].owner = open.owner;
   if (open.period) apply_takeover(state, {open.name, *open.period});
 }
 

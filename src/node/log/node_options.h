@@ -40,6 +40,8 @@ struct NodeOptions {
 
   uint64_t network_thread_count = 1;
   bool allows_start_without_archive = false;
+  /// The certificate names that may open a writer name, by writer name.
+  std::map<std::string, std::vector<std::string>> writer_certificates{};
 
   [[nodiscard]] Member get_self() const { return {node, random_seed | 1U}; }
   [[nodiscard]] std::string get_address() const {

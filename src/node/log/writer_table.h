@@ -30,6 +30,7 @@ struct NameHolder {
   uint64_t writer_id = 0;
   uint64_t open_token = 0;
   std::optional<Duration> lease_timeout{};
+  std::optional<WriterOwner> owner{};
 };
 
 /// Which commits of which writers are in the log. It is derived from the log and bounded: the least recently

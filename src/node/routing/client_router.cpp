@@ -1,6 +1,7 @@
 #include "node/routing/client_router.h"
 
 #include "node/routing/message_checks.h"
+#include "node/service/writer_ownership.h"
 
 namespace rwal {
 
@@ -78,6 +79,7 @@ Result<void> ClientRouter::route_engine_message(ConnectionId connection, const C
   if (services == nullptr) return make_error(replica_.create_not_primary_error());
   if (const auto* request = std::get_if<LeaseRequest>(&message)) {
     RWAL_RETURN_IF_ERROR(check_log_id(options_, request->log_id));
+    RWAL_RETURN_IF_ERROR(check_writer_certificates(options_, request->name, client.sender));
     return services->engines.handle_lease_request(connection, client, *request);
   }
   const auto& watch = std::get<WatchEngine>(message);

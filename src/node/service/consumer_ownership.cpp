@@ -3,6 +3,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "node/log/names.h"
+#include "node/service/writer_ownership.h"
 
 namespace rwal {
 namespace {
@@ -42,10 +43,12 @@ std::string format_owner(const ConsumerOwner& owner) {
 }  // namespace
 
 Result<void> ConsumerOwnership::authorize_checkpoint(const AdvanceCheckpoint& request,
-                                                     const ClientOrigin& sender) {
+                                                     const ClientHello& client) {
+  const ClientOrigin& sender = client.sender;
   const std::string& consumer = request.checkpoint.consumer;
   const ConsumerOwner owner = get_owner(consumer);
-  const ConsumerOwner requester{sender.get_certificate_name(), request.writer_name};
+  const bool is_holder = matches_name_holder(sequencer_.get_tail_state(), request.writer_name, client);
+  const ConsumerOwner requester{sender.get_certificate_name(), is_holder ? request.writer_name : ""};
   if (sender.has_role(AccessRole::kAdmin) || is_permitted(owner, requester)) return {};
   Error error = format_error(
       ErrorCode::kPermissionDenied,

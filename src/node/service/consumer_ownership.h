@@ -10,7 +10,7 @@ class ConsumerOwnership {
   ConsumerOwnership(const TimePoint& now, Sequencer& sequencer) : now_(now), sequencer_(sequencer) {}
 
   /// Fails with kPermissionDenied if the consumer belongs to another certificate name or writer name.
-  Result<void> authorize_checkpoint(const AdvanceCheckpoint& request, const ClientOrigin& sender);
+  Result<void> authorize_checkpoint(const AdvanceCheckpoint& request, const ClientHello& client);
   /// Call directly after the checkpoint record of `request` is appended.
   void record_owner(const AdvanceCheckpoint& request, const ClientOrigin& sender);
   Result<ResponseBody> assign_owner(const ConsumerOwnerRecord& record);

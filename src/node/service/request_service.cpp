@@ -20,7 +20,7 @@ void RequestService::handle_request(ConnectionId connection, const Request& requ
   } else if (std::holds_alternative<ListConsumers>(request.body)) {
     sequencer_.defer_action([this] { answer_oldest_request(log_.get_state().list_consumers()); });
   } else {
-    if (!execute) execute = [&] { return execute_request(request.body, client.sender); };
+    if (!execute) execute = [&] { return execute_request(request.body, client); };
     sequencer_.defer_action([this, result = recorder_.apply_once(request, client, execute)] {
       answer_oldest_request(result ? *result : result.error());
     });
@@ -37,12 +37,12 @@ void RequestService::answer_oldest_request(ResponseBody body) {
   network_.send(connection, Response{request_id, std::move(body)});
 }
 
-Result<ResponseBody> RequestService::execute_request(const RequestBody& body, const ClientOrigin& sender) {
+Result<ResponseBody> RequestService::execute_request(const RequestBody& body, const ClientHello& client) {
   return std::visit(Overloaded{
                         [&](const ResolveCommit& request) { return resolve_commit(request); },
                         [&](const CheckPosition& request) { return check_position(request); },
                         [&](const TimeResetRecord& record) { return reset_time(record); },
-                        [&](const AdvanceCheckpoint& request) { return advance_checkpoint(request, sender); },
+                        [&](const AdvanceCheckpoint& request) { return advance_checkpoint(request, client); },
                         [&](const ConsumerOwnerRecord& record) { return ownership_.assign_owner(record); },
                         [&](const ListWriters&) { return list_writers(); },
                         [&](const GetEngineInfo& request) -> Result<ResponseBody> {
@@ -109,7 +109,7 @@ Result<ResponseBody> RequestService::resolve_commit(const ResolveCommit& request
 }
 
 Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint& request,
-                                                        const ClientOrigin& sender) {
+                                                        const ClientHello& client) {
   const LogState& tail = sequencer_.get_tail_state();
 
   const std::string& name = request.checkpoint.consumer;
@@ -121,7 +121,7 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
   }
   RWAL_RETURN_IF_ERROR(tail.lineage.check_position(options_.log_id, request.position_log_id, lsn));
   RWAL_ASSIGN_OR_RETURN(const auto adoption, plan_consumer_adoption(tail, request));
-  RWAL_RETURN_IF_ERROR(ownership_.authorize_checkpoint(request, sender));
+  RWAL_RETURN_IF_ERROR(ownership_.authorize_checkpoint(request, client));
   if (const Lsn commit_lsn = log_.get_committed_end().lsn; lsn > commit_lsn) {
     return make_error(ErrorCode::kInvalidArgument, "checkpoint lsn={} is above commit_lsn={}", lsn,
                       commit_lsn);
@@ -140,7 +140,7 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
     const bool is_release = (!is_new || tail.consumers.empty()) && sequencer_.is_segment_passed(old_lsn, lsn);
     RWAL_RETURN_IF_ERROR(append_checkpoint(request.checkpoint, adoption,
                                            is_release ? SpaceClass::kRelease : SpaceClass::kCheckpoint));
-    ownership_.record_owner(request, sender);
+    ownership_.record_owner(request, client.sender);
   } else {
     const bool is_rewound = lsn < old_lsn && request.may_rewind && retention_.check_new_consumer(tail, lsn) &&
                             append_checkpoint(request.checkpoint, adoption, SpaceClass::kRecovery);

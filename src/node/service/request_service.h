@@ -29,11 +29,11 @@ class RequestService {
 
  private:
   void answer_oldest_request(ResponseBody body);
-  Result<ResponseBody> execute_request(const RequestBody& body, const ClientOrigin& sender);
+  Result<ResponseBody> execute_request(const RequestBody& body, const ClientHello& client);
   [[nodiscard]] Result<ResponseBody> check_position(const CheckPosition& request) const;
   Result<ResponseBody> reset_time(const TimeResetRecord& record);
   Result<ResponseBody> resolve_commit(const ResolveCommit& request);
-  Result<ResponseBody> advance_checkpoint(const AdvanceCheckpoint& request, const ClientOrigin& sender);
+  Result<ResponseBody> advance_checkpoint(const AdvanceCheckpoint& request, const ClientHello& client);
   /// Appends `record`, and `adoption` in the form that the log's format allows.
   Result<void> append_checkpoint(CheckpointRecord record, const std::optional<EngineConsumerRecord>& adoption,
                                  SpaceClass space_class);

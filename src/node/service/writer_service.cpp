@@ -2,6 +2,7 @@
 
 #include "node/log/names.h"
 #include "node/service/engine_registry.h"
+#include "node/service/writer_ownership.h"
 
 namespace rwal {
 namespace {
@@ -45,7 +46,7 @@ void WriterService::handle_open(ConnectionId connection, const ClientHello& clie
   sessions_.set_generation(session, 0);
   if (open.previous_generation == 0) expiry_.mark_finished(session.awaited_generation);
   set_awaited_generation(session, open.previous_generation);
-  const Result<WriterOpenRecord> record = append_open_record(open, lease_timeout);
+  const Result<WriterOpenRecord> record = append_open_record(open, client, lease_timeout);
   if (record) {
     session.writer_id = record->writer_id;
     session.opening_generation = record->generation;
@@ -54,7 +55,8 @@ void WriterService::handle_open(ConnectionId connection, const ClientHello& clie
     sequencer_.defer_action([this, connection, record = *record, end_lsn = sequencer_.get_end_lsn()] {
       send_opened(connection, record, end_lsn);
     });
-  } else if (record.error().code == ErrorCode::kWriterFenced) {
+  } else if (record.error().code == ErrorCode::kWriterFenced ||
+             record.error().code == ErrorCode::kPermissionDenied) {
     // The record that took the name may still be uncommitted.
     sequencer_.defer_action([this, connection, ended = WriterEnded{record.error(), open.open_token}] {
       network_.send(connection, ended);
@@ -279,7 +281,7 @@ Result<void> WriterService::expire_generations(const OpenWriter& open) {
   return {};
 }
 
-Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& open,
+Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& open, const ClientHello& client,
                                                            std::optional<Duration> lease_timeout) {
   RWAL_RETURN_IF_ERROR(sequencer_.check_deferral_limit());
   const WriterTable& writers = sequencer_.get_tail_state().writers;
@@ -290,6 +292,8 @@ Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& ope
   if (!open.name.empty()) {
     RWAL_ASSIGN_OR_RETURN(record.writer_id, find_named_writer_id(sequencer_.get_tail_state(), open));
   }
+  RWAL_ASSIGN_OR_RETURN(record.owner, authorize_writer_open(options_, sequencer_.get_tail_state(), open,
+                                                            client, lease_timeout.has_value()));
   if (record.writer_id == 0) record.writer_id = random_() | 1U;
   if (const Generation* previous = writers.find_generation(open.previous_generation);
       previous != nullptr && previous->writer_id == record.writer_id) {

@@ -84,7 +84,8 @@ class WriterService {
   Result<void> forget_generation(uint64_t generation, SpaceClass space_class);
   /// Makes space for one more generation in the writer table.
   Result<void> expire_generations(const OpenWriter& open);
-  Result<WriterOpenRecord> append_open_record(const OpenWriter& open, std::optional<Duration> lease_timeout);
+  Result<WriterOpenRecord> append_open_record(const OpenWriter& open, const ClientHello& client,
+                                              std::optional<Duration> lease_timeout);
   void send_opened(ConnectionId connection, const WriterOpenRecord& record, Lsn end_lsn);
   void queue_run(QueuedCommits queued);
   /// Returns the bytes that it has appended, which are 0 if it has refused the run.
