@@ -1,3 +1,5 @@
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -321,6 +323,11 @@ int run_program(int argument_count, char** argument_values) {
 int main(int argc, char** argv) {
   // An instance must outlive the reader of its diagnostics. A failure to write a result is reported.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  // A file must not get the descriptor of a closed stream. Writes to a read-only one still fail.
+  while (fcntl(STDIN_FILENO, F_GETFD) < 0 || fcntl(STDOUT_FILENO, F_GETFD) < 0 ||
+         fcntl(STDERR_FILENO, F_GETFD) < 0) {
+    if (open("/dev/null", O_RDONLY) < 0) break;
+  }
   try {
     return rwal::wallet::run_program(argc, argv);
   } catch (const std::exception& exception) {

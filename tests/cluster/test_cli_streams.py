@@ -88,3 +88,13 @@ def test_append_continues_if_standard_error_is_full(deployment, config_path):
     output, _ = process.communicate("malformed\n" + format_commit_line("valid"), TIMEOUT_SECONDS)
     assert [outcome["outcome"] for outcome in parse_json_lines(output)] == ["refused", "confirmed"]
     assert process.returncode == 1
+
+
+def test_node_does_not_reuse_descriptors_of_closed_standard_streams(deployment):
+    deployment.start_cluster()
+    deployment.append_records(["first"])
+    deployment.kill_node("n3")
+    process = deployment.start_process("sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", deployment.executable,
+                                       "serve", f"--config={deployment.config_path}", "--node=n3")
+    assert deployment.read_records("--node=n3", "--to=1") == ["first"]
+    assert [os.readlink(f"/proc/{process.pid}/fd/{index}") for index in range(3)] == ["/dev/null"] * 3

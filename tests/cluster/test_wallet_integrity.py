@@ -92,6 +92,17 @@ def test_instance_serves_after_reader_of_its_standard_error_has_exited(deploymen
     wait_until(lambda: send_requests(address, (READ_BALANCE, 7)) == [500])
 
 
+def test_closed_standard_streams_do_not_write_into_acknowledgments(deployment, server):
+    server.wait_for_state("active")
+    for descriptor, expected_status in (1, 1), (2, 0):
+        # The second run warns that its ids are used.
+        result = run_engine_command(
+            deployment, "sh", "-c", f'exec "$@" {descriptor}>&-', "sh", WALLET, "bench", "--rate=1000",
+            "--duration=200ms", "--timeout=60s", "--first-id=1", f"--acknowledgments={descriptor}.txt")
+        assert re.fullmatch(r"(\d+ \d+\n)*", (deployment.directory / f"{descriptor}.txt").read_text())
+        assert result.returncode == expected_status, result.stderr
+
+
 def test_seed_syncs_directory_after_it_deletes_journal(deployment, server):
     assert send_requests(server.wait_for_state("active"), (TRANSACTION, 7, 1, PAYOUT, 500)) == [500]
     server.stop_process()

@@ -1,10 +1,12 @@
 #include "cli/standard_streams.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
+#include <initializer_list>
 
 namespace rwal {
 namespace {
@@ -37,6 +39,10 @@ ssize_t write_standard_error(void* /*cookie*/, const char* bytes, size_t size) {
 }  // namespace
 
 void install_standard_streams() {
+  // A file or socket must not get the descriptor of a closed stream. In these modes, its use still fails.
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
   stdout = fopencookie(nullptr, "w", {.write = write_standard_output});
   stderr = fopencookie(nullptr, "w", {.write = write_standard_error});
   if (isatty(STDOUT_FILENO) != 0) setlinebuf(stdout);

@@ -24,13 +24,21 @@ void expire_generations(WriterTable& table) {
   });
 }
 
+/// Generations with at most this many runs hold at most half of the table's runs. They are exempt from
+/// expiry, so that the bursts of other writers cannot make their outcomes undecidable.
+constexpr size_t kMaxExemptRunCount = kMaxMeanRunsPerGeneration / 2;
+
 void expire_runs(WriterTable& table) {
   std::vector<uint64_t> lsns;
   for (const auto& [id, generation] : table.generations) {
+    if (generation.runs.size() <= kMaxExemptRunCount) continue;
     for (const SequenceRun& run : generation.runs) lsns.push_back(run.first_lsn.value);
   }
+  // A table from a node with a higher limit on generations can exceed this node's limit on runs.
+  if (lsns.empty()) return;
   const Lsn cutoff{find_lower_quartile(std::move(lsns))};
   for (auto& [id, generation] : table.generations) {
+    if (generation.runs.size() <= kMaxExemptRunCount) continue;
     table.run_count -=
         std::erase_if(generation.runs, [&](const auto& run) { return run.first_lsn <= cutoff; });
   }

@@ -56,6 +56,20 @@ TEST(WriterTableTest, StaysBoundedAndKeepsTheActiveGeneration) {
   EXPECT_EQ(table.find_generation(2), nullptr);
 }
 
+TEST(WriterTableTest, BurstOfAnotherWriterExpiresNoRunOfWriterWithFewRuns) {
+  WriterTable table;
+  for (const uint64_t index : {1, 2})
+    table.apply_open({.writer_id = index, .generation = index}, kMaxGenerations);
+  for (uint64_t index = 1; index <= 4; ++index) add_commits(table, 1, {index, 1, Lsn{2 * index}});
+  for (uint64_t index = 1; index <= 1000; ++index) {
+    add_commits(table, 2, {index, 1, Lsn{10 + 2 * index}});
+    ASSERT_LE(table.run_count, 8 * kMaxGenerations);
+  }
+  for (uint64_t index = 1; index <= 4; ++index)
+    EXPECT_EQ(table.find_generation(1)->find_lsn(index), Lsn{2 * index});
+  EXPECT_EQ(table.find_generation(2)->find_lsn(1000), Lsn{2010});
+}
+
 // Release 0.1 wrote both byte strings: a batch with every type of control record, and the state after it.
 TEST(LogStateTest, ReadsControlRecordsAndSnapshotsOfFormat1) {
   const std::string batch_hex =

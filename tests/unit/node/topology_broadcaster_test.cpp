@@ -45,6 +45,24 @@ TEST_F(TopologyBroadcasterTest, DeliversLongConsumerListToAllWatchersAtBoundedRa
   EXPECT_EQ(informed_watchers_.size(), 100);
 }
 
+TEST_F(TopologyBroadcasterTest, DeliversChangesOfLongConsumerListToEarlierReleaseAtBoundedRate) {
+  for (int index = 0; index < 1024; ++index)
+    topology_.lagging_consumers.push_back(fmt::format("{:256}", index));
+  broadcaster_.publish_topology(topology_);
+  for (ConnectionId watcher = 1; watcher <= 100; ++watcher) broadcaster_.add_watcher(watcher, {}, {});
+  sent_bytes_ = 0;
+  for (int tick = 0; tick < 50; ++tick) {
+    for (int checkpoint = 0; tick < 5 && checkpoint < 20; ++checkpoint) {
+      topology_.lagging_consumers.erase(topology_.lagging_consumers.begin());
+      informed_watchers_.clear();
+      broadcaster_.publish_topology(topology_);
+    }
+    broadcaster_.handle_tick();
+    ASSERT_LT(std::exchange(sent_bytes_, 0), 2 * kMiB);
+  }
+  EXPECT_EQ(informed_watchers_.size(), 100);
+}
+
 TEST_F(TopologyBroadcasterTest, SendsLongConsumerListInFirstAnswerOnly) {
   publish_consumers(100);
   for (int probe = 0; probe < 2; ++probe) broadcaster_.add_watcher(1, {.retains_consumer_list = true}, {});

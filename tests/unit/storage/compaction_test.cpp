@@ -98,7 +98,11 @@ TEST_F(FullStoreTest, ClosesOnlySegmentIfFullFileSystemAdmitsNoCommit) {
   expect_recovery();
 }
 
-TEST(ControlReserveTest, LastsUntilCompactionWithProportionsOfDefaultBudget) {
+/// The parameter is the record size with which the log is filled.
+class ControlReserveTest : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(RecordSizes, ControlReserveTest, testing::Values(3800, 3900));
+
+TEST_P(ControlReserveTest, LastsUntilCompactionWithProportionsOfDefaultBudget) {
   constexpr uint64_t kUnitBytes = 32 * kKiB;
   StoreModel model(/*seed=*/1, /*segment_bytes=*/4 * kUnitBytes);
   // The bound allows three extra segments.
@@ -107,7 +111,8 @@ TEST(ControlReserveTest, LastsUntilCompactionWithProportionsOfDefaultBudget) {
                            .max_excess_bytes = 11 * kUnitBytes,
                            .control_free_bytes = 9 * kUnitBytes / 2};
   ASSERT_TRUE(model.open_store());
-  while (model.store->get_state().free_bytes > 5 * kUnitBytes) ASSERT_TRUE(model.append_batches(1, 3800));
+  while (model.store->get_state().free_bytes > 5 * kUnitBytes)
+    ASSERT_TRUE(model.append_batches(1, GetParam()));
   for (int flush_count = 0; flush_count < 200; ++flush_count) {
     ASSERT_TRUE(model.append_batches(1, 500) && model.save_snapshot(model.get_end_index()));
     model.prepare_segments();
