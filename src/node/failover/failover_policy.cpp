@@ -300,8 +300,10 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const
     if (!is_shedding && spare->rack != self.rack && has_slower_link(self, standby, *spare) &&
         spare->state.is_synchronized && standby_backoff_.allows_trial(epoch) &&
         allows_probe(describe_cause(standby))) {
+      // After a switchover that did not help, the unmeasured link to the spare may be as slow.
+      const bool is_congestion_suspected = !switchover_backoff_.allows_trial(epoch);
       const Duration probe_duration =
-          has_two_slow_links(self, standby, *spare)
+          !is_congestion_suspected && has_two_slow_links(self, standby, *spare)
               ? Duration{}
               : std::min(get_link_delay(self, standby) + LatencyWindow::kInterval, options_.failure_timeout);
       return Proposal{.plan = {describe_cause(standby), spare->member},

@@ -57,8 +57,8 @@ INSTANTIATE_TEST_SUITE_P(Members, SlowLinkTest,
                                                           LinkFault{.loss_probability = 0.03},
                                                           LinkFault{.bytes_per_second = kHalfBandwidth})));
 
-uint64_t count_epoch_changes_with_fault_everywhere(const LinkFault& fault, Duration duration) {
-  HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
+uint64_t count_epoch_changes_with_fault_everywhere(const LinkFault& fault, Duration duration, uint64_t seed = 1) {
+  HealthyCluster simulation(seed, kCommitInterval, 3, kRecordBytes, kLogBudget);
   for (const NodeHost& host : simulation.cluster.hosts) set_link_fault(simulation, host, fault);
   simulation.world.scheduler.run_for(duration);
   return simulation.world.counters["epoch.changed"];
@@ -95,9 +95,13 @@ TEST(SlowNetworkTest, StandbyStaysWhileTheSpareHasNotReceivedTheProbe) {
   EXPECT_LT(simulation.writer.take_max_latency(), 250ms);
 }
 
-TEST(SlowNetworkTest, EachPrimaryContinuesTheBackoffUnderCongestionEverywhere) {
-  EXPECT_EQ(count_epoch_changes_with_fault_everywhere({.bytes_per_second = kHalfBandwidth}, 30s), 2);
+class CongestedNetworkTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(CongestedNetworkTest, EachPrimaryContinuesTheBackoffUnderCongestionEverywhere) {
+  EXPECT_EQ(count_epoch_changes_with_fault_everywhere({.bytes_per_second = kHalfBandwidth}, 30s, GetParam()), 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CongestedNetworkTest, testing::Range<uint64_t>(1, 41));
 
 TEST(SlowNetworkTest, PrimaryIsReplacedAlthoughItsLinkKeepsTheSpareBehind) {
   HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);

@@ -78,8 +78,8 @@ TEST(ParallelStreamTest, SendsOnTheConnectionWithTheFewestUnacknowledgedBytes) {
   EXPECT_EQ(network.unacknowledged_bytes, (std::map<ConnectionId, uint64_t>{{1, 100}, {2, 7}, {3, 7}}));
 }
 
-TEST(ExcessCatchUpTest, UsesExcessSpaceUnlessFollowerHasLowerBudget) {
-  for (const uint64_t follower_budget : {256 * kMiB, 512 * kMiB}) {
+TEST(ExcessCatchUpTest, UsesExcessSpaceUnlessAHigherBudgetStillAdmitsCommits) {
+  for (const auto& [follower_budget, needs_standby] : {std::pair(256 * kMiB, false), {512 * kMiB, false}, {256 * kMiB, true}}) {
     QueueingNetwork network;
     NodeComponents node({.node = "n1", .log_budget = 512 * kMiB}, {network, network, network, network});
     node.log.append_batch(create_batch({}, "first"));
@@ -95,8 +95,8 @@ TEST(ExcessCatchUpTest, UsesExcessSpaceUnlessFollowerHasLowerBudget) {
                                              .excess_catch_up_bytes = kMiB,
                                              .log_budget = follower_budget}}));
     network.unacknowledged_bytes.clear();
-    stream.send_batches(/*barrier=*/0, /*needs_standby=*/false);
-    EXPECT_EQ(network.unacknowledged_bytes[1], follower_budget == node.options.log_budget ? 1 : 0);
+    stream.send_batches(/*barrier=*/0, needs_standby);
+    EXPECT_EQ(network.unacknowledged_bytes[1], needs_standby || follower_budget == node.options.log_budget ? 1 : 0);
   }
 }
 
