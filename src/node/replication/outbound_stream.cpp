@@ -84,7 +84,7 @@ Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
 
 void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
   if (!ack_) return;
-  if (reseed_time_) return reseed_if_due();
+  if (reseed_time_) return reseed_if_due(needs_standby);
   if (feed_ != SpareFeed::kDirect) return;
   if (!is_standby_) barrier = 0;
   const bool is_urgent = is_standby_ || needs_standby;
@@ -98,7 +98,7 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
     const ConnectionId connection = select_connection();
     if (connection == 0) return;
     std::vector<Batch> batches =
-        collect_batches(is_urgent ? ReadPriority::kCommitPath : ReadPriority::kCatchUp);
+        collect_batches(is_urgent ? ReadPriority::kCommitPath : ReadPriority::kCatchUp, needs_standby);
     if (batches.empty() && !is_message_due) return;
     network_.send_with_priority(
         connection, StreamBatches{id_, commit_index, barrier, std::move(batches), now_.time_since_epoch()},
@@ -191,10 +191,12 @@ void OutboundStream::schedule_reseed() {
   if (!is_standby_ || !log_.get_state().was_archived()) awaited_trim_ = retention_.find_trim_position();
 }
 
-void OutboundStream::reseed_if_due() {
+void OutboundStream::reseed_if_due(bool needs_standby) {
   const LogState& state = log_.get_state();
-  if (!is_standby_ && now_ < *reseed_time_ && awaited_trim_ &&
-      awaited_trim_->batch_index > state.trimmed.batch_index && retention_.is_released(state, *awaited_trim_))
+  // No trim can be committed without a standby.
+  if (!is_standby_ && !needs_standby && now_ < *reseed_time_ && awaited_trim_ &&
+      awaited_trim_->batch_index > state.trimmed.batch_index &&
+      (state.was_archived() || retention_.is_released(state, *awaited_trim_)))
     return;
   reseed_time_.reset();
   awaited_trim_.reset();
@@ -208,7 +210,7 @@ void OutboundStream::send_snapshot() {
   if (sent_end_.batch_index < sent_trim_index_) start_at(snapshot.trimmed);
 }
 
-std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority) {
+std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool needs_standby) {
   std::vector<Batch> batches;
   // A longer queue would outlast a change of the spare's feed.
   const uint64_t window_bytes =
@@ -228,7 +230,7 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority) {
       read_retry_time_ = now_ + options_.failure_timeout;
     }
     if (!batch || *batch == nullptr) break;
-    if (!has_space_for(**batch)) {
+    if (!has_space_for(**batch, needs_standby)) {
       // The trim record that would free the follower's space may be among the batches that do not fit.
       if (!is_relay_ && !has_unacknowledged_batch() &&
           sent_trim_index_ < log_.get_state().trimmed.batch_index)
@@ -245,13 +247,14 @@ bool OutboundStream::has_unacknowledged_batch() const {
   return ack_->durable_end.batch_index < sent_end_.batch_index;
 }
 
-bool OutboundStream::has_space_for(const Batch& batch) const {
+bool OutboundStream::has_space_for(const Batch& batch, bool needs_standby) const {
   if (batch.get_index() <= ack_->durable_end.batch_index) return true;
   const SpaceReport& space = ack_->space;
   const uint64_t excluded_bytes = batch.get_header().commit_count > 0 ? space.extra_free_bytes : 0;
   // A follower exceeds its budget only for a log that no trim shortens, and that no higher budget still
-  // admits.
-  const bool may_exceed_budget = space.log_budget >= options_.log_budget && space.oldest_segment_end &&
+  // admits. A sender without a standby confirms nothing, so its log does not keep growing.
+  const bool may_exceed_budget = (needs_standby || space.log_budget >= options_.log_budget) &&
+                                 space.oldest_segment_end &&
                                  space.oldest_segment_end->batch_index > log_.get_state().trimmed.batch_index;
   const uint64_t writable_bytes =
       std::max({subtract_saturating(space.writable_bytes, excluded_bytes), space.catch_up_bytes,

@@ -31,7 +31,7 @@ class OutboundStream {
   Result<void> handle_ack(const StreamAck& ack);
   void set_feed(SpareFeed feed) { feed_ = feed; }
   /// Sends what the follower's window and free space allow. `needs_standby` says that commits wait until a
-  /// spare has caught up.
+  /// spare, or the standby of a starting epoch, has caught up.
   void send_batches(uint64_t barrier, bool needs_standby);
   /// Returns true after twice `failure_timeout` without progress. While nothing is in flight, any
   /// acknowledgment counts as progress. So does a TLS handshake. The timeout
@@ -63,11 +63,11 @@ class OutboundStream {
   bool should_collect_more(BatchIndex commit_index);
   void start_at(const LogPosition& position);
   void schedule_reseed();
-  void reseed_if_due();
+  void reseed_if_due(bool needs_standby);
   void send_snapshot();
-  std::vector<Batch> collect_batches(ReadPriority priority);
+  std::vector<Batch> collect_batches(ReadPriority priority, bool needs_standby);
   [[nodiscard]] bool has_unacknowledged_batch() const;
-  [[nodiscard]] bool has_space_for(const Batch& batch) const;
+  [[nodiscard]] bool has_space_for(const Batch& batch, bool needs_standby) const;
 
   const NodeOptions& options_;
   const TimePoint& now_;

@@ -19,9 +19,11 @@ void Shipper::update_streams(bool includes_spares, const SpareFeeds& feeds) {
 }
 
 void Shipper::send_batches(uint64_t barrier) {
+  const bool is_epoch_starting = log_.get_committed_end().epoch < epoch_.epoch;
   for (const bool is_standby : {true, false}) {
+    const bool needs_standby = needs_standby_ || (is_standby && is_epoch_starting);
     for (auto& [node, stream] : streams_.get_streams()) {
-      if (stream.is_standby() == is_standby) stream.send_batches(barrier, needs_standby_);
+      if (stream.is_standby() == is_standby) stream.send_batches(barrier, needs_standby);
     }
   }
 }

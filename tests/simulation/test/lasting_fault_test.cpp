@@ -79,6 +79,27 @@ TEST(UnequalDiskTest, SilentStreamIsReplacedWhileAllDisksAreSlow) {
   }
 }
 
+TEST(ReseedTest, OnlyPossibleStandbyDoesNotWaitForATrim) {
+  Scenario scenario = HealthyCluster::create_scenario(2, 8 * kMiB);
+  scenario.has_archive = true;
+  World world(1, HealthyCluster::create_trace_sink(), scenario);
+  prepare_world(world);
+  Cluster cluster(world);
+  const SteadyWriter writer(world, kLowRateInterval, 500);
+  world.scheduler.run_for(60s);
+  ASSERT_GT(cluster.hosts.front().get_status().first_lsn, Lsn{1});
+  for (int round = 0; round < 3; ++round) {
+    world.scheduler.run_for(3 * scenario.node_options.archive_interval);
+    NodeHost& standby = *std::ranges::find(cluster.hosts, Role::kStandby,
+                                           [](const NodeHost& host) { return host.get_status().role; });
+    standby.cut_power(100ms);
+    standby.get_disk().erase_files();
+    const TimePoint start_time = world.get_time();
+    world.scheduler.run_for(3s);
+    ASSERT_GT(writer.get_progress_time(), start_time + 1s);
+  }
+}
+
 TEST(DroppedFrameTest, PathThatDropsLargePacketsIsReportedUntilItIsRepaired) {
   HealthyCluster simulation(1, /*commit_interval=*/kFaultDuration);
   simulation.cluster.consumer.terminate();

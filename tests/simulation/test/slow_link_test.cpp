@@ -57,7 +57,8 @@ INSTANTIATE_TEST_SUITE_P(Members, SlowLinkTest,
                                                           LinkFault{.loss_probability = 0.03},
                                                           LinkFault{.bytes_per_second = kHalfBandwidth})));
 
-uint64_t count_epoch_changes_with_fault_everywhere(const LinkFault& fault, Duration duration, uint64_t seed = 1) {
+uint64_t count_epoch_changes_with_fault_everywhere(const LinkFault& fault, Duration duration,
+                                                   uint64_t seed = 1) {
   HealthyCluster simulation(seed, kCommitInterval, 3, kRecordBytes, kLogBudget);
   for (const NodeHost& host : simulation.cluster.hosts) set_link_fault(simulation, host, fault);
   simulation.world.scheduler.run_for(duration);
@@ -98,7 +99,8 @@ TEST(SlowNetworkTest, StandbyStaysWhileTheSpareHasNotReceivedTheProbe) {
 class CongestedNetworkTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(CongestedNetworkTest, EachPrimaryContinuesTheBackoffUnderCongestionEverywhere) {
-  EXPECT_EQ(count_epoch_changes_with_fault_everywhere({.bytes_per_second = kHalfBandwidth}, 30s, GetParam()), 2);
+  EXPECT_EQ(count_epoch_changes_with_fault_everywhere({.bytes_per_second = kHalfBandwidth}, 30s, GetParam()),
+            2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CongestedNetworkTest, testing::Range<uint64_t>(1, 41));

@@ -79,7 +79,8 @@ TEST(ParallelStreamTest, SendsOnTheConnectionWithTheFewestUnacknowledgedBytes) {
 }
 
 TEST(ExcessCatchUpTest, UsesExcessSpaceUnlessAHigherBudgetStillAdmitsCommits) {
-  for (const auto& [follower_budget, needs_standby] : {std::pair(256 * kMiB, false), {512 * kMiB, false}, {256 * kMiB, true}}) {
+  for (const auto& [follower_budget, needs_standby] :
+       {std::pair(256 * kMiB, false), {512 * kMiB, false}, {256 * kMiB, true}}) {
     QueueingNetwork network;
     NodeComponents node({.node = "n1", .log_budget = 512 * kMiB}, {network, network, network, network});
     node.log.append_batch(create_batch({}, "first"));
@@ -96,7 +97,8 @@ TEST(ExcessCatchUpTest, UsesExcessSpaceUnlessAHigherBudgetStillAdmitsCommits) {
                                              .log_budget = follower_budget}}));
     network.unacknowledged_bytes.clear();
     stream.send_batches(/*barrier=*/0, needs_standby);
-    EXPECT_EQ(network.unacknowledged_bytes[1], needs_standby || follower_budget == node.options.log_budget ? 1 : 0);
+    EXPECT_EQ(network.unacknowledged_bytes[1],
+              needs_standby || follower_budget == node.options.log_budget ? 1 : 0);
   }
 }
 
