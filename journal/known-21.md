@@ -7,7 +7,7 @@
 **Cause.** Only nodes and the wallet read `deny_list_file`.
 
 **Fix.** `ClientOptions::deny_list_file` comes from the configuration file in all bindings, and a thread reads it every 500 ms.
-A revoked control connection stays open for 5 s without I/O, because the primary would take its close for the crash of a lease holder.
+A revoked control connection stays open for 30 s without I/O, because the primary would take its close for the crash of a lease holder.
 The status probes of the recovery commands do not apply the list.
 
 **Test.** `test_client_rejects_the_nodes_of_its_own_deny_list`.

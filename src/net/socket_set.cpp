@@ -23,7 +23,7 @@ constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
 constexpr Duration kHandshakeEvictionAge = std::chrono::seconds(2);
 /// A primary takes the close of a lease connection for a crash. If it has renewed its revoked certificate,
 /// the holder must reconnect first, so the old descriptor stays open for this time, without any I/O.
-constexpr Duration kRevocationLingerTime = std::chrono::seconds(5);
+constexpr Duration kRevocationLingerTime = std::chrono::seconds(30);
 
 /// Returns true if the remote side closed an accepted connection before its handshake started. A backlog of
 /// such handshakes would make each new connection time out too.

@@ -13,6 +13,8 @@ from wallet_servers import WalletServer
 
 NODES = ("n1", "n2", "n3")
 WALLET_OPTIONS = ("--timeout=60s", "--lease-timeout=10s")
+# A lease that a closed connection releases ends at once, so a long timeout hides no such release.
+LEASE_TEST_OPTIONS = ("--timeout=60s", "--lease-timeout=30s")
 
 
 def read_serial_lines(deployment, *names):
@@ -20,10 +22,10 @@ def read_serial_lines(deployment, *names):
 
 
 def start_instances(deployment, *active_options):
-    active = WalletServer(deployment, "a", *WALLET_OPTIONS, *issue_certificate(deployment, "write", "a"),
+    active = WalletServer(deployment, "a", *LEASE_TEST_OPTIONS, *issue_certificate(deployment, "write", "a"),
                           *active_options)
     active.wait_for_state("active")
-    follower = WalletServer(deployment, "b", *WALLET_OPTIONS, *issue_certificate(deployment, "write", "b"))
+    follower = WalletServer(deployment, "b", *LEASE_TEST_OPTIONS, *issue_certificate(deployment, "write", "b"))
     follower.wait_for_state("following")
     wait_until(lambda: list_instances(deployment, "following"))
     return active, follower
