@@ -16,4 +16,4 @@ that checkpoint.
 
 **Test.** `CommitSelectorTest`.
 
-**Cost.** A wider prefix cannot replay commits that only it matches.
+**Cost.** A wider prefix cannot pass commits that only it matches, until it has taken over (upgrade-1).

@@ -16,5 +16,4 @@ be that of a correct, idle instance. A checkpoint that may have been saved with 
 
 **Cost.** If the first prefix is not its own, a new instance reads the log up to a commit with that prefix.
 
-**Limit.** The correction and the check of the checkpoint need lsn 1 in the log or its archive. A shorter prefix that selects
-a commit which a used prefix skipped is still refused, unlike in 0.3, which skipped that commit silently. The changelog has the step.
+**Limit.** The correction and the check of the checkpoint need lsn 1 in the log or its archive.

@@ -143,6 +143,26 @@ TEST_F(UntrimmedLogTest, CursorLeavesPrimaryThatServesNothing) {
   kill(process_id, SIGCONT);
 }
 
+TEST_F(EngineHostTest, ReplaysHistoryOfWidenedPrefixLikeItsActiveInstances) {
+  BlockingEngine engine;
+  const std::string first_prefix = options_.commit_prefix = name_ + "/1";
+  EngineHost first = start_active_host(engine);
+  ASSERT_TRUE(commit_with_other_writer(name_ + "/2").is_confirmed());
+  ASSERT_TRUE(first.commit_records(std::array<Record, 2>{first_prefix, "payout"}));
+  ASSERT_TRUE(first.stop());
+  options_.commit_prefix = name_;
+  EngineHost second = start_active_host(engine);
+  ASSERT_TRUE(commit_with_other_writer("other").is_confirmed());
+  ASSERT_TRUE(commit_value(second, "bet"));
+
+  BlockingEngine new_engine;
+  start_host(new_engine, "b");
+  EXPECT_THAT(new_engine.get_values(), ElementsAre("payout", "bet"));
+  EXPECT_THAT(read_logged_values(), ElementsAre("payout", "bet"));
+  options_.commit_prefix.clear();
+  EXPECT_THAT(read_logged_values(), ElementsAre("payout", "bet"));
+}
+
 TEST_F(EngineHostTest, ReplayWithoutCorrectNameSkipsNoCommitOfEngine) {
   const auto replay_with_options = [&](const std::string& name, const std::string& commit_prefix) {
     return replay_log(client_, start_, {.name = name, .commit_prefix = commit_prefix, .timeout = kTimeout},

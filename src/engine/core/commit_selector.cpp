@@ -25,16 +25,26 @@ Result<CommitSelector::Selection> CommitSelector::select_commit(Lsn lsn, std::sp
                         commit_prefix_, prefix, lsn);
     }
     index = unused_period_count_;
-    if (index >= periods_.size()) return selection;
+    if (index >= periods_.size()) return follows_periods_ ? Selection::kSkip : selection;
   }
   const std::optional<std::string>& active_prefix = periods_[index].commit_prefix;
   if (!active_prefix || records.front().starts_with(*active_prefix) == is_selected) return selection;
+  if (is_selected && (follows_periods_ || is_skipped_by_successor(index, lsn, records.front())))
+    return Selection::kSkip;
   return make_error(
       ErrorCode::kInvalidArgument,
       "commit_prefix={:?} would {} lsn={}, which the active instance {} with commit_prefix={:?}{}",
       commit_prefix_, is_selected ? "apply" : "skip", lsn, is_selected ? "skipped" : "applied",
       *active_prefix,
       is_selected ? "; if that prefix has never selected a commit, run `rwal writer remove` first" : "");
+}
+
+bool CommitSelector::is_skipped_by_successor(size_t period_index, Lsn lsn, Record first_record) const {
+  // A successor of release 0.3 may have applied a commit that precedes all periods.
+  if (lsn < periods_[period_index].first_lsn) return false;
+  return std::ranges::any_of(std::span(periods_).subspan(period_index + 1), [&](const PrefixPeriod& period) {
+    return period.commit_prefix && first_record.starts_with(*period.commit_prefix);
+  });
 }
 
 Result<void> CommitSelector::update_info(const EngineInfo& info) {

@@ -21,12 +21,15 @@ class CommitSelector {
   explicit CommitSelector(std::string commit_prefix, size_t unused_period_count = 0)
       : commit_prefix_(std::move(commit_prefix)), unused_period_count_(unused_period_count) {}
 
+  /// Skips each commit that the active instance has skipped, instead of failing.
+  void follow_periods() { follows_periods_ = true; }
+
   /// Thread-safe.
   [[nodiscard]] bool has_prefix(std::span<const Record> records) const {
     return !records.empty() && records.front().starts_with(commit_prefix_);
   }
   /// Fails with kInvalidArgument if this instance and the one that was active at `lsn` disagree on the
-  /// commit.
+  /// commit, unless a later active instance has skipped it although its prefix matches.
   [[nodiscard]] Result<Selection> select_commit(Lsn lsn, std::span<const Record> records);
   /// Fails with kInvalidArgument if this instance has selected commits before the engine's first takeover,
   /// and that takeover has another prefix.
@@ -35,8 +38,13 @@ class CommitSelector {
   void extend_through(Lsn lsn) { known_lsn_ = std::max(known_lsn_, lsn); }
 
  private:
+  /// Returns true if a prefix that matches the commit has taken over after the period that skipped it. The
+  /// engine's state then lacks that commit permanently.
+  [[nodiscard]] bool is_skipped_by_successor(size_t period_index, Lsn lsn, Record first_record) const;
+
   const std::string commit_prefix_;
   const size_t unused_period_count_;
+  bool follows_periods_ = false;
   Lsn known_lsn_;  ///< `periods_` is complete through this lsn.
   std::vector<PrefixPeriod> periods_;
   bool has_unverified_selection_ = false;  ///< A commit was selected or skipped while `periods_` was empty.

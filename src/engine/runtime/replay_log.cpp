@@ -14,6 +14,7 @@ Result<Position> replay_log(const Client& client, const Position& position, cons
                         get_engine_info(handle, {options.name, options.commit_prefix}, options.timeout));
   RWAL_ASSIGN_OR_RETURN(const size_t unused_period_count, count_unused_periods(client, options, info, end));
   CommitSelector selector(options.commit_prefix, unused_period_count);
+  if (options.commit_prefix.empty()) selector.follow_periods();
   RWAL_RETURN_IF_ERROR(selector.update_info(info));
   end.lsn = find_resume_lsn(info, options.commit_prefix, end.lsn);
   for (CommitCursor cursor(client, end.log_id); end.lsn < info.commit_lsn;) {

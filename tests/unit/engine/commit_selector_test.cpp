@@ -44,5 +44,17 @@ TEST(CommitSelectorTest, ReplacesUnusedPrefixUntilItSelectsCommit) {
   EXPECT_FALSE(selector.select_commit(Lsn{9}, kVersion2Records));
 }
 
+TEST(CommitSelectorTest, SkipsMatchingCommitOnlyIfActiveInstanceWithWiderPrefixLacksIt) {
+  CommitSelector selector("counter/");
+  ASSERT_TRUE(selector.update_info({Lsn{9}, {{Lsn{2}, "counter/1"}, {Lsn{4}, "counter/3"}}}));
+  EXPECT_FALSE(selector.select_commit(Lsn{2}, kVersion2Records));
+  ASSERT_TRUE(
+      selector.update_info({Lsn{9}, {{Lsn{2}, "counter/1"}, {Lsn{4}, "counter/3"}, {Lsn{6}, "counter/"}}}));
+  EXPECT_FALSE(selector.select_commit(Lsn{1}, kVersion2Records));
+  EXPECT_EQ(selector.select_commit(Lsn{2}, kVersion2Records), CommitSelector::Selection::kSkip);
+  EXPECT_EQ(selector.select_commit(Lsn{3}, kVersion1Records), CommitSelector::Selection::kApply);
+  EXPECT_EQ(selector.select_commit(Lsn{6}, kVersion2Records), CommitSelector::Selection::kApply);
+}
+
 }  // namespace
 }  // namespace rwal
