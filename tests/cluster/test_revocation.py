@@ -25,7 +25,8 @@ def start_instances(deployment, *active_options):
     active = WalletServer(deployment, "a", *LEASE_TEST_OPTIONS, *issue_certificate(deployment, "write", "a"),
                           *active_options)
     active.wait_for_state("active")
-    follower = WalletServer(deployment, "b", *LEASE_TEST_OPTIONS, *issue_certificate(deployment, "write", "b"))
+    follower = WalletServer(deployment, "b", *LEASE_TEST_OPTIONS,
+                            *issue_certificate(deployment, "write", "b"))
     follower.wait_for_state("following")
     wait_until(lambda: list_instances(deployment, "following"))
     return active, follower
