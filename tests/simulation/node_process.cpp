@@ -74,6 +74,8 @@ void NodeProcess::read_archive_mark() {
 
 void NodeProcess::log_event(Severity /*severity*/, std::string_view message) {
   world_.trace("{} logs: {}", name_, message);
+  if (message.starts_with("reserving") && message.find("no standby acknowledges") != std::string_view::npos)
+    world_.count_event("epoch.acknowledgment_timeout");
 }
 
 void NodeProcess::submit_metadata_request(uint64_t request_id, std::optional<SimulatedEtcd::Swap> swap) {

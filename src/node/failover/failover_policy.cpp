@@ -23,6 +23,18 @@ EpochPlan create_plan(std::string cause, const std::vector<const NodeView*>& par
   return {std::move(cause), partners.empty() ? Member{} : partners.front()->member};
 }
 
+/// Ranks the standbys for the next epoch of this primary. A node that is fenced above the active epoch
+/// accepts no stream of it, so it can catch up only in an epoch change.
+std::vector<const NodeView*> rank_next_standbys(const ClusterView& view) {
+  const NodeView& self = view.get_self();
+  std::vector<const NodeView*> partners = view.rank_partners(self, StandbyRequirement::kCaughtUp);
+  if (!partners.empty()) return partners;
+  partners = view.rank_partners(self, StandbyRequirement::kNotStalled);
+  std::erase_if(partners,
+                [&](const NodeView* node) { return node->state.fence_epoch <= self.state.fence_epoch; });
+  return partners;
+}
+
 /// Returns true if `spare` and another spare could form a pair, and both have faster disks than `member`.
 bool has_faster_pair(const ClusterView& view, const NodeView& member, const NodeView& spare) {
   const NodeView* second_spare = view.find_spare(spare);
@@ -196,7 +208,7 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_as_primary(const
   for (const NodeView* node : view.get_nodes()) {
     if (node->state.fence_epoch > active.epoch && view.can_serve(*node)) {
       return Proposal{create_plan(fmt::format("{} is fenced above the active epoch", node->member.node),
-                                  view.rank_partners(self, StandbyRequirement::kCaughtUp)),
+                                  rank_next_standbys(view)),
                       view.is_continuous(*node) ? Duration{} : options.failure_timeout};
     }
   }
@@ -215,17 +227,14 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_as_primary(const
 
 std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_standby_replacement(
     const ClusterView& view, const Member& member) const {
-  const auto propose = [&](std::string_view fault, StandbyRequirement requirement,
-                           const std::string& excluded_node, Duration delay) {
-    return Proposal{create_plan(fmt::format("standby {} {}", member.node, fault),
-                                view.rank_partners(view.get_self(), requirement, excluded_node)),
-                    delay};
+  const auto propose = [&](std::string_view fault, const std::vector<const NodeView*>& partners,
+                           Duration delay) {
+    return Proposal{create_plan(fmt::format("standby {} {}", member.node, fault), partners), delay};
   };
   const NodeView* standby = view.find_node(member.node);
-  if (standby == nullptr) return propose("is unreachable", StandbyRequirement::kCaughtUp, {}, {});
-  if (standby->member != member) return propose("restarted", StandbyRequirement::kCaughtUp, {}, {});
-  if (!view.can_serve(*standby))
-    return propose(describe_retirement(*standby), StandbyRequirement::kCaughtUp, {}, {});
+  if (standby == nullptr) return propose("is unreachable", rank_next_standbys(view), {});
+  if (standby->member != member) return propose("restarted", rank_next_standbys(view), {});
+  if (!view.can_serve(*standby)) return propose(describe_retirement(*standby), rank_next_standbys(view), {});
   const NodeView& self = view.get_self();
   const NodeView* spare = view.find_spare(self);
   if (spare == nullptr || self.state.disk.is_stalled) return std::nullopt;
@@ -234,7 +243,8 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_standby_replacem
   if (!fault || (fault->severity == FaultSeverity::kSlow && has_slower_disk(self, *spare) &&
                  !has_faster_pair(view, self, *spare)))
     return std::nullopt;
-  return propose(fault->description, StandbyRequirement::kHealthy, member.node, fault->delay);
+  return propose(fault->description, view.rank_partners(self, StandbyRequirement::kHealthy, member.node),
+                 fault->delay);
 }
 
 std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_handover(const ClusterView& view) const {

@@ -100,6 +100,31 @@ TEST(ReseedTest, OnlyPossibleStandbyDoesNotWaitForATrim) {
   }
 }
 
+TEST(FencedSpareTest, PrimaryPairsWithADistantSpareThatALostCandidateHasFenced) {
+  HealthyCluster simulation(1, /*commit_interval=*/2ms, 3, /*record_bytes=*/7000, /*log_budget=*/128 * kMiB);
+  const NodeHost& primary = simulation.get_host(Role::kPrimary);
+  NodeHost& standby = simulation.get_host(Role::kStandby);
+  NodeHost& spare = simulation.get_host(Role::kSpare);
+  spare.cut_power(kFaultDuration);
+  simulation.cluster.consumer.hold_checkpoint(kFaultDuration);
+  simulation.world.scheduler.run_for(7s);
+  SimulatedNetwork& network = simulation.world.network;
+  for (const NodeHost* peer : {&standby, &spare}) {
+    network.block_link(primary.get_index(), peer->get_index(), kFaultDuration);
+    network.block_link(peer->get_index(), primary.get_index(), kFaultDuration);
+  }
+  network.set_link_fault(standby.get_index(), spare.get_index(), {.bytes_per_second = 1'000'000});
+  spare.heal();
+  simulation.cluster.wait_until("the standby does not fence the spare", [&] {
+    return spare.get_status().fence_epoch > primary.get_status().fence_epoch;
+  });
+  standby.cut_power(kFaultDuration);
+  simulation.world.scheduler.run_for(1s);
+  network.heal();
+  ASSERT_EQ(primary.get_status().role, Role::kPrimary);
+  EXPECT_TRUE(simulation.wait_for_confirmation(10s));
+}
+
 TEST(DroppedFrameTest, PathThatDropsLargePacketsIsReportedUntilItIsRepaired) {
   HealthyCluster simulation(1, /*commit_interval=*/kFaultDuration);
   simulation.cluster.consumer.terminate();
