@@ -33,7 +33,7 @@ Result<std::optional<Snapshot>> find_next_snapshot(const ArchivedLog& log, Batch
     const uint64_t max_index = next ? high - (high - low) / 2 : high;
     RWAL_ASSIGN_OR_RETURN(const auto snapshot,
                           find_stored_snapshot(*log.store, log.log_id, BatchIndex{max_index},
-                                               [](const LogPosition&) { return Result<bool>(true); }));
+                                               [](const Snapshot&) { return Result<bool>(true); }));
     if (snapshot && snapshot->applied.batch_index > index) {
       next = snapshot;
       high = std::min(max_index, snapshot->applied.batch_index.value) - 1;

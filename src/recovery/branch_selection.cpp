@@ -10,6 +10,7 @@
 #include "archive/format/archive_marker.h"
 #include "archive/format/completion_mark.h"
 #include "archive/format/supersession_mark.h"
+#include "archive/format/unmarked_logs.h"
 
 namespace rwal {
 namespace {
@@ -73,6 +74,9 @@ Result<std::vector<ArchiveMarker>> list_created_logs(ObjectStore& store) {
 }  // namespace
 
 Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text) {
+  if (log_id_text.empty())
+    RWAL_RETURN_IF_ERROR(
+        check_no_unmarked_log(store, "pass --log-id to select another log without its commits"));
   RWAL_ASSIGN_OR_RETURN(const auto markers,
                         log_id_text.empty() ? list_created_logs(store) : list_archive_markers(store));
   if (markers.empty())
@@ -109,11 +113,13 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
 }
 
 Result<void> check_no_archived_successor(ObjectStore& store, LogId log_id) {
+  RWAL_RETURN_IF_ERROR(
+      check_no_unmarked_log(store, fmt::format("pass --log-id {:016x} to give up its commits", log_id)));
   RWAL_ASSIGN_OR_RETURN(auto supersession, read_supersession(store, log_id));
   for (std::set visited{log_id}; supersession && visited.insert(supersession->successor_log_id).second;) {
     const LogId successor_id = supersession->successor_log_id;
-    RWAL_ASSIGN_OR_RETURN(const auto objects, list_objects(store, successor_id, BatchIndex{1}));
-    if (!objects.empty()) {
+    RWAL_ASSIGN_OR_RETURN(const bool has_objects, has_archived_objects(store, successor_id));
+    if (has_objects) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "log_id={0:016x} was replaced by log_id={1:016x}, whose archived commits a restore would "

@@ -11,6 +11,8 @@ from datetime import UTC, datetime
 import pytest
 
 from deployment import NODES, SOURCE_DIRECTORY, TIMEOUT_SECONDS, parse_json_lines
+from etcd_control import delete_record
+from test_one_history import start_nodes
 
 AUDITOR_SCRIPT = SOURCE_DIRECTORY / "scripts/verify-archive"
 
@@ -135,3 +137,33 @@ def test_wrong_location_wrong_token_and_incomplete_copy_get_clear_errors(deploym
     shutil.rmtree(directory / token[:16] / "data")
     assert "holds no batch" in deployment.run_executable(
         "read", f"--archive={file_url}", expected_status=1).stderr
+
+
+def test_expiry_token_of_a_restored_log_proves_the_expiry_of_the_replaced_branch(deployment, file_url):
+    def verify_tokens(*tokens, expected_status=0):
+        options = (f"--digest={token}" for token in tokens)
+        return deployment.run_executable("verify", file_url, f"--log-id={old_token[:16]}", *options,
+                                         expected_status=expected_status)
+
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
+    deployment.append_and_archive("old")
+    deployment.append_and_archive("kept", "disputed")
+    old_token = deployment.run_command("archive", "digest").strip()
+    deployment.kill_nodes()
+    delete_record(deployment)
+    for node in NODES:
+        shutil.rmtree(deployment.get_data_directory(node))
+    deployment.run_command("restore", "--node=n1", "--to-lsn=2")
+    start_nodes(deployment)
+    deployment.append_and_archive("recent")
+    new_token = deployment.run_command("archive", "digest").strip()
+    assert "token" in verify_tokens(old_token, new_token, expected_status=1).stderr
+
+    commit, = parse_json_lines(deployment.run_executable(
+        "read", f"--archive={file_url}", "--from=2", "--to=2", "--show-time").stdout)
+    output = deployment.run_command("archive", "expire", f"--before-time={commit['time']}", "--timeout=60s")
+    expiry_token = output.split()[1]
+    assert "states an expiry through lsn=1" in verify_tokens(old_token, expected_status=1).stderr
+    assert verify_tokens(old_token, expiry_token).stdout.endswith("intact: lsn=2 to lsn=3\n")
+    verify_tokens(old_token, expiry_token + "-store", expected_status=1)
+    verify_tokens(old_token[:-64] + "0" * 64, expiry_token, expected_status=1)

@@ -75,6 +75,7 @@ def test_commands_include_the_last_objects_without_index_keys(deployment, file_u
     shutil.rmtree(index_directory)
     assert "intact: lsn=1 to lsn=4" in deployment.run_executable("verify", file_url).stdout
     assert RECORDS[-1] in deployment.run_executable("read", f"--archive={file_url}").stdout
+    assert "first_lsn=1 last_lsn=4" in deployment.run_executable("inspect", file_url).stdout
     copy.run_command("restore", "--node=n1", f"--source={file_url}")
     assert not index_directory.exists()
 

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/progress_bar.h"
 #include "platform/thread.h"
+#include "recovery/archived_epochs.h"
 #include "recovery/branch_selection.h"
 
 namespace rwal {
@@ -45,6 +46,7 @@ Result<ArchiveReader> DigestOption::open_reader(ObjectStore& store, std::string 
   ArchiveReader reader(store, log_id);
   reader.set_scan_concurrency(std::min(2 * get_core_count(), kMaxScanConcurrency));
   if (token) RWAL_RETURN_IF_ERROR(select_archive_branch(reader, *token));
+  if (!token) reader.set_epoch_loader(std::bind_front(load_archived_epochs, std::ref(store), log_id));
   reader.include_unindexed_objects();
   return reader;
 }

@@ -1,4 +1,6 @@
 #include "archive/audit/archive_branches.h"
+#include "archive/format/archive_head.h"
+#include "archive/format/unmarked_logs.h"
 #include "cli/offline_command.h"
 #include "cli/text_output.h"
 
@@ -7,11 +9,11 @@ namespace {
 
 /// Describes the objects of `log_id` itself.
 Result<std::string> describe_archived_range(ObjectStore& store, LogId log_id) {
-  RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(store, log_id, BatchIndex{1}));
+  RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(store, log_id, Lsn{}));
   if (names.empty()) return "no objects";
   RWAL_ASSIGN_OR_RETURN(const auto branches, list_archive_branches(store, log_id));
-  std::string text =
-      fmt::format("first_lsn={} last_lsn={}", names.front().first_lsn, branches.front().head.position.lsn);
+  RWAL_ASSIGN_OR_RETURN(const Lsn last_lsn, find_last_stored_lsn(store, log_id, branches.front().head));
+  std::string text = fmt::format("first_lsn={} last_lsn={}", names.front().first_lsn, last_lsn);
   if (branches.size() == 1) return text;
   for (const ArchiveView& view : branches) {
     ArchiveReader reader(store, log_id);
@@ -32,6 +34,10 @@ class InspectCommand : public OfflineCommand {
 
   Result<ExitStatus> run_on_archive(ObjectStore& store) override {
     RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
+    RWAL_ASSIGN_OR_RETURN(const auto unmarked_ids, list_unmarked_logs(store));
+    for (const LogId log_id : unmarked_ids)
+      fmt::print("log_id={:016x} has objects, but lacks its marker key={}\n", log_id,
+                 format_marker_key(log_id));
     if (markers.empty())
       return make_error(ErrorCode::kNotFound, "the archive holds no log; check the URL and its mount");
     for (const ArchiveMarker& marker : markers) {
@@ -45,8 +51,9 @@ class InspectCommand : public OfflineCommand {
   }
 
   Result<ExitStatus> run_on_directory(const StoredLog& log) override {
-    fmt::print("log_id={:016x} format_version={} segment_bytes={}\n", log.identity.log_id,
-               log.directory_version, log.identity.segment_bytes);
+    fmt::print("log_id={:016x} format_version={} segment_bytes={} log_format_version={}\n",
+               log.identity.log_id, log.directory_version, log.identity.segment_bytes,
+               log.state.format_version);
     fmt::print("last_epoch={} last_batch_index={} tail_damaged={}\n", log.end.epoch, log.end.batch_index,
                log.is_tail_damaged);
     fmt::print("first_lsn={} last_lsn={} highest_known_lsn={} archived_lsn={}\n\n", log.state.trimmed.lsn + 1,

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "archive/audit/shared_expiry.h"
 #include "archive/audit/token_matcher.h"
 #include "cli/archive_selection.h"
 #include "cli/offline_command.h"
@@ -19,10 +20,17 @@ class VerifyCommand : public OfflineCommand {
 
  private:
   Result<ExitStatus> run_on_archive(ObjectStore& store) override {
-    RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
+    RWAL_ASSIGN_OR_RETURN(const auto supplied_tokens, digest_.parse_tokens());
     RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(store, log_id_text_));
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
-    RWAL_ASSIGN_OR_RETURN(const AuditReport report, print_audit(reader, {tokens}));
+    // Without --log-id, all tokens must match one history.
+    RWAL_ASSIGN_OR_RETURN(const AuditOptions options, log_id_text_.empty()
+                                                          ? AuditOptions{supplied_tokens}
+                                                          : prove_shared_expiry(reader, supplied_tokens));
+    const std::vector<DigestToken>& tokens = options.tokens;
+    const Result<AuditReport> result = print_audit(reader, options);
+    if (is_damage(result)) return make_error(describe_shared_expiry(reader, result.error()));
+    RWAL_ASSIGN_OR_RETURN(const AuditReport report, result);
     if (view.head == ChainPoint{})
       return make_error(ErrorCode::kNotFound, "the archive holds no batch of this log");
     // A token also proves that its history had the same gaps.
@@ -39,7 +47,7 @@ class VerifyCommand : public OfflineCommand {
         fmt::print("not checked: the token through lsn={} covers only expired history\n", token.lsn);
       }
     }
-    if (!tokens.empty() && report.expired != ChainPoint{} &&
+    if (!tokens.empty() && report.expired != options.proved_expiry &&
         std::ranges::all_of(tokens, &DigestToken::is_from_store))
       fmt::print(
           "not checked: no token of the live log shows that the expiry through lsn={} was authorized\n",

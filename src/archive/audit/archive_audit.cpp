@@ -39,7 +39,8 @@ Result<AuditReport> audit_view(ArchiveReader& reader, const ArchiveView& view, c
     return {};
   };
   RWAL_RETURN_IF_ERROR(reader.scan_chunks(options.first_index, view.head.get_index(), add_chunk));
-  report.expired = expiry.get_expired_point();
+  report.expired =
+      std::ranges::max(expiry.get_expired_point(), options.proved_expiry, {}, &ChainPoint::get_index);
   if (options.first_index == BatchIndex{}) {
     if (report.expired != start) return report;
     RWAL_RETURN_IF_ERROR(matcher.check_completion(reader));
@@ -63,7 +64,9 @@ Result<void> check_gap_end(const ArchiveView& view, const AuditReport& report) {
 }
 
 Result<AuditReport> audit_archive(ArchiveReader& reader, const AuditOptions& options) {
-  RWAL_ASSIGN_OR_RETURN(const ArchiveView stated_view, reader.get_view());
+  RWAL_ASSIGN_OR_RETURN(ArchiveView stated_view, reader.get_view());
+  if (options.proved_expiry.get_index() > stated_view.extent.expired.get_index())
+    stated_view.extent.expired = options.proved_expiry;
   Result<AuditReport> report = audit_view(reader, stated_view, options);
   if (!report || report->expired == stated_view.extent.expired || options.first_index != BatchIndex{})
     return report;

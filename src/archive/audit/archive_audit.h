@@ -18,6 +18,7 @@ struct AuditOptions {
   std::function<void(uint64_t, uint64_t)> report_progress;
   /// Receives the batches in order, and can start again. They are proved only if the audit succeeds.
   std::function<void(const Batch&)> handle_batch;
+  ChainPoint proved_expiry;  ///< By a token of another branch. See shared_expiry.h.
 };
 
 struct AuditReport {

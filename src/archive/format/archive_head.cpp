@@ -97,4 +97,9 @@ Result<ContinuingObjects> list_continuing_objects(ObjectStore& store, LogId log_
   return result;
 }
 
+Result<Lsn> find_last_stored_lsn(ObjectStore& store, LogId log_id, const ChainPoint& head) {
+  RWAL_ASSIGN_OR_RETURN(const ContinuingObjects later, list_continuing_objects(store, log_id, head));
+  return later.objects.empty() ? head.position.lsn : later.objects.back().name.last_lsn;
+}
+
 }  // namespace rwal

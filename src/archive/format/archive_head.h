@@ -26,4 +26,7 @@ struct ContinuingObjects {
 /// Returns the data objects that continue the digest chain from `head`, with or without index keys.
 Result<ContinuingObjects> list_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint head);
 
+/// Returns the last lsn of `head` and of the readable objects that continue it.
+Result<Lsn> find_last_stored_lsn(ObjectStore& store, LogId log_id, const ChainPoint& head);
+
 }  // namespace rwal

@@ -21,8 +21,6 @@ namespace {
 constexpr std::string_view kMarkerMagic = "RWALMARK";
 constexpr const char* kMarkerPrefix = "markers/";
 
-std::string format_marker_key(LogId log_id) { return fmt::format("{}{:016x}", kMarkerPrefix, log_id); }
-
 Result<ArchiveMarker> read_marker_object(ObjectStore& store, const std::string& key) {
   RWAL_ASSIGN_OR_RETURN(const std::string bytes, store.read_object(key, 0, kMaxHeaderBytes));
   auto marker = decode_archive_marker(bytes);
@@ -36,6 +34,12 @@ Result<ArchiveMarker> read_marker_object(ObjectStore& store, const std::string& 
 }
 
 }  // namespace
+
+std::string format_marker_key(LogId log_id) { return fmt::format("{}{:016x}", kMarkerPrefix, log_id); }
+
+Result<std::vector<std::string>> list_marker_keys(ObjectStore& store) {
+  return list_matching_keys(store, kMarkerPrefix, {std::string(16, '#')});
+}
 
 std::string encode_archive_marker(const ArchiveMarker& marker) {
   return encode_envelope(kMarkerMagic, encode_tagged(marker));
@@ -63,7 +67,7 @@ Result<void> check_archive_marker(ObjectStore& store, LogId log_id) {
 }
 
 Result<bool> has_several_markers(ObjectStore& store) {
-  RWAL_ASSIGN_OR_RETURN(const auto keys, list_matching_keys(store, kMarkerPrefix, {std::string(16, '#')}));
+  RWAL_ASSIGN_OR_RETURN(const auto keys, list_marker_keys(store));
   return keys.size() > 1;
 }
 
@@ -77,7 +81,7 @@ Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id) {
 }
 
 Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store) {
-  RWAL_ASSIGN_OR_RETURN(const auto keys, list_matching_keys(store, kMarkerPrefix, {std::string(16, '#')}));
+  RWAL_ASSIGN_OR_RETURN(const auto keys, list_marker_keys(store));
   std::vector<ArchiveMarker> markers;
   for (const std::string& key : keys) {
     RWAL_ASSIGN_OR_RETURN(ArchiveMarker marker, read_marker_object(store, key));

@@ -39,6 +39,9 @@ struct ArchiveMarker {
   Lsn shared_lsn;
 };
 
+std::string format_marker_key(LogId log_id);
+Result<std::vector<std::string>> list_marker_keys(ObjectStore& store);
+
 std::string encode_archive_marker(const ArchiveMarker& marker);
 Result<ArchiveMarker> decode_archive_marker(std::string_view bytes);
 

@@ -17,13 +17,16 @@ Result<void> write_completion_mark(ObjectStore& store, LogId log_id) {
   return store.put_object(format_completion_prefix(log_id) + kCompletionName, "");
 }
 
+Result<bool> has_creation_evidence(ObjectStore& store, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto keys,
+                        list_matching_keys(store, format_completion_prefix(log_id), {kCompletionName}));
+  if (!keys.empty()) return true;
+  return has_archived_objects(store, log_id);
+}
+
 Result<bool> is_log_created(ObjectStore& store, const ArchiveMarker& marker) {
   if (!marker.needs_completion) return true;
-  RWAL_ASSIGN_OR_RETURN(
-      const auto keys, list_matching_keys(store, format_completion_prefix(marker.log_id), {kCompletionName}));
-  if (!keys.empty()) return true;
-  RWAL_ASSIGN_OR_RETURN(const auto objects, list_objects(store, marker.log_id, BatchIndex{1}));
-  return !objects.empty();
+  return has_creation_evidence(store, marker.log_id);
 }
 
 }  // namespace rwal

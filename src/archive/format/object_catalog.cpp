@@ -7,10 +7,6 @@
 namespace rwal {
 namespace {
 
-std::string format_key_prefix(LogId log_id, const ReadStart& sort_key) {
-  return fmt::format("{:016x}/{}/", log_id, std::holds_alternative<Lsn>(sort_key) ? "data" : "index");
-}
-
 /// Returns the text that precedes RANGE in each key with `sort_key`.
 std::string format_key_stem(LogId log_id, const ReadStart& sort_key) {
   const uint64_t number = std::visit([](auto ordinal) { return ordinal.value; }, sort_key);
@@ -70,6 +66,10 @@ std::invoke_result_t<Decode, std::string> read_and_decode(ObjectStore& store, co
 }
 
 }  // namespace
+
+std::string format_key_prefix(LogId log_id, const ReadStart& sort_key) {
+  return fmt::format("{:016x}/{}/", log_id, std::holds_alternative<Lsn>(sort_key) ? "data" : "index");
+}
 
 bool ObjectName::ends_at(const ChainPoint& point) const {
   return last_batch_index == point.get_index() && suffix.starts_with(format_digest_part(point));
@@ -151,6 +151,14 @@ Result<std::vector<ObjectName>> list_objects(ObjectStore& store, LogId log_id, c
     return names.size() < kObjectsPerListing;
   }));
   return names;
+}
+
+Result<bool> has_archived_objects(ObjectStore& store, LogId log_id) {
+  for (const ReadStart& start : {ReadStart(BatchIndex{1}), ReadStart(Lsn{})}) {
+    RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(store, log_id, start));
+    if (!names.empty()) return true;
+  }
+  return false;
 }
 
 Result<void> visit_objects(ObjectStore& store, LogId log_id, const ReadStart& target,

@@ -19,6 +19,9 @@
 
 namespace rwal {
 
+/// Returns the prefix of the data keys if `sort_key` is an lsn, and else that of the index keys.
+std::string format_key_prefix(LogId log_id, const ReadStart& sort_key);
+
 struct ObjectName {
   LogId log_id;
   Lsn first_lsn;  ///< `last_lsn + 1` if the object holds only control records.
@@ -67,6 +70,8 @@ inline constexpr size_t kObjectsPerListing = 32;
 
 /// Returns the first objects that end at or after `target`, ordered by their end.
 Result<std::vector<ObjectName>> list_objects(ObjectStore& store, LogId log_id, const ReadStart& target);
+/// Returns true if `log_id` has an index key or a data key. A copy of the store can lack all empty objects.
+Result<bool> has_archived_objects(ObjectStore& store, LogId log_id);
 /// Calls `visit` for each object that ends at or after `target`, until it returns false.
 Result<void> visit_objects(ObjectStore& store, LogId log_id, const ReadStart& target,
                            const std::function<Result<bool>(const ObjectName&)>& visit);

@@ -188,7 +188,8 @@ Result<std::optional<Batch>> ArchiveReader::find_batch_at_time(Duration unix_tim
 
 Result<std::optional<Snapshot>> ArchiveReader::find_snapshot(BatchIndex max_index) {
   RWAL_ASSIGN_OR_RETURN(const ArchiveView view, get_view());
-  const auto is_in_history = [&](const LogPosition& position) -> Result<bool> {
+  const auto is_in_history = [&](const Snapshot& snapshot) -> Result<bool> {
+    const LogPosition& position = snapshot.applied;
     if (position == view.extent.expired.position) return true;
     const auto batches = read_batches({position.batch_index});
     if (!batches && batches.error().code != ErrorCode::kTrimmed) return make_error(batches.error());

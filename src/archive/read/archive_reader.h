@@ -38,6 +38,8 @@ class ArchiveReader {
   void set_epoch_history(std::vector<EpochHistoryEntry> epochs) {
     locator_.set_epoch_history(std::move(epochs));
   }
+  /// Lets a reader without a view reject the unlinked objects of another branch.
+  void set_epoch_loader(ObjectLocator::EpochLoader loader) { locator_.set_epoch_loader(std::move(loader)); }
   /// The number of chunks that a scan downloads and verifies at once. 1, the default, starts no thread.
   void set_scan_concurrency(size_t chunk_count) { scan_concurrency_ = chunk_count; }
 

@@ -19,7 +19,7 @@ Result<Chunk> ChunkScanner::read_next_chunk() {
     Download download = std::move(downloads_.front());
     downloads_.pop_front();
     Result<Chunk> chunk = download.chunk.get();
-    if (is_damage(chunk)) {
+    if (is_damage(chunk) || is_object_unreadable(chunk)) {
       damaged_.emplace(download.object->name.format_data_key(), chunk.error());
       downloads_.clear();
       next_start_ = download.start;

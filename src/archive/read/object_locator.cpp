@@ -55,13 +55,19 @@ Result<std::vector<LocatedObject>> list_log_objects_at(const ArchivedLog& log, c
   RWAL_ASSIGN_OR_RETURN(const auto names, scope == KeyScope::kAllCovering
                                               ? list_covering_objects(log, index)
                                               : list_objects(*log.store, log.log_id, index));
+  Result<void> readability;
   for (const ObjectName& name : names) {
     const bool may_pass_through =
         !name.is_format1() && name.first_batch_index <= index && index < name.last_batch_index;
-    if (name.ends_at(point) || (may_pass_through && (objects.empty() || scope == KeyScope::kAllCovering)))
-      RWAL_RETURN_IF_ERROR(add_matching_object(log, name, point, damaged, objects));
+    if (name.ends_at(point) || (may_pass_through && (objects.empty() || scope == KeyScope::kAllCovering))) {
+      const Result<void> result = add_matching_object(log, name, point, damaged, objects);
+      // A second upload may have replaced an unreadable object.
+      if (!is_object_unreadable(result)) RWAL_RETURN_IF_ERROR(result);
+      if (!result) readability = result;
+    }
   }
   if (!objects.empty()) return objects;
+  RWAL_RETURN_IF_ERROR(readability);
   // An uploader writes index entries concurrently, so after its crash an object can lack one although a later
   // one exists. A copy of the store can lack all of the last entries.
   RWAL_RETURN_IF_ERROR(
@@ -112,9 +118,8 @@ Result<std::optional<LocatedObject>> ObjectLocator::find_object(const ArchiveVie
     RWAL_ASSIGN_OR_RETURN(auto object, find_legacy_object(legacy_end, target, damaged));
     if (object || view.head.get_index() <= legacy_end.batch_index) return object;
   }
-  RWAL_ASSIGN_OR_RETURN(
-      LocatedObject object,
-      find_chained_object(view.head, is_legacy ? legacy_end.batch_index + 1 : target, damaged));
+  RWAL_ASSIGN_OR_RETURN(LocatedObject object,
+                        find_chained_object(view, is_legacy ? legacy_end.batch_index + 1 : target, damaged));
   return object;
 }
 
@@ -134,41 +139,50 @@ Result<std::optional<LocatedObject>> ObjectLocator::find_legacy_object(const Log
   return object;
 }
 
-Result<LocatedObject> ObjectLocator::find_chained_object(const ChainPoint& head, const ReadStart& target,
+Result<LocatedObject> ObjectLocator::find_chained_object(const ArchiveView& view, const ReadStart& target,
                                                          DamagedObjects& damaged) {
   const auto is_reached = [&](const ChainPoint& point) { return is_within(target, point.position); };
-  auto linked = search_chain(head, is_reached, damaged);
+  auto linked = search_chain(view.head, is_reached, damaged);
   if (is_in_cold_storage(linked)) return make_error(describe_cold_range(target, linked.error()));
   RWAL_ASSIGN_OR_RETURN(auto object, std::move(linked));
   if (object) return std::move(*object);
   if (accepts_unlinked_objects()) {
-    RWAL_ASSIGN_OR_RETURN(object, find_unlinked_object(target, damaged));
+    RWAL_ASSIGN_OR_RETURN(object, find_unlinked_object(view, target, damaged));
     if (object) return std::move(*object);
   }
   return make_error(describe_loss(target, damaged));
 }
 
-Result<std::optional<LocatedObject>> ObjectLocator::find_unlinked_object(const ReadStart& target,
+Result<std::optional<LocatedObject>> ObjectLocator::find_unlinked_object(const ArchiveView& view,
+                                                                         const ReadStart& target,
                                                                          DamagedObjects& damaged) {
   RWAL_ASSIGN_OR_RETURN(auto object, search_keys(target, damaged));
   if (!object || is_within(target, object->header.get_previous().position)) return std::nullopt;
+  if (epoch_loader_) {
+    RWAL_ASSIGN_OR_RETURN(ArchivedEpochs epochs, epoch_loader_(view));
+    epochs_ = std::move(epochs.entries);
+    last_known_index_ = epochs.last_index;
+    epoch_loader_ = nullptr;
+  }
   if (epochs_.empty()) return object;
   RWAL_ASSIGN_OR_RETURN(const ChainPoint end, object->read_point(object->last_index));
+  if (end.position.epoch > view.head.position.epoch) return std::nullopt;
+  if (end.get_index() > last_known_index_ && end.position.epoch > epochs_.back().epoch) return object;
   const EpochHistoryEntry* epoch = find_epoch_of_batch(epochs_, end.get_index());
   if (epoch != nullptr ? end.position.epoch != epoch->epoch : end.position.epoch >= epochs_.front().epoch)
     return std::nullopt;
   const bool continues_compared_chain =
       end == unlinked_end_ || object->header.get_previous() == unlinked_end_;
   if (!continues_compared_chain || !is_in_same_epoch(unlinked_end_, end, epoch)) {
-    RWAL_ASSIGN_OR_RETURN(const bool is_of_branch, has_same_epoch_start(object->header, end, epoch));
+    RWAL_ASSIGN_OR_RETURN(const bool is_of_branch, has_same_epoch_start(view, object->header, end, epoch));
     if (!is_of_branch) return std::nullopt;
   }
   unlinked_end_ = end;
   return object;
 }
 
-Result<bool> ObjectLocator::has_same_epoch_start(const ObjectHeader& header, const ChainPoint& end,
-                                                 const EpochHistoryEntry* epoch) {
+Result<bool> ObjectLocator::has_same_epoch_start(const ArchiveView& view, const ObjectHeader& header,
+                                                 const ChainPoint& end, const EpochHistoryEntry* epoch) {
   // The digest of a point that both chains have covers the start of its epoch.
   for (const ObjectLink& link : header.links) {
     const auto known = failed_search_links_.find(link.end.get_index());
@@ -176,12 +190,30 @@ Result<bool> ObjectLocator::has_same_epoch_start(const ObjectHeader& header, con
         known->second.end == link.end)
       return true;
   }
+  if (const ChainPoint& expired = view.extent.expired;
+      expired != ChainPoint{} && is_in_same_epoch(expired, end, epoch)) {
+    RWAL_ASSIGN_OR_RETURN(const bool continues_expiry, continues_point(end, expired));
+    if (continues_expiry) return true;
+  }
   if (epoch == nullptr) return false;
   RWAL_ASSIGN_OR_RETURN(const EpochStartMatch match, compare_epoch_start(store_, log_id_, end, *epoch));
   if (match != EpochStartMatch::kUnknown) return match == EpochStartMatch::kEqual;
   // A copied cluster starts a new epoch, so it shares the first one unless it was copied before any batch.
+  // Its first batch then has another time, which each header repeats.
+  if (first_time_run_ && !header.time_runs.empty() &&
+      header.time_runs.front().batch_index == first_time_run_->batch_index &&
+      header.time_runs.front().unix_time != first_time_run_->unix_time)
+    return false;
   return epoch->start_batch_index == BatchIndex{1} && epoch->start.unix_time <= end.unix_time &&
          end.unix_time <= next_link_time_;
+}
+
+Result<bool> ObjectLocator::continues_point(const ChainPoint& end, const ChainPoint& point) {
+  DamagedObjects damaged;
+  const auto is_reached = [&](const ChainPoint& other) { return other.get_index() > point.get_index(); };
+  RWAL_ASSIGN_OR_RETURN(const auto first,
+                        ObjectLocator(store_, log_id_).search_chain(end, is_reached, damaged));
+  return first && first->header.get_previous() == point;
 }
 
 Result<std::optional<LocatedObject>> ObjectLocator::find_object_after_loss(const ArchiveView& view,
@@ -212,6 +244,9 @@ Result<std::optional<LocatedObject>> ObjectLocator::find_object_after_loss(const
 Error ObjectLocator::describe_loss(const ReadStart& target, const DamagedObjects& damaged) {
   // The operator may have copied the markers of ancestors to the store since the lineage was loaded.
   if (const Result<void> result = extend_lineage(); !result) return result.error();
+  for (const auto& [key, error] : damaged) {
+    if (is_object_unreadable(error)) return error;
+  }
   if (!damaged.empty()) return damaged.begin()->second;
   return format_error(
       ErrorCode::kCorruption,
@@ -254,6 +289,7 @@ Result<std::optional<LocatedObject>> ObjectLocator::follow_links(const PointPred
     // No link passes the point before the first object of a store.
     if (objects.empty() && link.object_number == 0) break;
     for (LocatedObject& object : objects) {
+      if (!object.header.time_runs.empty()) first_time_run_ = object.header.time_runs.front();
       for (const ObjectLink& earlier : object.header.links) known_links_[earlier.end.get_index()] = earlier;
       if (!is_reached(object.header.get_previous())) return std::move(object);
     }

@@ -22,6 +22,12 @@ struct ChainBoundary {
   std::optional<LocatedObject> object;  ///< Follows `previous`. Empty if it is lost.
 };
 
+/// The epochs of a branch, as far as the store shows them.
+struct ArchivedEpochs {
+  std::vector<EpochHistoryEntry> entries;
+  BatchIndex last_index;  ///< Further epochs can start after this batch.
+};
+
 /// The keys among which a search looks for the objects with a batch.
 enum class KeyScope : uint8_t { kOneListing, kAllCovering };
 
@@ -33,6 +39,8 @@ class ObjectLocator {
   /// Monotonic along the chain: true from the point after the searched batch on.
   using PointPredicate = std::function<bool(const ChainPoint&)>;
 
+  using EpochLoader = std::function<Result<ArchivedEpochs>(const ArchiveView&)>;
+
   ObjectLocator(ObjectStore& store, LogId log_id) : store_(store), log_id_(log_id) {}
 
   /// Also accepts objects whose links are lost, if the store is not known to hold another branch.
@@ -40,6 +48,9 @@ class ObjectLocator {
   /// Like `allow_unlinked_objects`, but accepts only objects that agree with `epochs`, the branch's last
   /// epochs.
   void set_epoch_history(std::vector<EpochHistoryEntry> epochs) { epochs_ = std::move(epochs); }
+  /// With `allow_unlinked_objects`: compares such objects with the epochs that `loader` returns when the
+  /// first one is found. It accepts an object of a later epoch, which nothing can contradict.
+  void set_epoch_loader(EpochLoader loader) { epoch_loader_ = std::move(loader); }
   /// For a scan: keeps the headers that a search passes, so that each is read once.
   void enable_object_cache() { caches_objects_ = true; }
 
@@ -72,13 +83,16 @@ class ObjectLocator {
   Result<std::optional<LocatedObject>> search_keys(const ReadStart& target, DamagedObjects& damaged);
   Result<std::optional<LocatedObject>> find_legacy_object(const LogPosition& legacy_end,
                                                           const ReadStart& target, DamagedObjects& damaged);
-  Result<LocatedObject> find_chained_object(const ChainPoint& head, const ReadStart& target,
+  Result<LocatedObject> find_chained_object(const ArchiveView& view, const ReadStart& target,
                                             DamagedObjects& damaged);
-  Result<std::optional<LocatedObject>> find_unlinked_object(const ReadStart& target, DamagedObjects& damaged);
+  Result<std::optional<LocatedObject>> find_unlinked_object(const ArchiveView& view, const ReadStart& target,
+                                                            DamagedObjects& damaged);
   /// Returns true if the epoch of `end`, in the object of `header`, is known to start as in this branch.
   /// `epoch` is null if it precedes `epochs_`.
-  Result<bool> has_same_epoch_start(const ObjectHeader& header, const ChainPoint& end,
-                                    const EpochHistoryEntry* epoch);
+  Result<bool> has_same_epoch_start(const ArchiveView& view, const ObjectHeader& header,
+                                    const ChainPoint& end, const EpochHistoryEntry* epoch);
+  /// Returns true if the chain that ends at `end` has an object that directly follows `point`.
+  Result<bool> continues_point(const ChainPoint& end, const ChainPoint& point);
   /// Adds the ancestors whose markers were unavailable when the lineage was loaded.
   Result<void> extend_lineage();
   /// Adds to `error` the other objects that the search for `target` may read.
@@ -91,7 +105,10 @@ class ObjectLocator {
   bool caches_objects_ = false;
   std::map<BatchIndex, std::vector<LocatedObject>> linked_objects_;  ///< At some of `known_links_`.
   std::vector<EpochHistoryEntry> epochs_;
-  ChainPoint unlinked_end_;    ///< Of the last unlinked object that agreed with `epochs_`.
+  BatchIndex last_known_index_{UINT64_MAX};     ///< `epochs_` lacks the epochs that start after this batch.
+  EpochLoader epoch_loader_;                    ///< Empty once it has succeeded.
+  std::optional<TimeRunStart> first_time_run_;  ///< In the header of a linked object.
+  ChainPoint unlinked_end_;                     ///< Of the last unlinked object that agreed with `epochs_`.
   Duration next_link_time_{};  ///< Of the first link after the target of the last failed search.
   std::vector<ArchivedLog> lineage_;
   /// Links that earlier searches passed, so that a sequential reader takes few steps for each object.

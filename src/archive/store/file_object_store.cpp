@@ -119,11 +119,18 @@ Result<void> publish_file(const path& root, const std::string& key, const ByteSo
   return sync_directory(directory);
 }
 
+tl::unexpected<Error> make_read_error(std::string_view operation, const path& file_path) {
+  // File systems report a wrong checksum or damaged metadata with the last two.
+  const bool is_unreadable = errno == EIO || errno == EBADMSG || errno == EUCLEAN;
+  const auto error = make_file_error(operation, file_path);
+  return is_unreadable ? make_unreadable_object_error(error.value()) : error;
+}
+
 /// Passes at most `size` bytes from `offset` to `sink`.
 Result<void> stream_file(const path& file_path, uint64_t offset, uint64_t size, const ByteSink& sink) {
   const File file(std::fopen(file_path.c_str(), "re"));
   if (!file || fseeko(file.get(), static_cast<off_t>(offset), SEEK_SET) != 0)
-    return make_file_error("open", file_path);
+    return make_read_error("open", file_path);
   // A verification must read the store, not pages that this machine has cached.
   if (size == UINT64_MAX) posix_fadvise(fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED);
   std::string buffer(std::min<uint64_t>(kTransferStepBytes, size), '\0');
@@ -132,7 +139,7 @@ Result<void> stream_file(const path& file_path, uint64_t offset, uint64_t size, 
     RWAL_RETURN_IF_ERROR(sink({buffer.data(), count}));
     size -= count;
   }
-  if (std::ferror(file.get()) != 0) return make_file_error("read", file_path);
+  if (std::ferror(file.get()) != 0) return make_read_error("read", file_path);
   return {};
 }
 
@@ -142,7 +149,7 @@ Result<void> stream_keys(const path& root, const std::string& prefix, const std:
   for (std::vector<std::string> stack{prefix}; !stack.empty() && max_count > 0;) {
     const std::string key = std::move(stack.back());
     stack.pop_back();
-    if (!key.ends_with('/')) {
+    if (!key.empty() && !key.ends_with('/')) {
       if (key <= start_after) continue;
       RWAL_RETURN_IF_ERROR(sink(key));
       --max_count;
@@ -152,6 +159,12 @@ Result<void> stream_keys(const path& root, const std::string& prefix, const std:
                      [&](const std::string& name) { return key + name; });
     }
   }
+  return {};
+}
+
+Result<void> stream_names(const path& directory, const ByteSink& sink) {
+  RWAL_ASSIGN_OR_RETURN(const auto names, list_directory(directory));
+  for (const std::string& name : names) RWAL_RETURN_IF_ERROR(sink(name));
   return {};
 }
 
@@ -216,6 +229,16 @@ class FileObjectStore : public ObjectStore {
                                         return Result<void>();
                                       }));
     return keys;
+  }
+
+  /// Enters no directory: those of other programs, such as lost+found, can be unreadable.
+  Result<std::vector<std::string>> list_directories(const std::string& end_name) override {
+    std::vector<std::string> names;
+    RWAL_RETURN_IF_ERROR(run_producer(std::bind_front(stream_names, root_), [&](std::string_view name) {
+      if (name.ends_with('/') && name < end_name) names.emplace_back(name.substr(0, name.size() - 1));
+      return Result<void>();
+    }));
+    return names;
   }
 
   Result<void> delete_object(const std::string& key) override {

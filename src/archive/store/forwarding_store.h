@@ -31,6 +31,9 @@ class ForwardingStore : public ObjectStore {
                                                        size_t max_count) override {
     return target_.list_versioned_keys(prefix, start_after, max_count);
   }
+  Result<std::vector<std::string>> list_directories(const std::string& end_name) override {
+    return target_.list_directories(end_name);
+  }
   Result<void> delete_object(const std::string& key) override { return target_.delete_object(key); }
   Result<std::optional<std::string>> find_object_lock(const std::string& key) override {
     return target_.find_object_lock(key);

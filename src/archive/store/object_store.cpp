@@ -16,6 +16,7 @@ namespace {
 
 /// Identifies the error, because its code must be one that clients of every release know.
 constexpr std::string_view kColdStorageMessage = "an archive object is in cold storage";
+constexpr std::string_view kUnreadableMessage = "the store cannot read an archive object";
 
 std::string get_environment_variable(const char* name) {
   const char* value = secure_getenv(name);
@@ -107,6 +108,30 @@ tl::unexpected<Error> make_cold_storage_error(const std::string& key) {
 
 bool is_in_cold_storage(const Error& error) {
   return error.code == ErrorCode::kUnavailable && error.message.starts_with(kColdStorageMessage);
+}
+
+tl::unexpected<Error> make_unreadable_object_error(const Error& cause) {
+  return make_error(cause.code, "{}: {}", kUnreadableMessage, cause.message);
+}
+
+bool is_object_unreadable(const Error& error) {
+  return error.code == ErrorCode::kIoError && error.message.starts_with(kUnreadableMessage);
+}
+
+Result<std::vector<std::string>> ObjectStore::list_directories(const std::string& end_name) {
+  constexpr size_t kPageSize = 32;
+  std::vector<std::string> names;
+  for (std::string start_after;;) {
+    RWAL_ASSIGN_OR_RETURN(const auto keys, list_keys("", start_after, kPageSize));
+    for (const std::string& key : keys) {
+      if (key >= end_name) return names;
+      const std::string name = key.substr(0, key.find('/'));
+      if (name != key && (names.empty() || names.back() != name)) names.push_back(name);
+      // The next page skips the remaining keys of this directory.
+      start_after = name == key ? key : std::max(key, name + "/~");
+    }
+    if (keys.size() < kPageSize) return names;
+  }
 }
 
 Result<void> ObjectStore::put_object_parts(const std::string& key, ObjectParts parts,

@@ -46,7 +46,7 @@ class ObjectStore {
   virtual Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) = 0;
 
   /// Returns, in ascending order, the first `max_count` keys that start with `prefix` and exceed
-  /// `start_after`. `prefix` ends with a slash.
+  /// `start_after`. `prefix` is empty or ends with a slash.
   virtual Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                                      const std::string& start_after, size_t max_count) = 0;
 
@@ -56,6 +56,10 @@ class ObjectStore {
                                                                size_t max_count) {
     return list_keys(prefix, start_after, max_count);
   }
+
+  /// Returns, in ascending order, each name below `end_name` that precedes the first slash of a key. May also
+  /// return names of empty directories.
+  virtual Result<std::vector<std::string>> list_directories(const std::string& end_name);
 
   /// Deletes every version of `key`, or fails and leaves it readable. Succeeds if `key` does not exist. Only
   /// commands of an operator call it; a node never does.
@@ -89,6 +93,15 @@ bool is_in_cold_storage(const Error& error);
 template <typename Value>
 bool is_in_cold_storage(const Result<Value>& result) {
   return !result && is_in_cold_storage(result.error());
+}
+
+/// The store reports an internal error for the download of one object: HTTP status 500, or EIO. That is a
+/// fault of either the object or the whole store. The code is that of `cause`.
+tl::unexpected<Error> make_unreadable_object_error(const Error& cause);
+bool is_object_unreadable(const Error& error);
+template <typename Value>
+bool is_object_unreadable(const Result<Value>& result) {
+  return !result && is_object_unreadable(result.error());
 }
 
 /// For a call that only needs the object to exist.

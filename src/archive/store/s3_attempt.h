@@ -16,6 +16,8 @@ struct S3Download {
   uint64_t offset = 0;
   uint64_t end_offset = UINT64_MAX;
   Result<void> sink_result;
+  bool retries_internal_error = true;
+  bool has_internal_error = false;  ///< The last finished attempt had status 500.
 
   [[nodiscard]] bool is_finished() const { return !sink_result || offset == end_offset; }
 };

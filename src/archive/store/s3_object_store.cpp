@@ -262,12 +262,31 @@ class S3ObjectStore : public ObjectStore {
     const S3Request request{.url = get_object_url(key),
                             .transfer_bytes = download.end_offset - download.offset,
                             .download = &download};
-    RWAL_ASSIGN_OR_RETURN(const S3Response response, transport_.send_request(request));
+    download.retries_internal_error = !is_key_unreadable(key);
+    const Result<S3Response> result = transport_.send_request(request);
+    const bool is_unreadable = !result && download.has_internal_error;
+    set_key_unreadable(key, is_unreadable);
+    if (is_unreadable) return make_unreadable_object_error(result.error());
+    RWAL_RETURN_IF_ERROR(result);
+    const S3Response& response = *result;
     if (response.status == kOk || response.status == kPartialContent ||
         response.status == kRangeNotSatisfiable)
       return download.sink_result;
     if (is_cold_storage_response(response)) return make_cold_storage_error(key_prefix_ + key);
     return make_response_error(request, response);
+  }
+
+  bool is_key_unreadable(const std::string& key) {
+    const std::scoped_lock lock(unreadable_mutex_);
+    return unreadable_keys_.contains(key);
+  }
+
+  void set_key_unreadable(const std::string& key, bool is_unreadable) {
+    constexpr size_t kMaxKeyCount = 1024;
+    const std::scoped_lock lock(unreadable_mutex_);
+    unreadable_keys_.erase(key);
+    if (unreadable_keys_.size() == kMaxKeyCount) unreadable_keys_.erase(unreadable_keys_.begin());
+    if (is_unreadable) unreadable_keys_.insert(key);
   }
 
   [[nodiscard]] std::string get_object_url(const std::string& key) const {
@@ -278,6 +297,9 @@ class S3ObjectStore : public ObjectStore {
   std::string key_prefix_;
   S3Transport transport_;
   std::atomic<bool> requires_md5_ = false;
+  std::mutex unreadable_mutex_;
+  /// Their last download has failed with status 500. Its retries would delay each search that passes them.
+  std::set<std::string> unreadable_keys_;
   std::mutex protection_mutex_;
   std::optional<BucketProtection> protection_;
 };

@@ -153,10 +153,11 @@ class S3Transport::Exchange {
 
   /// Returns nothing if another attempt may succeed.
   std::optional<Result<S3Response>> finish_attempt(S3Attempt& attempt, CURLcode code) {
+    S3Download* download = request_.download;
+    if (download != nullptr) download->has_internal_error = false;
     if (code != CURLE_OK) {
       failure_cause_ = curl_easy_strerror(code);
-      if (is_transient(code) || (request_.download != nullptr && request_.download->is_finished()))
-        return std::nullopt;
+      if (is_transient(code) || (download != nullptr && download->is_finished())) return std::nullopt;
       return make_failure();
     }
     S3Response response = attempt.take_response();
@@ -165,6 +166,10 @@ class S3Transport::Exchange {
       return response;
     }
     failure_cause_ = describe_response(response);
+    if (download != nullptr && response.status == 500) {
+      download->has_internal_error = true;
+      if (!download->retries_internal_error) return make_failure();
+    }
     if (is_transient(response) || *transport_.load_credentials() != attempt.get_credentials())
       return std::nullopt;
     const std::scoped_lock lock(transport_.mutex_);

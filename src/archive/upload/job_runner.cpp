@@ -5,13 +5,15 @@
 #include "archive/upload/mount_checking_store.h"
 #include "archive/upload/recycling_check.h"
 #include "archive/upload/store_check.h"
+#include "archive/upload/unreadable_object_store.h"
 #include "archive/upload/upload_verification.h"
 
 namespace rwal {
 
 ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job,
                                            const ProgressHandler& report_progress) const {
-  MountCheckingStore mounted_store(store, log_id);
+  UnreadableObjectStore live_store(store, log_id);
+  MountCheckingStore mounted_store(live_store, log_id);
   return std::visit<ArchiveJobResult>(
       Overloaded{
           [&](const UploadJob& upload) {
@@ -34,7 +36,7 @@ ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job,
             return copy_inherited_history(store, log_id, copy, uses_threads);
           },
           [&](const RecyclingCheckJob& check) {
-            return check_recorded_objects(store, log_id, check, uses_threads, report_progress);
+            return check_recorded_objects(live_store, log_id, check, uses_threads, report_progress);
           },
       },
       job);

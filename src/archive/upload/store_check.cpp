@@ -6,6 +6,7 @@
 #include "archive/format/fork_mark.h"
 #include "archive/upload/batch_probe.h"
 #include "archive/upload/loss_scan.h"
+#include "archive/upload/unreadable_object_store.h"
 
 namespace rwal {
 namespace {
@@ -15,7 +16,8 @@ Result<std::optional<BatchIndex>> find_missing_live_index(ObjectStore& store, Lo
   const BatchIndex head_index = job.view.head.get_index();
   std::set indexes{head_index, job.suspect_index.value_or(head_index)};
   if (!job.skips_older_ends) indexes.insert(job.live_start.batch_index + 1);
-  BatchProbe probe(store, log_id, job.view);
+  UnreadableObjectStore live_store(store, log_id);
+  BatchProbe probe(live_store, log_id, job.view);
   for (const BatchIndex index : indexes) {
     if (index <= job.live_start.batch_index || index > head_index) continue;
     // Each check of an idle log has the same ends, so only their headers are read.

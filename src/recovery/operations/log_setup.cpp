@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "archive/audit/archive_branches.h"
+#include "archive/format/archive_head.h"
 #include "archive/format/archive_marker.h"
+#include "archive/format/unmarked_logs.h"
 #include "client/runtime/admin_client.h"
 #include "metadata/etcd_store.h"
 
@@ -20,16 +22,19 @@ Result<void> write_marker(const ClusterConfig& config, LogId log_id) {
 /// A new log starts at lsn 1 and knows of no fork, so it would accept the lsns that engines have stored.
 Result<void> check_no_archived_history(const ClusterConfig& config) {
   RWAL_ASSIGN_OR_RETURN(const auto store, open_configured_archive(config));
+  RWAL_RETURN_IF_ERROR(check_no_unmarked_log(*store, "give the new log another archive_url"));
   RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(*store));
   for (const ArchiveMarker& marker : markers) {
     if (!marker.log_name.empty() && marker.log_name != config.log_name) continue;
     RWAL_ASSIGN_OR_RETURN(const auto branches, list_archive_branches(*store, marker.log_id));
-    if (branches.empty() || branches.front().head.position.lsn == Lsn{}) continue;
+    RWAL_ASSIGN_OR_RETURN(const Lsn last_lsn,
+                          find_last_stored_lsn(*store, marker.log_id, branches.front().head));
+    if (last_lsn == Lsn{}) continue;
     return make_error(
         ErrorCode::kAlreadyExists,
         "archive_url holds log_id={:016x} through lsn={}; continue it with `rwal etcd rebuild` if its nodes "
         "have their data, or else with `rwal restore`; a new log needs another archive_url",
-        marker.log_id, branches.front().head.position.lsn);
+        marker.log_id, last_lsn);
   }
   return {};
 }

@@ -7,6 +7,7 @@
 #include "archive/format/archive_marker.h"
 #include "archive/format/completion_mark.h"
 #include "archive/format/supersession_mark.h"
+#include "archive/format/unmarked_logs.h"
 #include "archive/read/archive_reader.h"
 #include "node/log/record_check.h"
 #include "recovery/archived_state.h"
@@ -103,6 +104,10 @@ Result<OldLog> OldLog::open(const ClusterConfig& config, EtcdStore& etcd, Object
       log.lacks_archive_mark_ = !log.supersession_;
       RWAL_ASSIGN_OR_RETURN(log.initial_addresses_, find_initial_addresses(*archive, *marker));
       if (!marker->log_name.empty()) log_names.insert(marker->log_name);
+    } else {
+      // A log that has lost its marker may run at unknown addresses.
+      RWAL_ASSIGN_OR_RETURN(const auto unmarked_ids, list_unmarked_logs(*archive));
+      if (std::ranges::count(unmarked_ids, log_id) > 0) log.initial_addresses_.emplace();
     }
   }
   Result<RecordMap> records = etcd.list_records();

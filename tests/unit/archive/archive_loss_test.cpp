@@ -15,13 +15,14 @@ class ArchiveLossTest : public ArchiveTest {
   }
 
   /// Replaces the batches after `prefix_count`. The first new one has an epoch start with `unix_time`.
-  EpochHistoryEntry start_epoch(size_t prefix_count, Duration unix_time) {
+  EpochHistoryEntry start_epoch(size_t prefix_count, Duration unix_time, Duration batch_time_offset = {}) {
     const EpochStartRecord start{.log_id = kLogId, .primary = "n1", .unix_time = unix_time};
     const LogPosition previous = get_position(log_, prefix_count);
     BatchBuilder builder;
     builder.add_control_record(start);
     log_.resize(prefix_count);
-    log_.push_back(builder.build(previous, Epoch{1}, {}, get_batch_time(prefix_count + 1)));
+    log_.push_back(
+        builder.build(previous, Epoch{1}, {}, get_batch_time(prefix_count + 1) + batch_time_offset));
     log_ = fork_log(log_, prefix_count + 1, kBatchCount, static_cast<uint32_t>(unix_time.count()));
     return {Epoch{1}, previous.batch_index + 1, previous.lsn + 1, start};
   }
@@ -150,6 +151,32 @@ TEST_F(ArchiveLossTest, RejectsAConcurrentBranchWhoseEpochStartIsLost) {
   ArchiveReader reader = create_reader();
   for (uint64_t index = 1; index <= kBatchCount; ++index)
     ASSERT_EQ(reader.read_batches({BatchIndex{index}}).has_value(), index <= 50 || index > 150) << index;
+}
+
+TEST_F(ArchiveLossTest, RejectsAConcurrentCopyThatHasItsOwnFirstEpoch) {
+  const Log original = log_;
+  start_epoch(0, Duration(2), Duration(-1));
+  upload_range(60, 100);
+  log_ = original;
+  upload_range(150, kBatchCount);
+  EXPECT_TRUE(is_damage(create_reader().read_batches({BatchIndex{80}})));
+}
+
+TEST_F(ArchiveLossTest, AcceptsAnUnlinkedObjectThatContinuesAnExpiryWithinItsEpoch) {
+  epochs_.push_back(start_epoch(1, Duration(2)));
+  upload_range(0, kBatchCount);
+  const std::vector<ObjectName> names = list_names();
+  ASSERT_GT(names.size(), 26);
+  for (size_t index = 0; index < 15; ++index) {
+    epochs_.back().start_batch_index = names[index].last_batch_index;
+    extent_.expired = get_point(names[index].last_batch_index.value);
+    ASSERT_TRUE(delete_object_and_index_entry(store_, names[index]));
+    const auto objects = store_.get_objects();
+    for (const ObjectName& name : std::span(names).subspan(index + 3, 8))
+      ASSERT_TRUE(delete_object_and_index_entry(store_, name));
+    EXPECT_TRUE(create_reader().read_batches({names[index + 2].last_batch_index})) << index;
+    store_.get_objects() = objects;
+  }
 }
 
 TEST_F(ArchiveLossTest, AcceptsAnUnlinkedObjectThatSharesALinkWithinItsEpoch) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/format/archive_marker.h"
+#include "archive/format/completion_mark.h"
 #include "archive/format/supersession_mark.h"
 #include "support/archive_batches.h"
 #include "support/sample_batches.h"
@@ -31,6 +32,16 @@ class BranchSelectionTest : public testing::Test {
   }
   void archive_commit_of_parent() {
     ASSERT_TRUE(archive_batches(store_, kParentId, end_, {create_batch(end_, "later")}));
+  }
+  void archive_commit_of_child() {
+    ASSERT_TRUE(archive_batches(store_, kChildId, end_, {create_batch(end_, "restored")}));
+  }
+  void expect_lost_marker() {
+    const Result<LogId> log_id = select_archived_log(store_, "");
+    ASSERT_FALSE(log_id);
+    EXPECT_THAT(log_id.error().message, testing::HasSubstr("markers/000000000000000b"));
+    EXPECT_FALSE(check_no_archived_successor(store_, kParentId));
+    EXPECT_EQ(select_archived_log(store_, "000000000000000a").value(), kParentId);
   }
   void expect_fork() {
     const Result<LogId> log_id = select_archived_log(store_, "");
@@ -66,6 +77,42 @@ TEST_F(BranchSelectionTest, IgnoresEmptyChildOfInterruptedCommand) {
   supersede_parent(LogId{0xC});
   add_child(LogId{0xC});
   EXPECT_EQ(select_archived_log(store_, "").value(), LogId{0xC});
+}
+
+TEST_F(BranchSelectionTest, RefusesThePredecessorOfALogWhoseMarkerIsLost) {
+  supersede_parent(kChildId);
+  archive_commit_of_child();
+  store_.get_objects().erase("markers/000000000000000b");
+  expect_lost_marker();
+  std::erase_if(store_.get_objects(),
+                [](const auto& entry) { return entry.first.starts_with("supersessions/"); });
+  expect_lost_marker();
+}
+
+TEST_F(BranchSelectionTest, DetectsTheLostMarkerOfALogThatHasArchivedNothing) {
+  ASSERT_TRUE(write_completion_mark(store_, kChildId));
+  store_.get_objects().erase("markers/000000000000000b");
+  expect_lost_marker();
+}
+
+TEST_F(BranchSelectionTest, IgnoresAMarkOfAnInterruptedCommandAndForeignKeys) {
+  store_.get_objects().erase("markers/000000000000000b");
+  supersede_parent(kChildId);
+  for (const char* key :
+       {"0", "000000000000000c", "000000000000000d/notes", "backup/000000000000000e/data/x"})
+    store_.get_objects()[key] = "foreign";
+  EXPECT_EQ(select_archived_log(store_, "").value(), kParentId);
+}
+
+TEST_F(BranchSelectionTest, SelectsTheSuccessorInACopyOfTheStoreWithoutEmptyObjects) {
+  store_.get_objects().erase("markers/000000000000000b");
+  ASSERT_TRUE(write_archive_marker(
+      store_, {.log_id = kChildId, .parent = ParentLog{kParentId, end_}, .needs_completion = true}));
+  supersede_parent(kChildId);
+  archive_commit_of_child();
+  std::erase_if(store_.get_objects(), [](const auto& entry) { return entry.second.empty(); });
+  EXPECT_EQ(select_archived_log(store_, "").value_or(LogId{}), kChildId);
+  EXPECT_FALSE(check_no_archived_successor(store_, kParentId));
 }
 
 }  // namespace

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "archive/format/archive_marker.h"
+
+namespace rwal {
+
+/// Returns the logs that have objects in `store`, but have lost their marker. Omits the ancestors of other
+/// logs, because a copy stores their markers after their objects.
+Result<std::vector<LogId>> list_unmarked_logs(ObjectStore& store);
+
+/// Fails with kCorruption if `list_unmarked_logs` returns a log. The message ends with `alternative`.
+Result<void> check_no_unmarked_log(ObjectStore& store, std::string_view alternative);
+
+}  // namespace rwal

@@ -1,0 +1,62 @@
+#include "archive/upload/recycling_check.h"
+#include "archive/upload/unreadable_object_store.h"
+#include "unit/archive/archive_fixture.h"
+
+namespace rwal {
+namespace {
+
+/// Fails each download of a key that starts with `unreadable_prefix`.
+class FailingDiskStore final : public ForwardingStore {
+ public:
+  using ForwardingStore::ForwardingStore;
+
+  Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
+    if (key.starts_with(unreadable_prefix)) return make_unreadable_object_error({ErrorCode::kIoError, key});
+    return ForwardingStore::read_object(key, offset, size);
+  }
+  Result<void> stream_object(const std::string& key, const ByteSink& sink) override {
+    RWAL_RETURN_IF_ERROR(read_object(key, 0, 1));
+    return ForwardingStore::stream_object(key, sink);
+  }
+
+  std::string unreadable_prefix;
+};
+
+class UnreadableObjectTest : public ArchiveTest {
+ protected:
+  Result<RecyclingCheck> check_objects() {
+    return check_recorded_objects(live_store_, kLogId, {{get_point(100)}, {}, get_point(100)},
+                                  /*uses_threads=*/false, ignore_progress);
+  }
+
+  FailingDiskStore failing_store_{store_};
+  UnreadableObjectStore live_store_{failing_store_, kLogId};
+};
+
+TEST_F(UnreadableObjectTest, IsMissingOnlyWhileOtherObjectsAreReadable) {
+  upload_range(0, 100);
+  const ObjectName name = list_names().at(1);
+  failing_store_.unreadable_prefix = name.format_data_key();
+  EXPECT_EQ(check_objects().value().missing_index, name.last_batch_index);
+  failing_store_.unreadable_prefix = format_key_prefix(kLogId, Lsn{});
+  EXPECT_EQ(get_error_code(check_objects()), ErrorCode::kIoError);
+}
+
+TEST_F(UnreadableObjectTest, IsNoLossForAReaderWhichUsesASecondUpload) {
+  upload_range(0, 100);
+  const ObjectName name = list_names().at(1);
+  failing_store_.unreadable_prefix = name.format_data_key();
+  const auto read_last_batch = [&] {
+    return ArchiveReader(failing_store_, kLogId).read_batches({name.last_batch_index});
+  };
+  EXPECT_EQ(get_error_code(read_last_batch()), ErrorCode::kIoError);
+  ObjectName second = name;
+  second.suffix.replace(second.suffix.size() - 8, 8, "ffffffff");
+  store_.get_objects()[second.format_data_key()] = store_.get_objects().at(name.format_data_key());
+  ASSERT_TRUE(store_index_entry(store_, second));
+  EXPECT_TRUE(read_last_batch());
+  EXPECT_FALSE(check_objects().value().missing_index);
+}
+
+}  // namespace
+}  // namespace rwal
