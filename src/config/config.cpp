@@ -77,7 +77,7 @@ Result<void> check_top_level_keys(const toml::table& document) {
 Result<ClusterConfig> convert_document(const toml::table& document,
                                        const std::filesystem::path& base_directory, ConfigScope scope) {
   if (scope == ConfigScope::kClient) RWAL_RETURN_IF_ERROR(check_top_level_keys(document));
-  ClusterConfig config;
+  ClusterConfig config{.base_directory = base_directory};
   std::vector<std::pair<std::string, const toml::table*>> tables = {{"", &document}};
   for (size_t index = 0; index < tables.size(); ++index) {
     for (const auto& [name, value] : *tables[index].second) {
@@ -230,6 +230,18 @@ Result<void> validate_address(std::string_view address) {
   }
   return make_error(ErrorCode::kInvalidArgument, "{:?} is not HOST:PORT with a port from 1 to 65535",
                     address);
+}
+
+std::string resolve_url_paths(std::string url, const std::filesystem::path& directory) {
+  if (!url.starts_with("s3://")) return url;
+  for (const std::string_view name : {"?ca_file=", "&ca_file=", "?credentials_file=", "&credentials_file="}) {
+    const size_t offset = url.rfind(name);
+    if (offset == std::string::npos) continue;
+    const std::string_view value = std::string_view(url).substr(offset + name.size());
+    if (!value.empty() && !value.starts_with('/') && !value.starts_with('&'))
+      url.insert(offset + name.size(), (directory / "").string());
+  }
+  return url;
 }
 
 }  // namespace rwal

@@ -41,7 +41,8 @@ struct ClusterConfig {
   uint64_t network_threads = 0;  ///< 0 derives the count from the number of cores.
   Duration poll_duration{};
   Duration failure_timeout = std::chrono::milliseconds(250);
-  std::string archive_url;
+  std::string archive_url;  ///< As written, so that nodes can compare it. See `resolve_url_paths`.
+  std::filesystem::path base_directory;  ///< The directory of the file.
   Duration min_archive_retention = std::chrono::days(30);
   bool allow_insecure_network = false;
   bool allow_fault_injection = false;
@@ -74,6 +75,10 @@ Result<ClusterConfig> parse_config(std::string_view text, const std::filesystem:
 Result<std::string> edit_config(std::string_view text, const std::vector<std::string>& overrides);
 
 Result<NodeConfig> find_node(const ClusterConfig& config, std::string_view name);
+
+/// Returns the archive `url` with each relative `ca_file` and `credentials_file` resolved against
+/// `directory`.
+std::string resolve_url_paths(std::string url, const std::filesystem::path& directory);
 
 /// Splits a comma-separated list.
 std::vector<std::string> split_list(const std::string& text);

@@ -309,7 +309,9 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
                         [&](EventGroup& group) { server->handle_network_events(group); }));
   std::unique_ptr<ObjectStore> archive;
   if (!config.archive_url.empty()) {
-    RWAL_ASSIGN_OR_RETURN(archive, open_object_store(config.archive_url, config.allow_insecure_network));
+    RWAL_ASSIGN_OR_RETURN(archive,
+                          open_object_store(resolve_url_paths(config.archive_url, config.base_directory),
+                                            config.allow_insecure_network));
   }
   RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
   RWAL_ASSIGN_OR_RETURN(const LogId log_id, wait_for_log_id(etcd, node, logger));

@@ -3,6 +3,7 @@
 import shutil
 import signal
 
+from certificates import run_openssl
 from deployment import NODES, format_commit_line, wait_until
 from etcd_control import delete_record, get_revision
 from test_one_history import list_other_site, list_restored_site, start_nodes
@@ -136,3 +137,13 @@ def test_commits_before_a_lost_last_object_can_be_read_and_restored(deployment, 
     restore = "restore", "--node=n1", *list_restored_site(deployment)
     assert "loss" in deployment.run_command(*restore, expected_status=1)
     assert "continues at lsn=2" in deployment.run_command(*restore, "--to-lsn=1")
+
+
+def test_commands_do_not_trust_the_status_of_a_revoked_node(deployment):
+    deployment.start_cluster("--tls")
+    deployment.wait_until_synchronized()
+    path = deployment.directory / "denied.txt"
+    path.write_text(run_openssl(deployment, *(f"x509 -noout -serial -in {node}.crt" for node in NODES)))
+    deployment.run_command("etcd", "rebuild")
+    assert "revoked" in deployment.run_command("etcd", "rebuild", f"--set=deny_list_file={path}",
+                                               expected_status=1)

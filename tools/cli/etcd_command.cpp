@@ -20,7 +20,8 @@ std::vector<NodeProbe> probe_all_nodes(const ClusterConfig& config) {
   for (const NodeConfig& node : config.nodes) add_target({node.name, node.address});
   std::vector<NodeProbe> probes;
   while (!targets.empty()) {
-    for (NodeProbe& probe : probe_nodes(std::exchange(targets, {}), config.client_tls)) {
+    for (NodeProbe& probe :
+         probe_nodes(std::exchange(targets, {}), config.client_tls, config.deny_list_file)) {
       if (probe.status) std::ranges::for_each(probe.status->nodes, add_target);
       probes.push_back(std::move(probe));
     }
@@ -45,7 +46,7 @@ Result<void> check_not_a_copy(const ClusterConfig& config, const NodeProbe& prob
            std::ranges::count(status->nodes, recorded) > 0;
   };
   if (has_recorded_address(probe.status) ||
-      !has_recorded_address(probe_nodes({recorded}, config.client_tls).front().status))
+      !has_recorded_address(probe_nodes({recorded}, config.client_tls, config.deny_list_file).front().status))
     return {};
   return make_error(ErrorCode::kAlreadyExists,
                     "node={} at address={} may be a copy: it also runs at address={}; `rwal restore "

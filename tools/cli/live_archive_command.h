@@ -38,7 +38,8 @@ class LiveArchiveCommand : public Command {
       return make_error(ErrorCode::kInvalidArgument, "--config or --archive is required");
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, load_config(connection_.get_config_path(), {}));
     if (config.archive_url.empty()) return make_error(ErrorCode::kInvalidArgument, "archive_url is not set");
-    return open_object_store(config.archive_url, config.allow_insecure_network);
+    return open_object_store(resolve_url_paths(config.archive_url, config.base_directory),
+                             config.allow_insecure_network);
   }
 
   [[nodiscard]] Result<NodeStatus> query_status(AdminClient& client) const {

@@ -102,7 +102,7 @@ class AddNodeCommand : public Command {
           AddressMap addresses = record.assigned_addresses;
           addresses.insert(record.member_addresses.begin(), record.member_addresses.end());
           RWAL_RETURN_IF_ERROR(check_address_unused(addresses));
-          if (!primary) RWAL_RETURN_IF_ERROR(check_offline_change(config, record, options.tls));
+          if (!primary) RWAL_RETURN_IF_ERROR(check_offline_change(config, record, options));
           std::erase(record.removed_nodes, record_.node);
           record.assigned_addresses[record_.node] = record_.address;
           if (!is_dry_run) stored = std::move(record);
@@ -124,11 +124,12 @@ class AddNodeCommand : public Command {
   }
 
   [[nodiscard]] Result<void> check_offline_change(const ClusterConfig& config, const EpochRecord& record,
-                                                  const std::optional<TlsOptions>& tls) const {
+                                                  const ClientOptions& options) const {
     if (is_removed_spare(record, record_.node)) return make_removed_node_error();
     if (!record.assigned_addresses.contains(record_.node) && !record.member_addresses.contains(record_.node))
       RWAL_RETURN_IF_ERROR(find_node(config, record_.node));
-    return check_previous_address_responds(record, {record_.node, record_.address}, tls, assumed_stopped_);
+    return check_previous_address_responds(record, {record_.node, record_.address}, options.tls,
+                                           options.deny_list_file, assumed_stopped_);
   }
 
   [[nodiscard]] bool is_moving_member(const NodeStatus& status) const {

@@ -50,10 +50,13 @@ class RestoreCommand : public Command {
       return make_error(ErrorCode::kInvalidArgument,
                         "--copy-in-background requires --source, and excludes --share-history");
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config());
-    RWAL_ASSIGN_OR_RETURN(
-        const auto store,
-        open_object_store(request_.source_url.empty() ? config.archive_url : request_.source_url,
-                          config.allow_insecure_network));
+    // The marker passes this URL to nodes that have other working directories.
+    request_.source_url = resolve_url_paths(request_.source_url, std::filesystem::current_path());
+    RWAL_ASSIGN_OR_RETURN(const auto store,
+                          open_object_store(request_.source_url.empty()
+                                                ? resolve_url_paths(config.archive_url, config.base_directory)
+                                                : request_.source_url,
+                                            config.allow_insecure_network));
     if (const auto node = find_node(config, request_.node); node && log_id_text_.empty()) {
       RWAL_ASSIGN_OR_RETURN(log_id_text_, find_unfinished_restore_source(*node, *store));
     }

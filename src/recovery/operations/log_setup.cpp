@@ -79,7 +79,8 @@ Result<void> check_no_inherited_archive(const ClusterConfig& config, LogId log_i
 
 Result<std::unique_ptr<ObjectStore>> open_configured_archive(const ClusterConfig& config) {
   if (config.archive_url.empty()) return nullptr;
-  return open_object_store(config.archive_url, config.allow_insecure_network);
+  return open_object_store(resolve_url_paths(config.archive_url, config.base_directory),
+                           config.allow_insecure_network);
 }
 
 Result<EpochRecord> create_log(const ClusterConfig& config, uint32_t format_version) {

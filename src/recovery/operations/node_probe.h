@@ -5,8 +5,8 @@
 
 namespace rwal {
 
-/// Asks all `targets` for their status, in parallel.
+/// Asks all `targets` for their status, in parallel. A node that `deny_list_file` revokes has no status.
 std::vector<NodeProbe> probe_nodes(const std::vector<NodeAddress>& targets,
-                                   const std::optional<TlsOptions>& tls);
+                                   const std::optional<TlsOptions>& tls, const std::string& deny_list_file);
 
 }  // namespace rwal

@@ -172,7 +172,7 @@ Result<Epoch> OldLog::check_stopped(const LogState& state, const std::optional<T
   for (const auto& [node, addresses] : addresses_by_node) {
     for (const std::string& address : addresses) targets.push_back({node, address});
   }
-  std::vector<NodeProbe> probes = probe_nodes(targets, tls);
+  std::vector<NodeProbe> probes = probe_nodes(targets, tls, config_.deny_list_file);
   // Release 0.1 recorded no addresses, and the configuration may be that of another site.
   std::erase_if(probes, [&](const NodeProbe& probe) {
     return recorded.lacks_address(probe.target.node) && (!probe.status || probe.status->log_id != log_id_);

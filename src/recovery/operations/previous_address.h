@@ -16,6 +16,7 @@ namespace rwal {
 /// Fails if the previous address is silent, unless `assumed_stopped` has the node.
 Result<void> check_previous_address_responds(const EpochRecord& record, const NodeAddress& moved,
                                              const std::optional<TlsOptions>& tls,
+                                             const std::string& deny_list_file,
                                              const std::vector<std::string>& assumed_stopped);
 
 /// Fails if the node runs at its previous address, and may use the same etcd. etcd must have the new address

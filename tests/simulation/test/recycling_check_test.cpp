@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "archive/format/object_catalog.h"
 #include "simulation/recycled_history.h"
@@ -22,6 +22,16 @@ class RecyclingCheckTest : public testing::Test, protected ArchivingCluster {
     world_.scheduler.run_for(25s);
     ASSERT_GT(get_status().first_lsn, object_.last_lsn);
     EXPECT_NO_THROW(check_recycled_history(cluster_));
+  }
+
+  std::set<std::string> list_log_full_actions() {
+    std::set<std::string> actions;
+    for (const NodeHost& host : cluster_.hosts) {
+      for (const Problem& problem : host.get_status().problems) {
+        if (problem.kind == "log_full") actions.insert(problem.action);
+      }
+    }
+    return actions;
   }
 
   ObjectName object_;
@@ -88,6 +98,21 @@ TEST_F(RecyclingCheckTest, RefusesCommitsWithLogFullWhileAllChecksHang) {
   EXPECT_TRUE(std::ranges::any_of(cluster_.hosts, [](const NodeHost& host) {
     return std::ranges::count(host.get_status().problems, "log_full", &Problem::kind) > 0;
   }));
+}
+
+TEST_F(RecyclingCheckTest, DoesNotAdviseWaitingInAnOutageOfTheChecks) {
+  store_.drops_job = [](size_t, const ArchiveJob& job) {
+    return std::holds_alternative<RecyclingCheckJob>(job);
+  };
+  world_.scheduler.run_for(25s);
+  EXPECT_THAT(list_log_full_actions(), testing::ElementsAre(testing::StartsWith("restore access")));
+}
+
+TEST_F(RecyclingCheckTest, DoesNotAdviseWaitingInAnOutageOfTheStore) {
+  world_.scheduler.run_for(25s);
+  store_.set_outage(30s, /*success_probability=*/0);
+  world_.scheduler.run_for(25s);
+  EXPECT_THAT(list_log_full_actions(), testing::ElementsAre(testing::StartsWith("restore access")));
 }
 
 TEST_F(RecyclingCheckTest, ReplacesACheckerWhoseDownloadsHang) {

@@ -35,6 +35,16 @@ TEST(ConfigTest, ResolvesRelativePathsAgainstConfigDirectory) {
   EXPECT_EQ(tls.key_file, "/etc/k.pem");
 }
 
+TEST(ConfigTest, ResolvesRelativePathsOfTheArchiveUrl) {
+  const std::string url = "s3://bucket?ca_file=ca.pem&profile=p&credentials_file=keys/s3";
+  const ClusterConfig config = parse_config(append_node_table("archive_url = '" + url + "'"), kPath).value();
+  EXPECT_EQ(config.archive_url, url);
+  EXPECT_EQ(resolve_url_paths(url, config.base_directory),
+            "s3://bucket?ca_file=/etc/rwal/ca.pem&profile=p&credentials_file=/etc/rwal/keys/s3");
+  for (const char* unchanged : {"s3://bucket?ca_file=/ca.pem&credentials_file=", "file:///a?ca_file=b"})
+    EXPECT_EQ(resolve_url_paths(unchanged, config.base_directory), unchanged);
+}
+
 TEST(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
   const std::string text = append_node_table("\xEF\xBB\xBFlog_budget = '1GiB'\r\n\r");
   EXPECT_EQ(parse_config(text, kPath).value().log_budget, kGiB);
