@@ -7,7 +7,9 @@ Found by a model tester (part: remainder).
 - **Cause.** An object without a link, whose epoch start was unreadable, was accepted if its time preceded that of the next link.
 - **Fix.** Such an object must now share a link within its epoch with the node's chain. The digest of that link covers the epoch start.
   The same holds for epochs that precede the epoch history, which were not compared at all.
-- **Limits.** A copy starts a new epoch, so the log's first epoch is still compared by time. That cannot identify a copy that was made before
-  the first batch and ran concurrently. A command with neither a cluster nor a token has no epoch history, and trusts the store.
-- **Test.** `ArchiveLossTest.RejectsAConcurrentBranchWhoseEpochStartIsLost`, and `AcceptsAnUnlinkedObjectThatSharesALinkWithinItsEpoch` for the safe case.
-- **Cost.** If the links to an intact object are lost, and its epoch start is lost or expired, nodes can report it as lost. `rwal read --archive` still reads it.
+  An object that continues an expiry within its epoch is accepted too. In the log's first epoch, the time of the first batch must also agree,
+  which each header repeats. A command with neither a cluster nor a token takes the epochs from the last snapshot, and refuses if snapshots disagree.
+- **Limits.** Such a command accepts an object whose epoch is later than every remaining snapshot: nothing in the store contradicts it.
+- **Test.** In `ArchiveLossTest`: `RejectsAConcurrentBranchWhoseEpochStartIsLost`, `RejectsAConcurrentCopyThatHasItsOwnFirstEpoch`, and two `Accepts` tests for
+  the safe cases. `ArchivedEpochsTest` for the commands.
+- **Cost.** If both the links to an intact object and its epoch start are lost, nodes and commands can report it as lost.

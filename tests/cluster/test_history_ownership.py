@@ -89,6 +89,21 @@ def test_commands_include_the_last_objects_without_index_keys(deployment, file_u
     assert copy.read_records("--from=1") == RECORDS
 
 
+def test_repetition_of_a_failed_copy_leaves_one_current_log(deployment, file_url, copy):
+    deployment.append_and_archive(*RECORDS[:2])
+    deployment.append_and_archive(*RECORDS[2:])
+    deployment.kill_nodes()
+    copy_url = f"file://{copy.directory}/archive"
+    source_id = deployment.run_executable("inspect", file_url).stdout.split()[0].removeprefix("log_id=")
+    blocking_file = copy.directory / "archive" / source_id
+    blocking_file.touch()
+    copy.run_command("restore", "--node=n1", f"--source={file_url}", expected_status=1)
+    assert list(copy.directory.glob("archive/markers/*"))
+    blocking_file.unlink()
+    copy.run_command("restore", "--node=n1", f"--source={file_url}")
+    assert "intact: lsn=1 to lsn=4" in copy.run_executable("verify", copy_url).stdout
+
+
 def test_moved_archive_serves_and_expires_the_history_below_its_missing_objects(deployment, file_url):
     def expire_history(lsn, *options):
         return deployment.run_command("archive", "expire", f"--before-time={times[lsn]}", *options)

@@ -147,3 +147,13 @@ def test_commands_do_not_trust_the_status_of_a_revoked_node(deployment):
     deployment.run_command("etcd", "rebuild")
     assert "revoked" in deployment.run_command("etcd", "rebuild", f"--set=deny_list_file={path}",
                                                expected_status=1)
+
+
+def test_inspect_prints_the_format_of_the_log(deployment):
+    deployment.start_cluster()
+    deployment.append_records(["payout"])
+    primary = deployment.wait_until_synchronized()["primary"]
+    format_version = deployment.get_status()["format_version"]
+    deployment.kill_nodes()
+    output = deployment.run_executable("inspect", deployment.get_data_directory(primary)).stdout
+    assert f"log_format={format_version}" in output

@@ -51,9 +51,8 @@ class InspectCommand : public OfflineCommand {
   }
 
   Result<ExitStatus> run_on_directory(const StoredLog& log) override {
-    fmt::print("log_id={:016x} format_version={} segment_bytes={} log_format_version={}\n",
-               log.identity.log_id, log.directory_version, log.identity.segment_bytes,
-               log.state.format_version);
+    fmt::print("log_id={:016x} format_version={} segment_bytes={} log_format={}\n", log.identity.log_id,
+               log.directory_version, log.identity.segment_bytes, log.state.format_version);
     fmt::print("last_epoch={} last_batch_index={} tail_damaged={}\n", log.end.epoch, log.end.batch_index,
                log.is_tail_damaged);
     fmt::print("first_lsn={} last_lsn={} highest_known_lsn={} archived_lsn={}\n\n", log.state.trimmed.lsn + 1,

@@ -23,6 +23,9 @@ bool has_started_member(const PeerTable& peers) {
     const Heartbeat& state = entry.second.state;
     const PeerHello* hello = peers.find_hello(entry.second.heartbeat_connection);
     if (hello == nullptr || state.role == Role::kStarting || state.role == Role::kStopped) return false;
+    // Release 0.3 lacks this setting, and starts without the mark.
+    const auto skips_mark = hello->shared_settings.find("allow_start_without_archive");
+    if (skips_mark == hello->shared_settings.end() || skips_mark->second != "false") return false;
     const auto url = hello->shared_settings.find("archive_url");
     return url != hello->shared_settings.end() && !url->second.empty() && state.active &&
            state.active->find_member(entry.first) != nullptr;

@@ -49,9 +49,10 @@ TEST_F(RecordMonitorTest, MarkInAnOutdatedRecordStopsTheNodeOnlyIfTheArchiveHasI
 TEST_F(RecordMonitorTest, OnlyAStartedMemberWithAnArchiveReplacesTheOwnReadOfTheMark) {
   record_.active.value().standbys = {{"n2", 1}};
   const auto send_heartbeat = [&](ConnectionId connection, const std::string& node, Role role,
-                                  const std::string& url) {
-    const PeerHello hello{
+                                  const std::string& url, const std::string& skips_mark = "false") {
+    PeerHello hello{
         .log_id = LogId{7}, .sender = {node, 3}, .receiver = "n1", .shared_settings = {{"archive_url", url}}};
+    if (!skips_mark.empty()) hello.shared_settings["allow_start_without_archive"] = skips_mark;
     EXPECT_TRUE(node_.peers.handle_hello(connection, hello));
     node_.peers.handle_heartbeat(connection, hello, {.role = role, .active = record_.active});
   };
@@ -60,6 +61,11 @@ TEST_F(RecordMonitorTest, OnlyAStartedMemberWithAnArchiveReplacesTheOwnReadOfThe
   EXPECT_TRUE(monitor_.is_archive_mark_unknown());
   send_heartbeat(20, "n2", Role::kSpare, "");
   EXPECT_TRUE(monitor_.is_archive_mark_unknown());
+  // Release 0.3 lacks the setting.
+  for (const char* skips_mark : {"", "true"}) {
+    send_heartbeat(20, "n2", Role::kSpare, "s3://archive", skips_mark);
+    EXPECT_TRUE(monitor_.is_archive_mark_unknown());
+  }
   send_heartbeat(20, "n2", Role::kSpare, "s3://archive");
   EXPECT_FALSE(monitor_.is_archive_mark_unknown());
 }
