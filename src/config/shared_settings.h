@@ -23,6 +23,7 @@ inline std::string format_writer_certificates(const ClusterConfig& config) {
 /// primary, by key.
 inline std::map<std::string, std::string> list_shared_settings(const ClusterConfig& config) {
   return {{"allow_benchmark", fmt::to_string(config.allow_benchmark)},
+          {"allow_start_without_archive", fmt::to_string(config.allow_start_without_archive)},
           {"archive_url", config.archive_url},
           {"failure_timeout", format_duration(config.failure_timeout)},
           {"log_budget", format_size(config.log_budget)},

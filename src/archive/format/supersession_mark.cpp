@@ -40,6 +40,9 @@ Result<std::optional<SupersessionMark>> read_supersession_mark(ObjectStore& stor
                           list_matching_keys(store, format_mark_prefix(log_id),
                                              {std::string(10, '#') + kCancellationSuffix}, keys.back()));
     if (!cancellations.empty()) return SupersessionMark{};
+    // Release 0.3 wrote no such object. Every supersession is longer than a cancellation.
+    RWAL_ASSIGN_OR_RETURN(const auto byte_count, store.find_cold_object_size(keys.back()));
+    if (byte_count == encode_tagged(SupersessionMark{}).size()) return SupersessionMark{};
   }
   RWAL_RETURN_IF_ERROR(bytes);
   const auto mark = decode_tagged<SupersessionMark>(SharedBytes(std::move(*bytes)));

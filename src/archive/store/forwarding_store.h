@@ -38,6 +38,9 @@ class ForwardingStore : public ObjectStore {
   Result<std::optional<std::string>> find_object_lock(const std::string& key) override {
     return target_.find_object_lock(key);
   }
+  Result<std::optional<uint64_t>> find_cold_object_size(const std::string& key) override {
+    return target_.find_cold_object_size(key);
+  }
   [[nodiscard]] bool can_be_unmounted() const override { return target_.can_be_unmounted(); }
 
  private:

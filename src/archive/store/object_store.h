@@ -71,6 +71,11 @@ class ObjectStore {
     return std::nullopt;
   }
 
+  /// Returns the size of an object in cold storage, or nothing if the store does not report it.
+  virtual Result<std::optional<uint64_t>> find_cold_object_size(const std::string& /*key*/) {
+    return std::nullopt;
+  }
+
   /// Returns true if an empty directory can replace the store at any time.
   [[nodiscard]] virtual bool can_be_unmounted() const { return false; }
 

@@ -158,6 +158,18 @@ class S3ObjectStore : public ObjectStore {
     return std::nullopt;
   }
 
+  Result<std::optional<uint64_t>> find_cold_object_size(const std::string& key) override {
+    const std::string full_key = key_prefix_ + key;
+    const S3Request request{
+        .kind = S3Request::Kind::kList,
+        .url = fmt::format("{}?list-type=2&max-keys=1&prefix={}", bucket_url_, escape_query_value(full_key))};
+    pugi::xml_document document;
+    RWAL_ASSIGN_OR_RETURN(const pugi::xml_node listing, load_listing(request, "ListBucketResult", document));
+    const pugi::xml_node object = listing.child("Contents");
+    if (object.child_value("Key") != full_key || object.child("Size").text().empty()) return std::nullopt;
+    return object.child("Size").text().as_ullong();
+  }
+
  private:
   struct BucketProtection {
     bool has_versions = false;  ///< Also while versioning is suspended.

@@ -87,7 +87,9 @@ TEST_F(ArchivePacingTest, DoesNotDelayACatchUpOnIdleCores) { EXPECT_GT(measure_c
 TEST_F(ArchivePacingTest, CatchesUpAThirdFasterThanTheLogOnSaturatedCores) {
   store_.core_wait_time = 1s;
   // The nodes notice the end of the outage one by one, and each new uploader starts without a delay.
-  EXPECT_GT(measure_catch_up_ratio(8s), 4.0 / 3 - 0.15);
+  const double first_ratio = measure_catch_up_ratio(8s);
+  EXPECT_GT(first_ratio, 4.0 / 3 - 0.15);
+  EXPECT_LT(first_ratio, 2);
   for (size_t count = 0; count < 2; ++count) EXPECT_NEAR(measure_archive_ratio(), 4.0 / 3, 0.15);
 }
 

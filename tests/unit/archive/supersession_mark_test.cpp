@@ -14,6 +14,9 @@ class ColdMarkStore : public MemoryObjectStore {
     if (key.starts_with("supersessions/")) return make_cold_storage_error(key);
     return MemoryObjectStore::read_object(key, offset, size);
   }
+  Result<std::optional<uint64_t>> find_cold_object_size(const std::string& key) override {
+    return get_objects().at(key).size();
+  }
 };
 
 TEST(SupersessionMarkTest, ColdMarkCountsAsCancelledOnlyIfItIsTheLastOne) {
@@ -26,6 +29,18 @@ TEST(SupersessionMarkTest, ColdMarkCountsAsCancelledOnlyIfItIsTheLastOne) {
   EXPECT_FALSE(read_supersession(store, log_id).value());
   ASSERT_TRUE(write_supersession_mark(store, log_id, mark));
   EXPECT_TRUE(is_in_cold_storage(read_supersession(store, log_id)));
+}
+
+TEST(SupersessionMarkTest, RecognizesAColdCancellationOfAnEarlierReleaseByItsSize) {
+  ColdMarkStore store;
+  const LogId log_id{7};
+  ASSERT_TRUE(write_archive_marker(store, {.log_id = log_id}));
+  ASSERT_TRUE(write_supersession_mark(store, log_id, {Supersession{log_id, LogId{8}}}));
+  ASSERT_TRUE(write_supersession_mark(store, log_id, {}));
+  ASSERT_EQ(store.get_objects().erase("supersessions/0000000000000007/0000000001.cancelled"), 1);
+  const auto supersession = read_supersession(store, log_id);
+  ASSERT_TRUE(supersession);
+  EXPECT_FALSE(*supersession);
 }
 
 }  // namespace
