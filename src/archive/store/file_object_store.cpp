@@ -49,7 +49,9 @@ Result<std::vector<std::string>> list_directory(const path& directory) {
       if (!name.starts_with('.')) names.push_back(entry.is_directory() ? name + "/" : name);
     }
   } catch (const std::filesystem::filesystem_error& error) {
-    if (error.code().value() != ENOENT) return make_file_error("list", directory, error.code().value());
+    // As in S3, a file with the name of `directory` is no key below it.
+    if (const int number = error.code().value(); number != ENOENT && number != ENOTDIR)
+      return make_file_error("list", directory, number);
   }
   std::ranges::sort(names);
   return names;
