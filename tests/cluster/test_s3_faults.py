@@ -112,7 +112,8 @@ def test_rotated_credentials_are_used_without_restart(deployment, s3_url, proxy)
 def test_relative_credentials_file_starts_at_the_directory_of_the_configuration(deployment, store):
     deployment.config_path.parent.mkdir(parents=True, exist_ok=True)
     deployment.config_path.with_name("s3-credentials").write_text(
-        "[default]\naws_access_key_id = {accessKey}\naws_secret_access_key = {secretKey}\n".format(**CREDENTIALS))
+        "[default]\naws_access_key_id = {accessKey}\naws_secret_access_key = {secretKey}\n"
+        .format(**CREDENTIALS))
     deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}?credentials_file=s3-credentials")
     deployment.append_and_archive("archived")
     assert "ends at lsn=1" in deployment.run_command("restore", "--node=n1", "--dry-run")
@@ -122,8 +123,9 @@ def test_status_500_for_every_attempt_identifies_an_unreadable_object(deployment
     deployment.start_cluster(f"--set=archive_url={ARCHIVE_URL}")
     deployment.append_and_archive("archived")
     deployment.kill_nodes()
-    data_prefix = next(key[:16] for key in store.list_keys() if "/data/" in key) + "/data/"
-    store.update_settings(fault_rules=[create_fault_rule(["InternalError"], f"GET /archive/{data_prefix}", 1)])
+    data_prefix = next(key.split("/data/")[0] for key in store.list_keys() if "/data/" in key) + "/data/"
+    rule = create_fault_rule(["InternalError"], f"GET /archive/{data_prefix}", 1)
+    store.update_settings(fault_rules=[rule])
     result = deployment.run_executable("verify", ARCHIVE_URL, "--allow-insecure-network", expected_status=1)
     assert "cannot read an archive object" in result.stderr and "loss" not in result.stderr
 
