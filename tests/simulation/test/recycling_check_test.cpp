@@ -84,8 +84,7 @@ TEST_F(RecyclingCheckTest, ChecksBeforeTheTrimOfAReseed) {
   spare.cut_power(100ms);
   spare.get_disk().erase_files();
   world_.scheduler.run_for(4s);
-  // A further trim can overtake the catch-up.
-  EXPECT_GE(spare.get_status().reseed_count, 1);
+  EXPECT_EQ(spare.get_status().reseed_count, 1);
   expect_recycled_and_readable();
 }
 
