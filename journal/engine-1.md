@@ -18,7 +18,7 @@ checkpoint, and the primary records it again if it is missing. A missing range c
 **Removed consumers.** A range is erased with its consumer. That is no bug: the log retains nothing for a removed consumer, and
 the start is refused unless another consumer's range covers the gap.
 
-**Limit.** Hosts of 0.3 record no range, and a stopped host cannot repeat one. A checkpoint that the log has then passed cannot
+**Limit.** Hosts and primaries of 0.3 record no range (see upgrade-6). A checkpoint that the log has then passed cannot
 be told from an old backup, so it is still refused. The changelog has the upgrade step.
 
 **Test.** `EngineHostTest.RestartsAcrossTrimmedCommitsOnlyIfNoneIsItsOwn`, `EngineHostTest.RecordsSkippedRangeAgainAfterLogHasDroppedIt`.

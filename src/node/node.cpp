@@ -83,6 +83,7 @@ void Node::handle_tick() {
   node.disk.probe_if_idle();
   node.publisher.handle_tick();
   if (PrimaryServices* services = node.primary.find_services()) services->engines.handle_tick();
+  if (node.replica.is_primary()) node.primary.record_skipped_ranges();
   node.commit_reporter.handle_tick();
   node.readers.handle_tick();
   node.scheduler.handle_tick(node.log.get_storage());

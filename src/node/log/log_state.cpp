@@ -26,11 +26,17 @@ void apply_takeover(LogState& state, const EnginePrefixRecord& takeover) {
 }
 
 void apply_writer_open(LogState& state, const WriterOpenRecord& open, uint64_t max_generation_count) {
+  const auto holder = state.writers.names.find(open.name);
+  const bool is_takeover = holder == state.writers.names.end() || holder->second.writer_id != open.writer_id;
   state.writers.apply_open(open, max_generation_count);
   if (open.name.empty()) return;
   if (open.lease_timeout) state.writers.names[open.name].lease_timeout = open.lease_timeout;
   if (open.owner) state.writers.names[open.name].owner = open.owner;
-  if (open.period) apply_takeover(state, {open.name, *open.period});
+  // In format 2, a primary of an earlier release records no period, so the prefix becomes unknown.
+  if (!open.period && (!is_takeover || state.format_version >= kEngineFormatVersion)) return;
+  const PrefixPeriod period = open.period.value_or(PrefixPeriod{state.end.lsn + 1, std::nullopt});
+  if (period.commit_prefix != state.engines.find_last_prefix(open.name))
+    apply_takeover(state, {open.name, period});
 }
 
 void apply_checkpoint(LogState& state, const CheckpointRecord& checkpoint) {

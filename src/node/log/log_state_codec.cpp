@@ -1,3 +1,5 @@
+#include <utility>
+
 #include "format/format1_layout.h"
 #include "format/format_version.h"
 #include "format/record_schema.h"
@@ -17,7 +19,8 @@ RWAL_DEFINE_FIELDS(RequestTable, (1, expired_result_count), (2, results), (3, ex
                    (4, changes));
 RWAL_DEFINE_FIELDS(ArchiveState, (1, points), (2, extent), (3, rewind_count), (4, last_change_index),
                    (5, expiry_index));
-RWAL_DEFINE_FIELDS(EngineTable, (1, periods), (2, engines_by_consumer), (3, skipped_ranges));
+RWAL_DEFINE_FIELDS(EngineTable, (1, periods), (2, engines_by_consumer), (3, skipped_ranges),
+                   (4, format2_periods));
 RWAL_DEFINE_FIELDS(LogState, (1, end), (2, trimmed), (3, archived), (4, is_archive_overridden), (5, history),
                    (6, consumers), (7, nodes), (8, writers), (9, lineage), (10, time_runs),
                    (11, consumer_owners), (12, requests), (13, archive), (14, format_version), (40, engines));
@@ -49,6 +52,11 @@ Result<LogState> decode_format1_state(const SharedBytes& bytes) {
 }  // namespace
 
 Snapshot create_snapshot(const LogState& state) {
+  if (state.format_version < kEngineFormatVersion && !state.engines.periods.empty()) {
+    LogState copy = state;
+    copy.engines.format2_periods = std::exchange(copy.engines.periods, {});
+    return create_snapshot(copy);
+  }
   return {state.end, state.trimmed, SharedBytes(encode_value(state.format_version) + encode_tagged(state))};
 }
 
@@ -63,6 +71,7 @@ Result<LogState> decode_versioned_state(const SharedBytes& bytes) {
   const SharedBytes content = bytes.slice(sizeof version);
   if (version == 1) return decode_format1_state(content);
   RWAL_ASSIGN_OR_RETURN(LogState state, decode_tagged<LogState>(content));
+  state.engines.periods.merge(std::exchange(state.engines.format2_periods, {}));
   if (state.format_version == version) return state;
   return make_error(ErrorCode::kUnsupportedVersion,
                     "snapshot state has format_version={}, but its prefix has {}", state.format_version,

@@ -56,10 +56,9 @@ Result<std::string> select_engine(const LogState& state, const GetEngineInfo& re
 std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const OpenWriter& open,
                                                      Lsn first_lsn) {
   if (open.name.empty()) return std::nullopt;
-  const auto periods = tail.engines.periods.find(open.name);
-  const std::optional<std::string> last_prefix =
-      periods == tail.engines.periods.end() ? std::nullopt : periods->second.back().commit_prefix;
-  if (open.commit_prefix == last_prefix) return std::nullopt;
+  // In format 2, a takeover without a period makes the prefix unknown.
+  const bool is_repeated = open.commit_prefix && tail.format_version < kEngineFormatVersion;
+  if (open.commit_prefix == tail.engines.find_last_prefix(open.name) && !is_repeated) return std::nullopt;
   return EnginePrefixRecord{open.name, {first_lsn, open.commit_prefix}};
 }
 

@@ -29,6 +29,15 @@ void PrimaryRole::stop_primary(const Error& reason) {
   services_.reset();
 }
 
+void PrimaryRole::record_skipped_ranges() {
+  if (!services_) return;
+  std::set<ConnectionId> connections;
+  for (const auto& [node, peer] : peers_.get_peers()) {
+    if (peer.heartbeat_connection != 0) connections.insert(peer.heartbeat_connection);
+  }
+  services_->ranges.handle_tick(std::move(connections));
+}
+
 void PrimaryRole::advance_commit_path(Shipper& shipper, bool is_epoch_active) {
   if (services_) services_->writers.apply_reservations();
   if (is_epoch_active) {

@@ -4,6 +4,7 @@
 #include "node/service/engine_services.h"
 #include "node/service/format_upgrade.h"
 #include "node/service/request_service.h"
+#include "node/service/skipped_range_recorder.h"
 #include "node/service/writer_service.h"
 
 namespace rwal {
@@ -21,7 +22,8 @@ struct PrimaryServices {
         writers(options, now, network, counters, log, sequencer),
         engines(options, now, network, log, sequencer,
                 [&peers] { return find_standby_heartbeat_time(peers); }),
-        requests(options, now, network, retention, log, peers, sequencer) {}
+        requests(options, now, network, retention, log, peers, sequencer),
+        ranges(sequencer) {}
 
   void handle_disconnect(ConnectionId connection) {
     writers.handle_disconnect(connection);
@@ -32,6 +34,7 @@ struct PrimaryServices {
   WriterService writers;
   EngineServices engines;
   RequestService requests;
+  SkippedRangeRecorder ranges;
 };
 
 /// Creates and destroys the `PrimaryServices`, and runs the primary's commit path.
@@ -54,6 +57,9 @@ class PrimaryRole final : public RoleListener {
 
   /// Commits what is replicated, sequences and ships what has arrived, and confirms.
   void advance_commit_path(Shipper& shipper, bool is_epoch_active);
+
+  /// Call it at each tick of an active epoch.
+  void record_skipped_ranges();
 
   /// Returns null unless the node is the primary, or is a primary that replaces its standby.
   [[nodiscard]] PrimaryServices* find_services() { return services_ ? &*services_ : nullptr; }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <protozero/pbf_reader.hpp>
+
 #include "node/log/names.h"
 #include "support/error_code.h"
 
@@ -88,6 +90,34 @@ TEST_F(EngineRegistryTest, FieldsOfFormat2RecordPrefixAndConsumer) {
   const EngineInfo info = read_info_from_snapshot();
   EXPECT_EQ(info.periods, (std::vector<PrefixPeriod>{{Lsn{1}, "wallet/1"}}));
   EXPECT_EQ(info.consumers.size(), 1);
+}
+
+TEST_F(EngineRegistryTest, TakeoverOfEarlierReleaseEndsPeriodInFormat2) {
+  state_.format_version = 2;
+  for (const uint64_t writer_id : {1, 2}) {
+    const auto takeover =
+        plan_prefix_period(state_, {.name = "wallet", .commit_prefix = "1"}, Lsn{writer_id});
+    apply_record(WriterOpenRecord{.writer_id = writer_id,
+                                  .generation = writer_id,
+                                  .name = "wallet",
+                                  .period = takeover.value().period});
+  }
+  apply_record(WriterOpenRecord{.writer_id = 2, .generation = 3, .name = "wallet"});
+  state_.end.lsn = Lsn{8};
+  apply_record(WriterOpenRecord{.writer_id = 3, .generation = 4, .name = "wallet"});
+  EXPECT_EQ(read_info_from_snapshot().periods,
+            (std::vector<PrefixPeriod>{{Lsn{1}, "1"}, {Lsn{9}, std::nullopt}}));
+}
+
+TEST_F(EngineRegistryTest, EarlierReleaseReadsPeriodsOnlyFromSnapshotOfFormat3) {
+  open_writer(1, "wallet/1");
+  for (const uint32_t version : {2, 3}) {
+    state_.format_version = version;
+    const SharedBytes bytes = create_snapshot(state_).state.slice(sizeof version);
+    protozero::pbf_reader state(bytes.view().data(), bytes.size());
+    ASSERT_TRUE(state.next(40));
+    EXPECT_EQ(state.get_message().next(1), version == 3);
+  }
 }
 
 TEST_F(EngineRegistryTest, SkippedRangeNeverPassesItsConsumer) {

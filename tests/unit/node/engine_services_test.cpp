@@ -287,6 +287,22 @@ TEST_F(EngineServicesTest, LeaseOutlastsOutageOfPrimaryAndRetransmissionAfterIt)
   EXPECT_TRUE(can_replace_holder(1));
 }
 
+TEST_F(EngineServicesTest, AppendsSkippedRangesAgainForEachNewConnectionOfPeer) {
+  commit_record(CheckpointRecord{"wallet-a", Lsn{5}, SkippedRange{Lsn{3}, Lsn{9}}});
+  commit_record(CheckpointRecord{"export", Lsn{5}});
+  const auto count_records = [&](std::set<ConnectionId> connections) {
+    const uint64_t previous_count = get_sequencer().get_record_count();
+    node_.primary.find_services()->ranges.handle_tick(std::move(connections));
+    return get_sequencer().get_record_count() - previous_count;
+  };
+  EXPECT_EQ(count_records({1, 2}), 1);
+  EXPECT_EQ(count_records({1, 2}), 0);
+  EXPECT_EQ(count_records({1}), 0);
+  EXPECT_EQ(count_records({1, 3}), 1);
+  commit_entries();
+  EXPECT_EQ(node_.log.get_state().engines.skipped_ranges.at("wallet-a").last_lsn, Lsn{5});
+}
+
 TEST_F(EngineServicesTest, NewPrimaryAppliesTimeoutOfHolder) {
   start_host(1, "a");
   hosts_.at(1).lease_timeout = 10s;
