@@ -93,6 +93,16 @@ def test_idle_connections_leave_the_wallet_descriptors_for_game_servers_and_the_
     assert "Too many open files" not in server.read_log()
 
 
+def test_wallet_without_tls_closes_connections_beyond_its_descriptor_reserve(deployment):
+    deployment.start_cluster()
+    server = WalletServer(deployment, "a", "--timeout=30s", launcher=("prlimit", "--nofile=512"))
+    address = server.wait_for_state("active")
+    with ExitStack() as connections:
+        for _ in range(450):
+            last = connections.enter_context(socket.create_connection(address.split(":"), TIMEOUT_SECONDS))
+        assert last.recv(1) == b""
+
+
 def test_node_closes_the_oldest_of_too_many_unfinished_handshakes(deployment):
     deployment.start_cluster("--tls")
     with ExitStack() as stack:

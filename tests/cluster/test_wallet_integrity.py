@@ -43,6 +43,7 @@ def test_audit_checks_payouts_below_id_window(deployment, server):
     address = server.wait_for_state("active")
     for start in range(0, len(payouts), 256):
         send_requests(address, *payouts[start:start + 256])
+    assert send_requests(address, payouts[0])[0][0] == EXPIRED
     server.stop_process()
     server.start_process()
     assert send_requests(server.wait_for_state("active"), payouts[0])[0][0] == EXPIRED

@@ -106,6 +106,29 @@ TEST_F(DatabaseTest, KeepsCheckpointThatPreviousReleaseWritesAfterRollback) {
   EXPECT_FALSE(load_ledger(path_));
 }
 
+TEST_F(DatabaseTest, RollbackMovesWindowOnlyPastReceiptsThatPreviousReleaseMayHaveDeleted) {
+  const auto load_window_start_id = [&] {
+    write_transactions({}, Lsn{9});
+    loaded_ = {};
+    EXPECT_TRUE(load_ledger(path_));
+    return loaded_.get_window_start_id();
+  };
+  write_transactions({{100 * kIdWindowSize, 7, TransactionKind::kPayout, 1}}, Lsn{6}, 2);
+  // The statements of release 0.3 for no transaction, and then for declined bets with id=5 and id=2^26.
+  const std::string update = "UPDATE checkpoint SET total_balance = total_balance";
+  modify_database(update.c_str());
+  EXPECT_EQ(load_window_start_id(), 2U);
+  modify_database(
+      ("INSERT INTO receipts VALUES (5, x'0500000000000000ffffffffffffffff'); " + update).c_str());
+  EXPECT_EQ(load_window_start_id(), 2U);
+  EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));
+  modify_database(("DELETE FROM receipts WHERE highest_id < 33554432; "
+                   "INSERT INTO receipts VALUES (67108864, x'0000000400000000ffffffffffffffff'); " +
+                   update)
+                      .c_str());
+  EXPECT_EQ(load_window_start_id(), kIdWindowSize);
+}
+
 TEST_F(DatabaseTest, CheckpointFailsAfterItsFileIsOverwritten) {
   const std::string backup_path = directory_ + "/backup.db";
   std::filesystem::copy(path_, backup_path);
@@ -131,6 +154,34 @@ TEST_F(DatabaseTest, InstanceDoesNotModifyBackupThatOverwritesItsFile) {
     loaded_ = {};
     EXPECT_EQ(Database::open_for_writing(path_).value().load_checkpoint(loaded_), (Position{kLogId, Lsn{5}}));
   }
+}
+
+TEST_F(DatabaseTest, CheckpointFailsAfterOverwriteThatKeepsModificationTime) {
+  const std::string backup_path = directory_ + "/backup.db";
+  ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(backup_path));
+  Database instance = Database::open_for_writing(path_).value();
+  ASSERT_TRUE(instance.write_checkpoint({}, {kLogId, Lsn{6}}));
+  const auto modification_time = std::filesystem::last_write_time(path_);
+  std::filesystem::copy(backup_path, path_, std::filesystem::copy_options::overwrite_existing);
+  std::filesystem::last_write_time(path_, modification_time);
+  EXPECT_FALSE(instance.write_checkpoint({}, {kLogId, Lsn{7}}));
+}
+
+TEST_F(DatabaseTest, DistantIdKeepsNoOtherReceiptOfItsCheckpointInFile) {
+  write_transactions(
+      {{5, 7, TransactionKind::kPayout, 1}, {100 * kIdWindowSize, 7, TransactionKind::kPayout, 1}}, Lsn{6});
+  write_transactions({}, Lsn{7}, /*window_start_id=*/6);
+  modify_database(
+      "CREATE TEMP TABLE remaining (receipt_count CHECK (receipt_count = 1)); "
+      "INSERT INTO remaining SELECT sum(length(array)) / 16 FROM receipts");
+}
+
+TEST_F(DatabaseTest, RefusesSecondWriterAfterItsFileIsReplaced) {
+  const Database instance = Database::open_for_writing(path_).value();
+  std::filesystem::remove(path_);
+  const Result<Database> second = Database::open_for_writing(path_);
+  ASSERT_FALSE(second);
+  EXPECT_EQ(second.error().code, ErrorCode::kAlreadyExists);
 }
 
 TEST_F(DatabaseTest, RestoresFingerprintsAndReceiptsBelowDistantId) {
