@@ -228,13 +228,16 @@ Result<void> Database::write_checkpoint_row(const CheckpointRow& row, uint64_t c
 Result<uint64_t> Database::load_content(const CheckpointRow& row, Ledger& ledger) {
   ledger.restore_window(row.window_start_id);
   if (!row.checksum) {
-    // Until release 0.3, the window ends at the highest id.
-    RWAL_RETURN_IF_ERROR(execute_sql("SELECT max(max(highest_id) - ?, ?) FROM receipts",
-                                     {int64_t{kIdWindowSize}, static_cast<int64_t>(row.window_start_id)},
-                                     [&](sqlite3_stmt* statement) {
-                                       ledger.restore_window(sqlite3_column_int64(statement, 0));
-                                       return Result<void>();
-                                     }));
+    // Until release 0.3, a checkpoint deletes the receipts that are over kIdWindowSize below its own highest
+    // id. The rows of those checkpoints have no fingerprints.
+    const char* const sql = row.has_current_schema ? "SELECT max(highest_id) FROM receipts WHERE highest_id "
+                                                     "NOT IN (SELECT highest_id FROM fingerprints)"
+                                                   : "SELECT max(highest_id) FROM receipts";
+    RWAL_RETURN_IF_ERROR(execute_sql(sql, {}, [&](sqlite3_stmt* statement) {
+      const uint64_t highest_id = sqlite3_column_int64(statement, 0);
+      ledger.restore_window(std::max(row.window_start_id, highest_id - std::min(highest_id, kIdWindowSize)));
+      return Result<void>();
+    }));
   }
   uint64_t hash = 0;
   RWAL_ASSIGN_OR_RETURN(const int64_t total_balance, load_balances(ledger, hash));
