@@ -10,7 +10,7 @@ void add_nodes(Scenario& scenario, uint64_t node_count, uint64_t rack_count) {
   }
 }
 
-Scenario draw_scenario(Random& random) {
+Scenario draw_scenario(Random& random, uint64_t min_generation_count) {
   Scenario scenario;
   NodeOptions& options = scenario.node_options;
   const auto node_count = random.draw_element<uint64_t>({2, 3, 3, 3, 3, 3, 4, 5});
@@ -23,8 +23,7 @@ Scenario draw_scenario(Random& random) {
   options.max_intake_bytes = random.draw_magnitude(16 * kKiB, kMiB);
   options.max_cache_bytes = random.draw_magnitude(16 * kKiB, kMiB);
   if (options.max_cache_bytes % 2 == 0) options.parallel_stream_bytes = 0;
-  // As in production, the table has two entries for each of the at most 8 writers.
-  options.max_generation_count = std::max<uint64_t>(16, random.draw_magnitude(8, 64));
+  options.max_generation_count = std::max(min_generation_count, random.draw_magnitude(8, 64));
   options.archive_object_bytes = random.draw_magnitude(16 * kKiB, 128 * kKiB);
   options.archive_interval = random.draw_duration(100ms, 1s);
   scenario.has_archive = random.draw_bool(0.4);
@@ -36,6 +35,10 @@ Scenario draw_scenario(Random& random) {
   scenario.etcd_latency = random.draw_duration(200us, 10ms);
 
   scenario.writer_count = random.draw_integer(1, 4);
+  // In production the limit on writers ensures this: beside the generations of connected writers, of which
+  // each client has two, and the three queues of `GenerationExpiry`, one entry is free for a reopening.
+  while (options.max_generation_count <= 2 * scenario.writer_count + 3 * (options.max_generation_count / 8))
+    ++options.max_generation_count;
   scenario.max_record_bytes = random.draw_magnitude(256, 8000);
   scenario.max_burst_interval = scenario.writer_count * random.draw_duration(40ms, 400ms);
   if (random.draw_bool(0.4)) scenario.initial_format_version = kMinFormatVersion;

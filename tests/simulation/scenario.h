@@ -36,6 +36,6 @@ struct Scenario {
 
 /// Adds the nodes n1, n2, ..., and assigns the racks in turn.
 void add_nodes(Scenario& scenario, uint64_t node_count, uint64_t rack_count);
-Scenario draw_scenario(Random& random);
+Scenario draw_scenario(Random& random, uint64_t min_generation_count = 0);
 
 }  // namespace rwal::simulation

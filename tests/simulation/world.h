@@ -11,9 +11,10 @@ namespace rwal::simulation {
 
 /// Everything outside the nodes and the clients.
 struct World : Context {
-  World(uint64_t seed, TraceSink sink, const std::optional<Scenario>& fixed_scenario = {})
+  World(uint64_t seed, TraceSink sink, const std::optional<Scenario>& fixed_scenario = {},
+        uint64_t min_generation_count = 0)
       : Context{Random(seed), std::move(sink)},
-        scenario(fixed_scenario ? *fixed_scenario : draw_scenario(random)),
+        scenario(fixed_scenario ? *fixed_scenario : draw_scenario(random, min_generation_count)),
         clocks(seed, scenario.racks) {
     log_checker.set_commit_observer([this](const TimeChecker::BatchTime& batch) {
       const Duration now = get_time().time_since_epoch();

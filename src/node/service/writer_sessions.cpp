@@ -12,8 +12,9 @@ Result<WriterSessions::Session*> WriterSessions::select_eviction(ConnectionId co
   const auto [largest_count, largest_client] = *clients_by_count_.rbegin();
   // A difference of 1 would let two clients evict each other alternately.
   if (largest_count > writer_count + 1) return &select_idle_session(clients_.at(largest_client));
-  // Each client can have one writer. `max_connections` bounds those.
-  if (writer_count == 0) return nullptr;
+  // Each client can have one writer, but only while the writer table has space for it to reopen. A writer
+  // keeps its generation until it has the next, so a table that is full of them would never change.
+  if (writer_count == 0 && size() < max_count_ + max_count_ / 8) return nullptr;
   return make_error(ErrorCode::kOverloaded,
                     "the primary serves max_writer_count={}, and this process has writer_count={}",
                     max_count_, writer_count);

@@ -45,7 +45,8 @@ class TakeoverTest : public testing::TestWithParam<uint64_t> {
     return checker_.get_takeover_time() - start_time;
   }
 
-  World world_{GetParam(), {}};
+  // A killed holder keeps its generation for 10 s, and its successor needs another one at once.
+  World world_{GetParam(), {}, {}, /*min_generation_count=*/16};
   std::optional<Cluster> cluster_;
   TakeoverChecker checker_;
   std::deque<LeaseClient> instances_;

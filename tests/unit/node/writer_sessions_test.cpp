@@ -40,6 +40,12 @@ TEST_F(WriterSessionsTest, AdmitsTheFirstWriterOfEachProcess) {
   EXPECT_EQ(sessions_.size(), 101);
 }
 
+TEST_F(WriterSessionsTest, LeavesGenerationsForReopeningWhateverTheProcessCount) {
+  for (uint64_t process_id = 1; process_id <= 200; ++process_id) open_writers(process_id, process_id, 1);
+  EXPECT_EQ(sessions_.size(), 112);
+  EXPECT_EQ(sessions_.select_eviction(201, {.process_id = 201}).error().code, ErrorCode::kOverloaded);
+}
+
 TEST_F(WriterSessionsTest, EvictsIdleWritersBeforeActiveOnes) {
   open_writers(7, 1, 100);
   for (uint64_t token = 1; token <= 100; ++token) ++sessions_.find_by_token(1, token)->next_sequence;
