@@ -85,8 +85,8 @@ class Writer {
   Writer& operator=(Writer&&) noexcept;
   ~Writer();
 
-  /// Copies `records` and appends them atomically. Calls `callback` exactly once, within `timeout`.
-  /// Blocks only while the client buffer is full.
+  /// Copies `records` and appends them atomically. Calls `callback` exactly once, at most 25 ms and a
+  /// scheduling delay after `timeout`. Blocks only while the client buffer is full.
   void submit_commit(std::span<const Record> records, Timeout timeout, OutcomeCallback callback);
 
   /// Like `submit_commit`, but blocks for at most `max_block_time`. Returns false, and has no effect, if the
@@ -155,13 +155,13 @@ class Reader {
   ~Reader();
 
   /// Returns the next commits, with verified checksums. They are valid until the next call. The result is
-  /// empty if the reader is at the tail and nothing is committed within `timeout`.
-  /// Errors:
+  /// empty if the reader is at the tail and nothing is committed within `timeout`. Errors:
   ///   kTrimmed      The next lsn, or the history at `from_time`, is no longer retained.
   ///   kLogMismatch  The reader's position may belong to another branch.
   ///   kNotFound     Commits without a time may be at or after `from_time`.
-  ///   kUnavailable  No node served the reader within `timeout`. The call can be repeated.
+  ///   kUnavailable  No node served the reader within `timeout`, or can read the archive object. Repeatable.
   ///   kOverloaded   Likewise, because the nodes are at their limit of readers or connections.
+  ///   kPermissionDenied  The nodes reject the client's certificate.
   Result<std::span<const Commit>> read_commits(Timeout timeout = kDefaultTimeout);
 
   /// Returns `from_lsn`, or the lsn that `from_time` selects: the one after the log's end if no commit is
@@ -196,7 +196,7 @@ class Client {
   /// Returns once one node has answered.
   static Result<Client> connect(const ClientOptions& options, Timeout timeout = kDefaultTimeout);
 
-  /// An anonymous writer opens even if the log is not writable; its commits then report the reason.
+  /// An anonymous writer opens even if the log is not writable or has too many writers. Its commits say why.
   Result<Writer> open_writer(const WriterOptions& options = {}, Timeout timeout = kDefaultTimeout);
   /// Blocks, for at most `kDefaultTimeout`, only if `from_lsn` may belong to another branch, and fails with
   /// kLogMismatch if it does. If no node answers, the next `get_commit_lsn` or `open_writer` makes this

@@ -195,7 +195,7 @@ rwal_status rwal_open_writer_with_options(rwal_client* client, const rwal_option
 void rwal_close_writer(rwal_writer* writer);
 /// Closes `writer` on another thread, after the outcomes of its commits.
 void rwal_detach_writer(rwal_writer* writer);
-/// Copies `records`. Calls `callback` exactly once, within `timeout_ns`.
+/// Copies `records`. Calls `callback` exactly once, at most 25 ms and a scheduling delay after `timeout_ns`.
 void rwal_submit_commit(rwal_writer* writer, const rwal_record* records, size_t record_count,
                         int64_t timeout_ns, rwal_outcome_callback callback, void* context);
 /// The strings of the result are valid as for `rwal_resolve_commit`.
