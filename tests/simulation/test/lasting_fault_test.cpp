@@ -80,12 +80,13 @@ TEST(UnequalDiskTest, SilentStreamIsReplacedWhileAllDisksAreSlow) {
 }
 
 TEST(ReseedTest, OnlyPossibleStandbyDoesNotWaitForATrim) {
-  Scenario scenario = HealthyCluster::create_scenario(2, 8 * kMiB);
+  Scenario scenario = HealthyCluster::create_scenario(2, 32 * kMiB);
   scenario.has_archive = true;
   World world(1, HealthyCluster::create_trace_sink(), scenario);
   prepare_world(world);
   Cluster cluster(world);
-  const SteadyWriter writer(world, kLowRateInterval, 500);
+  // A node that lacks less than 16 MiB becomes the standby before its reseed.
+  const SteadyWriter writer(world, 10ms, 7000);
   world.scheduler.run_for(60s);
   ASSERT_GT(cluster.hosts.front().get_status().first_lsn, Lsn{1});
   for (int round = 0; round < 3; ++round) {
