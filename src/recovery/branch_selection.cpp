@@ -71,6 +71,30 @@ Result<std::vector<ArchiveMarker>> list_created_logs(ObjectStore& store) {
   return created;
 }
 
+/// Release 0.3 and earlier did not record whether a restore has finished. Fails if such a log has no object,
+/// and would hide commits of its parent.
+Result<void> check_no_hidden_commits(ObjectStore& store, LogId log_id,
+                                     const std::vector<ArchiveMarker>& markers) {
+  for (std::set<LogId> visited; visited.insert(log_id).second;) {
+    const auto marker = std::ranges::find(markers, log_id, &ArchiveMarker::log_id);
+    if (marker == markers.end() || marker->needs_completion) break;
+    const ParentLog parent = marker->parent.value_or(ParentLog{});
+    if (parent.log_id == LogId{} || !parent.source_url.empty()) break;
+    RWAL_ASSIGN_OR_RETURN(const bool has_objects, has_archived_objects(store, log_id));
+    if (has_objects) break;
+    RWAL_ASSIGN_OR_RETURN(const auto later, list_objects(store, parent.log_id, parent.end.lsn + 1));
+    if (!later.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "an earlier release has restored log_id={0:016x} through lsn={1} as log_id={2:016x}, "
+                        "which has archived nothing; pass --log-id {0:016x} for all archived commits if that "
+                        "restore has failed, or --log-id {2:016x} to omit the later ones",
+                        parent.log_id, parent.end.lsn, log_id);
+    }
+    log_id = parent.log_id;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text) {
@@ -99,7 +123,10 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
       matches.push_back(marker.log_id);
     }
   }
-  if (matches.size() == 1) return matches.front();
+  if (matches.size() == 1) {
+    RWAL_RETURN_IF_ERROR(check_no_hidden_commits(store, matches.front(), markers));
+    return matches.front();
+  }
   if (!log_id_text.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--log-id or a token names log_id={:?}, but the archive holds only:{}", log_id_text,

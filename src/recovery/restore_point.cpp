@@ -1,5 +1,7 @@
 #include "recovery/restore_point.h"
 
+#include <algorithm>
+
 #include "archive/audit/header_checker.h"
 #include "archive/audit/token_matcher.h"
 #include "archive/format/archive_lineage.h"
@@ -88,6 +90,23 @@ Result<void> add_archived_branches(ArchiveReader& reader, RestorePoint& point) {
   return {};
 }
 
+/// Returns the last lsn that the log of `marker` is known to share with `parent`. A marker of release 0.3
+/// lacks it, so it comes from the log's first epoch if a snapshot is readable.
+Lsn find_shared_lsn_of_marker(ObjectStore& store, const ArchiveMarker& marker, const ParentLog& parent) {
+  if (marker.needs_completion || marker.shared_lsn != Lsn{})
+    return std::max(parent.end.lsn, marker.shared_lsn);
+  const auto snapshot =
+      ArchiveReader(store, marker.log_id).find_snapshot(BatchIndex{UINT64_MAX}).value_or(std::nullopt);
+  if (!snapshot) return parent.end.lsn;
+  const std::vector<EpochHistoryEntry> history =
+      decode_log_state(snapshot->state).value_or(LogState()).history;
+  const auto previous = std::ranges::adjacent_find(history, [&](const auto& earlier, const auto& later) {
+    return earlier.start.log_id == parent.log_id && later.start.log_id == marker.log_id;
+  });
+  return previous == history.end() ? parent.end.lsn
+                                   : std::max(parent.end.lsn, std::next(previous)->first_lsn - 1);
+}
+
 /// `end` and `next_batch` are the audited end of the point's whole batches, and their successor.
 Result<void> check_point_end(const RestorePoint& point, const ChainPoint& end,
                              const std::optional<Batch>& next_batch) {
@@ -116,9 +135,11 @@ Result<SharedLsns> load_shared_lsns(ObjectStore& store, LogId log_id, Lsn last_l
   for (const ArchivedLog& log : ancestors) shared_lsns[log.log_id] = std::min(log.end.lsn, last_lsn);
   for (size_t known_count = 0; std::exchange(known_count, shared_lsns.size()) != shared_lsns.size();) {
     for (const ArchiveMarker& marker : markers) {
-      if (marker.parent && shared_lsns.contains(marker.parent->log_id))
-        shared_lsns.emplace(marker.log_id, std::min(std::max(marker.parent->end.lsn, marker.shared_lsn),
-                                                    shared_lsns.at(marker.parent->log_id)));
+      if (!marker.parent || !shared_lsns.contains(marker.parent->log_id) ||
+          shared_lsns.contains(marker.log_id))
+        continue;
+      shared_lsns.emplace(marker.log_id, std::min(find_shared_lsn_of_marker(store, marker, *marker.parent),
+                                                  shared_lsns.at(marker.parent->log_id)));
     }
   }
   return shared_lsns;

@@ -115,5 +115,19 @@ TEST_F(BranchSelectionTest, SelectsTheSuccessorInACopyOfTheStoreWithoutEmptyObje
   EXPECT_FALSE(check_no_archived_successor(store_, kParentId));
 }
 
+TEST_F(BranchSelectionTest, RestoreOfAnEarlierReleaseHidesNoCommitUntilItsLogHasAnObject) {
+  const LogPosition fork = std::exchange(end_, create_batch(end_, "later").get_end());
+  ASSERT_TRUE(archive_batches(store_, kParentId, fork, {create_batch(fork, "later")}));
+  supersede_parent(kChildId);
+  expect_fork();
+  // The command has failed again, after it selected the marker of its first attempt.
+  ASSERT_TRUE(
+      write_supersession_mark(store_, kChildId, {Supersession{kChildId, LogId{0xC}}, fork.batch_index}));
+  ASSERT_TRUE(write_archive_marker(store_, {LogId{0xC}, ParentLog{kChildId, fork}}));
+  expect_fork();
+  ASSERT_TRUE(archive_batches(store_, LogId{0xC}, fork, {create_batch(fork, "restored")}));
+  EXPECT_EQ(select_archived_log(store_, "").value(), LogId{0xC});
+}
+
 }  // namespace
 }  // namespace rwal

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "archive/format/archive_marker.h"
+#include "archive/format/archive_snapshot.h"
 #include "format/commit_decoder.h"
 #include "support/archive_batches.h"
 #include "support/error_code.h"
@@ -96,6 +97,25 @@ TEST_F(RestorePointTest, RecordsEarlierContinuationsOfTheSameHistory) {
   ASSERT_TRUE(write_archive_marker(store_, {LogId{9}}));
   EXPECT_EQ(load_restore_point(reader_, {}).value().state.lineage.branches,
             (std::vector<RelatedBranch>{{LogId{2}, Lsn{4}}, {LogId{3}, Lsn{4}}}));
+}
+
+TEST_F(RestorePointTest, FindsTheForkOfAMarkerWithoutASharedLsnInTheEpochHistory) {
+  constexpr LogId kBranchId{2};
+  RestorePoint point = load_restore_point(reader_, {6}).value();
+  LogState& state = point.state;
+  const LogPosition fork = state.end;
+  ASSERT_TRUE(
+      write_archive_marker(store_, {kBranchId, ParentLog{kSourceLogId, fork, "", state.get_archive_view()}}));
+  EXPECT_EQ(load_shared_lsns(store_, kSourceLogId, Lsn{8}).value().at(kBranchId), Lsn{4});
+
+  const Batch partial_batch = point.partial_batch.value_or(Batch());
+  builder_.add_control_record(EpochStartRecord{kBranchId});
+  const std::vector batches{partial_batch,
+                            builder_.build(partial_batch.get_end(), Epoch{2}, {}, Duration(50))};
+  for (const Batch& batch : batches) state.apply_batch(batch, /*max_generation_count=*/8);
+  ASSERT_TRUE(archive_batches(store_, kBranchId, fork, batches));
+  ASSERT_TRUE(store_snapshot(store_, kBranchId, create_snapshot(state)));
+  EXPECT_EQ(load_shared_lsns(store_, kSourceLogId, Lsn{8}).value().at(kBranchId), Lsn{6});
 }
 
 }  // namespace
