@@ -1,5 +1,8 @@
 #include "metadata/etcd_member_monitor.h"
 
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
 #include "net/base64.h"
 
 namespace rwal {
@@ -16,12 +19,30 @@ EtcdMemberMonitor::EtcdMemberMonitor(const EtcdSession& session, const std::stri
 void EtcdMemberMonitor::check_next_member(Duration timeout) {
   if (sessions_.empty()) return;
   EtcdSession& session = sessions_[check_count_++ % sessions_.size()];
-  const bool has_answered = session.post_request("/v3/kv/range", request_, timeout).has_value();
+  const auto response =
+      nlohmann::json::parse(session.post_request("/v3/kv/range", request_, timeout).value_or(""), nullptr,
+                            /*allow_exceptions=*/false);
   const std::string& endpoint = session.get_config().endpoints.front();
+  replies_.erase(endpoint);
+  // The gateway omits a count of zero.
+  if (const nlohmann::json::json_pointer path("/header/cluster_id"); response.contains(path))
+    replies_[endpoint] = {response.at(path).dump(), response.contains("count")};
+  const bool is_working =
+      replies_.contains(endpoint) && replies_.at(endpoint).cluster_id == select_cluster_id();
   const std::lock_guard lock(mutex_);
-  failure_counts_[endpoint] = has_answered ? 0 : failure_counts_[endpoint] + 1;
+  failure_counts_[endpoint] = is_working ? 0 : failure_counts_[endpoint] + 1;
   if (const std::optional<int64_t> expiry_time = session.get_certificate_expiry_time())
     expiry_times_[endpoint] = *expiry_time;
+}
+
+std::string EtcdMemberMonitor::select_cluster_id() const {
+  std::map<std::string, std::pair<size_t, size_t>> counts;
+  for (const auto& [endpoint, reply] : replies_) {
+    auto& [key_count, endpoint_count] = counts[reply.cluster_id];
+    key_count += reply.has_key ? 1 : 0;
+    ++endpoint_count;
+  }
+  return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
 std::vector<std::string> EtcdMemberMonitor::list_failing_endpoints() const {

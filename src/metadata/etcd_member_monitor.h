@@ -18,10 +18,19 @@ class EtcdMemberMonitor {
   void check_next_member(Duration timeout);
   /// By endpoint: the Unix time at which the last certificate chain that it presented expires. Thread-safe.
   [[nodiscard]] std::map<std::string, int64_t> get_expiry_times() const;
-  /// Returns the endpoints whose last two checks have failed. Thread-safe.
+  /// Returns the endpoints whose last two checks have failed or reached another cluster. Thread-safe.
   [[nodiscard]] std::vector<std::string> list_failing_endpoints() const;
 
  private:
+  struct MemberReply {
+    std::string cluster_id;
+    bool has_key = false;
+  };
+
+  /// Returns the cluster in which most endpoints have the key, or else the one with the most endpoints.
+  [[nodiscard]] std::string select_cluster_id() const;
+
+  std::map<std::string, MemberReply> replies_;  ///< By endpoint, if its last check has succeeded.
   std::string request_;
   std::vector<EtcdSession> sessions_;
   size_t check_count_ = 0;

@@ -22,7 +22,8 @@ class EtcdSession {
   [[nodiscard]] EtcdSession clone_for_member(const std::string& endpoint) const;
 
   /// See `EtcdTransport::post_request`.
-  Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout);
+  Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout,
+                                   bool expects_key = false);
 
   [[nodiscard]] const EtcdConfig& get_config() const { return config_; }
   [[nodiscard]] std::optional<int64_t> get_certificate_expiry_time() const {

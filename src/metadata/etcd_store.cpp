@@ -91,7 +91,8 @@ EtcdStore::~EtcdStore() = default;
 
 Result<MetadataReply> EtcdStore::read_record(Duration timeout) {
   const json request = {{"key", encode_base64(key_)}};
-  RWAL_ASSIGN_OR_RETURN(const auto response, session_->post_request("/v3/kv/range", request.dump(), timeout));
+  RWAL_ASSIGN_OR_RETURN(const auto response, session_->post_request("/v3/kv/range", request.dump(), timeout,
+                                                                    /*expects_key=*/true));
   return decode_reply(key_, response, std::nullopt);
 }
 
@@ -112,7 +113,8 @@ Result<MetadataReply> EtcdStore::swap_record(int64_t expected_revision, const Ep
   const json request = {{"compare", json::array({comparison})},
                         {"success", json::array({put, range})},
                         {"failure", json::array({range})}};
-  RWAL_ASSIGN_OR_RETURN(const auto response, session_->post_request("/v3/kv/txn", request.dump(), timeout));
+  RWAL_ASSIGN_OR_RETURN(const auto response,
+                        session_->post_request("/v3/kv/txn", request.dump(), timeout, /*expects_key=*/true));
   return decode_reply(key_, response, write_id);
 }
 
@@ -153,8 +155,8 @@ Result<RecordMap> EtcdStore::list_records(Duration timeout) {
     const json request = {{"key", encode_base64(first_key)},
                           {"range_end", encode_base64(kKeyRangeEnd)},
                           {"limit", kRecordsPerPage}};
-    RWAL_ASSIGN_OR_RETURN(const auto response,
-                          session_->post_request("/v3/kv/range", request.dump(), timeout));
+    RWAL_ASSIGN_OR_RETURN(const auto response, session_->post_request("/v3/kv/range", request.dump(), timeout,
+                                                                      /*expects_key=*/true));
     RWAL_ASSIGN_OR_RETURN(RecordMap page, decode_records(response, std::nullopt));
     const size_t previous_count = records.size();
     records.merge(page);

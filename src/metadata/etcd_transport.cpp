@@ -25,6 +25,7 @@ struct EndpointState {
   std::string error;
   bool has_failed = false;  ///< The error is not one that an etcd election causes.
   ErrorCode code = ErrorCode::kUnavailable;
+  bool lacks_key = false;  ///< See `EtcdRequestOptions::expects_key`.
 };
 
 /// The gateway uses the statuses 400 and 429 for several errors each, so only the text identifies these.
@@ -157,13 +158,22 @@ class Attempt {
     return make_error(state.code, "etcd rejected the request: {}", state.error);
   }
 
+  [[nodiscard]] const std::string& get_response() const { return response_; }
+
   /// Returns a state without an error if the request that completed with `code` succeeded.
-  [[nodiscard]] EndpointState classify_completion(CURLcode code) const {
+  [[nodiscard]] EndpointState classify_completion(CURLcode code, bool expects_key) const {
     if (code != CURLE_OK)
       return {append_setting_hint(error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code)),
               true};
     long status = 0;
     curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
+    if (status == 200 && expects_key && response_.find(R"("kvs")") == std::string::npos) {
+      return {.error =
+                  "it lacks the key, but may belong to another etcd cluster; correct etcd.endpoints if the "
+                  "others are outdated",
+              .has_failed = true,
+              .lacks_key = true};
+    }
     if (status == 200) return {};
     const std::string message = extract_error_message(response_).substr(0, 200);
     const bool is_transient = status >= 500 || status == 408 || status == 429;
@@ -228,9 +238,16 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
   std::list<Attempt> attempts;
   size_t next_endpoint_index = preferred_endpoint_index_;
   TimePoint next_attempt_time = start_time;
+  std::string response_without_key;
+  const auto count_lacking_key = [&] { return std::ranges::count_if(states, &EndpointState::lacks_key); };
+  const auto create_final_result = [&]() -> Result<std::string> {
+    if (2 * count_lacking_key() >= std::ssize(states)) return response_without_key;
+    return make_error(describe_failure(config_, states));
+  };
 
   for (TimePoint now = start_time; now < deadline; now = Clock::now()) {
     if (now >= next_attempt_time) {
+      while (states[next_endpoint_index % states.size()].lacks_key) ++next_endpoint_index;
       attempts.emplace_back(multi_handle, config_, files.get(), next_endpoint_index++ % states.size(), path,
                             body, options.token);
       attempts.back().set_certificate_inspection(inspects_certificates_);
@@ -246,7 +263,7 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
     while (const CURLMsg* message = curl_multi_info_read(multi_handle, &remaining_count)) {
       const auto attempt = std::ranges::find(attempts, message->easy_handle, &Attempt::get_handle);
       EndpointState& state = states[attempt->get_endpoint_index()];
-      state = attempt->classify_completion(message->data.result);
+      state = attempt->classify_completion(message->data.result, options.expects_key);
       if (const auto expiry_time = attempt->find_certificate_expiry_time())
         certificate_expiry_time_ = expiry_time;
       if (is_final(state)) {
@@ -254,13 +271,18 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
         preferred_endpoint_index_ = attempt->get_endpoint_index();
         return attempt->create_result(state);
       }
+      if (state.lacks_key) response_without_key = attempt->get_response();
+      if (2 * count_lacking_key() > std::ssize(states)) {
+        preferred_endpoint_index_ = attempt->get_endpoint_index();
+        return response_without_key;
+      }
       attempts.erase(attempt);
       const bool have_all_failed = std::ranges::all_of(states, &EndpointState::has_failed);
-      if (have_all_failed && attempts.empty()) return make_error(describe_failure(config_, states));
+      if (have_all_failed && attempts.empty()) return create_final_result();
       if (state.has_failed && !have_all_failed) next_attempt_time = now;
     }
   }
-  return make_error(describe_failure(config_, states));
+  return create_final_result();
 }
 
 }  // namespace rwal

@@ -12,6 +12,9 @@ class CertificateStore;
 struct EtcdRequestOptions {
   std::string token;  ///< Empty without authentication.
   Duration min_attempt_interval = std::chrono::milliseconds(50);
+  /// A member that has lost its data can run as a cluster of its own. With this option, a response without a
+  /// key counts only if a majority of the endpoints give it, or half of them while the others fail.
+  bool expects_key = false;
 };
 
 /// Sends hedged HTTP requests to the JSON gateway of an etcd cluster. Not thread-safe.

@@ -61,7 +61,8 @@ class MetadataService final : public MetadataPort {
     // The check of the record reports a failure of all endpoints.
     if (endpoints.empty() || working_count == 0) return;
     // A node's machine can fail together with an etcd member.
-    problems.push_back({fmt::format("requests to the etcd endpoints {} fail", fmt::join(endpoints, ", ")),
+    problems.push_back({fmt::format("requests to the etcd endpoints {} fail, or reach another etcd cluster",
+                                    fmt::join(endpoints, ", ")),
                         "repair those members, or correct etcd.endpoints and restart each node",
                         kEtcdEndpointProblem,
                         /*prevents_failover=*/working_count - 1 <= endpoint_count / 2});

@@ -97,16 +97,17 @@ class EtcdStoreTest : public testing::Test {
     return {prefix + ".pem", prefix + ".pem", prefix + ".key"};
   }
 
-  ClusterConfig start_etcd(size_t member_count, const std::optional<TlsOptions>& tls = {}) {
+  ClusterConfig start_etcd(size_t member_count, const std::optional<TlsOptions>& tls = {},
+                           std::string_view prefix = "etcd") {
     ClusterConfig config{.allow_insecure_network = !tls, .etcd = {.tls = tls}};
     std::vector<std::string> peer_urls;
     std::vector<std::string> peers;
     for (size_t index = 0; index < member_count; ++index) {
       config.etcd.endpoints.push_back(reserve_url(tls ? "https" : "http"));
-      peers.push_back(fmt::format("etcd{}={}", index, peer_urls.emplace_back(reserve_url("http"))));
+      peers.push_back(fmt::format("{}{}={}", prefix, index, peer_urls.emplace_back(reserve_url("http"))));
     }
     for (size_t index = 0; index < member_count; ++index) {
-      const std::string name = fmt::format("etcd{}", index);
+      const std::string name = fmt::format("{}{}", prefix, index);
       std::vector<std::string> arguments = {"etcd",
                                             "--name=" + name,
                                             fmt::format("--data-dir={}/{}", directory_, name),
@@ -234,6 +235,26 @@ TEST_F(EtcdStoreTest, RejectionByOneEndpointNamesAllEndpoints) {
   ASSERT_FALSE(reply);
   EXPECT_THAT(reply.error().message, HasSubstr(config.etcd.endpoints[0] + ": Failed to connect"));
   EXPECT_THAT(reply.error().message, HasSubstr(config.etcd.endpoints[1] + ": HTTP status 403"));
+}
+
+TEST_F(EtcdStoreTest, BypassesAndReportsEndpointOfAnotherCluster) {
+  const std::string other_endpoint = start_etcd(1, {}, "other").etcd.endpoints.front();
+  ClusterConfig config = start_etcd(1);
+  const MetadataReply reply = open_store(config).create_record(make_record(0), kTestTimeout).value();
+  config.etcd.endpoints.insert(config.etcd.endpoints.begin(), other_endpoint);
+  EXPECT_TRUE(open_store(config).read_record(kTestTimeout));
+  EXPECT_TRUE(open_store(config).swap_record(reply.revision, make_record(1), kTestTimeout));
+  EXPECT_EQ(open_store(config).list_records(kTestTimeout).value().size(), 1);
+  EXPECT_EQ(get_error_code(open_store(config).open_log("absent").read_record(kTestTimeout)),
+            ErrorCode::kNotFound);
+  EtcdMemberMonitor monitor = open_store(config).create_member_monitor();
+  for (int index = 0; index < 6; ++index) monitor.check_next_member(kTestTimeout);
+  EXPECT_EQ(monitor.list_failing_endpoints(), std::vector{other_endpoint});
+
+  config.etcd.endpoints.back() = reserve_url("http");
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kNotFound);
+  config.etcd.endpoints.push_back(reserve_url("http"));
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kUnavailable);
 }
 
 TEST_F(EtcdStoreTest, SkipsEndpointThatRefusesConnections) {
