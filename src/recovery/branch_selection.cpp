@@ -56,6 +56,21 @@ Result<bool> is_replaced(ObjectStore& store, const ArchiveMarker& marker,
   return !has_continued;
 }
 
+/// `rwal init` writes its marker before the record, and refuses a log_name with archived commits. So the
+/// empty log of `marker` was never created, or was replaced, if another log with its name has objects.
+Result<bool> is_abandoned_init(ObjectStore& store, const ArchiveMarker& marker,
+                               const std::vector<ArchiveMarker>& markers) {
+  if (marker.parent || marker.log_name.empty()) return false;
+  for (const ArchiveMarker& other : markers) {
+    if (other.log_id == marker.log_id || other.log_name != marker.log_name) continue;
+    RWAL_ASSIGN_OR_RETURN(const bool other_has_objects, has_archived_objects(store, other.log_id));
+    if (!other_has_objects) continue;
+    RWAL_ASSIGN_OR_RETURN(const bool has_objects, has_archived_objects(store, marker.log_id));
+    return !has_objects;
+  }
+  return false;
+}
+
 /// Omits the markers that failed commands have left.
 Result<std::vector<ArchiveMarker>> list_created_logs(ObjectStore& store) {
   RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
@@ -66,7 +81,9 @@ Result<std::vector<ArchiveMarker>> list_created_logs(ObjectStore& store) {
     });
     RWAL_ASSIGN_OR_RETURN(const bool is_created,
                           is_parent ? Result<bool>(true) : is_log_created(store, marker));
-    if (is_created) created.push_back(marker);
+    RWAL_ASSIGN_OR_RETURN(const bool is_abandoned,
+                          is_parent ? Result<bool>(false) : is_abandoned_init(store, marker, markers));
+    if (is_created && !is_abandoned) created.push_back(marker);
   }
   return created;
 }

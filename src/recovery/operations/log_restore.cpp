@@ -3,6 +3,7 @@
 #include "archive/format/archive_head.h"
 #include "archive/format/archive_marker.h"
 #include "archive/format/completion_mark.h"
+#include "archive/format/supersession_mark.h"
 #include "archive/upload/history_copy.h"
 #include "platform/posix_file_system.h"
 #include "recovery/archived_state.h"
@@ -10,6 +11,7 @@
 #include "recovery/operations/replaced_logs.h"
 #include "recovery/operations/restored_removals.h"
 #include "recovery/restore_directory.h"
+#include "storage/metadata_files.h"
 
 namespace rwal {
 namespace {
@@ -45,14 +47,74 @@ Result<void> check_unused_record(const ClusterConfig& config, const NodeConfig& 
   return make_existing_log_error(config, current);
 }
 
-/// Stores `record` in place of `unused`, which may have been marked as superseded since it was read.
-Result<void> replace_unused_record(const ClusterConfig& config, EtcdStore& etcd, const EpochRecord& unused,
-                                   const EpochRecord& record) {
+/// Returns the revision of `unused`, which may have been marked as superseded since it was read.
+Result<int64_t> check_record_unchanged(const ClusterConfig& config, EtcdStore& etcd,
+                                       const EpochRecord& unused) {
   RWAL_ASSIGN_OR_RETURN(const MetadataReply current, read_record_if_present(etcd));
   if (current.record.log_id != unused.log_id || current.record.active != unused.active)
     return make_existing_log_error(config, current);
-  RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
+  return current.revision;
+}
+
+/// Stores `record` in place of `unused`, unless an overlapping restore has taken its log for a failed
+/// attempt.
+Result<void> replace_unused_record(const ClusterConfig& config, EtcdStore& etcd, ObjectStore& archive,
+                                   const EpochRecord& unused, const EpochRecord& record) {
+  RWAL_ASSIGN_OR_RETURN(const auto supersession, read_supersession(archive, record.log_id));
+  if (supersession) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "an overlapping restore with log_id={:016x} has replaced this one",
+                      supersession->successor_log_id);
+  }
+  RWAL_ASSIGN_OR_RETURN(const int64_t revision, check_record_unchanged(config, etcd, unused));
+  RWAL_RETURN_IF_ERROR(replace_record(etcd, revision, record));
   return {};
+}
+
+/// If an overlapping restore has created its log instead of that of `marker`, withdraws the marks that name
+/// the latter as a successor, and empties its directory.
+Result<void> withdraw_overtaken_restore(EtcdStore& etcd, ObjectStore& archive, const ArchiveMarker& marker,
+                                        const EpochRecord& unused, FileSystem& files) {
+  RWAL_ASSIGN_OR_RETURN(const MetadataReply current, etcd.read_record());
+  const LogId created_id = current.record.log_id;
+  if (created_id == marker.log_id || created_id == unused.log_id) return {};
+  RWAL_ASSIGN_OR_RETURN(const ArchiveMarker created, read_archive_marker(archive, created_id));
+  if (!created.parent || created.parent->log_id != marker.parent->log_id) return {};
+  RWAL_ASSIGN_OR_RETURN(const auto supersession, read_supersession(archive, created_id));
+  if (supersession && supersession->successor_log_id == marker.log_id)
+    RWAL_RETURN_IF_ERROR(write_supersession_mark(archive, created_id, {}));
+  RWAL_ASSIGN_OR_RETURN(auto mark, read_supersession_mark(archive, marker.parent->log_id));
+  if (mark && mark->supersession && mark->supersession->successor_log_id == marker.log_id) {
+    mark->supersession->successor_log_id = created_id;
+    RWAL_RETURN_IF_ERROR(write_supersession_mark(archive, marker.parent->log_id, *mark));
+  }
+  RWAL_RETURN_IF_ERROR(remove_log_files(files));
+  return remove_restore_attempts(files);
+}
+
+/// The end of a log's archive before its verification.
+struct ArchiveEnd {
+  ChainPoint head;
+  BatchIndex last_index;  ///< On any branch.
+};
+
+Result<ArchiveEnd> read_archive_end(ArchiveReader& reader) {
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  RWAL_ASSIGN_OR_RETURN(const BatchIndex last_index,
+                        find_last_archived_index(reader.get_store(), reader.get_log_id()));
+  return ArchiveEnd{view.head, last_index};
+}
+
+/// Nodes that are stopped now may have run since `end` was read.
+Result<void> check_archive_end(ObjectStore& store, LogId log_id, const ArchiveEnd& end) {
+  RWAL_ASSIGN_OR_RETURN(const BatchIndex last_index, find_last_archived_index(store, log_id));
+  RWAL_ASSIGN_OR_RETURN(const ContinuingObjects later, list_continuing_objects(store, log_id, end.head));
+  if (last_index <= end.last_index && later.objects.empty()) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "log_id={:016x} has archived batches after lsn={} since this command started, so no log was "
+      "created; repeat the command",
+      log_id, end.head.position.lsn);
 }
 
 bool is_owning_copy(const ArchiveMarker& marker) {
@@ -147,7 +209,11 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
   RWAL_ASSIGN_OR_RETURN(const MetadataReply existing, read_record_if_present(etcd));
   RWAL_RETURN_IF_ERROR(check_unused_record(config, node, existing));
 
-  if (request.source_url.empty()) RWAL_RETURN_IF_ERROR(complete_index(config, etcd, node, request, reader));
+  ArchiveEnd archive_end{};
+  if (request.source_url.empty()) {
+    RWAL_RETURN_IF_ERROR(complete_index(config, etcd, node, request, reader));
+    RWAL_ASSIGN_OR_RETURN(archive_end, read_archive_end(reader));
+  }
   RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_point());
   RWAL_RETURN_IF_ERROR(restore_node_removals(config, node, reader, point.state));
   const LogState& state = point.state;
@@ -162,8 +228,11 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
     RWAL_RETURN_IF_ERROR(replaced_logs.add_last_successor(source_log));
     replaced_logs.add_log(source_log, last_state);
     RWAL_RETURN_IF_ERROR(check_old_logs_stopped(replaced_logs, node, request));
+    RWAL_RETURN_IF_ERROR(check_archive_end(store, source_id, archive_end));
   }
   RWAL_ASSIGN_OR_RETURN(const auto files, open_unused_directory(node.data_directory));
+  // Another restore may have finished during the verification.
+  RWAL_RETURN_IF_ERROR(check_record_unchanged(config, etcd, existing.record));
 
   const LogId log_id = generate_log_id();
   const ArchiveMarker marker{.log_id = log_id,
@@ -173,20 +242,26 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
                              .needs_completion = true,
                              .addresses = list_configured_addresses(config),
                              .shared_lsn = point.get_last_lsn()};
-  if (request.source_url.empty()) {
-    RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
-    RWAL_RETURN_IF_ERROR(write_archive_marker(store, marker));
-  } else {
-    RWAL_RETURN_IF_ERROR(write_copy_marker(*archive, marker));
-    RWAL_RETURN_IF_ERROR(copy_source_history(*archive, log_id, request, state));
+  const auto create_restored_log = [&]() -> Result<void> {
+    if (request.source_url.empty()) {
+      RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
+      RWAL_RETURN_IF_ERROR(write_archive_marker(store, marker));
+    } else {
+      RWAL_RETURN_IF_ERROR(write_copy_marker(*archive, marker));
+      RWAL_RETURN_IF_ERROR(copy_source_history(*archive, log_id, request, state));
+    }
+    RWAL_RETURN_IF_ERROR(write_restored_log(*files, log_id, config.log_budget, point));
+    // Nodes can start as soon as the record exists.
+    return replace_unused_record(config, etcd, *archive, existing.record,
+                                 {log_id,
+                                  state.end.epoch,
+                                  create_single_member_epoch(request.node, state),
+                                  {{request.node, node.address}}});
+  };
+  if (Result<void> created = create_restored_log(); !created) {
+    std::ignore = withdraw_overtaken_restore(etcd, *archive, marker, existing.record, *files);
+    return make_error(std::move(created.error()));
   }
-  RWAL_RETURN_IF_ERROR(write_restored_log(*files, log_id, config.log_budget, point));
-  // Nodes can start as soon as the record exists.
-  RWAL_RETURN_IF_ERROR(replace_unused_record(config, etcd, existing.record,
-                                             {log_id,
-                                              state.end.epoch,
-                                              create_single_member_epoch(request.node, state),
-                                              {{request.node, node.address}}}));
   RWAL_RETURN_IF_ERROR(write_completion_mark(*archive, log_id));
   RWAL_RETURN_IF_ERROR(remove_restore_attempts(*files));
   return ContinuedLog{log_id, point.get_last_lsn() + 1};

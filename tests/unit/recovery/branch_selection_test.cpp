@@ -129,5 +129,16 @@ TEST_F(BranchSelectionTest, RestoreOfAnEarlierReleaseHidesNoCommitUntilItsLogHas
   EXPECT_EQ(select_archived_log(store_, "").value(), LogId{0xC});
 }
 
+TEST(AbandonedMarkerTest, IgnoresEmptyLogOnlyIfAnotherLogOfItsNameHasObjects) {
+  MemoryObjectStore store;
+  ASSERT_TRUE(write_archive_marker(store, {.log_id = LogId{1}, .log_name = "wallet"}));
+  ASSERT_TRUE(write_archive_marker(store, {.log_id = LogId{2}, .log_name = "wallet"}));
+  EXPECT_FALSE(select_archived_log(store, ""));
+  ASSERT_TRUE(archive_batches(store, LogId{2}, {}, create_sample_log()));
+  EXPECT_EQ(select_archived_log(store, "").value_or(LogId{}), LogId{2});
+  ASSERT_TRUE(write_archive_marker(store, {.log_id = LogId{3}, .log_name = "bonus"}));
+  EXPECT_FALSE(select_archived_log(store, ""));
+}
+
 }  // namespace
 }  // namespace rwal
