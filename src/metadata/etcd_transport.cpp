@@ -26,6 +26,7 @@ struct EndpointState {
   bool has_failed = false;  ///< The error is not one that an etcd election causes.
   ErrorCode code = ErrorCode::kUnavailable;
   bool lacks_key = false;  ///< See `EtcdRequestOptions::expects_key`.
+  std::string response{};  ///< With `lacks_key`.
 };
 
 /// The gateway uses the statuses 400 and 429 for several errors each, so only the text identifies these.
@@ -152,13 +153,11 @@ class Attempt {
 
   [[nodiscard]] CURL* get_handle() const { return handle_; }
   [[nodiscard]] size_t get_endpoint_index() const { return endpoint_index_; }
-  /// `state` is a success or a rejection.
+  /// `state` is a success, a response without the key, or a rejection.
   [[nodiscard]] Result<std::string> create_result(const EndpointState& state) const {
-    if (state.error.empty()) return response_;
+    if (state.error.empty() || state.lacks_key) return response_;
     return make_error(state.code, "etcd rejected the request: {}", state.error);
   }
-
-  [[nodiscard]] const std::string& get_response() const { return response_; }
 
   /// Returns a state without an error if the request that completed with `code` succeeded.
   [[nodiscard]] EndpointState classify_completion(CURLcode code, bool expects_key) const {
@@ -172,7 +171,8 @@ class Attempt {
                   "it lacks the key, but may belong to another etcd cluster; correct etcd.endpoints if the "
                   "others are outdated",
               .has_failed = true,
-              .lacks_key = true};
+              .lacks_key = true,
+              .response = response_};
     }
     if (status == 200) return {};
     const std::string message = extract_error_message(response_).substr(0, 200);
@@ -212,6 +212,22 @@ Error describe_failure(const EtcdConfig& config, const std::vector<EndpointState
   return error;
 }
 
+size_t count_missing_keys(const std::vector<EndpointState>& states) {
+  return static_cast<size_t>(std::ranges::count_if(states, &EndpointState::lacks_key));
+}
+
+/// Requires an endpoint without `lacks_key`.
+size_t skip_answered_endpoints(const std::vector<EndpointState>& states, size_t index) {
+  while (states[index % states.size()].lacks_key) ++index;
+  return index;
+}
+
+/// Returns the result of a request that has got no final response.
+Result<std::string> create_final_result(const EtcdConfig& config, const std::vector<EndpointState>& states) {
+  if (2 * count_missing_keys(states) < states.size()) return make_error(describe_failure(config, states));
+  return std::ranges::find_if(states, &EndpointState::lacks_key)->response;
+}
+
 }  // namespace
 
 EtcdTransport::EtcdTransport(EtcdConfig config, bool inspects_certificates)
@@ -238,16 +254,10 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
   std::list<Attempt> attempts;
   size_t next_endpoint_index = preferred_endpoint_index_;
   TimePoint next_attempt_time = start_time;
-  std::string response_without_key;
-  const auto count_lacking_key = [&] { return std::ranges::count_if(states, &EndpointState::lacks_key); };
-  const auto create_final_result = [&]() -> Result<std::string> {
-    if (2 * count_lacking_key() >= std::ssize(states)) return response_without_key;
-    return make_error(describe_failure(config_, states));
-  };
 
   for (TimePoint now = start_time; now < deadline; now = Clock::now()) {
     if (now >= next_attempt_time) {
-      while (states[next_endpoint_index % states.size()].lacks_key) ++next_endpoint_index;
+      next_endpoint_index = skip_answered_endpoints(states, next_endpoint_index);
       attempts.emplace_back(multi_handle, config_, files.get(), next_endpoint_index++ % states.size(), path,
                             body, options.token);
       attempts.back().set_certificate_inspection(inspects_certificates_);
@@ -266,23 +276,18 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
       state = attempt->classify_completion(message->data.result, options.expects_key);
       if (const auto expiry_time = attempt->find_certificate_expiry_time())
         certificate_expiry_time_ = expiry_time;
-      if (is_final(state)) {
+      if (is_final(state) || 2 * count_missing_keys(states) > states.size()) {
         // A rejection also shows a running member, where the authentication that follows should start.
         preferred_endpoint_index_ = attempt->get_endpoint_index();
         return attempt->create_result(state);
       }
-      if (state.lacks_key) response_without_key = attempt->get_response();
-      if (2 * count_lacking_key() > std::ssize(states)) {
-        preferred_endpoint_index_ = attempt->get_endpoint_index();
-        return response_without_key;
-      }
       attempts.erase(attempt);
       const bool have_all_failed = std::ranges::all_of(states, &EndpointState::has_failed);
-      if (have_all_failed && attempts.empty()) return create_final_result();
+      if (have_all_failed && attempts.empty()) return create_final_result(config_, states);
       if (state.has_failed && !have_all_failed) next_attempt_time = now;
     }
   }
-  return create_final_result();
+  return create_final_result(config_, states);
 }
 
 }  // namespace rwal
