@@ -11,6 +11,10 @@ exception discards the returned value.
 frame after the reader has returned, so the reader cannot tell it from one that arrives after the commit was stored. `for` loops
 and `read_commits` have no such point.
 
+**Failed attempt.** A prototype returned a commit again if it was freed while the caller was still at the same instruction. A C
+function that consumes the commit looks the same: three calls of `next` on a `map` over the reader gave lsns 1, 1, 1. A repeated
+commit is worse. CPython's own `range` iterator has the same loss: with the script's loop it dropped 503 values at 506 signals.
+
 **Test.** `test_forked_child_keeps_no_connection_of_its_parent`.
 
 **Cost.** One `fstat` for each new connection.

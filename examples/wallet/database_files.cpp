@@ -95,7 +95,7 @@ Result<void> create_database_atomically(const std::string& path,
   const std::string resolved_path = resolve_links(path);
   const std::string partial_path = resolved_path + "-partial";
   RWAL_ASSIGN_OR_RETURN(const auto partial_file, lock_private_file(partial_path));
-  const Result<void> status = [&]() -> Result<void> {
+  Result<void> status = [&]() -> Result<void> {
     std::filesystem::resize_file(partial_path, 0);
     remove_auxiliary_files(partial_path);
     RWAL_RETURN_IF_ERROR(write_file(partial_path));

@@ -86,11 +86,9 @@ bool Ledger::is_scattered_id(uint64_t id) const {
   };
   if (std::ranges::count_if(recent_ids_, is_neighbor) >= kMinNeighborCount) return false;
   size_t sparse_page_count = 0;
-  for (auto page = receipt_pages_.rbegin(); page != receipt_pages_.rend(); ++page) {
-    if (page->second.receipt_count < kDenseReceiptCount && ++sparse_page_count == kMaxSparsePageCount)
-      return true;
-  }
-  return false;
+  return std::any_of(receipt_pages_.rbegin(), receipt_pages_.rend(), [&](const auto& page) {
+    return page.second.receipt_count < kDenseReceiptCount && ++sparse_page_count == kMaxSparsePageCount;
+  });
 }
 
 Result<LedgerEntry> Ledger::apply_transaction(const Transaction& transaction) {
