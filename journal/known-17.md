@@ -23,3 +23,6 @@ give. To refuse the empty prefix or the other writers' commits would break worki
 
 **Limit.** The engine still fails the commits of one recovery in each reservation. A writer whose timeout is below two
 reservations shortens them. Of two pipelined engines with overlapping prefixes, only one has a reservation at a time.
+
+**Simulation.** Its last phase still stops the commits that conflict with a pipelined engine. With them, 1 of 3,400 seeds had no
+progress within the limit. Its trace shows conflicts about every 100 ms and repeated resets; the cause was not established.
