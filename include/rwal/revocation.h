@@ -26,6 +26,13 @@ using ExactRevocationCheck =
 /// Like `load_deny_list`, but distinguishes the certificates of two authorities that have one serial number.
 Result<ExactRevocationCheck> load_deny_list_with_expiry(const std::string& path);
 
+/// Reads a deny list again on each call, and fails like `load_deny_list`. Not thread-safe.
+using DenyListLoader = std::function<Result<ExactRevocationCheck>()>;
+
+/// For a server that reloads `path` periodically. As on a node, a removed entry applies until the file has
+/// been valid, unchanged and not empty for 10 s, so that a rewrite in place does not suspend a revocation.
+DenyListLoader create_deny_list_loader(std::string path);
+
 /// Returns the `deny_list_file` of a cluster configuration file, or an empty string if it has none.
 Result<std::string> load_deny_list_path(const std::string& config_path);
 

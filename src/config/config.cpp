@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <sstream>
 
@@ -56,6 +57,15 @@ Result<void> assign_value(const Setting& setting, const toml::node& value) {
   return {};
 }
 
+bool resembles_deny_list_key(std::string_view key) {
+  std::string letters;
+  for (const unsigned char character : key) {
+    if (std::isalpha(character) != 0) letters += static_cast<char>(std::tolower(character));
+  }
+  return std::ranges::any_of(std::array{"deny", "denied", "listfile"},
+                             [&](const char* part) { return letters.find(part) != std::string::npos; });
+}
+
 /// A client skips the tables of nodes, to which TOML assigns a key that is appended to the file.
 Result<void> check_top_level_keys(const toml::table& document) {
   for (std::vector tables{&document}; !tables.empty();) {
@@ -68,6 +78,10 @@ Result<void> check_top_level_keys(const toml::table& document) {
         return make_error(ErrorCode::kInvalidArgument,
                           "{} at line {} is inside a table; put it before the first table", name.str(),
                           name.source().begin.line);
+      } else if (!document.contains("deny_list_file") && resembles_deny_list_key(name.str())) {
+        // A client ignores the keys of later releases, and would accept revoked nodes after a misspelling.
+        return make_error(ErrorCode::kInvalidArgument, "unknown key {:?} at line {}, expected deny_list_file",
+                          name.str().substr(0, kMaxKeyLength), name.source().begin.line);
       }
     }
   }

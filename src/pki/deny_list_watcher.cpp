@@ -23,12 +23,16 @@ Result<std::unique_ptr<DenyListWatcher>> DenyListWatcher::start(std::string path
 
 Result<void> DenyListWatcher::reload_file() {
   RWAL_ASSIGN_OR_RETURN(std::string text, read_credential_file("deny_list_file", path_));
-  if (text == text_) return {};
-  text_ = std::move(text);
-  if (parse_deny_list(text_)) list_ = {};
-  // A client does not know the previous authorities, and would reject nodes that have refused such an entry.
-  std::ignore = add_deny_list_entries(text_, list_, [](const std::string&) { return true; });
-  store_->set_deny_list(list_);
+  if (text != text_) {
+    text_ = std::move(text);
+    allows_removal_ = !text_.empty() && parse_deny_list(text_);
+    file_entries_ = {};
+    // A client does not know the previous authorities, and would reject nodes that have refused such an
+    // entry.
+    std::ignore = add_deny_list_entries(text_, file_entries_, [](const std::string&) { return true; });
+  }
+  if (list_.update_entries(file_entries_, allows_removal_, std::chrono::steady_clock::now()))
+    store_->set_deny_list(list_.get_entries());
   return {};
 }
 
@@ -37,8 +41,9 @@ void DenyListWatcher::run_reloads(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex);
   std::condition_variable_any condition;
   while (!condition.wait_for(lock, stop_token, kDenyListReloadInterval,
-                             [&] { return stop_token.stop_requested(); }))
-    std::ignore = reload_file();
+                             [&] { return stop_token.stop_requested(); })) {
+    if (!reload_file()) list_.restart_removal_delay();
+  }
 }
 
 }  // namespace rwal

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "pki/certificate_store.h"
+#include "pki/effective_deny_list.h"
 
 namespace rwal {
 
@@ -24,7 +25,9 @@ class DenyListWatcher {
   const std::string path_;
   const std::shared_ptr<CertificateStore> store_;
   std::string text_;
-  DenyList list_;
+  DenyList file_entries_;
+  bool allows_removal_ = false;
+  EffectiveDenyList list_;
   std::jthread thread_;
 };
 

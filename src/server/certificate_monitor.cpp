@@ -61,7 +61,9 @@ CertificateState CertificateMonitor::reload_files(Logger& logger) {
     report_expiry(name, store->get_context().expiry_time, state);
   }
   record_authorities();
-  report_reload("deny list entries", reload_deny_list(), logger, state);
+  const Result<bool> has_list_changed = reload_deny_list();
+  if (!has_list_changed) effective_list_.restart_removal_delay();
+  report_reload("deny list entries", has_list_changed, logger, state);
   report_ambiguous_entry(state);
   state.deny_list = deny_list_;
   return state;
@@ -70,15 +72,27 @@ CertificateState CertificateMonitor::reload_files(Logger& logger) {
 Result<bool> CertificateMonitor::reload_deny_list() {
   if (deny_list_file_.empty()) return false;
   RWAL_ASSIGN_OR_RETURN(std::string text, read_credential_file("deny_list_file", deny_list_file_));
-  if (text == deny_list_text_) return false;
-  Result<DenyList> list = parse_deny_list(text, [this](const std::string& serial_number) {
-    return authority_keys_.size() > 1 && !(deny_list_ && deny_list_->serial_numbers.contains(serial_number));
-  });
-  if (!list)
-    return make_error(list.error().code, "deny_list_file={}: {}", deny_list_file_, list.error().message);
-  node_certificates_->set_deny_list(*list);
-  deny_list_ = std::make_shared<DenyList>(std::move(*list));
-  deny_list_text_ = std::move(text);
+  if (text.empty() && effective_list_.get_entries() != DenyList{}) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "deny_list_file={} has 0 bytes, as during a rewrite; a file with only a comment removes all entries",
+        deny_list_file_);
+  }
+  if (text != deny_list_text_) {
+    Result<DenyList> list = parse_deny_list(text, [this](const std::string& serial_number) {
+      return authority_keys_.size() > 1 &&
+             !effective_list_.get_entries().serial_numbers.contains(serial_number);
+    });
+    if (!list)
+      return make_error(list.error().code, "deny_list_file={}: {}", deny_list_file_, list.error().message);
+    file_entries_ = std::move(*list);
+    deny_list_text_ = std::move(text);
+  }
+  if (!effective_list_.update_entries(file_entries_, /*allows_removal=*/true,
+                                      std::chrono::steady_clock::now()))
+    return false;
+  node_certificates_->set_deny_list(effective_list_.get_entries());
+  deny_list_ = std::make_shared<DenyList>(effective_list_.get_entries());
   return true;
 }
 

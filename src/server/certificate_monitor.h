@@ -5,6 +5,7 @@
 #include "config/config.h"
 #include "node/service/certificate_state.h"
 #include "pki/certificate_store.h"
+#include "pki/effective_deny_list.h"
 #include "server/logger.h"
 
 namespace rwal {
@@ -38,7 +39,9 @@ class CertificateMonitor {
   std::set<std::string> authority_keys_;
   std::string deny_list_file_;
   std::string deny_list_text_;
-  std::shared_ptr<const DenyList> deny_list_;
+  DenyList file_entries_;  ///< Of `deny_list_text_`.
+  EffectiveDenyList effective_list_;
+  std::shared_ptr<const DenyList> deny_list_;         ///< A copy of `effective_list_`.
   std::map<std::string, std::string> logged_errors_;  ///< By subject.
 };
 

@@ -6,7 +6,7 @@ import pytest
 
 import rwal
 from certificates import issue_certificate, run_client, run_openssl
-from deployment import TIMEOUT_SECONDS, wait_until
+from deployment import TIMEOUT_SECONDS, has_problem, wait_until
 from test_access_limits import start_with_deny_list
 from test_wallet_server import is_served
 from wallet_servers import WalletServer
@@ -118,3 +118,15 @@ def test_active_instance_keeps_its_lease_when_it_revokes_the_previous_certificat
     path.write_text(serial_lines)
     assert wait_for_active_instance(deployment, instance)["instance"] == instance["instance"]
     assert active.is_active() and not follower.is_active()
+
+
+def test_revocation_outlasts_a_truncated_deny_list_and_ends_with_a_complete_one(deployment):
+    path = start_with_deny_list(deployment)
+    options = issue_certificate(deployment, "write", "engine")
+    path.write_text("name=engine\n")
+    wait_until(lambda: deployment.read_node_logs().count("reloaded the deny list") == len(NODES))
+    path.write_text("")
+    deployment.wait_for_status(lambda status: has_problem(status, "n1, n2, n3: the previous deny list"))
+    assert "revoked" in run_client(deployment, "history", options, expected_status=1)
+    path.write_text("# No entries\n")
+    wait_until(lambda: "revoked" not in run_client(deployment, "history", options, expected_status=None))

@@ -1,16 +1,36 @@
 #include "rwal/revocation.h"
 
 #include "config/config.h"
+#include "pki/effective_deny_list.h"
 #include "pki/tls_context.h"
 
 namespace rwal {
 namespace {
 
-Result<DenyList> read_deny_list(const std::string& path) {
-  RWAL_ASSIGN_OR_RETURN(const std::string text, read_credential_file("deny_list_file", path));
+Result<DenyList> parse_file_text(const std::string& path, const std::string& text) {
   Result<DenyList> list = parse_deny_list(text);
   if (!list) return make_error(list.error().code, "deny_list_file={}: {}", path, list.error().message);
   return list;
+}
+
+Result<DenyList> read_deny_list(const std::string& path) {
+  RWAL_ASSIGN_OR_RETURN(const std::string text, read_credential_file("deny_list_file", path));
+  return parse_file_text(path, text);
+}
+
+ExactRevocationCheck create_exact_check(DenyList list) {
+  return [entries = std::move(list)](const std::string& name, const std::string& serial_number,
+                                     int64_t expiry_time) {
+    return entries.contains(
+        {.name = name, .serial_number = normalize_serial_number(serial_number), .expiry_time = expiry_time});
+  };
+}
+
+Result<ExactRevocationCheck> reload_entries(const std::string& path, EffectiveDenyList& list) {
+  RWAL_ASSIGN_OR_RETURN(const std::string text, read_credential_file("deny_list_file", path));
+  RWAL_ASSIGN_OR_RETURN(const DenyList file_entries, parse_file_text(path, text));
+  list.update_entries(file_entries, /*allows_removal=*/!text.empty(), std::chrono::steady_clock::now());
+  return create_exact_check(list.get_entries());
 }
 
 }  // namespace
@@ -25,10 +45,14 @@ Result<RevocationCheck> load_deny_list(const std::string& path) {
 
 Result<ExactRevocationCheck> load_deny_list_with_expiry(const std::string& path) {
   RWAL_ASSIGN_OR_RETURN(DenyList list, read_deny_list(path));
-  return [entries = std::move(list)](const std::string& name, const std::string& serial_number,
-                                     int64_t expiry_time) {
-    return entries.contains(
-        {.name = name, .serial_number = normalize_serial_number(serial_number), .expiry_time = expiry_time});
+  return create_exact_check(std::move(list));
+}
+
+DenyListLoader create_deny_list_loader(std::string path) {
+  return [file_path = std::move(path), list = EffectiveDenyList()]() mutable {
+    Result<ExactRevocationCheck> check = reload_entries(file_path, list);
+    if (!check) list.restart_removal_delay();
+    return check;
   };
 }
 

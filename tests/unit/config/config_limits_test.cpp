@@ -51,5 +51,19 @@ nodes.n1 = {address = "a:7400", later_setting = 1, tls = {ca_file = "ca.pem"}}
   EXPECT_FALSE(load_client_config(path).has_value());
 }
 
+TEST(ConfigLimitsTest, ClientRejectsMisspelledDenyListKey) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "cluster.toml";
+  const std::string nodes = " = 'denied.txt'\nnodes.deny.address = 'a:7400'\n";
+  for (const char* key : {"deny_list", "denylist_file", "deny-list-file", "DenyListFile", "dney_list_file"}) {
+    std::ofstream(path) << key << nodes;
+    EXPECT_FALSE(load_client_config(path).has_value()) << key;
+  }
+  for (const char* key : {"later_setting", "deny_list_later_setting = 1\ndeny_list_file"}) {
+    std::ofstream(path) << key << nodes;
+    EXPECT_TRUE(load_client_config(path).has_value()) << key;
+  }
+}
+
 }  // namespace
 }  // namespace rwal
