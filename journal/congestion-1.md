@@ -12,3 +12,6 @@
 acknowledgment by over 1 s, which replaces the standby by another rule. The test counts that cause separately, and allows it once.
 
 **Cost.** In that period, the replacement of a standby with a slow link takes up to 2 s longer.
+
+**Independent check.** A model that did not write the test read it. The exact count of epoch changes is right, and still excludes this bug.
+But each seed could have the other replacement, so the test passed if that became the rule. At most four of the eight seeds may now have it.

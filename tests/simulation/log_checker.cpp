@@ -40,8 +40,13 @@ void LogChecker::record_submitted_command(const std::string& node, const Storage
     const LogPosition& trimmed = save->snapshot.trimmed;
     BatchState& applied = get_batch(save->snapshot.applied.get_rank());
     commit_batch(node, applied);
-    const bool is_replaced = lost_end_ != nullptr && is_prefix(applied, *lost_end_);
-    const Lsn max_lsn = is_replaced ? lost_trimmed_lsn_ : trimmed_lsn_;
+    // The limit of each branch that contains the snapshot applies.
+    Lsn max_lsn = trimmed_lsn_;
+    if (lost_end_ != nullptr && is_prefix(applied, *lost_end_)) {
+      const uint64_t index = applied.end.batch_index.value;
+      const bool is_shared = index < committed_.size() && committed_[index] == &applied;
+      max_lsn = is_shared ? std::min(trimmed_lsn_, lost_trimmed_lsn_) : lost_trimmed_lsn_;
+    }
     require(are_commits_ignored_ || trimmed.lsn <= max_lsn,
             "retention: node={} recycles lsn={} above trimmed_lsn={}", node, trimmed.lsn, max_lsn);
     if (state.submitted->end.batch_index < trimmed.batch_index) {

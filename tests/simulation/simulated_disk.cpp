@@ -74,9 +74,13 @@ void SimulatedDisk::check_budget(const std::string& node, bool is_reserve_exhaus
   uint64_t max_bytes = log_budget;
   if (has_extra_segment && was_reserve_exhausted_)
     max_bytes += std::min(20 * kMiB, (reserve_bytes + segment_bytes - 1) / segment_bytes * segment_bytes);
-  // The limits of a snapshot's tables are not scaled to the budget, so it has its documented size.
-  for (const std::string& name : list_files("snapshot"))
-    max_bytes += std::min<uint64_t>(files_.get_bytes(name).size(), 10 * kMiB);
+  // The limits of a snapshot's tables are not scaled to the budget, so its two files have their own limit.
+  // The documented 10 MiB would exceed a simulated budget, and hide a table that grows with the log.
+  constexpr uint64_t kMaxSnapshotBytes = 256 * kKiB;
+  for (const std::string& name : list_files("snapshot")) {
+    if (name == "snapshot-0" || name == "snapshot-1")
+      max_bytes += std::min<uint64_t>(files_.get_bytes(name).size(), kMaxSnapshotBytes);
+  }
   const uint64_t total_bytes = files_.get_total_bytes();
   if (total_bytes <= max_bytes) return;
   std::string sizes;

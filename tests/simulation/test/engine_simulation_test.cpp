@@ -7,23 +7,20 @@ namespace rwal::simulation {
 namespace {
 
 TEST(EngineSimulationTest, FixedSeedsPassAndReachEveryEvent) {
-  constexpr uint64_t kSeedCount = 150;
+  constexpr uint64_t kMinSeedCount = 150;
+  // Each compiler and each change of the protocol selects other seeds for a rare event.
+  constexpr uint64_t kMaxSeedCount = 1000;
   Counters totals;
-  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+  uint64_t seed_count = 0;
+  while (seed_count < kMinSeedCount ||
+         (seed_count < kMaxSeedCount && !list_missing_engine_events(totals).empty())) {
+    const uint64_t seed = ++seed_count;
     const SimulationResult result = run_engine_simulation(seed);
     EXPECT_EQ(result.violation, "") << "replay with: rwal-simulate --engines --trace --seed " << seed;
     for (const auto& [name, count] : result.counters) totals[name] += count;
   }
   EXPECT_THAT(list_missing_engine_events(totals), testing::IsEmpty());
-  EXPECT_GE(totals["engine.acknowledged"], 50 * kSeedCount);
-}
-
-TEST(EngineSimulationTest, InstanceAdoptsItsConsumerWhileTheLogIsFull) {
-  EXPECT_EQ(run_engine_simulation(31'001'880).violation, "");
-}
-
-TEST(EngineSimulationTest, InstanceStartsAboveItsConsumerWhileTheLogIsFull) {
-  EXPECT_EQ(run_engine_simulation(44'010'030).violation, "");
+  EXPECT_GE(totals["engine.acknowledged"], 50 * seed_count);
 }
 
 class EngineCheckerTest : public testing::Test {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/test/healthy_cluster.h"
+#include "simulation/test/scripted_client.h"
 
 namespace rwal::simulation {
 namespace {
@@ -62,6 +63,54 @@ TEST(FullLogTest, GetsPrimaryAfterAllNodesRestartAndOneDiskIsEmpty) {
   primary.get_disk().erase_files();
   expect_catch_up_and_release(healthy, padded, commit_lsn);
 }
+
+/// The consumer "wallet-1" has no engine yet, and keeps the log full. The log also refuses control records
+/// that release no space.
+class FullLogInstanceTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(client_.call_primary(AdvanceCheckpoint{{"wallet-1"}}));
+    wait_until_log_full(healthy_);
+    const NodeAddress& node = healthy_.world.scenario.node_options.nodes.front();
+    // A single refusal can end with the next prewrite.
+    for (int count = 0, refusal_count = 0; refusal_count < 3; ++count) {
+      ASSERT_LT(count, 10'000);
+      const Result<ResponseBody> response = client_.call_primary(NodeRecord{node.node, node.address});
+      refusal_count = response ? 0 : refusal_count + 1;
+      if (response) continue;
+      const ErrorCode code = response.error().code;
+      ASSERT_TRUE(code == ErrorCode::kLogFull || code == ErrorCode::kOverloaded) << response.error().message;
+      healthy_.world.scheduler.run_for(1s);
+    }
+  }
+
+  Result<ResponseBody> advance_consumer(Lsn lsn) {
+    return client_.call_primary(
+        AdvanceCheckpoint{.checkpoint = {"wallet-1", lsn},
+                          .position_log_id = healthy_.world.scenario.node_options.log_id,
+                          .engine = "wallet"});
+  }
+
+  HealthyCluster healthy_{GetParam(), 10ms, 3, 500, 2 * kMiB};
+  ScriptedClient client_{healthy_.world, "instance"};
+};
+
+TEST_P(FullLogInstanceTest, InstanceAdoptsItsConsumer) {
+  ASSERT_TRUE(advance_consumer(Lsn{}));
+  const EngineInfo info = std::get<EngineInfo>(client_.call_primary(GetEngineInfo{"wallet"}).value());
+  EXPECT_EQ(std::ranges::count(info.consumers, "wallet-1", &Consumer::name), 1);
+}
+
+TEST_P(FullLogInstanceTest, InstanceStartsAboveItsConsumerAndReleasesTheLog) {
+  const Result<ResponseBody> response = advance_consumer(Lsn{1});
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kLogFull);
+  ASSERT_TRUE(advance_consumer(Lsn{}));
+  ASSERT_TRUE(advance_consumer(healthy_.get_status().commit_lsn));
+  EXPECT_TRUE(healthy_.wait_for_confirmation(5s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullLogInstanceTest, testing::Range<uint64_t>(1, 4));
 
 TEST(FullLogTest, RequestsCheckpointAtHalfOfSmallerStandby) {
   HealthyCluster healthy(1, 10ms);

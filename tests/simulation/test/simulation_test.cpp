@@ -7,10 +7,6 @@
 namespace rwal::simulation {
 namespace {
 
-TEST(SimulationTest, RecoveryHasAPlanIfNoArchivedBranchMatchesTheNode) {
-  EXPECT_EQ(run_simulation(4'031'495).violation, "");
-}
-
 TEST(SimulationTest, FixedSeedsPassAndReachEveryEvent) {
   constexpr uint64_t kMinSeedCount = 600;
   // The rarest event occurs in 0.7% of the seeds, and each change of the protocol selects other ones.

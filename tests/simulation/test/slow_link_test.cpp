@@ -95,21 +95,24 @@ TEST(SlowNetworkTest, StandbyStaysWhileTheSpareHasNotReceivedTheProbe) {
   EXPECT_LT(simulation.writer.take_max_latency(), 250ms);
 }
 
-class CongestedNetworkTest : public testing::TestWithParam<uint64_t> {};
-
-TEST_P(CongestedNetworkTest, EachPrimaryContinuesTheBackoffUnderCongestionEverywhere) {
-  HealthyCluster simulation(GetParam(), kCommitInterval, 3, kRecordBytes, kLogBudget);
-  for (const NodeHost& host : simulation.cluster.hosts)
-    set_link_fault(simulation, host, {.bytes_per_second = kHalfBandwidth});
-  simulation.world.scheduler.run_for(30s);
-  // The backlog after a trial can delay every acknowledgment by over 1 s. That replacement has its own
-  // backoff.
-  const uint64_t timeout_count = simulation.world.counters["epoch.acknowledgment_timeout"];
-  EXPECT_LE(timeout_count, 1);
-  EXPECT_EQ(simulation.world.counters["epoch.changed"], 2 + timeout_count);
+TEST(CongestedNetworkTest, EachPrimaryContinuesTheBackoffUnderCongestionEverywhere) {
+  constexpr uint64_t kSeedCount = 8;
+  uint64_t total_timeout_count = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    HealthyCluster simulation(seed, kCommitInterval, 3, kRecordBytes, kLogBudget);
+    for (const NodeHost& host : simulation.cluster.hosts)
+      set_link_fault(simulation, host, {.bytes_per_second = kHalfBandwidth});
+    simulation.world.scheduler.run_for(30s);
+    // The backlog after a trial can delay every acknowledgment by over 1 s. That replacement has its own
+    // backoff.
+    const uint64_t timeout_count = simulation.world.counters["epoch.acknowledgment_timeout"];
+    EXPECT_LE(timeout_count, 1) << "seed=" << seed;
+    EXPECT_EQ(simulation.world.counters["epoch.changed"], 2 + timeout_count) << "seed=" << seed;
+    total_timeout_count += timeout_count;
+  }
+  // It occurs in a tenth of the seeds, and must not become the normal result.
+  EXPECT_LE(total_timeout_count, kSeedCount / 2);
 }
-
-INSTANTIATE_TEST_SUITE_P(Seeds, CongestedNetworkTest, testing::Range<uint64_t>(1, 9));
 
 TEST(SlowNetworkTest, PrimaryIsReplacedAlthoughItsLinkKeepsTheSpareBehind) {
   HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/format/archive_marker.h"
+#include "archive/format/fork_mark.h"
 #include "recovery/forced_recovery.h"
 #include "support/archive_batches.h"
 #include "support/memory_file_system.h"
@@ -99,6 +100,21 @@ TEST_F(RecoveryPlanTest, DetectsStaleRecordAndEndOfEpochFromArchive) {
   ASSERT_TRUE(write_archive_marker(archive, {kOriginalLogId}));
   ASSERT_TRUE(archive_batches(archive, kOriginalLogId, {}, batches_));
   expect_plan({create_record(1), &archive}, 2, "etcd's record is stale");
+}
+
+TEST_F(RecoveryPlanTest, HasAPlanIfNoArchivedBranchMatchesTheNode) {
+  MemoryObjectStore archive;
+  ASSERT_TRUE(write_archive_marker(archive, {kOriginalLogId}));
+  std::vector<Batch> branch{batches_.front()};
+  while (branch.size() < 5) branch.push_back(create_batch(branch.back().get_end(), "copy"));
+  ASSERT_TRUE(archive_batches(archive, kOriginalLogId, {}, branch));
+  StoredLog log = read_stored_log(files_).value();
+  log.state.archived = log.committed_end;
+  const RecoveryOptions options{create_record(1), &archive, /*keeps_unverified=*/true};
+  ASSERT_TRUE(write_fork_mark(archive, kOriginalLogId, BatchIndex{2}));
+  const RecoveryPlan plan = plan_recovery(files_, log, options).value();
+  EXPECT_THAT(plan.report, HasSubstr("no readable branch matches this node"));
+  EXPECT_EQ(plan.state.end, log.end);
 }
 
 TEST_F(RecoveryPlanTest, KeepsWholeLogAndWarnsIfArchiveIsDamaged) {
