@@ -26,7 +26,13 @@ struct NodeComponents : NodeEnvironment {
   LocalLog log{options, observer, disk};
   Retention retention{options, membership, log};
   BatchLoader loader{scheduler, archive};
-  PeerTable peers{options, now, membership, network, observer, log.get_state()};
+  PeerTable peers{options,
+                  now,
+                  membership,
+                  network,
+                  observer,
+                  log.get_state(),
+                  std::bind_front(&LocalLog::is_removal_pending, &log)};
   LinkMonitor links{options, now, network, peers};
   ClientTable clients{options, now, problems};
   HandshakePriority handshake_priority{network, peers, clients};

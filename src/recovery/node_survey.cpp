@@ -65,6 +65,21 @@ bool reports_stale_record(const NodeProbe& probe) {
   return probe.status && std::ranges::count(probe.status->problems, "etcd_record_stale", &Problem::kind) > 0;
 }
 
+/// Adds the removals that the primary of `epoch` reports, or without it, those that any node reports.
+EpochRecord add_reported_removals(EpochRecord record, std::span<const NodeProbe> probes, Epoch epoch) {
+  const auto is_primary = [&](const NodeProbe& probe) {
+    return probe.status && probe.status->role == Role::kPrimary && probe.status->fence_epoch == epoch;
+  };
+  const bool has_primary = std::ranges::any_of(probes, is_primary);
+  for (const NodeProbe& probe : probes) {
+    if (!probe.status || (has_primary && !is_primary(probe))) continue;
+    for (const std::string& node : probe.status->removed_nodes) {
+      if (std::ranges::count(record.removed_nodes, node) == 0) record.removed_nodes.push_back(node);
+    }
+  }
+  return record;
+}
+
 }  // namespace
 
 Result<void> check_old_nodes_stopped(LogId log_id, const std::set<std::string>& members,
@@ -123,7 +138,8 @@ Result<EpochRecord> rebuild_epoch_record(const EpochRecord& current, std::span<c
       current.get_active_epoch() < last_epoch && std::ranges::any_of(probes, reports_stale_record);
   const bool is_uncontradicted =
       log_id != LogId{} && !lacks_activation && !find_record_problem(MetadataReply{current}, summary.known);
-  if (is_uncontradicted && has_unfenced_members(probes, last_epoch)) return current;
+  if (is_uncontradicted && has_unfenced_members(probes, last_epoch))
+    return add_reported_removals(current, probes, last_epoch);
 
   // An activated epoch has two members, and at most one of them has lost its disk.
   const auto witness_count =
@@ -134,12 +150,12 @@ Result<EpochRecord> rebuild_epoch_record(const EpochRecord& current, std::span<c
                       "if it is lost: {}",
                       fmt::join(summary.failures, "; "));
   }
-  if (is_uncontradicted) return current;
+  if (is_uncontradicted) return add_reported_removals(current, probes, last_epoch);
   EpochRecord record = current.log_id == log_id ? current : EpochRecord{log_id};
   std::erase_if(record.supersessions, [&](const Supersession& entry) { return entry.log_id == log_id; });
   record.reserved_epoch = std::max(record.reserved_epoch, summary.known.reserved_epoch) + kSkippedEpochCount;
   if (summary.last_epoch) set_active_epoch(record, *summary.last_epoch, summary.addresses, {});
-  return record;
+  return add_reported_removals(std::move(record), probes, last_epoch);
 }
 
 }  // namespace rwal

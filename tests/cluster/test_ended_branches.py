@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from certificates import list_tls_options
 from deployment import NODES
 from etcd_control import delete_record, run_etcdctl
@@ -65,3 +67,33 @@ def test_restore_keeps_a_removal_after_its_restore_point(deployment, file_url):
     deployment.append_records(["third"])
     assert "was removed" in deployment.run_command("history", *list_tls_options(removed_node),
                                                    expected_status=1)
+
+
+@pytest.mark.parametrize("source", ["etcd", "archive"])
+def test_recover_keeps_a_removal_that_its_directory_lacks(deployment, file_url, source):
+    archive_options = [f"--set=archive_url={file_url}"] if source == "archive" else []
+    deployment.start_cluster("--tls", *archive_options, "--set=failure_timeout=5s")
+    deployment.append_records(["first"])
+    deployment.wait_until_synchronized()
+    deployment.kill_nodes()
+    shutil.copytree(deployment.get_data_directory("n1"), deployment.directory / "stale")
+    start_nodes(deployment)
+    deployment.wait_until_synchronized()
+    deployment.run_command("node", "remove", "--node=n3", "--timeout=60s")
+    if source == "archive":
+        deployment.append_and_archive("second")
+    deployment.kill_nodes()
+    if source == "archive":
+        delete_record(deployment)
+    for node in NODES:
+        shutil.rmtree(deployment.get_data_directory(node))
+    (deployment.directory / "stale").rename(deployment.get_data_directory("n1"))
+    command = ["recover", "--node=n1", "--keep-unverified"]
+    loss_option = deployment.run_command(*command, expected_status=2).split("pass ")[-1].split()[0]
+    report = deployment.run_command(*command, loss_option)
+    for node in "n1", "n2":
+        deployment.start_node(node)
+    deployment.append_records(["third"])
+    history_options = list_tls_options("n3")
+    assert "was removed" in deployment.run_command("history", *history_options, expected_status=1)
+    assert "removed_nodes=n3" in report

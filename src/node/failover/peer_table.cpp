@@ -54,13 +54,15 @@ std::vector<ConnectionId> Peer::list_connections() const {
 }
 
 PeerTable::PeerTable(const NodeOptions& options, const TimePoint& now, const Membership& membership,
-                     Network& network, NodeObserver& observer, const LogState& state)
+                     Network& network, NodeObserver& observer, const LogState& state,
+                     RemovalCheck is_removal_pending)
     : options_(options),
       now_(now),
       membership_(membership),
       network_(network),
       observer_(observer),
-      state_(state) {
+      state_(state),
+      is_removal_pending_(std::move(is_removal_pending)) {
   for (const auto& [node, address] : options.nodes) {
     if (node == options.node) {
       own_address_ = address;
@@ -416,10 +418,13 @@ void PeerTable::close_connections(Peer& peer) {
   }
 }
 
+bool PeerTable::is_node_removed(const std::string& node) const {
+  return state_.is_node_removed(node) || (is_removal_pending_ && is_removal_pending_(node));
+}
+
 bool PeerTable::is_excluded(const std::string& node) const {
   // A removed member stays connected until it has handed its role over.
-  return state_.is_node_removed(node) &&
-         (!membership_.active || membership_.active->find_member(node) == nullptr);
+  return is_node_removed(node) && (!membership_.active || membership_.active->find_member(node) == nullptr);
 }
 
 }  // namespace rwal

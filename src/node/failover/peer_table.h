@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <random>
 #include <string>
@@ -62,8 +63,11 @@ struct Peer : NodeView {
 /// The other nodes, the connections to them, and the failure detector.
 class PeerTable {
  public:
+  /// Returns true if a batch after `state` removes the node. May be empty.
+  using RemovalCheck = std::function<bool(const std::string& node)>;
+
   PeerTable(const NodeOptions& options, const TimePoint& now, const Membership& membership, Network& network,
-            NodeObserver& observer, const LogState& state);
+            NodeObserver& observer, const LogState& state, RemovalCheck is_removal_pending = {});
 
   /// Detects silent peers, applies node records and opens missing connections.
   void handle_tick();
@@ -102,6 +106,8 @@ class PeerTable {
   [[nodiscard]] bool has_continuous_member() const;
   /// Includes this node. Omits the peers without an address.
   [[nodiscard]] std::vector<NodeAddress> list_addresses() const;
+  /// Includes a removal that is not known to be committed since this node's restart.
+  [[nodiscard]] bool is_node_removed(const std::string& node) const;
 
  private:
   /// Has no effect if the node has an address or is removed.
@@ -130,6 +136,7 @@ class PeerTable {
   Network& network_;
   NodeObserver& observer_;
   const LogState& state_;
+  const RemovalCheck is_removal_pending_;
   std::string own_address_;
   std::map<std::string, Peer> peers_;
   std::map<ConnectionId, PeerHello> hellos_;

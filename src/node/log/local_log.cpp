@@ -40,6 +40,8 @@ void LocalLog::finish_recovery(const StorageState& storage, std::optional<TailDa
   was_tail_damaged_ = tail_damage.has_value();
   durable_end_ = storage.durable_end;
   if (end_ != durable_end_) reset_cache(durable_end_);
+  recovered_end_index_ = end_.batch_index;
+  recovered_removals_ = compute_tail_state().list_removed_nodes();
   save_snapshot_if_due();
 }
 
@@ -71,6 +73,10 @@ Result<void> LocalLog::truncate_to_match(std::span<const EpochBoundary> history)
   observer_.log(Severity::kInfo, "truncating uncommitted batch_index={} to {}", end_.batch_index + 1,
                 old_end_index);
   ++truncation_count_;
+  if (end_.batch_index < recovered_end_index_) {
+    recovered_end_index_ = end_.batch_index;
+    recovered_removals_ = compute_tail_state().list_removed_nodes();
+  }
   durable_end_ = select_earlier(durable_end_, end_);
   remove_segment_ends_after(durable_end_, storage_);
   disk_.submit_command(TruncateLog{end_});
@@ -119,6 +125,10 @@ LogState LocalLog::compute_tail_state() const {
     state.apply_batch(get_cached_batch(state.end.batch_index + 1), options_.max_generation_count);
   }
   return state;
+}
+
+bool LocalLog::is_removal_pending(const std::string& node) const {
+  return state_.end.batch_index < recovered_end_index_ && std::ranges::count(recovered_removals_, node) > 0;
 }
 
 std::vector<EpochBoundary> LocalLog::list_epoch_boundaries() const {

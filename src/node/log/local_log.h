@@ -47,6 +47,9 @@ class LocalLog final : public RecoveryHandler {
   [[nodiscard]] LogReport get_report() const;
   /// Returns the state after all batches, committed or not.
   [[nodiscard]] LogState compute_tail_state() const;
+  /// Returns true if a batch that recovery found, and that is not known to be committed yet, removes `node`.
+  /// The last batch of a log is in that state after each restart, although it may have been confirmed.
+  [[nodiscard]] bool is_removal_pending(const std::string& node) const;
   [[nodiscard]] std::vector<EpochBoundary> list_epoch_boundaries() const;
 
   /// Returns null unless the batch is in the cache.
@@ -74,6 +77,8 @@ class LocalLog final : public RecoveryHandler {
   StorageState storage_;
   std::optional<TailDamage> tail_damage_;
   bool was_tail_damaged_ = false;
+  BatchIndex recovered_end_index_;               ///< The last batch that recovery found and that remains.
+  std::vector<std::string> recovered_removals_;  ///< The removed nodes as of that batch.
 
   std::deque<Batch> cache_;
   LogPosition cache_start_;  ///< The cache holds the batches after this position.

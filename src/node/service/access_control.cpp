@@ -36,7 +36,7 @@ void AccessControl::set_certificate_state(CertificateState state) {
 
 Result<void> AccessControl::authorize_client(const ClientOrigin& origin) const {
   if (origin.identity && origin.has_role(AccessRole::kNode) &&
-      state_.is_node_removed(origin.identity->name)) {
+      peers_.is_node_removed(origin.identity->name)) {
     return make_error(ErrorCode::kPermissionDenied, "the certificate belongs to node={}, which was removed",
                       origin.identity->name);
   }

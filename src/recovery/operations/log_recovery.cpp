@@ -10,6 +10,7 @@
 #include "platform/posix_file_system.h"
 #include "recovery/forced_recovery.h"
 #include "recovery/operations/old_log.h"
+#include "recovery/operations/restored_removals.h"
 #include "recovery/recovery_plan.h"
 #include "recovery/trim_check.h"
 
@@ -168,7 +169,15 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   const LogState& state = plan.state;
   RWAL_RETURN_IF_ERROR(check_recovered_size(log, state, config.log_budget));
 
+  RWAL_ASSIGN_OR_RETURN(const RecoveredRemovals removals,
+                        find_lost_removals(config, node, current.record, archive.get(), log, state));
+  if (!removals.report.empty()) RWAL_RETURN_IF_ERROR(request.report_plan(removals.report));
+
   EpochRecord record = create_recovered_record(current.record, node, log, state);
+  record.removed_nodes = state.list_removed_nodes();
+  for (const NodeRecord& removal : removals.records) {
+    if (!state.is_node_removed(removal.node)) record.removed_nodes.push_back(removal.node);
+  }
   RWAL_RETURN_IF_ERROR(add_ended_branches(archive.get(), source_id, state, record));
   if (archive) RWAL_RETURN_IF_ERROR(replace_damaged_objects(*archive, log, plan.uploads));
   for (auto& [log_id, old_log] : old_logs) {
@@ -188,10 +197,9 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   const uint64_t segment_bytes = log.identity.segment_bytes;
   RWAL_RETURN_IF_ERROR(
       rewrite_stored_log(*files, {record.log_id, segment_bytes, source_id}, config.log_budget, state));
-  if (current.record.log_id != log.identity.log_id) {
-    RWAL_RETURN_IF_ERROR(
-        record_replaced_branch(*files, record.log_id, config.log_budget, state, current.record.log_id));
-  }
+  const LogId replaced_id = current.record.log_id != log.identity.log_id ? current.record.log_id : LogId{};
+  RWAL_RETURN_IF_ERROR(
+      record_replaced_branch(*files, record.log_id, config.log_budget, state, replaced_id, removals.records));
   // Nodes can start as soon as the record matches the directory.
   RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
   if (archive) RWAL_RETURN_IF_ERROR(write_completion_mark(*archive, record.log_id));

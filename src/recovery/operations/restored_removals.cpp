@@ -1,6 +1,7 @@
 #include "recovery/operations/restored_removals.h"
 
 #include <algorithm>
+#include <set>
 
 #include "archive/format/archive_marker.h"
 #include "recovery/archived_state.h"
@@ -28,6 +29,47 @@ Result<void> restore_node_removals(const ClusterConfig& config, const NodeConfig
                     "the log has removed_nodes={}, whose certificates stay without rights; --node and a node "
                     "in another rack need other names",
                     fmt::join(state.list_removed_nodes(), ","));
+}
+
+Result<RecoveredRemovals> find_lost_removals(const ClusterConfig& config, const NodeConfig& node,
+                                             const EpochRecord& record, ObjectStore* archive,
+                                             const StoredLog& log, const LogState& kept) {
+  RecoveredRemovals removals;
+  std::set<std::string> names(record.removed_nodes.begin(), record.removed_nodes.end());
+  std::erase_if(names, [&](const std::string& name) { return kept.is_node_removed(name); });
+  const auto add_later_removals = [&](const LogState& later) {
+    if (later.end.get_rank() <= kept.end.get_rank()) return;
+    // `kept` can name a removal that is after its end, which the rewrite of an untrimmed log drops.
+    std::ranges::copy(later.list_removed_nodes(), std::inserter(names, names.end()));
+  };
+  add_later_removals(log.state);
+  if (archive != nullptr) {
+    ArchiveReader reader(*archive, log.identity.log_id);
+    if (const Result<LogState> archived = load_last_readable_state(reader, kept)) {
+      add_later_removals(*archived);
+    } else if (archived.error().code != ErrorCode::kNotFound) {
+      removals.report +=
+          fmt::format("warning: cannot read the archive's node removals: {}\n", archived.error().message);
+    }
+  }
+  if (names.erase(node.name) > 0 && !kept.is_node_removed(node.name))
+    removals.report += fmt::format("warning: node={} was removed later, and is admitted again\n", node.name);
+  if (!node.tls) {
+    for (const NodeConfig& configured : config.nodes) names.erase(configured.name);
+  }
+  if (names.empty()) return removals;
+  if (std::ranges::none_of(config.nodes, [&](const NodeConfig& other) {
+        return other.rack != node.rack && !names.contains(other.name) && !kept.is_node_removed(other.name);
+      })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "nothing was changed; the log has removed_nodes={}, whose certificates stay without "
+                      "rights; a node in another rack needs another name",
+                      fmt::join(names, ","));
+  }
+  removals.report +=
+      fmt::format("removed_nodes={} stay removed until `rwal node add`\n", fmt::join(names, ","));
+  for (const std::string& name : names) removals.records.push_back({.node = name, .is_removed = true});
+  return removals;
 }
 
 }  // namespace rwal

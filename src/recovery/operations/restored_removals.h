@@ -3,6 +3,7 @@
 #include "archive/read/archive_reader.h"
 #include "config/config.h"
 #include "node/log/log_state.h"
+#include "recovery/stored_log.h"
 
 namespace rwal {
 
@@ -11,5 +12,17 @@ namespace rwal {
 /// Fails with kInvalidArgument if the removals would keep the new log from electing a primary on `node`.
 Result<void> restore_node_removals(const ClusterConfig& config, const NodeConfig& node, ArchiveReader& reader,
                                    LogState& state);
+
+struct RecoveredRemovals {
+  std::vector<NodeRecord> records;  ///< To append to the recovered log.
+  std::string report;               ///< Lines of text.
+};
+
+/// Returns the node removals that `rwal recover` would lose by keeping only `kept` of `log`: those in etcd's
+/// `record`, in the rest of `log` and in `archive`, which may be null. Omits that of `node`, and without TLS
+/// those of configured nodes. Fails with kInvalidArgument if they leave `node` without a possible standby.
+Result<RecoveredRemovals> find_lost_removals(const ClusterConfig& config, const NodeConfig& node,
+                                             const EpochRecord& record, ObjectStore* archive,
+                                             const StoredLog& log, const LogState& kept);
 
 }  // namespace rwal

@@ -67,6 +67,18 @@ TEST(RebuildTest, KeepsIncarnationsIfAllButOneNodeStillRun) {
   EXPECT_GT(record.reserved_epoch, Epoch{3});
 }
 
+TEST(RebuildTest, RecordsTheRemovalsThatTheNodesReport) {
+  std::vector probes{create_probe("n1", Role::kPrimary, 3), create_probe("n2", Role::kStandby, 3),
+                     create_probe("n3", Role::kSpare, 3)};
+  const EpochRecord earlier_record = rebuild_record(probes).value();
+  probes[0].status->removed_nodes = probes[1].status->removed_nodes = {"n4"};
+  probes[2].status->removed_nodes = {"n5"};
+  EXPECT_THAT(rebuild_record(probes)->removed_nodes, testing::ElementsAre("n4"));
+  EXPECT_THAT(rebuild_record(probes, earlier_record)->removed_nodes, testing::ElementsAre("n4"));
+  probes[0] = create_silent_probe("n1");
+  EXPECT_THAT(rebuild_record(probes)->removed_nodes, testing::ElementsAre("n4", "n5"));
+}
+
 TEST(RebuildTest, NeedsEveryNodeIfOneHasRestartedOrIsFencedHigher) {
   std::vector probes{create_silent_probe("n1"), create_probe("n2", Role::kStarting, 3),
                      create_probe("n3", Role::kSpare, 3)};

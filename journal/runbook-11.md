@@ -1,0 +1,19 @@
+# runbook-11: rwal recover readmitted a removed node, and rwal etcd rebuild dropped the removal
+
+**Found by.** A model tester of the manual's procedures, as two leads.
+
+**How it showed.** After a recovery from a directory that was older than `rwal node remove`, the removed node's key could read the history.
+A rebuilt record had no `removed_nodes` until the next epoch change, so the check of [known-36](known-36.md) had no effect.
+
+**Cause.** The recovery took node records only from the kept part of its directory. The rebuild did not read the removals in the nodes' status.
+
+**Fix.** The rebuild adds the removals that the primary reports, or without one, those of any node. The recovery appends a record for each removal
+in etcd's record, in the archive's later batches and in the discarded part of the directory, and prints them. As for
+[a restore](operator-21.md), configured nodes without TLS are exempt. So is the node on which the operator recovers, with a warning.
+A removal of which no copy survives is lost like the commits around it.
+
+**Test.** `test_recover_keeps_a_removal_that_its_directory_lacks` in `cluster/test_ended_branches.py`, and
+`RebuildTest.RecordsTheRemovalsThatTheNodesReport`.
+
+**Cost.** A record from a backup can name a node that was added again, which then needs another `rwal node add`. The recovery refuses
+if the removals leave no configured node in another rack.
