@@ -113,6 +113,8 @@ class LogStore {
                                                  LogPosition& suffix_start);
   Result<void> install_compacted_segment(Segment compacted, const SegmentId& old_id, const LogPosition& end);
   Result<void> scrub_snapshot();
+  /// Reads the batch that ended the log in the previous scrub step, which an older copy of its file lacks.
+  void scrub_previous_end();
   Result<void> find_deleted_files();
   [[nodiscard]] Result<bool> are_metadata_files_linked() const;
   Result<void> check_metadata_files();
@@ -175,7 +177,8 @@ class LogStore {
   bool lacks_snapshot_space_ = false;
 
   BatchIndex scrub_index_;
-  BatchIndex scrub_end_index_;  ///< The log's end when the current scrub cycle started.
+  BatchIndex scrub_end_index_;     ///< The log's end when the current scrub cycle started.
+  BatchIndex previous_end_index_;  ///< The log's end in the previous scrub step.
   std::vector<Batch> repair_batches_;
 };
 

@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "storage/file_access.h"
 #include "storage/log_store.h"
@@ -23,6 +25,9 @@ Result<void> write_segment(File& file, std::span<const SegmentFrame> flush, uint
 Result<void> LogStore::scrub_step() {
   RWAL_RETURN_IF_ERROR(check_metadata_files());
   RWAL_RETURN_IF_ERROR(find_deleted_files());
+  // A file that is overwritten in place keeps its inode, and makes later flushes unrecoverable.
+  if (!snapshot_files_.is_newest_unchanged()) RWAL_RETURN_IF_ERROR(scrub_snapshot());
+  scrub_previous_end();
   std::unique_lock lock(mutex_);
   if (segments_.empty() || scrub_index_ >= std::min(scrub_end_index_, end_.batch_index)) {
     scrub_end_index_ = end_.batch_index;
@@ -49,6 +54,17 @@ Result<void> LogStore::scrub_step() {
       segments_, [&](const Segment& segment) { return segment.start.batch_index > scrub_index_; });
   scrub_index_ = next == segments_.end() ? end_.batch_index : next->start.batch_index;
   return make_error(extent.error());
+}
+
+void LogStore::scrub_previous_end() {
+  std::unique_lock lock(mutex_);
+  const BatchIndex index = std::exchange(previous_end_index_, end_.batch_index);
+  const auto next = std::ranges::partition_point(
+      segments_, [&](const Segment& segment) { return segment.start.batch_index < index; });
+  if (next == segments_.begin() || std::prev(next)->is_damaged) return;
+  lock.unlock();
+  // A failed read marks its segment as damaged.
+  std::ignore = read_segment({index});
 }
 
 Result<void> LogStore::scrub_snapshot() {

@@ -105,6 +105,14 @@ std::string encode_identity_block(const StoreIdentity& identity) {
   return block;
 }
 
+/// Returns the checksum field in the lower half, and the size field in the upper half.
+Result<uint64_t> read_envelope_header(File& file) {
+  RWAL_ASSIGN_OR_RETURN(const SharedBytes header, read_range(file, 0, sizeof(uint64_t)));
+  return Decoder(header).read<uint64_t>();
+}
+
+uint64_t get_envelope_bytes(uint64_t header) { return sizeof(header) + (header >> 32U); }
+
 }  // namespace
 
 Result<std::optional<StoreIdentity>> read_identity(FileSystem& files) {
@@ -202,15 +210,28 @@ Result<bool> SnapshotFiles::are_linked() const {
   return get_file(1)->is_linked_as(kSnapshotNames[1]);
 }
 
-Result<void> SnapshotFiles::verify_newest() const {
+Result<void> SnapshotFiles::verify_newest() {
   const uint64_t save_count = save_count_;
   if (save_count == 0) return {};
   const std::shared_ptr<File> file = get_file(save_count);
   RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
-  RWAL_ASSIGN_OR_RETURN(const SharedBytes size_field, read_range(*file, sizeof(uint32_t), sizeof(uint32_t)));
-  const uint64_t envelope_bytes = 2 * sizeof(uint32_t) + Decoder(size_field).read<uint32_t>();
-  RWAL_RETURN_IF_ERROR(read_envelope<StoredSnapshot>(*file, 0, std::min(envelope_bytes, file_bytes)));
+  RWAL_ASSIGN_OR_RETURN(const uint64_t header, read_envelope_header(*file));
+  RWAL_ASSIGN_OR_RETURN(const auto stored, read_envelope<StoredSnapshot>(
+                                               *file, 0, std::min(get_envelope_bytes(header), file_bytes)));
+  if (stored.value.save_count != save_count) {
+    return make_error(ErrorCode::kCorruption, "the snapshot has save_count={}, expected {}",
+                      stored.value.save_count, save_count);
+  }
+  newest_header_ = header;
   return {};
+}
+
+bool SnapshotFiles::is_newest_unchanged() const {
+  if (save_count_ == 0) return true;
+  const std::shared_ptr<File> file = get_file(save_count_);
+  const Result<uint64_t> header = read_envelope_header(*file);
+  return header && *header == newest_header_ && *header != 0 &&
+         file->get_size().value_or(0) >= get_envelope_bytes(*header);
 }
 
 Result<void> SnapshotFiles::save(FileSystem& files, StoredSnapshot stored) {
@@ -222,6 +243,7 @@ Result<void> SnapshotFiles::save(FileSystem& files, StoredSnapshot stored) {
     RWAL_ASSIGN_OR_RETURN(is_linked, are_linked());
     if (!is_linked) RWAL_RETURN_IF_ERROR(open(files, save_count_));
   }
+  newest_header_ = Decoder(SharedBytes(bytes.substr(0, sizeof(uint64_t)))).read<uint64_t>();
   ++save_count_;
   return {};
 }

@@ -60,7 +60,10 @@ class SnapshotFiles {
   /// Returns false if a file was deleted or replaced. May run during `save`.
   Result<bool> are_linked() const;
   /// May run during `save`, which can make it fail.
-  Result<void> verify_newest() const;
+  Result<void> verify_newest();
+  /// Reads one block. Returns false unless the newest snapshot has the size and the checksum field with which
+  /// it was last saved or verified. May run during `save`.
+  [[nodiscard]] bool is_newest_unchanged() const;
   /// Makes the next `save` overwrite the newest snapshot instead of the older one.
   void discard_newest() { --save_count_; }
 
@@ -71,6 +74,7 @@ class SnapshotFiles {
   mutable std::mutex mutex_;  ///< Guards `files_`.
   std::array<std::shared_ptr<File>, 2> files_;
   std::atomic<uint64_t> save_count_ = 0;
+  std::atomic<uint64_t> newest_header_ = 0;  ///< The checksum and size fields of the newest envelope.
 };
 
 }  // namespace rwal

@@ -40,6 +40,30 @@ TEST_F(DetachedFileTest, ScrubRepairsFilesThatOlderCopiesReplaced) {
   expect_recovery();
 }
 
+TEST_F(DetachedFileTest, NextScrubStepFindsSegmentThatOlderCopyOverwrote) {
+  ASSERT_TRUE(append_through(42));
+  const auto image = files.save_image();
+  ASSERT_TRUE(append_through(43) && store->scrub_step());
+  for (const auto& [name, bytes] : image) files.get_bytes(name) = bytes;
+  ASSERT_TRUE(store->scrub_step() && append_through(44));
+  ASSERT_TRUE(store->get_state().damaged_range);
+  ASSERT_TRUE(repair_damage());
+  expect_recovery();
+}
+
+TEST_F(DetachedFileTest, NextScrubStepRewritesOverwrittenOrShortenedSnapshot) {
+  ASSERT_TRUE(append_through(60) && save_snapshot(10) && save_snapshot(11));
+  const auto image = files.save_image();
+  for (const bool is_shortened : {false, true}) {
+    ASSERT_TRUE(save_snapshot(get_applied_index() + 10, get_trimmed_index() + 10) && store->scrub_step());
+    for (const auto& [name, bytes] : image) {
+      if (name.starts_with("snapshot")) files.get_bytes(name) = is_shortened ? "" : bytes;
+    }
+    ASSERT_TRUE(store->scrub_step());
+    expect_recovery();
+  }
+}
+
 TEST_F(DetachedFileTest, FlushLeavesDeletedSegmentWithoutScrub) {
   ASSERT_TRUE(append_through(3));
   files.delete_file(format_segment_name(0));
