@@ -113,8 +113,8 @@ TEST_F(EngineRegistryTest, EarlierReleaseReadsPeriodsOnlyFromSnapshotOfFormat3) 
   open_writer(1, "wallet/1");
   for (const uint32_t version : {2, 3}) {
     state_.format_version = version;
-    const SharedBytes bytes = create_snapshot(state_).state.slice(sizeof version);
-    protozero::pbf_reader state(bytes.view().data(), bytes.size());
+    const std::string bytes(create_snapshot(state_).state.view().substr(sizeof version));
+    protozero::pbf_reader state(bytes);
     ASSERT_TRUE(state.next(40));
     EXPECT_EQ(state.get_message().next(1), version == 3);
   }
