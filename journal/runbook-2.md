@@ -10,6 +10,7 @@
 address. After a restart without the listed peer, a node takes the members' addresses from its last epoch, unless that epoch has another
 address for the node itself, as in a copy.
 
-**Test.** `JoiningNodeTest`.
+**Test.** `JoiningNodeTest`, and `test_standby_that_lists_only_the_primary_can_fail_over`. That one replaces a test that expected the
+problem and `rwal node add`. `DroppedFrameTest` covers the status of a standby and a spare that are disconnected.
 
 **Cost.** One field of the heartbeat, which is empty in a healthy cluster. A listed peer of 0.3 does not send it.

@@ -90,14 +90,10 @@ def test_second_process_with_the_same_name_is_rejected_and_reported(deployment):
     wait_until_healthy(deployment)
 
 
-def test_standby_that_knows_only_the_primary_cannot_fail_over(deployment):
+def test_standby_that_lists_only_the_primary_can_fail_over(deployment):
     deployment.start_cluster()
     primary = deployment.wait_until_synchronized()["primary"]
     with join_through_primary(deployment, becomes_standby=True):
-        status = wait_for_problem(deployment, "cannot_fail_over", "n4 is not connected to the spare")
-        assert not status["can_fail_over"]
-        wait_for_problem(deployment, "nodes_disconnected", "n4 do not know each other", "rwal node add")
-        deployment.run_command("node", "add", "--node=n4", f"--address=127.0.0.1:{deployment.base_port + 6}")
         wait_until_healthy(deployment)
         deployment.kill_node(primary)
         deployment.append_records(["after"])

@@ -59,7 +59,7 @@ def run_duplicate_process(deployment: Deployment, node: str) -> Iterator[None]:
 
 @contextmanager
 def join_through_primary(deployment: Deployment, becomes_standby: bool) -> Iterator[None]:
-    """Runs n4, which knows only the primary and which no other node knows."""
+    """Runs n4, which lists only the primary and which no other node lists."""
     node = deployment.wait_until_synchronized()["primary"]
     addresses = {node: get_node_status(deployment.get_status(), node)["address"],
                  "n4": f"127.0.0.1:{deployment.base_port + UNUSED_PORT_OFFSET}"}

@@ -137,6 +137,12 @@ TEST(DroppedFrameTest, PathThatDropsLargePacketsIsReportedUntilItIsRepaired) {
       simulation.world.scheduler.run_for(100ms);
       ASSERT_EQ(simulation.get_status().can_fail_over, is_repaired);
       ASSERT_NE(simulation.has_problem("nodes_disconnected"), is_repaired);
+      ASSERT_NE(std::ranges::any_of(simulation.get_status().problems,
+                                    [](const Problem& problem) {
+                                      return problem.description.find("is not connected to the spare") !=
+                                             std::string::npos;
+                                    }),
+                is_repaired);
     }
   }
 }
