@@ -1,12 +1,18 @@
-# pair-1: nodes change epochs in an endpoint that they report as "another etcd cluster": two primaries confirm
+# pair-1: an etcd member that was restored alone allowed two primaries
 
-**Found by.** A model tester of failover, storage and etcd. **Open:** no fix has been tried yet.
+**Found by.** A model tester of failover, storage and etcd (pair).
 
-Script: pair-restored-etcd-member-allows-two-primaries. Variant of the bug that eb078fc fixes.
-- Promise: P3; docs/etcd.md "An endpoint of another etcd cluster ... counts as failing". Caveat: a split etcd is arguably outside "etcd is linearizable" (guarantees.md), and it takes an operator's mistake.
-- Trigger: the first etcd member is restored alone from a backup (`etcdctl snapshot restore` on one machine), so it is a cluster of its own that HAS the key.
-- Effect: status names the endpoint as failing, but every node still uses it. (a) Current backup, 3 nodes: four failovers were written only to it; the real majority stayed at epoch 1. (b) With 4 nodes and a partition {n1,n4,copy} | {n2,n3,majority}, both sides confirm different commits at lsn=1. (c) Stale backup, 3 nodes: a kill of the primary stops the log although the etcd majority is healthy; the restarted node takes the role `stopped`.
-- Cause: src/metadata/etcd_transport.cpp, classify_completion: any 200 response with "kvs" is final. The cluster id that EtcdMemberMonitor::select_cluster_id finds is only reported, never given to the transport.
-- Possible fix: accept a response only if its header.cluster_id is that of a majority of the endpoints (cached). This would fix pair-3 too.
-- Suggested rank: 3 (the effect is rank 1, the trigger is at the edge of the assumptions).
-- Repeated 3 of 3 (variant a once; variant c 2 of 2, and its control holds); --control gives 0.
+**How it showed.** The first etcd member was restored alone from a backup, so it was a cluster of its own that had the key. Status named the
+endpoint as failing, but every node used it. With four nodes and a partition, both sides confirmed different commits at lsn=1. With a stale backup, a kill of the
+primary stopped the log although etcd's majority was healthy. Script: `pair-restored-etcd-member-allows-two-primaries`.
+
+**Cause.** Any response with the key was final. The member monitor compared cluster ids, but only for the status.
+
+**Fix.** `EtcdClusterSelector` keeps the last `cluster_id` of each endpoint, for all connections of a process. The transport accepts only responses of the cluster
+of a majority, and asks further endpoints until there is one. Half suffice if no other cluster has the key, because two endpoints must survive the failure of one.
+
+**Test.** `UsesOnlyClusterOfMostEndpointsIfAnotherHasTheRecord`, which failed without the fix, and `EtcdClusterSelectorTest`.
+
+**Cost.** The first request of a process goes to two of three endpoints in turn. With a password, so does the authentication. If more than half of the endpoints
+fail, a node does not start and a command fails, even if etcd has a majority elsewhere: that cannot be told from a restored member behind a partition.
+With two endpoints of which one is silent, the first request takes 1 s.

@@ -9,7 +9,8 @@ namespace rwal {
 
 // The read is linearizable, so it fails on a member that is cut off from the others.
 EtcdMemberMonitor::EtcdMemberMonitor(const EtcdSession& session, const std::string& key)
-    : request_(fmt::format(R"({{"key":"{}","count_only":true}})", encode_base64(key))) {
+    : selector_(session.get_selector()),
+      request_(fmt::format(R"({{"key":"{}","count_only":true}})", encode_base64(key))) {
   const EtcdConfig& config = session.get_config();
   if (config.user.empty() && !config.tls && config.endpoints.size() == 1) return;
   for (const std::string& endpoint : config.endpoints)
@@ -19,14 +20,14 @@ EtcdMemberMonitor::EtcdMemberMonitor(const EtcdSession& session, const std::stri
 void EtcdMemberMonitor::check_next_member(Duration timeout) {
   if (sessions_.empty()) return;
   EtcdSession& session = sessions_[check_count_++ % sessions_.size()];
-  const auto response =
-      nlohmann::json::parse(session.post_request("/v3/kv/range", request_, timeout).value_or(""), nullptr,
-                            /*allow_exceptions=*/false);
+  const std::string response = session.post_request("/v3/kv/range", request_, timeout).value_or("");
   const std::string& endpoint = session.get_config().endpoints.front();
   replies_.erase(endpoint);
-  // The gateway omits a count of zero.
-  if (const nlohmann::json::json_pointer path("/header/cluster_id"); response.contains(path))
-    replies_[endpoint] = {response.at(path).dump(), response.contains("count")};
+  if (const std::optional<std::string> cluster_id = extract_cluster_id(response)) {
+    selector_->record_cluster_id(endpoint, *cluster_id);
+    // The gateway omits a count of zero.
+    replies_[endpoint] = {*cluster_id, nlohmann::json::parse(response).contains("count")};
+  }
   const bool is_working =
       replies_.contains(endpoint) && replies_.at(endpoint).cluster_id == select_cluster_id();
   const std::lock_guard lock(mutex_);
@@ -36,6 +37,7 @@ void EtcdMemberMonitor::check_next_member(Duration timeout) {
 }
 
 std::string EtcdMemberMonitor::select_cluster_id() const {
+  if (const std::optional<std::string> cluster_id = selector_->get_cluster_id()) return *cluster_id;
   std::map<std::string, std::pair<size_t, size_t>> counts;
   for (const auto& [endpoint, reply] : replies_) {
     auto& [key_count, endpoint_count] = counts[reply.cluster_id];

@@ -27,10 +27,12 @@ class EtcdMemberMonitor {
     bool has_key = false;
   };
 
-  /// Returns the cluster in which most endpoints have the key, or else the one with the most endpoints.
+  /// Returns the cluster that requests use. Without one, returns that in which most endpoints have the key,
+  /// or else the one with the most endpoints.
   [[nodiscard]] std::string select_cluster_id() const;
 
   std::map<std::string, MemberReply> replies_;  ///< By endpoint, if its last check has succeeded.
+  std::shared_ptr<EtcdClusterSelector> selector_;
   std::string request_;
   std::vector<EtcdSession> sessions_;
   size_t check_count_ = 0;

@@ -27,6 +27,7 @@ bool is_denied(const auto& result) { return !result && result.error().code == Er
 EtcdSession EtcdSession::clone() const {
   EtcdSession session(config_);
   session.token_ = token_;
+  session.transport_.set_selector(get_selector());
   return session;
 }
 

@@ -13,7 +13,8 @@ class EtcdSession {
   explicit EtcdSession(const EtcdConfig& config, bool inspects_certificates = false)
       : config_(config), transport_(config, inspects_certificates) {}
 
-  /// Returns a session for another thread. Both use one token, so requests of either keep it valid.
+  /// Returns a session for another thread. Both use one token, so requests of either keep it valid. They
+  /// also share the selection of the cluster.
   [[nodiscard]] EtcdSession clone() const;
   /// Like `clone`, for periodic checks. Each attempt can cost a TLS handshake, so this session starts about
   /// one for each endpoint within the timeout.
@@ -26,6 +27,9 @@ class EtcdSession {
                                    bool expects_key = false);
 
   [[nodiscard]] const EtcdConfig& get_config() const { return config_; }
+  [[nodiscard]] const std::shared_ptr<EtcdClusterSelector>& get_selector() const {
+    return transport_.get_selector();
+  }
   [[nodiscard]] std::optional<int64_t> get_certificate_expiry_time() const {
     return transport_.get_certificate_expiry_time();
   }

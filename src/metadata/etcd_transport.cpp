@@ -7,6 +7,7 @@
 #include <climits>
 #include <list>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "config/units.h"
 #include "net/resolve_entry.h"
@@ -26,8 +27,12 @@ struct EndpointState {
   bool has_failed = false;  ///< The error is not one that an etcd election causes.
   ErrorCode code = ErrorCode::kUnavailable;
   bool lacks_key = false;  ///< See `EtcdRequestOptions::expects_key`.
-  std::string response{};  ///< With `lacks_key`.
+  /// The body that came with the status 200. `error` then applies unless the response is accepted.
+  std::optional<std::string> response{};
+  std::string cluster_id{};  ///< That of `response`.
 };
+
+using EndpointStates = std::vector<EndpointState>;
 
 /// The gateway uses the statuses 400 and 429 for several errors each, so only the text identifies these.
 ErrorCode classify_response(long status, std::string_view response) {
@@ -41,10 +46,10 @@ ErrorCode classify_response(long status, std::string_view response) {
 
 /// Returns true if every member would give this answer. One member's settings, or a proxy, can cause the
 /// others.
-bool is_final(const EndpointState& state) {
+bool is_final_rejection(const EndpointState& state) {
   constexpr auto kAuthenticationErrors = std::to_array<std::string_view>(
       {"invalid auth token", "user name is empty", "authentication failed", "revision of auth store is old"});
-  return state.error.empty() || state.code == ErrorCode::kNoSpace ||
+  return state.code == ErrorCode::kNoSpace ||
          (state.code == ErrorCode::kPermissionDenied &&
           std::ranges::any_of(kAuthenticationErrors, [&](std::string_view text) {
             return state.error.find(text) != std::string::npos;
@@ -153,28 +158,26 @@ class Attempt {
 
   [[nodiscard]] CURL* get_handle() const { return handle_; }
   [[nodiscard]] size_t get_endpoint_index() const { return endpoint_index_; }
-  /// `state` is a success, a response without the key, or a rejection.
-  [[nodiscard]] Result<std::string> create_result(const EndpointState& state) const {
-    if (state.error.empty() || state.lacks_key) return response_;
-    return make_error(state.code, "etcd rejected the request: {}", state.error);
-  }
 
-  /// Returns a state without an error if the request that completed with `code` succeeded.
+  /// Returns a state with a response if the request that completed with `code` succeeded.
   [[nodiscard]] EndpointState classify_completion(CURLcode code, bool expects_key) const {
     if (code != CURLE_OK)
       return {append_setting_hint(error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code)),
               true};
     long status = 0;
     curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
-    if (status == 200 && expects_key && response_.find(R"("kvs")") == std::string::npos) {
-      return {.error =
-                  "it lacks the key, but may belong to another etcd cluster; correct etcd.endpoints if the "
-                  "others are outdated",
-              .has_failed = true,
-              .lacks_key = true,
-              .response = response_};
+    if (status == 200) {
+      const bool lacks_key = expects_key && response_.find(R"("kvs")") == std::string::npos;
+      const std::string cluster_id = extract_cluster_id(response_).value_or("");
+      return {
+          .error = fmt::format("it {}, but no majority of etcd.endpoints does so with cluster_id={}; correct "
+                               "etcd.endpoints if the others are outdated",
+                               lacks_key ? "lacks the key" : "answers", cluster_id),
+          .has_failed = true,
+          .lacks_key = lacks_key,
+          .response = response_,
+          .cluster_id = cluster_id};
     }
-    if (status == 200) return {};
     const std::string message = extract_error_message(response_).substr(0, 200);
     const bool is_transient = status >= 500 || status == 408 || status == 429;
     return {append_setting_hint(fmt::format("HTTP status {} {:?}", status, message)), !is_transient,
@@ -201,7 +204,7 @@ class Attempt {
   std::array<char, CURL_ERROR_SIZE> error_text_{};
 };
 
-Error describe_failure(const EtcdConfig& config, const std::vector<EndpointState>& states) {
+Error describe_failure(const EtcdConfig& config, const EndpointStates& states) {
   // One endpoint's rejection can come from a proxy, while the failures of the others are the cause.
   const bool is_denied = std::ranges::count(states, ErrorCode::kPermissionDenied, &EndpointState::code) > 0;
   Error error = is_denied ? Error{ErrorCode::kPermissionDenied, "an etcd endpoint rejected the request"}
@@ -212,23 +215,44 @@ Error describe_failure(const EtcdConfig& config, const std::vector<EndpointState
   return error;
 }
 
-size_t count_missing_keys(const std::vector<EndpointState>& states) {
-  return static_cast<size_t>(std::ranges::count_if(states, &EndpointState::lacks_key));
-}
-
-/// Requires an endpoint without `lacks_key`.
-size_t skip_answered_endpoints(const std::vector<EndpointState>& states, size_t index) {
-  while (states[index % states.size()].lacks_key) ++index;
+/// Requires an endpoint without a response.
+size_t skip_answered_endpoints(const EndpointStates& states, size_t index) {
+  while (states[index % states.size()].response) ++index;
   return index;
 }
 
-/// Returns the result of a request that has got no final response.
-Result<std::string> create_final_result(const EtcdConfig& config, const std::vector<EndpointState>& states) {
-  if (2 * count_missing_keys(states) < states.size()) return make_error(describe_failure(config, states));
-  return std::ranges::find_if(states, &EndpointState::lacks_key)->response;
+/// Returns the index of a response that has the key and is of the selected cluster, or else of one that at
+/// least `min_missing_count` endpoints of a cluster have given without the key.
+std::optional<size_t> find_accepted_response(const EndpointStates& states,
+                                             const EtcdClusterSelector& selector, size_t min_missing_count) {
+  const std::optional<std::string> selected_id = selector.get_cluster_id();
+  std::map<std::string, size_t> missing_counts;
+  std::optional<size_t> missing_index;
+  for (size_t index = 0; index < states.size(); ++index) {
+    const EndpointState& state = states[index];
+    if (!state.response || (selected_id && state.cluster_id != *selected_id)) continue;
+    if (!state.lacks_key && selected_id) return index;
+    if (state.lacks_key && ++missing_counts[state.cluster_id] >= min_missing_count) missing_index = index;
+  }
+  return missing_index;
+}
+
+/// Returns the clusters of the responses that have the key.
+std::set<std::string> list_clusters_with_key(const EndpointStates& states) {
+  std::set<std::string> cluster_ids;
+  for (const EndpointState& state : states) {
+    if (state.response && !state.lacks_key) cluster_ids.insert(state.cluster_id);
+  }
+  return cluster_ids;
 }
 
 }  // namespace
+
+std::optional<std::string> extract_cluster_id(const std::string& response) {
+  const auto document = nlohmann::json::parse(response, nullptr, /*allow_exceptions=*/false);
+  const nlohmann::json::json_pointer path("/header/cluster_id");
+  return document.contains(path) ? std::optional(document.at(path).dump()) : std::nullopt;
+}
 
 EtcdTransport::EtcdTransport(EtcdConfig config, bool inspects_certificates)
     : config_(std::move(config)), inspects_certificates_(inspects_certificates) {
@@ -249,11 +273,23 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
   for (const std::string& endpoint : config_.endpoints) format_known_addresses(endpoint);
   CURLM* multi_handle = multi_handle_.get();
   const TimePoint start_time = Clock::now();
-  const TimePoint deadline = start_time + timeout;
-  std::vector<EndpointState> states(config_.endpoints.size(), {"no response in " + format_duration(timeout)});
+  TimePoint deadline = start_time + timeout;
+  EndpointStates states(config_.endpoints.size(), {"no response in " + format_duration(timeout)});
   std::list<Attempt> attempts;
   size_t next_endpoint_index = preferred_endpoint_index_;
   TimePoint next_attempt_time = start_time;
+  const auto accept_response = [&](size_t index) -> Result<std::string> {
+    preferred_endpoint_index_ = index;
+    return *states[index].response;
+  };
+  // No further response is expected, so half of the endpoints suffice unless another cluster has the key.
+  const auto create_final_result = [&]() -> Result<std::string> {
+    const std::set<std::string> cluster_ids = list_clusters_with_key(states);
+    if (cluster_ids.size() == 1) selector_->select_without_majority(*cluster_ids.begin());
+    const bool is_contested = !cluster_ids.empty() && !selector_->get_cluster_id();
+    const auto index = find_accepted_response(states, *selector_, (states.size() + 1) / 2);
+    return index && !is_contested ? accept_response(*index) : make_error(describe_failure(config_, states));
+  };
 
   for (TimePoint now = start_time; now < deadline; now = Clock::now()) {
     if (now >= next_attempt_time) {
@@ -276,18 +312,27 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
       state = attempt->classify_completion(message->data.result, options.expects_key);
       if (const auto expiry_time = attempt->find_certificate_expiry_time())
         certificate_expiry_time_ = expiry_time;
-      if (is_final(state) || 2 * count_missing_keys(states) > states.size()) {
+      const std::string& endpoint = config_.endpoints[attempt->get_endpoint_index()];
+      if (state.response) selector_->record_cluster_id(endpoint, state.cluster_id);
+      if (is_final_rejection(state) && !selector_->is_foreign_endpoint(endpoint)) {
         // A rejection also shows a running member, where the authentication that follows should start.
         preferred_endpoint_index_ = attempt->get_endpoint_index();
-        return attempt->create_result(state);
+        return make_error(state.code, "etcd rejected the request: {}", state.error);
       }
+      if (const auto index = find_accepted_response(states, *selector_, states.size() / 2 + 1))
+        return accept_response(*index);
+      // Half of the endpoints may have to suffice, and the caller may need the time for another request.
+      if (state.response && !state.lacks_key && selector_->can_select_without_majority(state.cluster_id))
+        deadline = std::min(deadline, now + timeout / 3);
       attempts.erase(attempt);
       const bool have_all_failed = std::ranges::all_of(states, &EndpointState::has_failed);
-      if (have_all_failed && attempts.empty()) return create_final_result(config_, states);
+      const bool have_all_answered =
+          std::ranges::all_of(states, [](const EndpointState& other) { return other.response.has_value(); });
+      if (have_all_answered || (have_all_failed && attempts.empty())) return create_final_result();
       if (state.has_failed && !have_all_failed) next_attempt_time = now;
     }
   }
-  return create_final_result(config_, states);
+  return create_final_result();
 }
 
 }  // namespace rwal

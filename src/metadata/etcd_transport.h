@@ -4,6 +4,7 @@
 #include <string>
 
 #include "config/config.h"
+#include "metadata/etcd_cluster_selector.h"
 
 namespace rwal {
 
@@ -13,9 +14,12 @@ struct EtcdRequestOptions {
   std::string token;  ///< Empty without authentication.
   Duration min_attempt_interval = std::chrono::milliseconds(50);
   /// A member that has lost its data can run as a cluster of its own. With this option, a response without a
-  /// key counts only if a majority of the endpoints give it, or half of them while the others fail.
+  /// key counts only if a majority of the endpoints give it, or half of them while no other has the key.
   bool expects_key = false;
 };
+
+/// Returns the cluster_id in the header of a response of etcd.
+std::optional<std::string> extract_cluster_id(const std::string& response);
 
 /// Sends hedged HTTP requests to the JSON gateway of an etcd cluster. Not thread-safe.
 class EtcdTransport {
@@ -27,12 +31,17 @@ class EtcdTransport {
   /// response it periodically repeats the request at the next endpoint and keeps earlier attempts open, so
   /// the request must be idempotent. Fails with kUnavailable at `timeout`, or once every endpoint has failed.
   /// Fails at once with kPermissionDenied or kNoSpace if etcd rejects the request for that reason.
+  /// A response counts only if it is of the selected cluster. Until one is selected, the request therefore
+  /// goes to a majority of the endpoints.
   Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout,
                                    const EtcdRequestOptions& options = {});
   /// With `inspects_certificates`: the Unix time at which the chain of the last handshake expires.
   [[nodiscard]] std::optional<int64_t> get_certificate_expiry_time() const {
     return certificate_expiry_time_;
   }
+  [[nodiscard]] const std::shared_ptr<EtcdClusterSelector>& get_selector() const { return selector_; }
+  /// `selector` must be that of a transport with the same endpoints.
+  void set_selector(std::shared_ptr<EtcdClusterSelector> selector) { selector_ = std::move(selector); }
 
  private:
   EtcdConfig config_;
@@ -41,6 +50,8 @@ class EtcdTransport {
   std::shared_ptr<CertificateStore> certificates_;  ///< The first request with TLS opens it.
   std::shared_ptr<void> multi_handle_;              ///< The CURLM, which owns the idle connections.
   size_t preferred_endpoint_index_ = 0;
+  std::shared_ptr<EtcdClusterSelector> selector_ =
+      std::make_shared<EtcdClusterSelector>(config_.endpoints.size());
 };
 
 }  // namespace rwal

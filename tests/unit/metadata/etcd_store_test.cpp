@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "dev_cluster/child_processes.h"
+#include "metadata/etcd_cluster_selector.h"
 #include "metadata/etcd_member_monitor.h"
 #include "metadata/etcd_transport.h"
 #include "net/base64.h"
@@ -255,6 +256,69 @@ TEST_F(EtcdStoreTest, BypassesAndReportsEndpointOfAnotherCluster) {
   EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kNotFound);
   config.etcd.endpoints.push_back(reserve_url("http"));
   EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kUnavailable);
+}
+
+TEST_F(EtcdStoreTest, UsesOnlyClusterOfMostEndpointsIfAnotherHasTheRecord) {
+  const ClusterConfig copy_config = start_etcd(1, {}, "copy");
+  const std::string copy_endpoint = copy_config.etcd.endpoints.front();
+  const ClusterConfig majority_config = start_etcd(2);
+  const int64_t revision =
+      open_store(copy_config).create_record(make_record(0), kTestTimeout).value().revision;
+  ASSERT_EQ(open_store(majority_config).create_record(make_record(0), kTestTimeout).value().revision,
+            revision);
+  ClusterConfig config = majority_config;
+  config.etcd.endpoints.insert(config.etcd.endpoints.begin(), copy_endpoint);
+
+  EXPECT_TRUE(open_store(config).swap_record(revision, make_record(1), kTestTimeout).value().is_swapped);
+  const MetadataReply reply = open_store(majority_config).read_record(kTestTimeout).value();
+  EXPECT_EQ(reply.record, make_record(1));
+  ASSERT_TRUE(open_store(majority_config).swap_record(reply.revision, make_record(2), kTestTimeout));
+  EXPECT_EQ(open_store(config).read_record(kTestTimeout).value().record, make_record(2));
+
+  // Neither cluster has a majority of these endpoints.
+  config.etcd.endpoints.pop_back();
+  EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kUnavailable);
+  config.etcd.endpoints = {copy_endpoint, reserve_url("http"), reserve_url("http")};
+  const Result<MetadataReply> isolated = open_store(config).read_record(kTestTimeout);
+  ASSERT_EQ(get_error_code(isolated), ErrorCode::kUnavailable);
+  EXPECT_THAT(isolated.error().message, HasSubstr("no majority of etcd.endpoints"));
+}
+
+TEST_F(EtcdStoreTest, CreatesRecordOnlyInClusterOfMostEndpoints) {
+  const ClusterConfig other_config = start_etcd(1, {}, "other");
+  const ClusterConfig majority_config = start_etcd(2);
+  ClusterConfig config = majority_config;
+  config.etcd.endpoints.insert(config.etcd.endpoints.begin() + 1, other_config.etcd.endpoints.front());
+  EtcdStore store = open_store(config);
+  ASSERT_EQ(get_error_code(store.read_record(kTestTimeout)), ErrorCode::kNotFound);
+  EXPECT_TRUE(store.create_record(make_record(0), kTestTimeout).value().is_swapped);
+  EXPECT_TRUE(open_store(majority_config).read_record(kTestTimeout));
+  EXPECT_EQ(get_error_code(open_store(other_config).read_record(kTestTimeout)), ErrorCode::kNotFound);
+}
+
+TEST(EtcdClusterSelectorTest, FollowsMajorityOfEndpoints) {
+  EtcdClusterSelector selector(3);
+  selector.record_cluster_id("a", "old");
+  selector.select_without_majority("old");
+  EXPECT_EQ(selector.get_cluster_id(), std::nullopt);
+  selector.record_cluster_id("b", "old");
+  selector.record_cluster_id("c", "restored");
+  EXPECT_EQ(selector.get_cluster_id(), "old");
+  EXPECT_TRUE(selector.is_foreign_endpoint("c"));
+  selector.record_cluster_id("a", "restored");
+  EXPECT_EQ(selector.get_cluster_id(), "restored");
+  selector.record_cluster_id("a", "other");
+  EXPECT_EQ(selector.get_cluster_id(), std::nullopt);
+}
+
+TEST(EtcdClusterSelectorTest, KeepsClusterOfHalfOfEndpoints) {
+  EtcdClusterSelector selector(2);
+  selector.record_cluster_id("a", "old");
+  EXPECT_EQ(selector.get_cluster_id(), std::nullopt);
+  selector.select_without_majority("old");
+  selector.record_cluster_id("b", "copy");
+  selector.select_without_majority("copy");
+  EXPECT_EQ(selector.get_cluster_id(), "old");
 }
 
 TEST_F(EtcdStoreTest, SkipsEndpointThatRefusesConnections) {
