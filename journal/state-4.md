@@ -7,13 +7,14 @@ with `invalid_argument` at the commits that had been imported before. Release 0.
 
 **Cause.** The fix of engine-6 made the first period's prefix apply to all earlier commits, and nothing could replace it.
 
-**Fix.** `start` and `replay_log` read the log to find the first periods whose prefix has selected no commit. The engine had
-no state in them, so the next prefix replaces theirs. The last period counts only after `rwal writer remove`, because it may
-be that of a correct, idle instance. A checkpoint that may have been saved with the replaced prefix is refused.
+**Open.** The instance fails with `invalid_argument`, and the message gives the remedy: another engine name, without checkpoints.
 
-**Test.** `UntrimmedLogTest.CorrectsPrefixThatSelectedNoCommit`, `UntrimmedLogTest.KeepsPrefixThatSelectedCommitAfterWriterRemoval`,
-`CommitSelectorTest.ReplacesUnusedPrefixUntilItSelectsCommit`.
+**Failed attempt.** Each `start` read the log to find the first periods whose prefix had selected no commit, and let the next prefix replace
+theirs. The log did not record that decision, so the result depended on the time of the start, on trims and on the archive. Instances
+silently diverged (owner-1, owner-2, owner-3, owner-6), or could not start (owner-10). It is undone.
 
-**Cost.** If the first prefix is not its own, a new instance reads the log up to a commit with that prefix.
+**Rejected.** A record of the correction at the takeover. Nodes and hosts of 0.3 would ignore it, and a checkpoint does not state its prefix, so
+an instance could not tell whether its state precedes the correction.
 
-**Limit.** The correction and the check of the checkpoint need lsn 1 in the log or its archive.
+**Test.** `UntrimmedLogTest.WriterRemovalDoesNotChangeSelectionOfEarlierCommits` checks the refusal and the remedy. The script
+`state-first-prefix-blocks-corrected-engine` is an expected failure.

@@ -3,6 +3,7 @@
 #include "client/runtime/admin_client.h"
 #include "cluster/engine_host_fixture.h"
 #include "engine/runtime/commit_cursor.h"
+#include "rwal/leased_writer.h"
 
 namespace rwal {
 namespace {
@@ -76,38 +77,63 @@ TEST_F(EngineHostTest, InstanceWhosePrefixSkipsCommitsOfActiveInstanceEnds) {
 // The log must have lsn 1 and keep its primary, so test_engine_host.py gives these tests their own cluster.
 using UntrimmedLogTest = EngineHostTest;
 
-TEST_F(UntrimmedLogTest, CorrectsPrefixThatSelectedNoCommit) {
-  const Values expected{name_ + "/before", name_ + "/during"};
-  ASSERT_TRUE(commit_with_other_writer(expected[0]).is_confirmed());
+TEST_F(UntrimmedLogTest, WriterRemovalDoesNotChangeSelectionOfEarlierCommits) {
   options_.commit_prefix = name_ + "/mistyped";
   BlockingEngine mistyped_engine;
   EngineHost mistyped = start_active_host(mistyped_engine);
-  const Lsn lsn = commit_with_other_writer(expected[1]).lsn;
-  ASSERT_TRUE(wait_until([&] { return mistyped.keep_active() && mistyped.get_position().lsn == lsn; }));
-  ASSERT_TRUE(mistyped.stop());
-
   options_.commit_prefix = name_;
-  const auto get_start_error = [&](BlockingEngine& engine, const char* instance) {
-    options_.instance = instance;
-    return get_error_code(EngineHost::start(client_, engine, options_));
-  };
-  BlockingEngine engine;
-  EXPECT_EQ(get_start_error(engine, "b"), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(get_start_error(mistyped_engine, "a"), ErrorCode::kInvalidArgument);
-  ASSERT_TRUE(AdminClient(client_).call_primary(WriterRemovalRecord{name_}, kTimeout));
-  // The log has no skipped range for this instance.
-  EXPECT_EQ(get_start_error(mistyped_engine, "copy"), ErrorCode::kInvalidArgument);
-  ASSERT_TRUE(start_active_host(engine, "b").stop());
-  EXPECT_EQ(engine.get_values(), expected);
-  for (const char* instance : {"a", "copy"})
-    EXPECT_EQ(get_start_error(mistyped_engine, instance), ErrorCode::kInvalidArgument);
-
-  EngineHost host = start_active_host(engine, "b");
-  ASSERT_TRUE(commit_value(host, "own"));
   BlockingEngine follower_engine;
-  start_host(follower_engine, "c");
-  EXPECT_EQ(follower_engine.get_values(), engine.get_values());
-  EXPECT_EQ(read_logged_values(), engine.get_values());
+  EngineHost follower = start_host(follower_engine, "b");
+  ASSERT_TRUE(mistyped.stop());
+  ASSERT_TRUE(AdminClient(client_).call_primary(WriterRemovalRecord{name_}, kTimeout));
+  ASSERT_TRUE(commit_with_other_writer(name_ + "/import").is_confirmed());
+
+  // The start time of an instance must not affect its selection.
+  options_.instance = "c";
+  BlockingEngine engine;
+  const auto host = EngineHost::start(client_, engine, options_);
+  ASSERT_EQ(get_error_code(host), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(host.error().message, testing::HasSubstr("another name"));
+  EXPECT_EQ(get_error_code(follower.follow_log(kTimeout)), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(follower_engine.get_values(), ElementsAre());
+
+  options_.name += "2";
+  start_active_host(engine);
+  EXPECT_THAT(engine.get_values(), ElementsAre(name_ + "/import"));
+}
+
+TEST_F(UntrimmedLogTest, RefusesCheckpointOfMistypedPrefix) {
+  ASSERT_TRUE(commit_with_other_writer(name_ + "/import").is_confirmed());
+  BlockingEngine engine;
+  // The second start with the mistyped prefix must not validate the checkpoint.
+  for (const char* instance : {"a", "copy"}) {
+    options_.commit_prefix = name_ + "/mistyped";
+    ASSERT_TRUE(start_active_host(engine).stop());
+    options_.commit_prefix = name_;
+    options_.instance = instance;
+    EXPECT_EQ(get_error_code(EngineHost::start(client_, engine, options_)), ErrorCode::kInvalidArgument);
+  }
+  // The checkpoint lacks no commit of this prefix.
+  options_.commit_prefix = name_ + "/new";
+  EXPECT_TRUE(start_active_host(engine).is_active());
+}
+
+TEST_F(UntrimmedLogTest, NewInstanceSkipsCommitsThatFirstPrefixSkippedWithoutSelectingAny) {
+  options_.commit_prefix = name_ + "/1";
+  BlockingEngine first_engine;
+  ASSERT_TRUE(start_active_host(first_engine).stop());
+  ASSERT_TRUE(commit_with_other_writer(name_ + "/2").is_confirmed());
+  // This is what the log records when a host of release 0.3 takes over with a wider prefix.
+  LeasedWriter writer = LeasedWriter::create(client_, {.name = name_}, kTimeout).value();
+  writer.set_commit_prefix(options_.commit_prefix = name_);
+  ASSERT_TRUE(writer.force_takeover(kTimeout));
+  const std::array<Record, 2> records{name_, "payout"};
+  ASSERT_TRUE(writer.get_writer().commit_records(records, kTimeout).is_confirmed());
+
+  BlockingEngine engine;
+  start_host(engine, "b");
+  EXPECT_THAT(engine.get_values(), ElementsAre("payout"));
+  EXPECT_THAT(read_logged_values(), ElementsAre("payout"));
 }
 
 TEST_F(UntrimmedLogTest, KeepsPrefixThatSelectedCommitAfterWriterRemoval) {

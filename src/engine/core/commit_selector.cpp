@@ -14,19 +14,9 @@ Result<CommitSelector::Selection> CommitSelector::select_commit(Lsn lsn, std::sp
     return selection;
   }
   // The first active instance has also applied the commits before its period.
-  size_t index =
+  const size_t index =
       std::ranges::upper_bound(periods_.begin() + 1, periods_.end(), lsn, {}, &PrefixPeriod::first_lsn) -
       periods_.begin() - 1;
-  if (index < unused_period_count_) {
-    if (const std::string prefix = periods_[index].commit_prefix.value_or("");
-        records.front().starts_with(prefix)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "commit_prefix={:?} cannot replace commit_prefix={:?}, which has now selected lsn={}",
-                        commit_prefix_, prefix, lsn);
-    }
-    index = unused_period_count_;
-    if (index >= periods_.size()) return follows_periods_ ? Selection::kSkip : selection;
-  }
   const std::optional<std::string>& active_prefix = periods_[index].commit_prefix;
   if (!active_prefix || records.front().starts_with(*active_prefix) == is_selected) return selection;
   if (is_selected && (follows_periods_ || is_skipped_by_successor(index, lsn, records.front())))
@@ -35,8 +25,7 @@ Result<CommitSelector::Selection> CommitSelector::select_commit(Lsn lsn, std::sp
       ErrorCode::kInvalidArgument,
       "commit_prefix={:?} would {} lsn={}, which the active instance {} with commit_prefix={:?}{}",
       commit_prefix_, is_selected ? "apply" : "skip", lsn, is_selected ? "skipped" : "applied",
-      *active_prefix,
-      is_selected ? "; if that prefix has never selected a commit, run `rwal writer remove` first" : "");
+      *active_prefix, is_selected && index == 0 ? kMistypedPrefixAdvice : "");
 }
 
 bool CommitSelector::is_skipped_by_successor(size_t period_index, Lsn lsn, Record first_record) const {

@@ -1,13 +1,18 @@
 #pragma once
 
 #include <span>
+#include <string_view>
 
 #include "protocol/lease_messages.h"
 
 namespace rwal {
 
+inline constexpr std::string_view kMistypedPrefixAdvice =
+    "; if that prefix was mistyped, start the engine under another name, without checkpoints";
+
 /// The one rule that selects an engine's commits: their first record starts with its `commit_prefix`. Any
 /// other commit is skipped, but only once the log has shown that it is not a commit of another instance.
+/// A selection depends only on the commit and the log's periods, so all instances agree on it or fail.
 class CommitSelector {
  public:
   enum class Selection : uint8_t {
@@ -16,10 +21,7 @@ class CommitSelector {
     kNeedsInfo,  ///< Ask again after `update_info` with a newer `EngineInfo`.
   };
 
-  /// The prefixes of the first `unused_period_count` periods have selected no commit, so the engine had no
-  /// state. The next period then counts as the first one.
-  explicit CommitSelector(std::string commit_prefix, size_t unused_period_count = 0)
-      : commit_prefix_(std::move(commit_prefix)), unused_period_count_(unused_period_count) {}
+  explicit CommitSelector(std::string commit_prefix) : commit_prefix_(std::move(commit_prefix)) {}
 
   /// Skips each commit that the active instance has skipped, instead of failing.
   void follow_periods() { follows_periods_ = true; }
@@ -43,7 +45,6 @@ class CommitSelector {
   [[nodiscard]] bool is_skipped_by_successor(size_t period_index, Lsn lsn, Record first_record) const;
 
   const std::string commit_prefix_;
-  const size_t unused_period_count_;
   bool follows_periods_ = false;
   Lsn known_lsn_;  ///< `periods_` is complete through this lsn.
   std::vector<PrefixPeriod> periods_;

@@ -47,11 +47,8 @@ class HostCore {
     Result<Lsn> result;
   };
 
-  /// See `CommitSelector` for `unused_period_count`.
-  HostCore(Options options, Lsn applied_lsn, size_t unused_period_count = 0)
-      : options_(std::move(options)),
-        selector_(options_.commit_prefix, unused_period_count),
-        applied_lsn_(applied_lsn) {}
+  HostCore(Options options, Lsn applied_lsn)
+      : options_(std::move(options)), selector_(options_.commit_prefix), applied_lsn_(applied_lsn) {}
 
   /// Starts the next step, unless one is running. Without `may_call_engine` the step changes no engine state.
   Step start_step(TimePoint now, bool may_call_engine);

@@ -13,7 +13,7 @@
 #include "engine/core/skipped_range.h"
 #include "engine/runtime/checkpointer.h"
 #include "engine/runtime/engine_call.h"
-#include "engine/runtime/prefix_correction.h"
+#include "engine/runtime/prefix_check.h"
 
 namespace rwal {
 namespace {
@@ -68,9 +68,9 @@ class EngineHost::Impl {
  public:
   /// `start` is the last known position with the state of `checkpoint`, on the log's own branch.
   Impl(const Client& client, Engine& engine, EngineOptions options, LeasedWriter writer,
-       const Position& checkpoint, const Position& start, Lsn consumer_lsn, size_t unused_period_count)
+       const Position& checkpoint, const Position& start, Lsn consumer_lsn)
       : options_(std::move(options)),
-        driver_(client, engine, options_, std::move(writer), start, checkpoint.lsn, unused_period_count),
+        driver_(client, engine, options_, std::move(writer), start, checkpoint.lsn),
         checkpointer_(client, engine, options_, driver_, checkpoint, consumer_lsn) {}
 
   ~Impl() { std::ignore = stop(); }
@@ -136,18 +136,18 @@ Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const
   RWAL_RETURN_IF_ERROR(
       writer.wait_for_instance_name(options.timeout + std::max(options.lease_timeout, kMaxFollowerDelay)));
   RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(handle, {options.name}, options.timeout));
-  RWAL_ASSIGN_OR_RETURN(const size_t unused_period_count, count_unused_periods(client, options, info, start));
+  RWAL_RETURN_IF_ERROR(check_new_prefix(client, options, info, start));
   RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_instance(handle, options, info, start));
   std::optional<SignalBlocker> signal_blocker(std::in_place);  // For the threads of the host.
   std::shared_ptr<Impl> impl;
   try {
-    impl = std::shared_ptr<Impl>(new Impl(client, engine, options, std::move(writer), checkpoint, start,
-                                          consumer_lsn, unused_period_count),
-                                 [](Impl* host) {
-                                   if (host->is_inherited()) return;
-                                   if (host->is_detached()) return delete_on_new_thread(host);
-                                   delete host;
-                                 });
+    impl = std::shared_ptr<Impl>(
+        new Impl(client, engine, options, std::move(writer), checkpoint, start, consumer_lsn),
+        [](Impl* host) {
+          if (host->is_inherited()) return;
+          if (host->is_detached()) return delete_on_new_thread(host);
+          delete host;
+        });
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::kIoError, "cannot start a thread of the engine host: {}", error.what());
   }

@@ -42,7 +42,7 @@ void HostDriver::LoopCall::report_progress() const {
 }
 
 HostDriver::HostDriver(Client client, Engine& engine, const EngineOptions& options, LeasedWriter writer,
-                       const Position& start, Lsn checkpoint_lsn, size_t unused_period_count)
+                       const Position& start, Lsn checkpoint_lsn)
     : client_(std::move(client)),
       engine_(engine),
       pipelined_engine_(dynamic_cast<PipelinedEngine*>(&engine)),
@@ -52,8 +52,7 @@ HostDriver::HostDriver(Client client, Engine& engine, const EngineOptions& optio
       cursor_(client_, log_id_),
       applied_lsn_(start.lsn),
       last_selected_lsn_(checkpoint_lsn),
-      core_({options.commit_prefix, pipelined_engine_ != nullptr, options.timeout}, start.lsn,
-            unused_period_count),
+      core_({options.commit_prefix, pipelined_engine_ != nullptr, options.timeout}, start.lsn),
       backlog_(AdminClient(client_).get_max_buffered_bytes(), options.timeout) {
   lease_thread_ = std::jthread(std::bind_front(&HostDriver::renew_lease, this));
   host_thread_ = std::jthread([this] { run_host_thread(); });

@@ -23,7 +23,7 @@ class HostDriver {
   /// `start` is the position of the engine's state on the log's own branch. The engine has no commit after
   /// `checkpoint_lsn` and through `start`.
   HostDriver(Client client, Engine& engine, const EngineOptions& options, LeasedWriter writer,
-             const Position& start, Lsn checkpoint_lsn, size_t unused_period_count = 0);
+             const Position& start, Lsn checkpoint_lsn);
   ~HostDriver() { stop(); }
 
   /// Applies the log through its current end.

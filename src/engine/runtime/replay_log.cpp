@@ -2,7 +2,6 @@
 #include "engine/core/commit_selector.h"
 #include "engine/core/skipped_range.h"
 #include "engine/runtime/commit_cursor.h"
-#include "engine/runtime/prefix_correction.h"
 
 namespace rwal {
 
@@ -12,8 +11,7 @@ Result<Position> replay_log(const Client& client, const Position& position, cons
   RWAL_ASSIGN_OR_RETURN(Position end, verify_position(handle, position, options.timeout));
   RWAL_ASSIGN_OR_RETURN(const EngineInfo info,
                         get_engine_info(handle, {options.name, options.commit_prefix}, options.timeout));
-  RWAL_ASSIGN_OR_RETURN(const size_t unused_period_count, count_unused_periods(client, options, info, end));
-  CommitSelector selector(options.commit_prefix, unused_period_count);
+  CommitSelector selector(options.commit_prefix);
   if (options.commit_prefix.empty()) selector.follow_periods();
   RWAL_RETURN_IF_ERROR(selector.update_info(info));
   end.lsn = find_resume_lsn(info, options.commit_prefix, end.lsn);
