@@ -35,8 +35,8 @@ def start_server(deployment: Deployment, data_directory: Path) -> str:
                    "--user", ":".join(CREDENTIALS.values()), "--request", "PUT",
                    "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
     wait_until(lambda: deployment.start_process(*put_command, f"{endpoint}/archive").wait() == 0)
-    # The first assignment creates a volume. The master then rejects assignments until 15 s after its start, which
-    # would stall uploads: their timed-out attempts could complete after a test has deleted the object.
+    # The first assignment creates a volume. The master then rejects assignments until 15 s after its start.
+    # That would stall uploads, whose timed-out attempts could complete after a test has deleted the object.
     assign_command = ["curl", "--silent", "--fail", "--noproxy", "*", "--output", "/dev/null",
                       f"http://127.0.0.1:{first_port + 2}/dir/assign"]
     for _ in range(2):
