@@ -1,10 +1,25 @@
-# Ascending stray ids still take the wallet's window from the counter
+# owner-5: ascending stray ids took the wallet's window from the counter
 
-**Found by.** A model tester of engines, writer names and the wallet. **Open:** no fix has been tried yet.
+**Found by.** A model tester of engines, writer names and the wallet.
 
-- Promise: example-engines.md: "Scattered ids, such as random ones, cannot take the window from the counter." The third listed exception admits these ids, so the limit is incomplete rather than miscoded.
-- Trigger: one game server takes ids from a microsecond clock (below 2^39, gaps of 10,000), beside ten times as many ids of the counter.
-- Effect: all 9,000 stray ids are accepted, and then each id of the counter fails with `expired`, for all game servers. At 100 stray requests/s that takes 82 s. No data is lost.
-- Cause: examples/wallet/ledger.cpp:77 accepts each id at or above `highest_id_ - kIdWindowSize`, and each stray id raises `highest_id_`. Lines 83-87 would also count the stray ids as neighbors. `confirm_transaction` evicts the lowest page even if it is dense and in use.
-- Script: owner-wallet-ascending-ids-expire-counter. Control: 0. Suggested rank 3.
-- Repeated in every run (at least 2).
+**How it showed.** One game server took its ids from a microsecond clock. After about 8,200 of them, each id of the shared counter failed
+with `expired`.
+
+**Cause.** The rule of [ledger-2](ledger-2.md) took every ascending sequence for the counter, although a dense counter was in use below it.
+
+**Fix.** While a dense counter continues 2,048 sparse pages below other ids, `IdAdmission` refuses new pages that far above it. It only
+refuses, so deduplication, the log and the file are unchanged.
+
+**Failed attempt.** A first version protected the counter for 65,536 requests after any 8 ids that continued a dense page far below other
+ids. The property test found a counter with changing gaps that was blocked by its own late ids. The protection is now proportional to the
+number of such ids.
+
+**Limit.** With bounded memory the wallet cannot serve two diverging sequences, and the ids alone do not always tell which is the counter.
+The higher one wins if it is dense too, if the lower one is not dense, or if the lower one is idle for 65,536 requests. Refusing these would
+block a counter that jumps, or one with large gaps whose game server was paused.
+
+**Test.** `IdWindowTest.StrayIdsNeitherExpireNorBlockDenseCounter` and `LedgerTest.AcceptsSparseCounterAfterDenseCounterHasStopped`, which
+failed without the fix.
+
+**Cost.** If game servers switch one by one from a dense counter to distant ids with large gaps, the new ids are refused after 2,048 pages,
+until the old counter has been idle for up to 65,536 requests or another instance takes over.

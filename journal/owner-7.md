@@ -1,10 +1,18 @@
-# One late id makes the wallet refuse all further ids of a counter with large gaps
+# owner-7: one late id made the wallet refuse all further ids of a counter with large gaps
 
-**Found by.** A model tester of engines, writer names and the wallet. **Open:** no fix has been tried yet.
+**Found by.** A model tester of engines, writer names and the wallet.
 
-- Promise: example-engines.md: ids may have gaps and arrive out of order; "a counter that resumes after a gap gets at most 8 refusals"; ledger.cpp:74 means to support a counter with large gaps. New with f9cf1e1.
-- Trigger: ids advance by 100,000 (a microsecond clock at 10 transactions/s; by the code, any gap above 65,536). After 256 of them, one new id arrives more than 33,554,432 below the highest.
-- Effect: that id and all 500 later ones get `invalid_argument`. By the code it lasts until a restart or a takeover.
-- Cause: examples/wallet/ledger.cpp:63 and 75-77: each refusal renews `has_recent_refusal`, which causes the next refusal.
-- Script: owner-wallet-late-id-blocks-sparse-counter. Control: 0. Suggested rank 3 (a lasting outage, with unusual ids).
-- Repeated in every run (at least 2).
+**How it showed.** Ids advanced by 100,000. After one id that was 40 s late, all 500 later ones got `invalid_argument`.
+
+**Cause.** The rule of [ledger-2](ledger-2.md) counted all sparse pages, also the counter's own, and each refusal caused the next one. It
+measured lateness from the highest id, so one stray id had the same effect.
+
+**Fix.** `IdAdmission` counts only the sparse pages above the 8th lowest of the last 64 ids. No rule depends on an earlier refusal. Ids in
+the highest 16 sparse pages are never scattered, and neighbors are also measured in pages, so a counter with any gaps is recognized.
+
+**Test.** `LedgerTest.LateIdsCauseNoRefusalOfSparseCounter`, `SparseCounterContinuesBelowScatteredIds` and
+`IdWindowTest.AcceptsEveryIdOfCounterWithAnyGapsAndLateIds`, which failed without the fix. The last one compares the ledger with a model that
+forgets no receipt. CI runs 6 seeds, and one run of 200 passed.
+
+**Cost.** The limit is 2,048 sparse pages instead of 256, so that ids can arrive that far out of order. Random ids thus take more of the
+window: 2,586 of 8,193 pages in the script of owner-5.

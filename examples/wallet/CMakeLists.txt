@@ -10,8 +10,8 @@ find_package(fmt REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(SQLite3 REQUIRED)
 
-add_library(rwal_wallet STATIC audit.cpp database.cpp database_files.cpp engine.cpp ledger.cpp log_entries.cpp
-                               protocol.cpp)
+add_library(rwal_wallet STATIC audit.cpp database.cpp database_files.cpp engine.cpp id_admission.cpp ledger.cpp
+                               log_entries.cpp protocol.cpp)
 target_link_libraries(rwal_wallet PUBLIC ${rwal_libraries} fmt::fmt PRIVATE SQLite::SQLite3)
 
 add_executable(rwal_wallet_cli bench.cpp client.cpp credentials.cpp instance.cpp load_driver.cpp main.cpp

@@ -171,7 +171,7 @@ Result<void> TlsCredentials::reload_certificates() {
 
 Result<void> TlsCredentials::reload_deny_list() {
   if (options_.deny_list_file.empty()) return {};
-  RWAL_ASSIGN_OR_RETURN(ExactRevocationCheck is_revoked, load_deny_list_with_expiry(options_.deny_list_file));
+  RWAL_ASSIGN_OR_RETURN(ExactRevocationCheck is_revoked, load_deny_list_());
   const std::scoped_lock lock(mutex_);
   is_revoked_.swap(is_revoked);
   ++reload_count_;

@@ -43,6 +43,7 @@ class TlsCredentials {
   void run_reloads(const std::stop_token& stop_token);
 
   const Options options_;
+  DenyListLoader load_deny_list_ = create_deny_list_loader(options_.deny_list_file);
   std::array<std::string, 3> file_contents_;  ///< Of the files of `context_`.
   std::atomic<uint64_t> reload_count_ = 0;
 

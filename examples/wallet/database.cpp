@@ -171,7 +171,7 @@ Result<void> Database::copy_checkpoint(const std::string& path) {
   }
   if (position->lsn == Lsn{})
     return format_failure(ErrorCode::kNotFound, "database={:?} has no checkpoint yet", path_);
-  return create_database_atomically(path, [&](const std::string& partial_path) -> Result<void> {
+  return create_database_atomically(path, path_, [&](const std::string& partial_path) -> Result<void> {
     if (execute_sql("VACUUM INTO ?", {get_file_name(partial_path)})) return {};
     return format_failure(ErrorCode::kIoError, "cannot create database={:?}: {}", path,
                           sqlite3_errmsg(connection_.get()));

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <system_error>
@@ -27,9 +28,11 @@ Result<std::shared_ptr<std::FILE>> open_file(const std::string& path, int flags)
   return std::shared_ptr<std::FILE>(file, std::fclose);
 }
 
+constexpr std::array kAuxiliarySuffixes = {"-journal", "-shm", "-wal"};
+
 /// SQLite would apply the auxiliary files of an earlier database to a new one at `path`.
 void remove_auxiliary_files(const std::string& path) {
-  for (const char* suffix : {"-journal", "-shm", "-wal"}) std::filesystem::remove(path + suffix);
+  for (const char* suffix : kAuxiliarySuffixes) std::filesystem::remove(path + suffix);
 }
 
 /// Also follows a link whose target is absent.
@@ -43,6 +46,18 @@ Result<void> check_absent_or_empty(const std::string& path) {
       (std::filesystem::is_regular_file(path) && std::filesystem::is_empty(path)))
     return {};
   return format_failure(ErrorCode::kIoError, "cannot create database={:?}: output file already exists", path);
+}
+
+/// Fails if `source_path` is the file `path` or one of its auxiliary files, also through a link.
+Result<void> check_source_is_distinct(const std::string& source_path, const std::string& path) {
+  const auto is_source = [&](const char* suffix) {
+    std::error_code error;
+    return std::filesystem::equivalent(source_path, path + suffix, error);
+  };
+  if (!is_source("") && std::ranges::none_of(kAuxiliarySuffixes, is_source)) return {};
+  return format_failure(ErrorCode::kInvalidArgument,
+                        "creating {:?} would overwrite source={:?}; rename the source first", path,
+                        source_path);
 }
 
 }  // namespace
@@ -89,11 +104,13 @@ Result<void> sync_file_and_directory(const std::string& path) {
   return {};
 }
 
-Result<void> create_database_atomically(const std::string& path,
+Result<void> create_database_atomically(const std::string& path, const std::string& source_path,
                                         const std::function<Result<void>(const std::string&)>& write_file) {
   RWAL_RETURN_IF_ERROR(check_absent_or_empty(path));
   const std::string resolved_path = resolve_links(path);
   const std::string partial_path = resolved_path + "-partial";
+  for (const std::string& output_path : {resolved_path, partial_path})
+    RWAL_RETURN_IF_ERROR(check_source_is_distinct(source_path, output_path));
   RWAL_ASSIGN_OR_RETURN(const auto partial_file, lock_private_file(partial_path));
   Result<void> status = [&]() -> Result<void> {
     std::filesystem::resize_file(partial_path, 0);

@@ -36,7 +36,8 @@ Result<void> sync_file_and_directory(const std::string& path);
 
 /// Calls `write_file` with the path of an empty file, and then durably renames that to `path`, which must be
 /// absent or empty. An incomplete file at `path` would open as a wallet without a checkpoint.
-Result<void> create_database_atomically(const std::string& path,
+/// Fails with kInvalidArgument if that would overwrite or remove `source_path`, which `write_file` reads.
+Result<void> create_database_atomically(const std::string& path, const std::string& source_path,
                                         const std::function<Result<void>(const std::string&)>& write_file);
 
 }  // namespace rwal::wallet

@@ -12,12 +12,6 @@ namespace {
 /// The last page is partly used.
 constexpr uint64_t kMaxPageCount = kIdWindowSize / kIdsPerPage + 1;
 constexpr uint64_t kMaxId = std::numeric_limits<int64_t>::max();
-/// A page with fewer receipts is sparse.
-constexpr size_t kDenseReceiptCount = kIdsPerPage / 8;
-constexpr size_t kMaxSparsePageCount = 256;
-/// An id belongs to a counter if this many of the recent requests have other ids within kNeighborDistance.
-constexpr int kMinNeighborCount = 8;
-constexpr uint64_t kNeighborDistance = uint64_t{1} << 19U;
 
 Result<void> validate_transaction(const Transaction& transaction) {
   const auto& [id, player, kind, amount] = transaction;
@@ -58,37 +52,20 @@ Result<LedgerEntry> Ledger::execute_transaction(const Transaction& transaction) 
     return format_failure(ErrorCode::kInvalidArgument, "id={} is more than {} above highest_id={}",
                           transaction.id, kMaxIdIncrease, highest_id_);
   }
-  recent_ids_[++request_count_ % recent_ids_.size()] = transaction.id;
-  if (is_scattered_id(transaction.id)) {
-    last_scattered_request_ = request_count_;
-    return format_failure(
-        ErrorCode::kInvalidArgument,
-        "id={} is not near the ids in use, and scattered ids have reached their limit of {} "
-        "pages; take ids from the shared counter",
-        transaction.id, kMaxSparsePageCount);
-  }
+  const uint64_t page_index = transaction.id / kIdsPerPage;
+  const size_t receipt_count = get_receipt_count(page_index);
+  RWAL_RETURN_IF_ERROR(admission_.admit_request(
+      {.id = transaction.id,
+       .highest_id = highest_id_,
+       .needs_page = receipt_count == 0,
+       .continues_dense_page =
+           receipt_count >= kDenseReceiptCount || get_receipt_count(page_index - 1) >= kDenseReceiptCount}));
   return apply_transaction(transaction);
 }
 
-bool Ledger::is_scattered_id(uint64_t id) const {
-  // A counter with large gaps has only sparse pages, but its ids arrive near the highest one.
-  const bool has_recent_refusal =
-      last_scattered_request_ && request_count_ - *last_scattered_request_ < recent_ids_.size();
-  if (id + kIdWindowSize >= highest_id_ && !has_recent_refusal) return false;
-  const uint64_t page_index = id / kIdsPerPage;
-  if (receipt_pages_.contains(page_index)) return false;
-  const auto previous_page = receipt_pages_.find(page_index - 1);
-  if (previous_page != receipt_pages_.end() && previous_page->second.receipt_count >= kDenseReceiptCount)
-    return false;
-  const auto is_neighbor = [&](uint64_t other_id) {
-    return other_id != 0 && other_id != id &&
-           std::max(id, other_id) - std::min(id, other_id) <= kNeighborDistance;
-  };
-  if (std::ranges::count_if(recent_ids_, is_neighbor) >= kMinNeighborCount) return false;
-  size_t sparse_page_count = 0;
-  return std::any_of(receipt_pages_.rbegin(), receipt_pages_.rend(), [&](const auto& page) {
-    return page.second.receipt_count < kDenseReceiptCount && ++sparse_page_count == kMaxSparsePageCount;
-  });
+size_t Ledger::get_receipt_count(uint64_t page_index) const {
+  const auto page = receipt_pages_.find(page_index);
+  return page == receipt_pages_.end() ? 0 : page->second.receipt_count;
 }
 
 Result<LedgerEntry> Ledger::apply_transaction(const Transaction& transaction) {
@@ -112,6 +89,7 @@ void Ledger::confirm_transaction(uint64_t id) {
   for (++confirmed_page_count_; confirmed_page_count_ > kMaxPageCount;) {
     const auto lowest = receipt_pages_.extract(receipt_pages_.begin());
     window_start_id_ = (lowest.key() + 1) * kIdsPerPage;
+    admission_.update_page(lowest.key(), /*is_sparse=*/false);
     if (lowest.mapped().has_confirmed_receipt) --confirmed_page_count_;
   }
 }
@@ -122,7 +100,9 @@ void Ledger::revert_entry(const LedgerEntry& entry) {
   const auto page = receipt_pages_.find(entry.transaction.id / kIdsPerPage);
   if (page == receipt_pages_.end()) return;
   page->second.balances[entry.transaction.id % kIdsPerPage] = kNoReceipt;
-  if (--page->second.receipt_count == 0) receipt_pages_.erase(page);
+  const size_t receipt_count = --page->second.receipt_count;
+  admission_.update_page(page->first, /*is_sparse=*/receipt_count != 0 && receipt_count < kDenseReceiptCount);
+  if (receipt_count == 0) receipt_pages_.erase(page);
 }
 
 Result<void> Ledger::replay_entry(const LedgerEntry& entry) {
@@ -164,7 +144,8 @@ void Ledger::store_receipt(const Receipt& receipt, uint32_t fingerprint) {
   ReceiptPage& page = receipt_pages_[receipt.id / kIdsPerPage];
   page.balances[receipt.id % kIdsPerPage] = receipt.balance;
   page.fingerprints[receipt.id % kIdsPerPage] = fingerprint;
-  ++page.receipt_count;
+  if (++page.receipt_count == 1 || page.receipt_count == kDenseReceiptCount)
+    admission_.update_page(receipt.id / kIdsPerPage, /*is_sparse=*/page.receipt_count == 1);
   highest_id_ = std::max(highest_id_, receipt.id);
 }
 

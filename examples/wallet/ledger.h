@@ -1,22 +1,17 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "error.h"
+#include "id_admission.h"
 
 namespace rwal::wallet {
 
 inline constexpr uint32_t kPlayerCount = 1'000'000;
 inline constexpr int64_t kMaxAmount = 100'000'000;
-/// The ledger has receipts for this many ids: 134 s at 250,000 per second.
-inline constexpr uint64_t kIdWindowSize = uint64_t{1} << 25U;
-/// Receipts expire in pages of consecutive ids. A page without a confirmed receipt takes no part of the
-/// window.
-inline constexpr uint64_t kIdsPerPage = 4096;
 /// The counter advances less than this during an outage of 25 days at 250,000 per second.
 inline constexpr uint64_t kMaxIdIncrease = uint64_t{1} << 39U;
 
@@ -101,9 +96,8 @@ class Ledger {
     bool has_confirmed_receipt = false;
   };
 
-  /// Returns true if `id` needs a new page, nothing shows that it comes from the counter, and too many pages
-  /// are sparse. Without this limit, such ids would move the window above the counter.
-  [[nodiscard]] bool is_scattered_id(uint64_t id) const;
+  /// Returns zero if the page does not exist.
+  [[nodiscard]] size_t get_receipt_count(uint64_t page_index) const;
   Result<LedgerEntry> apply_transaction(const Transaction& transaction);
   void store_receipt(const Receipt& receipt, uint32_t fingerprint);
 
@@ -113,9 +107,7 @@ class Ledger {
   uint64_t window_start_id_ = 0;
   uint64_t highest_id_ = 0;
   uint64_t highest_confirmed_id_ = 0;
-  std::array<uint64_t, 64> recent_ids_{};  ///< A ring buffer of the latest requests, also refused ones.
-  uint64_t request_count_ = 0;
-  std::optional<uint64_t> last_scattered_request_;  ///< A value of `request_count_`.
+  IdAdmission admission_;
 };
 
 }  // namespace rwal::wallet

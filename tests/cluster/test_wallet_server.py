@@ -6,7 +6,7 @@ import re
 import signal
 import socket
 import struct
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -224,6 +224,37 @@ def test_server_applies_deny_list_and_renewed_certificate_without_a_restart(depl
 
     expected_line = run_openssl(deployment, "x509 -noout -serial -in engine.crt")
     wait_until(lambda: f"serial={get_server_serial_number()}\n" == expected_line)
+
+
+def test_revocation_outlasts_a_rewrite_of_the_deny_list(deployment):
+    deny_list_path = deployment.directory / "denied.txt"
+    deny_list_path.write_text("name=poker\n")
+    deployment.start_cluster("--tls")
+    options = {name: issue_certificate(deployment, "write", name) for name in ("engine", "poker")}
+    server = WalletServer(deployment, "a", "--timeout=30s", f"--deny-list={deny_list_path}",
+                          *options["engine"])
+    address = server.wait_for_state("active")
+    deny_list_path.write_text("")
+    # Each iteration reloads the certificates and then the deny list, so two reports enclose a reload.
+    for log_name in ("bonus", "lottery"):
+        issue_certificate(deployment, "write", "engine", f"--log-name={log_name}")
+        wait_until(lambda: f'log_name="{log_name}"' in server.read_log())
+    assert not is_served(deployment, address, "poker") and is_served(deployment, address, "admin")
+
+
+def test_server_closes_the_oldest_unfinished_handshake_at_its_limit(deployment):
+    deployment.start_cluster("--tls")
+    server = WalletServer(deployment, "a", "--timeout=30s", "--threads=1",
+                          *issue_certificate(deployment, "write", "engine"), launcher=("prlimit", "--nofile=256"))
+    address = server.wait_for_state("active")
+    context = create_tls_context(deployment.directory / CERTIFICATES)
+    with connect_wallet(address, context) as established_stream, ExitStack() as idle_connections:
+        assert is_read_answered(established_stream)
+        # The server admits 128 handshakes and uses 192 descriptors, so these would exclude the next client.
+        for _ in range(200):
+            idle_connections.enter_context(connect_wallet(address))
+            assert is_read_answered(established_stream)  # Waits for the only network thread.
+        assert is_served(deployment, address, "admin")
 
 
 def test_server_keeps_its_certificate_if_renewal_names_another_log(deployment):

@@ -308,6 +308,24 @@ TEST_F(DatabaseTest, CopyReplacesEmptyFileAndFilesOfDeletedDatabase) {
   EXPECT_EQ(load_ledger(copy_path), (Position{kLogId, Lsn{5}}));
 }
 
+TEST_F(DatabaseTest, CopyRefusesSourceThatItWouldOverwrite) {
+  const std::string copy_path = directory_ + "/copy.db";
+  const std::string link_path = directory_ + "/link.db";
+  for (const char* suffix : {"-wal", "-partial-journal", "-partial"}) {
+    const std::string source_path = copy_path + suffix;
+    ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(source_path));
+    std::filesystem::create_symlink(source_path, link_path);
+    for (const std::string& path : {source_path, link_path}) {
+      const Result<void> copied = Database::open_for_reading(path).value().copy_checkpoint(copy_path);
+      ASSERT_FALSE(copied) << path;
+      EXPECT_EQ(copied.error().code, ErrorCode::kInvalidArgument);
+    }
+    loaded_ = {};
+    EXPECT_EQ(load_ledger(source_path), (Position{kLogId, Lsn{5}}));
+    for (const std::string& path : {source_path, link_path}) std::filesystem::remove(path);
+  }
+}
+
 TEST_F(DatabaseTest, CopyCreatesTargetOfSymbolicLink) {
   std::filesystem::create_symlink("copy.db", directory_ + "/link.db");
   ASSERT_TRUE(Database::open_for_reading(path_).value().copy_checkpoint(directory_ + "/link.db"));

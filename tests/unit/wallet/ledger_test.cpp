@@ -112,6 +112,34 @@ TEST_F(LedgerTest, AcceptsEveryIdOfSparseCounterOutOfOrder) {
   }
 }
 
+TEST_F(LedgerTest, LateIdsCauseNoRefusalOfSparseCounter) {
+  constexpr uint64_t kGap = 100'000;
+  for (uint64_t index = 1; index < 6000; ++index) {
+    if (index < 100 || index >= 200) confirm_payout(index * kGap);
+  }
+  for (uint64_t index = 100; index < 200; ++index) std::ignore = execute_payout(index * kGap, 1);
+  for (uint64_t index = 6000; index < 7000; ++index) ASSERT_TRUE(execute_payout(index * kGap, 1)) << index;
+}
+
+TEST_F(LedgerTest, SparseCounterContinuesBelowScatteredIds) {
+  submit_scattered_ids(10'000, 38);
+  constexpr uint64_t kGap = 100'000;
+  for (uint64_t index = 1; index <= 8; ++index) std::ignore = execute_payout(index * kGap, 1);
+  for (uint64_t index = 9; index < 3000; ++index) ASSERT_TRUE(execute_payout(index * kGap, 1)) << index;
+}
+
+TEST_F(LedgerTest, AcceptsSparseCounterAfterDenseCounterHasStopped) {
+  uint64_t sparse_id = 100 * kIdWindowSize;
+  for (uint64_t id = 2; id < kIdsPerPage; ++id) {
+    confirm_payout(id);
+    sparse_id += kIdsPerPage;
+    if (execute_payout(sparse_id, 1)) ledger_.confirm_transaction(sparse_id);
+  }
+  confirm_payout(kIdsPerPage);
+  for (int count = 1; count < 65'536; ++count) ASSERT_FALSE(execute_payout(sparse_id += kIdsPerPage, 1));
+  EXPECT_TRUE(execute_payout(sparse_id + kIdsPerPage, 1));
+}
+
 TEST_F(LedgerTest, RevertedTransactionMovesNeitherFullWindowNorHighestId) {
   fill_window();
   ledger_.revert_entry(execute_payout(3 * kIdWindowSize, 1).value());
