@@ -245,7 +245,8 @@ def test_revocation_outlasts_a_rewrite_of_the_deny_list(deployment):
 def test_server_closes_the_oldest_unfinished_handshake_at_its_limit(deployment):
     deployment.start_cluster("--tls")
     server = WalletServer(deployment, "a", "--timeout=30s", "--threads=1",
-                          *issue_certificate(deployment, "write", "engine"), launcher=("prlimit", "--nofile=256"))
+                          *issue_certificate(deployment, "write", "engine"),
+                          launcher=("prlimit", "--nofile=256"))
     address = server.wait_for_state("active")
     context = create_tls_context(deployment.directory / CERTIFICATES)
     with connect_wallet(address, context) as established_stream, ExitStack() as idle_connections:
