@@ -115,6 +115,9 @@ class LogStore {
   Result<void> scrub_snapshot();
   /// Reads the batch that ended the log in the previous scrub step, which an older copy of its file lacks.
   void scrub_previous_end();
+  /// After damage was found, reads the last batch of each closed segment, because older copies may have
+  /// overwritten several files. Each call continues backwards from the log's end.
+  void scrub_segment_ends();
   Result<void> find_deleted_files();
   [[nodiscard]] Result<bool> are_metadata_files_linked() const;
   Result<void> check_metadata_files();
@@ -176,6 +179,9 @@ class LogStore {
   SpaceReserve reserve_;
   bool lacks_snapshot_space_ = false;
 
+  bool has_new_damage_ = false;  ///< Since `scrub_segment_ends` last started at the log's end.
+
+  BatchIndex unchecked_end_index_;  ///< `scrub_segment_ends` has yet to read the ends up to this batch.
   BatchIndex scrub_index_;
   BatchIndex scrub_end_index_;     ///< The log's end when the current scrub cycle started.
   BatchIndex previous_end_index_;  ///< The log's end in the previous scrub step.

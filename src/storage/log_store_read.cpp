@@ -72,7 +72,8 @@ Result<LogStore::SegmentRead> LogStore::read_segment(ReadRequest request) {
     }
     const bool is_supported = error.code != ErrorCode::kUnsupportedVersion;
     Segment* current = find_segment(id);
-    if (current != nullptr && is_supported) current->is_damaged = true;
+    if (current != nullptr && is_supported && !current->is_damaged)
+      has_new_damage_ = current->is_damaged = true;
     if (has_several_extents) {
       request.max_bytes = 0;  // The first extent may be intact.
     } else if (!is_supported) {

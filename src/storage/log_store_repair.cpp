@@ -28,6 +28,7 @@ Result<void> LogStore::scrub_step() {
   // A file that is overwritten in place keeps its inode, and makes later flushes unrecoverable.
   if (!snapshot_files_.is_newest_unchanged()) RWAL_RETURN_IF_ERROR(scrub_snapshot());
   scrub_previous_end();
+  scrub_segment_ends();
   std::unique_lock lock(mutex_);
   if (segments_.empty() || scrub_index_ >= std::min(scrub_end_index_, end_.batch_index)) {
     scrub_end_index_ = end_.batch_index;
@@ -67,11 +68,33 @@ void LogStore::scrub_previous_end() {
   std::ignore = read_segment({index});
 }
 
+void LogStore::scrub_segment_ends() {
+  // Repairs share the thread, so a step reads about as much as a repair writes.
+  constexpr size_t kMaxReadCount = 32;
+  std::unique_lock lock(mutex_);
+  if (unchecked_end_index_ == BatchIndex{} && std::exchange(has_new_damage_, false))
+    unchecked_end_index_ = end_.batch_index;
+  if (unchecked_end_index_ == BatchIndex{}) return;
+  std::vector<BatchIndex> indexes;
+  for (size_t count = segments_.size(); count > 1 && indexes.size() < kMaxReadCount; --count) {
+    const BatchIndex index = segments_[count - 1].start.batch_index;
+    if (index <= unchecked_end_index_ && !segments_[count - 2].is_damaged && find_retained_range(count - 2))
+      indexes.push_back(index);
+  }
+  unchecked_end_index_ = indexes.size() < kMaxReadCount ? BatchIndex{} : BatchIndex{indexes.back().value - 1};
+  lock.unlock();
+  // A failed read marks its segment as damaged.
+  for (const BatchIndex index : indexes) std::ignore = read_segment({index});
+}
+
 Result<void> LogStore::scrub_snapshot() {
   if (snapshot_files_.verify_newest()) return {};
   const std::lock_guard write_lock(write_mutex_);
   if (snapshot_files_.verify_newest() || has_unrecovered_tail()) return {};
   RWAL_RETURN_IF_ERROR(failure_);
+  std::unique_lock lock(mutex_);
+  has_new_damage_ = true;
+  lock.unlock();
   snapshot_files_.discard_newest();
   return failure_ = save_snapshot();
 }
@@ -87,6 +110,7 @@ Result<void> LogStore::discard_detached_file(const SegmentPool::Entry& entry) {
   for (Segment& segment : segments_) {
     if (segment.file == entry.file) segment.is_damaged = segment.is_sealed = segment.is_detached = true;
   }
+  has_new_damage_ = true;
   if (pool_.take_file(entry.file_number)) RWAL_RETURN_IF_ERROR(pool_.return_file({entry.file_number}));
   update_reserve();
   return {};

@@ -51,6 +51,29 @@ TEST_F(DetachedFileTest, NextScrubStepFindsSegmentThatOlderCopyOverwrote) {
   expect_recovery();
 }
 
+TEST_F(DetachedFileTest, NextScrubStepFindsAllSegmentsThatOlderCopiesOverwrote) {
+  ASSERT_TRUE(append_through(42));
+  const auto image = files.save_image();
+  ASSERT_TRUE(append_through(70) && store->scrub_step());
+  for (const auto& [name, bytes] : image) files.get_bytes(name) = bytes;
+  ASSERT_TRUE(store->scrub_step() && append_through(71));
+  while (store->get_state().damaged_range) ASSERT_TRUE(repair_damage());
+  expect_recovery();
+}
+
+TEST_F(DetachedFileTest, OverwrittenSnapshotMakesScrubStepFindSegmentBeforeIntactOne) {
+  ASSERT_TRUE(append_through(42));
+  const auto image = files.save_image();
+  ASSERT_TRUE(append_through(70) && save_snapshot(10) && store->scrub_step());
+  for (const auto& [name, bytes] : image) {
+    if (name != format_segment_name(8)) files.get_bytes(name) = bytes;
+  }
+  ASSERT_TRUE(store->scrub_step());
+  ASSERT_FALSE(store->get_state().is_current_segment_damaged);
+  while (store->get_state().damaged_range) ASSERT_TRUE(repair_damage());
+  expect_recovery();
+}
+
 TEST_F(DetachedFileTest, NextScrubStepRewritesOverwrittenOrShortenedSnapshot) {
   ASSERT_TRUE(append_through(60) && save_snapshot(10) && save_snapshot(11));
   const auto image = files.save_image();
