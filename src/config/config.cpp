@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <regex>
 #include <sstream>
 
 #include "config/settings.h"
@@ -67,18 +68,24 @@ bool resembles_deny_list_key(std::string_view key) {
 }
 
 /// A client skips the tables of nodes, to which TOML assigns a key that is appended to the file.
-Result<void> check_top_level_keys(const toml::table& document) {
-  for (std::vector tables{&document}; !tables.empty();) {
-    const toml::table* table = tables.back();
+/// `writer_certificates` accepts any key, so nodes need this check too; only a list there is surely a
+/// writer's.
+Result<void> check_top_level_keys(const toml::table& document, ConfigScope scope) {
+  const toml::table* writers = document["writer_certificates"].as_table();
+  for (std::vector tables{std::pair(&document, false)}; !tables.empty();) {
+    const auto [table, has_writer_names] = tables.back();
     tables.pop_back();
     for (const auto& [name, value] : *table) {
       if (value.is_table()) {
-        tables.push_back(value.as_table());
+        tables.emplace_back(value.as_table(), has_writer_names || value.as_table() == writers);
+      } else if (has_writer_names ? value.is_array() : scope != ConfigScope::kClient) {
+        continue;
       } else if (table != &document && (name.str() == "deny_list_file" || name.str() == "log_name")) {
         return make_error(ErrorCode::kInvalidArgument,
                           "{} at line {} is inside a table; put it before the first table", name.str(),
                           name.source().begin.line);
-      } else if (!document.contains("deny_list_file") && resembles_deny_list_key(name.str())) {
+      } else if (!has_writer_names && !document.contains("deny_list_file") &&
+                 resembles_deny_list_key(name.str())) {
         // A client ignores the keys of later releases, and would accept revoked nodes after a misspelling.
         return make_error(ErrorCode::kInvalidArgument, "unknown key {:?} at line {}, expected deny_list_file",
                           name.str().substr(0, kMaxKeyLength), name.source().begin.line);
@@ -90,7 +97,7 @@ Result<void> check_top_level_keys(const toml::table& document) {
 
 Result<ClusterConfig> convert_document(const toml::table& document,
                                        const std::filesystem::path& base_directory, ConfigScope scope) {
-  if (scope == ConfigScope::kClient) RWAL_RETURN_IF_ERROR(check_top_level_keys(document));
+  RWAL_RETURN_IF_ERROR(check_top_level_keys(document, scope));
   ClusterConfig config{.base_directory = base_directory};
   std::vector<std::pair<std::string, const toml::table*>> tables = {{"", &document}};
   for (size_t index = 0; index < tables.size(); ++index) {
@@ -248,12 +255,14 @@ Result<void> validate_address(std::string_view address) {
 
 std::string resolve_url_paths(std::string url, const std::filesystem::path& directory) {
   if (!url.starts_with("s3://")) return url;
+  // A single '&' would end the parameter.
+  const std::string prefix = std::regex_replace((directory / "").string(), std::regex("&"), "&&");
   for (const std::string_view name : {"?ca_file=", "&ca_file=", "?credentials_file=", "&credentials_file="}) {
     const size_t offset = url.rfind(name);
     if (offset == std::string::npos) continue;
     const std::string_view value = std::string_view(url).substr(offset + name.size());
     if (!value.empty() && !value.starts_with('/') && !value.starts_with('&'))
-      url.insert(offset + name.size(), (directory / "").string());
+      url.insert(offset + name.size(), prefix);
   }
   return url;
 }

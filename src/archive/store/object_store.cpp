@@ -2,7 +2,6 @@
 
 #include <cstdlib>
 #include <map>
-#include <ranges>
 #include <regex>
 
 #include "archive/store/file_object_store.h"
@@ -21,6 +20,21 @@ constexpr std::string_view kUnreadableMessage = "the store cannot read an archiv
 std::string get_environment_variable(const char* name) {
   const char* value = secure_getenv(name);
   return value != nullptr ? value : "";
+}
+
+/// Splits `query` at each '&', except that "&&" stands for a literal one.
+std::vector<std::string> split_parameters(std::string_view query) {
+  std::vector<std::string> parameters(query.empty() ? 0 : 1);
+  for (size_t offset = 0; offset < query.size(); ++offset) {
+    if (query.substr(offset).starts_with("&&")) {
+      parameters.back() += query[offset++];
+    } else if (query[offset] == '&') {
+      parameters.emplace_back();
+    } else {
+      parameters.back() += query[offset];
+    }
+  }
+  return parameters;
 }
 
 // Errors do not repeat the URL, because a mistaken one may contain credentials.
@@ -43,9 +57,7 @@ Result<S3Options> parse_s3_url(const std::string& url) {
                                                         {"ca_file=", &options.ca_file},
                                                         {"credentials_file=", &options.credentials_file},
                                                         {"profile=", &options.profile}};
-  const std::string query = match.str(3);
-  for (const auto part : std::views::split(query, '&')) {
-    const std::string_view parameter(part.begin(), part.end());
+  for (const std::string_view parameter : split_parameters(match.str(3))) {
     const auto field = fields.find(parameter.substr(0, parameter.find('=') + 1));
     if (field == fields.end()) {
       return make_error(ErrorCode::kInvalidArgument,

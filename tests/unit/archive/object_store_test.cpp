@@ -188,5 +188,15 @@ TEST(ArchiveUrlTest, RejectsAnInvalidUrlWithoutRepeatingItsSecrets) {
   }
 }
 
+TEST(ObjectStoreUrlTest, DoubledAmpersandIsPartOfValue) {
+  // The request fails at the missing file, before it connects.
+  const auto store =
+      open_object_store("s3://bucket?credentials_file=/missing/r&&d&endpoint=https://store.invalid", false);
+  ASSERT_TRUE(store) << store.error().message;
+  const Result<void> result = (*store)->put_object("key", "");
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("credentials_file=/missing/r&d:"));
+}
+
 }  // namespace
 }  // namespace rwal

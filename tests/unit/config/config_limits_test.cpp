@@ -65,5 +65,23 @@ TEST(ConfigLimitsTest, ClientRejectsMisspelledDenyListKey) {
   }
 }
 
+TEST(ConfigLimitsTest, WriterNameMayResembleTopLevelKey) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "cluster.toml";
+  const std::string text =
+      "allow_insecure_network = true\nnodes.n1 = {address = 'a:7400', rack = 'a'}\n[writer_certificates]\n";
+  for (const char* line :
+       {"denied-bets = ['a']", "denied-bets = 'a'", "bets.denied = ['a']", "log_name = ['a']"}) {
+    std::ofstream(path) << text << line;
+    EXPECT_TRUE(load_client_config(path).has_value()) << line;
+    EXPECT_TRUE(parse_config(text + line, path).has_value()) << line;
+  }
+  for (const char* line : {"deny_list_file = 'denied.txt'", "log_name = 'wallet'"}) {
+    std::ofstream(path) << text << line;
+    EXPECT_FALSE(load_client_config(path).has_value()) << line;
+    EXPECT_FALSE(parse_config(text + line, path).has_value()) << line;
+  }
+}
+
 }  // namespace
 }  // namespace rwal

@@ -41,6 +41,8 @@ TEST(ConfigTest, ResolvesRelativePathsOfTheArchiveUrl) {
   EXPECT_EQ(config.archive_url, url);
   EXPECT_EQ(resolve_url_paths(url, config.base_directory),
             "s3://bucket?ca_file=/etc/rwal/ca.pem&profile=p&credentials_file=/etc/rwal/keys/s3");
+  EXPECT_EQ(resolve_url_paths(url, "/r&d"),
+            "s3://bucket?ca_file=/r&&d/ca.pem&profile=p&credentials_file=/r&&d/keys/s3");
   for (const char* unchanged : {"s3://bucket?ca_file=/ca.pem&credentials_file=", "file:///a?ca_file=b"})
     EXPECT_EQ(resolve_url_paths(unchanged, config.base_directory), unchanged);
 }
