@@ -1,10 +1,15 @@
-# marker-7: a writer name with "deny", "denied" or "listfile" in `writer_certificates` stops every client (rank 4)
+# marker-7: a writer name that resembled `deny_list_file` stopped every client
 
-**Found by.** A model tester of archives and restores. **Open:** no fix has been tried yet.
+**Found by.** A model tester of archives and restores (marker).
 
-- Promise: docs/security.md (`writer_certificates.NAME`); `cluster.toml` can be the same on every machine. Two new changes conflict.
-- Trigger: `writer_certificates.denied-bets = ["ledger-a"]` in a file without `deny_list_file`.
-- Effect: the full validation accepts the file, but `rwal read` (any client that loads it) fails: `unknown key "denied-bets" ..., expected deny_list_file`. A writer named `log_name` fails with "is inside a table".
-- Cause: src/config/config.cpp:75-85 applies both checks to the keys of every table.
-- Script: marker-writer-name-stops-every-client
-- Repeated: at least 2 of 2 runs with the trigger; the control exits with 0.
+**How it showed.** With `writer_certificates.denied-bets = ["ledger-a"]` and no `deny_list_file`, nodes ran, but each client rejected `cluster.toml`. So it did for a writer
+named `log_name`. Script: `marker-writer-name-stops-every-client`.
+
+**Cause.** The client's checks for a misspelled or misplaced key covered every table, also the one whose keys the user chooses.
+
+**Fix.** They skip `writer_certificates`, except for `log_name` or `deny_list_file` with a single value. Nodes now reject those too: they took a `deny_list_file` that
+was appended after `[writer_certificates]` for a writer name, and ran without a deny list.
+
+**Test.** `WriterNameMayResembleTopLevelKey`, which failed without the fix.
+
+**Cost.** A writer with one of these two names needs a list, also for one certificate.
