@@ -12,7 +12,7 @@ commits before the first period were not checked.
 period also covers all earlier commits, and an instance that has read those with another prefix ends without a checkpoint.
 
 **Limit.** An instance that saves a checkpoint and stops before the engine's first takeover is not checked for the commits in
-that checkpoint.
+that checkpoint, except as in engine-20. See engine-21.
 
 **Test.** `CommitSelectorTest`.
 

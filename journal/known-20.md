@@ -18,3 +18,6 @@ now lists its two certificates; its assertions are unchanged.
 
 **Cost.** A new application whose instances have different certificate names and no lease needs a list. A name becomes shared again if a primary of
 0.3 hands it over, or lacks the owner in its snapshot. Each open of a name adds about 50 bytes to the log.
+
+**Decision.** That any `write` certificate can join an engine without a list is no bug. `docs/security.md` names instances as permitted certificates,
+because 0.3 documents a certificate for each instance, and the log cannot tell a new instance from an application with a copied configuration.

@@ -15,3 +15,6 @@ never a wrong outcome. The table is derived from the log, so it cannot know whic
 **Test.** `WriterTableTest.BurstOfAnotherWriterExpiresNoRunOfWriterWithFewRuns`, which failed without the fix.
 
 **Cost.** Idle writers with few runs leave less of the table to the others, in the worst case half.
+
+**Decision.** The limit is no bug. `docs/reference.md` states it with its error, and the table must be bounded. A commit in flight expires only if
+the runs that follow it fill most of the table before it is confirmed. To refuse commits instead would let crashed writers stop the log.

@@ -118,6 +118,25 @@ TEST_F(UntrimmedLogTest, RefusesCheckpointOfMistypedPrefix) {
   EXPECT_TRUE(start_active_host(engine).is_active());
 }
 
+TEST_F(UntrimmedLogTest, RefusesCheckpointOfAnotherPrefixFromBeforeFirstTakeover) {
+  ASSERT_TRUE(commit_with_other_writer(name_ + "/import").is_confirmed());
+  options_.commit_prefix = name_ + "/mistyped";
+  BlockingEngine mistyped_engine;
+  ASSERT_TRUE(start_host(mistyped_engine).stop());
+  options_.commit_prefix = name_;
+  EXPECT_EQ(get_error_code(EngineHost::start(client_, mistyped_engine, options_)),
+            ErrorCode::kInvalidArgument);
+
+  BlockingEngine other_engine;
+  ASSERT_TRUE(start_active_host(other_engine, "b").stop());
+  options_.instance = "a";
+  EXPECT_EQ(get_error_code(EngineHost::start(client_, mistyped_engine, options_)),
+            ErrorCode::kInvalidArgument);
+  BlockingEngine engine;
+  start_host(engine);
+  EXPECT_THAT(engine.get_values(), ElementsAre(name_ + "/import"));
+}
+
 TEST_F(UntrimmedLogTest, NewInstanceSkipsCommitsThatFirstPrefixSkippedWithoutSelectingAny) {
   options_.commit_prefix = name_ + "/1";
   BlockingEngine first_engine;

@@ -136,6 +136,7 @@ Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const
   RWAL_RETURN_IF_ERROR(
       writer.wait_for_instance_name(options.timeout + std::max(options.lease_timeout, kMaxFollowerDelay)));
   RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(handle, {options.name}, options.timeout));
+  RWAL_RETURN_IF_ERROR(check_checkpoint_prefix(options, info, start.lsn));
   RWAL_RETURN_IF_ERROR(check_new_prefix(client, options, info, start));
   RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_instance(handle, options, info, start));
   std::optional<SignalBlocker> signal_blocker(std::in_place);  // For the threads of the host.

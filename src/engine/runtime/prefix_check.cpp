@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "engine/core/commit_selector.h"
 #include "engine/core/host_core.h"
+#include "engine/runtime/checkpointer.h"
 #include "engine/runtime/commit_cursor.h"
 
 namespace rwal {
@@ -35,6 +37,27 @@ Result<std::optional<Lsn>> find_skipped_commit(const Client& client, const Engin
 }
 
 }  // namespace
+
+Result<void> check_checkpoint_prefix(const EngineOptions& options, const EngineInfo& info,
+                                     Lsn checkpoint_lsn) {
+  if (!info.periods.empty() && checkpoint_lsn >= info.periods.front().first_lsn) return {};
+  const auto consumer = std::ranges::find(info.consumers, get_consumer_name(options), &Consumer::name);
+  const size_t index = consumer - info.consumers.begin();
+  if (index >= info.skipped_ranges.size()) return {};
+  const SkippedRange& range = info.skipped_ranges[index];
+  if (checkpoint_lsn == Lsn{} || checkpoint_lsn < range.first_lsn || checkpoint_lsn > range.last_lsn)
+    return {};
+  const std::optional<std::string> first_prefix =
+      info.periods.empty() ? options.commit_prefix : info.periods.front().commit_prefix;
+  if (!first_prefix || range.prefix_checksum == compute_crc32c(*first_prefix) ||
+      range.prefix_checksum == compute_crc32c(options.commit_prefix))
+    return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the checkpoint at lsn={} precedes the engine's first takeover, and was saved with another prefix "
+      "than commit_prefix={:?}; start without the checkpoint",
+      checkpoint_lsn, options.commit_prefix);
+}
 
 Result<void> check_new_prefix(const Client& client, const EngineOptions& options, const EngineInfo& info,
                               const Position& checkpoint) {
