@@ -1,10 +1,11 @@
-# marker-1: `restore` ends a log that was recovered or restored during its verification, and omits its archived commits (rank 2-3)
+# marker-1: a restore ended a log that was created during its verification
 
-**Found by.** A model tester of archives and restores. **Open:** no fix has been tried yet.
+Found by a model tester (part: marker).
 
-- Promise: O26; docs/archive.md, Restore: "It fails if the archive grows while it runs". A variant of runbook-restore-omits-commits-archived-meanwhile.
-- Trigger: `rwal restore` (new log_name) verifies for a long time. Meanwhile `rwal recover` continues the old log, the recovered log confirms and archives commits, and its nodes are stopped when the verification ends.
-- Effect: the restore exits with 0, prints "later commits are not in the archive", marks the recovered log as superseded and reuses its lsns: 2 of 4 archived commits. Started afterwards, the same command keeps all 4. The objects stay in the store.
-- Cause: src/recovery/operations/log_restore.cpp:228-231. `check_archive_end` looks only at `source_id`; `add_last_successor` finds the new successor and ends it without a check that it was unknown when the log was selected.
-- Script: marker-restore-omits-successor-archived-meanwhile
-- Repeated: at least 2 of 2 runs with the trigger; the control exits with 0.
+- **Symptom.** `rwal recover` continued the log while a restore verified it. The restore exited with 0, ended the recovered log, and omitted its two
+  archived commits.
+- **Cause.** After the verification, the command checked only whether the selected log had grown.
+- **Fix.** It reads the marks of that log and its successors before the verification, and fails if one has been marked or created since. Without
+  `--log-id` it repeats the selection after that first read.
+- **Test.** `test_restore_fails_if_another_log_name_was_restored_during_its_verification`.
+- **Cost.** The repeated command verifies the history again.

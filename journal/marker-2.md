@@ -1,9 +1,14 @@
-# marker-2: without index keys, one lost object silently truncates the history (rank 3)
+# marker-2: without index keys, one lost object ended the history
 
-**Found by.** A model tester of archives and restores. **Open:** no fix has been tried yet.
+Found by a model tester (part: marker).
 
-- Promise: O26, "`rwal verify` reports a loss" (docs/archive.md, Missing objects). Takes two faults: a store or copy without its (last) index keys, which this release supports, and one missing data object among the unindexed ones.
-- Effect: `verify` exits with 0 ("intact: lsn=1 to lsn=1"), `read --archive` and `inspect` end there, and `restore` exits with 0, says "later commits are not in the archive", and reuses the lsns, although intact objects with later lsns are in the store (also seen: 4 of 16 commits). With index keys `verify` reports the loss.
-- Cause: src/archive/format/archive_head.cpp, `list_continuing_objects`: an intact object that does not continue `head` is ignored; `completeness` covers only damaged ones. A crash of the uploader can leave such a hole too, but only among the last unrecorded objects (at most 64); nothing is printed in either case.
-- Script: marker-unindexed-loss-truncates-history
-- Repeated: at least 2 of 2 runs with the trigger; the control exits with 0.
+- **Symptom.** In a store without index keys that had lost one data object, `verify` reported an intact history through the preceding one, and
+  `restore` reused the later lsns.
+- **Cause.** The search for unindexed objects ignored those that do not continue the chain, because concurrent uploads leave such objects too.
+- **Fix.** They now show a loss if one of them holds an archive record beyond the end of the chain, or if there are more than an uploader may leave
+  unrecorded. A second listing excludes an upload during the first. `rwal restore` then names the `--to-lsn` that omits them, as it now does for a
+  missing or damaged last object. Without such evidence the store equals one that a crash leaves, so the command continues and prints the objects that
+  it omits. `rwal init` refuses both stores.
+- **Rejected.** Refusing every such store would fail `verify` beside a busy log, and the usual restore after a crash under load.
+- **Test.** `ArchiveRestoreTest.MissingUnindexedObjectIsALossOnlyIfTheLogHasRecordedIt` and `...IfTooManyFollowIt`.
+- **Cost.** If objects follow a missing one, a command downloads chunks of them until it finds an archive record.

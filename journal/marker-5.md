@@ -1,10 +1,15 @@
-# marker-5: two overlapping restores create two logs that both confirm commits (rank 2)
+# marker-5: two overlapping restores created two logs that both confirmed commits
 
-**Found by.** A model tester of archives and restores. **Open:** no fix has been tried yet.
+Found by a model tester (part: marker).
 
-- Promise: O23, O25 ("A second restore of the same log ends the first"), One history; with `--same-name` also docs/archive.md: "Of overlapping restores under one `log_name`, at most one succeeds". No assumption in docs/guarantees.md excludes it.
-- Trigger: the old site is lost with its etcd. Two `rwal restore --assume-stopped ...` start 1 s apart: one new etcd and two log_names, or (`--same-name`) two etcds and one log_name. No pause or proxy: the probe of the silent old machines keeps the window open for seconds.
-- Effect: both exit with 0, both logs confirm different commits at lsn=2, and neither reports a problem. If etcd still has the old record, its revision check refuses the second command.
-- Cause: src/recovery/operations/log_restore.cpp:228-247. The successors are read before `check_old_logs_stopped`; `write_supersession_mark` (supersession_mark.cpp:28-30) lists the keys again and appends, so it is no compare-and-swap against the mark that `OldLog::open` read. Writing the key that follows the one that was read (`If-None-Match`) would refuse the second command.
-- Script: marker-overlapping-restores-create-two-logs [--same-name]
-- Repeated: at least 2 of 2 runs with the trigger; the control exits with 0.
+- **Symptom.** Two restores with different `log_name`s or etcd clusters started 1 s apart. Both exited with 0, and both logs confirmed different
+  commits at lsn 2.
+- **Cause.** A command read the old log's marks, probed its nodes for seconds, and then appended its own mark after whichever marks existed by then.
+- **Fix.** The mark is a compare-and-swap: it gets the number after the one that was read, and the store refuses an existing key. A successor whose
+  command has not finished is marked too, even before it has a marker, and the addresses in its marker are probed before and after that mark. Its
+  nodes read the mark before they start.
+- **Elsewhere.** `rwal recover` and `rwal reinstate` write their marks in the same way. A repeated `rwal recover` ignored a restore that followed its
+  first attempt, and now refuses. The loss of an earlier mark made every later one fail.
+- **Test.** `test_only_one_of_two_overlapping_restores_with_different_log_names_succeeds` and
+  `SupersessionMarkTest.AppendsAMarkAfterTheLossOfAnEarlierOne`.
+- **Cost.** A few more requests. Repeating a failed restore takes up to 8 s longer if the new machines are silent.

@@ -6,6 +6,8 @@
 #include "archive/audit/token_matcher.h"
 #include "archive/format/archive_lineage.h"
 #include "archive/format/archive_marker.h"
+#include "archive/format/archive_snapshot.h"
+#include "archive/format/unmarked_logs.h"
 #include "format/commit.h"
 #include "recovery/archive_time_search.h"
 #include "recovery/archived_state.h"
@@ -107,6 +109,21 @@ Lsn find_shared_lsn_of_marker(ObjectStore& store, const ArchiveMarker& marker, c
                                    : std::max(parent.end.lsn, std::next(previous)->first_lsn - 1);
 }
 
+/// Returns the last lsn that a log without a marker is known to share with the history of `shared_lsns`.
+Lsn find_shared_lsn_of_snapshot(ObjectStore& store, LogId log_id, const SharedLsns& shared_lsns) {
+  const auto snapshot = find_stored_snapshot(store, log_id, BatchIndex{UINT64_MAX}, [](const Snapshot&) {
+                          return Result<bool>(true);
+                        }).value_or(std::nullopt);
+  if (!snapshot) return {};
+  const LogState state = decode_log_state(snapshot->state).value_or(LogState());
+  Lsn shared_lsn;
+  for (const RelatedBranch& branch : state.lineage.branches) {
+    if (const auto known = shared_lsns.find(branch.log_id); known != shared_lsns.end())
+      shared_lsn = std::max(shared_lsn, std::min(branch.shared_lsn, known->second));
+  }
+  return shared_lsn;
+}
+
 /// `end` and `next_batch` are the audited end of the point's whole batches, and their successor.
 Result<void> check_point_end(const RestorePoint& point, const ChainPoint& end,
                              const std::optional<Batch>& next_batch) {
@@ -133,6 +150,11 @@ Result<SharedLsns> load_shared_lsns(ObjectStore& store, LogId log_id, Lsn last_l
   RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
   std::map<LogId, Lsn> shared_lsns;
   for (const ArchivedLog& log : ancestors) shared_lsns[log.log_id] = std::min(log.end.lsn, last_lsn);
+  RWAL_ASSIGN_OR_RETURN(const auto unmarked_ids, list_logs_without_marker(store));
+  for (const LogId unmarked_id : unmarked_ids) {
+    if (!shared_lsns.contains(unmarked_id))
+      shared_lsns.emplace(unmarked_id, find_shared_lsn_of_snapshot(store, unmarked_id, shared_lsns));
+  }
   for (size_t known_count = 0; std::exchange(known_count, shared_lsns.size()) != shared_lsns.size();) {
     for (const ArchiveMarker& marker : markers) {
       if (!marker.parent || !shared_lsns.contains(marker.parent->log_id) ||

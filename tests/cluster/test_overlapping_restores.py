@@ -112,3 +112,29 @@ def test_overtaken_restore_withdraws_its_marks(deployment, store):
                 assert first.wait(TIMEOUT_SECONDS) == 0
         assert second.wait(TIMEOUT_SECONDS) == 1
     check_restored_log(deployment, ["first"])
+
+
+def test_restore_fails_if_another_log_name_was_restored_during_its_verification(deployment, store):
+    with run_proxy(store.endpoint) as proxy:
+        barrier = hold_verification(deployment, store, proxy)
+        destroy_site(deployment)
+        restore = start_restore(deployment, proxy, "n3", "--set=log_name=other")
+        with barrier:
+            deployment.run_command("restore", "--node=n1")
+        assert restore.wait(TIMEOUT_SECONDS) == 1
+    check_restored_log(deployment, ["first", "second"])
+
+
+@pytest.mark.parametrize("held_directory", ["supersessions", "markers"])
+def test_only_one_of_two_overlapping_restores_with_different_log_names_succeeds(deployment, store,
+                                                                                held_directory):
+    destroy_site(deployment)
+    with run_proxy(store.endpoint) as proxy:
+        barrier = RequestBarrier(
+            proxy, lambda request: request.command == "PUT" and f"/{held_directory}/" in request.path)
+        restore = start_restore(deployment, proxy, "n3", "--set=log_name=other")
+        with barrier:
+            deployment.run_command("restore", "--node=n1")
+        assert restore.wait(TIMEOUT_SECONDS) == 1
+    shutil.rmtree(deployment.get_data_directory("n3"))
+    check_restored_log(deployment, ["first"])

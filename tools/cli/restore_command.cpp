@@ -62,8 +62,8 @@ class RestoreCommand : public Command {
     }
     RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(*store, log_id_text_));
     if (request_.target.lsn) RWAL_RETURN_IF_ERROR(select_readable_prefix(reader, Lsn{*request_.target.lsn}));
-    if (log_id_text_.empty() && request_.source_url.empty() && digest_.is_given())
-      RWAL_RETURN_IF_ERROR(check_no_archived_successor(*store, reader.get_log_id()));
+    RWAL_RETURN_IF_ERROR(check_readable_end(reader));
+    RWAL_RETURN_IF_ERROR(check_selected_log(reader));
     if (is_dry_run_) {
       RWAL_RETURN_IF_ERROR(load_point(reader));
     } else {
@@ -73,6 +73,34 @@ class RestoreCommand : public Command {
   }
 
  private:
+  /// Adds the last restorable lsn to the error for a lost or damaged last object.
+  static Result<void> check_readable_end(ArchiveReader& reader) {
+    const Result<ArchiveView> view = reader.get_view();
+    if (!is_damage(view)) return {};
+    const auto readable = find_last_readable_view(reader.get_store(), reader.get_log_id(), Lsn{1});
+    if (!readable || !*readable) return make_error(view.error());
+    const ChainPoint& head = (*readable)->head;
+    const auto later = list_continuing_objects(reader.get_store(), reader.get_log_id(), head);
+    return make_error(
+        view.error().code,
+        "{}\nPut that object back from a backup of the store, or pass --to-lsn {} to omit the later "
+        "commits.",
+        view.error().message,
+        later && !later->objects.empty() ? later->objects.back().name.last_lsn : head.position.lsn);
+  }
+
+  /// Without --log-id, a restore must not end a later log than that of `reader`.
+  Result<void> check_selected_log(ArchiveReader& reader) const {
+    if (!log_id_text_.empty() || !request_.source_url.empty()) return {};
+    if (digest_.is_given()) return check_no_archived_successor(reader.get_store(), reader.get_log_id());
+    RWAL_ASSIGN_OR_RETURN(const LogId log_id, select_archived_log(reader.get_store(), ""));
+    if (log_id == reader.get_log_id()) return {};
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "an overlapping command has replaced log_id={:016x} by log_id={:016x}, so no log was created",
+        reader.get_log_id(), log_id);
+  }
+
   Result<void> verify_history(ArchiveReader& reader) const {
     AuditOptions options;
     if (first_lsn_) {
@@ -115,6 +143,10 @@ class RestoreCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
     RWAL_ASSIGN_OR_RETURN(const ContinuingObjects later,
                           list_continuing_objects(reader.get_store(), reader.get_log_id(), view.head));
+    if (!later.detached_objects.empty()) {
+      fmt::print("not restored: object_count={} through lsn={}, which follow a missing object\n",
+                 later.detached_objects.size(), later.detached_objects.back().last_lsn);
+    }
     if (later.objects.empty() || !later.objects.front().name.is_format1()) return {};
     const std::string text = fmt::format(
         "the last objects, through lsn={}, lack their index keys; only a restore that ends the log adds them",
@@ -125,6 +157,7 @@ class RestoreCommand : public Command {
   }
 
   Result<RestorePoint> load_point(ArchiveReader& reader) const {
+    RWAL_RETURN_IF_ERROR(check_selected_log(reader));
     RWAL_RETURN_IF_ERROR(check_unindexed_objects(reader));
     if (is_dry_run_ || first_lsn_) RWAL_RETURN_IF_ERROR(verify_history(reader));
     RWAL_ASSIGN_OR_RETURN(RestorePoint point, load_restore_point(reader, request_.target));

@@ -20,13 +20,16 @@ Result<std::optional<ArchiveView>> find_last_readable_view(ObjectStore& store, L
 
 struct ContinuingObjects {
   std::vector<StoredObject> objects;  ///< In the order of the chain.
-  Result<void> completeness;          ///< Failed if the object that follows them is damaged.
+  /// Start after a missing object. Concurrent uploads leave such objects too, so they alone show no loss.
+  std::vector<ObjectName> detached_objects;
+  Result<void> completeness;  ///< Failed if the object that follows `objects` is damaged or lost.
 };
 
-/// Returns the data objects that continue the digest chain from `head`, with or without index keys.
+/// Returns the data objects that continue the digest chain from `head`, or from a later expiry, with or
+/// without index keys.
 Result<ContinuingObjects> list_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint head);
 
-/// Returns the last lsn of `head` and of the readable objects that continue it.
+/// Returns the last lsn of `head`, of the readable objects that continue it, and of those after a loss.
 Result<Lsn> find_last_stored_lsn(ObjectStore& store, LogId log_id, const ChainPoint& head);
 
 }  // namespace rwal

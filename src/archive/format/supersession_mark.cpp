@@ -1,5 +1,7 @@
 #include "archive/format/supersession_mark.h"
 
+#include <charconv>
+
 #include "archive/format/archive_marker.h"
 #include "archive/format/key_listing.h"
 #include "format/tagged_codec.h"
@@ -25,9 +27,30 @@ Result<std::vector<std::string>> list_mark_keys(ObjectStore& store, LogId log_id
 
 Result<void> write_supersession_mark(ObjectStore& store, LogId log_id, const SupersessionMark& mark) {
   RWAL_RETURN_IF_ERROR(read_archive_marker(store, log_id));
+  RWAL_ASSIGN_OR_RETURN(const uint64_t mark_number, find_next_mark_number(store, log_id));
+  return write_numbered_mark(store, log_id, mark_number, mark);
+}
+
+Result<uint64_t> find_next_mark_number(ObjectStore& store, LogId log_id) {
   RWAL_ASSIGN_OR_RETURN(const auto keys, list_mark_keys(store, log_id));
-  const std::string key = fmt::format("{}{:010}", format_mark_prefix(log_id), keys.size());
-  RWAL_RETURN_IF_ERROR(store.put_object(key, encode_tagged(mark)));
+  if (keys.empty()) return 0;
+  const std::string_view digits = std::string_view(keys.back()).substr(format_mark_prefix(log_id).size());
+  uint64_t last_number = 0;
+  std::from_chars(digits.begin(), digits.end(), last_number);
+  return last_number + 1;
+}
+
+Result<void> write_numbered_mark(ObjectStore& store, LogId log_id, uint64_t mark_number,
+                                 const SupersessionMark& mark) {
+  const std::string key = fmt::format("{}{:010}", format_mark_prefix(log_id), mark_number);
+  const Result<void> result = store.put_object(key, encode_tagged(mark));
+  if (!result && result.error().code == ErrorCode::kAlreadyExists) {
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "an overlapping restore, recovery or reinstatement has written key={} of log_id={:016x}", key,
+        log_id);
+  }
+  RWAL_RETURN_IF_ERROR(result);
   return mark.supersession ? Result<void>() : store.put_object(key + kCancellationSuffix, std::string());
 }
 

@@ -8,7 +8,7 @@
 
 namespace rwal {
 
-Result<std::vector<LogId>> list_unmarked_logs(ObjectStore& store) {
+Result<std::vector<LogId>> list_logs_without_marker(ObjectStore& store) {
   RWAL_ASSIGN_OR_RETURN(const auto directories, store.list_directories(/*end_name=*/"g"));
   // A marker precedes the objects of its log, so it is listed after them.
   RWAL_ASSIGN_OR_RETURN(const auto marker_keys, list_marker_keys(store));
@@ -22,10 +22,17 @@ Result<std::vector<LogId>> list_unmarked_logs(ObjectStore& store) {
     RWAL_ASSIGN_OR_RETURN(const bool is_created, has_creation_evidence(store, log_id));
     if (is_created) log_ids.push_back(log_id);
   }
+  return log_ids;
+}
+
+Result<std::vector<LogId>> list_unmarked_logs(ObjectStore& store) {
+  RWAL_ASSIGN_OR_RETURN(auto log_ids, list_logs_without_marker(store));
   if (log_ids.empty()) return log_ids;
   RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
   for (const ArchiveMarker& marker : markers) {
     if (!marker.parent) continue;
+    RWAL_ASSIGN_OR_RETURN(const bool is_created, is_log_created(store, marker));
+    if (!is_created && marker.parent->source_url.empty()) continue;
     std::erase(log_ids, marker.parent->log_id);
     for (const ArchivedLog& log : load_lineage(store, marker.log_id).value_or(std::vector<ArchivedLog>{}))
       std::erase(log_ids, log.log_id);

@@ -9,7 +9,7 @@
 #include "node/log/record_check.h"
 #include "platform/posix_file_system.h"
 #include "recovery/forced_recovery.h"
-#include "recovery/operations/old_log.h"
+#include "recovery/operations/replaced_logs.h"
 #include "recovery/operations/restored_removals.h"
 #include "recovery/recovery_plan.h"
 #include "recovery/trim_check.h"
@@ -48,6 +48,28 @@ Result<void> check_no_other_successor(const ClusterConfig& config, const EpochRe
     if (!is_created) return {};
   }
   return check_archive_mark(archive, log_id);
+}
+
+/// Returns the successors that another command is creating, or has failed to create. Fails for any other one,
+/// because it would continue beside the recovered log.
+Result<ReplacedLogs> list_unfinished_successors(const std::map<LogId, OldLog>& old_logs,
+                                                ObjectStore* archive) {
+  ReplacedLogs unfinished;
+  if (archive == nullptr) return unfinished;
+  std::set<LogId> visited;
+  for (const auto& [log_id, old_log] : old_logs) {
+    RWAL_ASSIGN_OR_RETURN(const auto successors, old_log.open_unmarked_successors());
+    for (const OldLog& successor : successors) {
+      if (old_logs.contains(successor.get_log_id()) || !visited.insert(successor.get_log_id()).second)
+        continue;
+      if (successor.is_unfinished()) {
+        unfinished.add_log(successor, {});
+      } else {
+        RWAL_RETURN_IF_ERROR(check_archive_mark(archive, log_id));
+      }
+    }
+  }
+  return unfinished;
 }
 
 /// Returns the highest epoch on the disk of a node that answered.
@@ -164,6 +186,7 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
       return make_error(ErrorCode::kAlreadyExists, "a node has changed etcd's record; repeat this command");
     old_logs.emplace(log_id, std::move(old_log));
   }
+  RWAL_ASSIGN_OR_RETURN(ReplacedLogs unfinished_logs, list_unfinished_successors(old_logs, archive.get()));
   RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
   RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, confirm_plan(*files, log, options, request));
   const LogState& state = plan.state;
@@ -180,6 +203,9 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   }
   RWAL_RETURN_IF_ERROR(add_ended_branches(archive.get(), source_id, state, record));
   if (archive) RWAL_RETURN_IF_ERROR(replace_damaged_objects(*archive, log, plan.uploads));
+  for (const auto& [log_id, old_log] : old_logs) RWAL_RETURN_IF_ERROR(old_log.check_unchanged());
+  RWAL_RETURN_IF_ERROR(unfinished_logs.mark_superseded(record.log_id));
+  RWAL_RETURN_IF_ERROR(unfinished_logs.check_unfinished_logs_unused(node.tls, request.assumed_stopped));
   for (auto& [log_id, old_log] : old_logs) {
     add_supersession(record, {log_id, record.log_id, config.log_name});
     RWAL_RETURN_IF_ERROR(old_log.mark_superseded(record.log_id, state.archived.batch_index));

@@ -64,11 +64,14 @@ Result<ReinstatedLog> reinstate_log(const ClusterConfig& config, const Reinstate
   RWAL_ASSIGN_OR_RETURN(const LogId log_id, select_log(current.record, archive.get(), request));
 
   if (archive) RWAL_RETURN_IF_ERROR(read_archive_marker(*archive, log_id));
-  RWAL_ASSIGN_OR_RETURN(const OldLog log, OldLog::open(config, etcd, archive.get(), log_id));
+  RWAL_ASSIGN_OR_RETURN(OldLog log, OldLog::open(config, etcd, archive.get(), log_id));
   ReplacedLogs replaced_logs;
   RWAL_RETURN_IF_ERROR(replaced_logs.add_last_successor(log));
   RWAL_RETURN_IF_ERROR(replaced_logs.check_stopped(config.client_tls, request.assumed_stopped));
+  RWAL_RETURN_IF_ERROR(log.check_unchanged());
   RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
+  RWAL_RETURN_IF_ERROR(
+      replaced_logs.check_unfinished_logs_unused(config.client_tls, request.assumed_stopped));
 
   if (current.record.log_id != LogId{} && current.record.log_id != log_id) {
     RWAL_ASSIGN_OR_RETURN(current, deactivate_successor_record(etcd));
@@ -79,11 +82,8 @@ Result<ReinstatedLog> reinstate_log(const ClusterConfig& config, const Reinstate
                                   [&](const Supersession& entry) { return entry.log_id == log_id; }) > 0;
   if (archive) RWAL_RETURN_IF_ERROR(set_related_branches(*archive, record));
   if (record != current.record) RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
-  if (archive) {
-    RWAL_ASSIGN_OR_RETURN(const auto supersession, read_supersession(*archive, log_id));
-    was_marked |= supersession.has_value();
-    if (supersession) RWAL_RETURN_IF_ERROR(write_supersession_mark(*archive, log_id, {}));
-  }
+  RWAL_ASSIGN_OR_RETURN(const bool had_archive_mark, log.cancel_archive_mark());
+  was_marked |= had_archive_mark;
   return ReinstatedLog{log_id, was_marked, record.log_id == log_id};
 }
 

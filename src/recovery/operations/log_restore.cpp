@@ -210,7 +210,11 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
   RWAL_RETURN_IF_ERROR(check_unused_record(config, node, existing));
 
   ArchiveEnd archive_end{};
+  ReplacedLogs logs_at_start;
   if (request.source_url.empty()) {
+    RWAL_ASSIGN_OR_RETURN(const OldLog source_log, OldLog::open(config, etcd, &store, source_id));
+    RWAL_RETURN_IF_ERROR(logs_at_start.add_last_successor(source_log));
+    logs_at_start.add_log(source_log, {});
     RWAL_RETURN_IF_ERROR(complete_index(config, etcd, node, request, reader));
     RWAL_ASSIGN_OR_RETURN(archive_end, read_archive_end(reader));
   }
@@ -227,6 +231,7 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
     RWAL_ASSIGN_OR_RETURN(const OldLog source_log, OldLog::open(config, etcd, &store, source_id));
     RWAL_RETURN_IF_ERROR(replaced_logs.add_last_successor(source_log));
     replaced_logs.add_log(source_log, last_state);
+    RWAL_RETURN_IF_ERROR(logs_at_start.check_unchanged());
     RWAL_RETURN_IF_ERROR(check_old_logs_stopped(replaced_logs, node, request));
     RWAL_RETURN_IF_ERROR(check_archive_end(store, source_id, archive_end));
   }
@@ -245,6 +250,7 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
   const auto create_restored_log = [&]() -> Result<void> {
     if (request.source_url.empty()) {
       RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
+      RWAL_RETURN_IF_ERROR(replaced_logs.check_unfinished_logs_unused(node.tls, request.assumed_stopped));
       RWAL_RETURN_IF_ERROR(write_archive_marker(store, marker));
     } else {
       RWAL_RETURN_IF_ERROR(write_copy_marker(*archive, marker));

@@ -27,8 +27,9 @@ Result<void> check_no_archived_history(const ClusterConfig& config) {
   for (const ArchiveMarker& marker : markers) {
     if (!marker.log_name.empty() && marker.log_name != config.log_name) continue;
     RWAL_ASSIGN_OR_RETURN(const auto branches, list_archive_branches(*store, marker.log_id));
-    RWAL_ASSIGN_OR_RETURN(const Lsn last_lsn,
-                          find_last_stored_lsn(*store, marker.log_id, branches.front().head));
+    RWAL_ASSIGN_OR_RETURN(Lsn last_lsn, find_last_stored_lsn(*store, marker.log_id, branches.front().head));
+    RWAL_ASSIGN_OR_RETURN(const auto detached, list_objects(*store, marker.log_id, last_lsn + 1));
+    if (!detached.empty()) last_lsn = detached.back().last_lsn;
     if (last_lsn == Lsn{}) continue;
     return make_error(
         ErrorCode::kAlreadyExists,

@@ -68,12 +68,6 @@ KnownNodes list_known_nodes(LogId log_id, const LogState& state,
   return nodes;
 }
 
-Result<std::optional<AddressMap>> find_initial_addresses(ObjectStore& archive, const ArchiveMarker& marker) {
-  if (!marker.parent) return std::nullopt;
-  RWAL_ASSIGN_OR_RETURN(const bool is_created, is_log_created(archive, marker));
-  return is_created ? std::optional(marker.addresses) : std::nullopt;
-}
-
 }  // namespace
 
 AddressMap list_configured_addresses(const ClusterConfig& config) {
@@ -93,40 +87,74 @@ Result<void> validate_assumed_nodes(const std::vector<std::string>& assumed_stop
 
 Result<OldLog> OldLog::open(const ClusterConfig& config, EtcdStore& etcd, ObjectStore* archive,
                             LogId log_id) {
-  OldLog log(config, etcd, nullptr, log_id);
-  std::set<std::string> log_names{config.log_name};
-  if (archive != nullptr) {
-    RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(*archive));
-    if (const auto marker = std::ranges::find(markers, log_id, &ArchiveMarker::log_id);
-        marker != markers.end()) {
-      log.archive_ = archive;
-      RWAL_ASSIGN_OR_RETURN(log.supersession_, read_supersession(*archive, log_id));
-      log.lacks_archive_mark_ = !log.supersession_;
-      RWAL_ASSIGN_OR_RETURN(log.initial_addresses_, find_initial_addresses(*archive, *marker));
-      if (!marker->log_name.empty()) log_names.insert(marker->log_name);
-    } else {
-      // A log that has lost its marker may run at unknown addresses.
-      RWAL_ASSIGN_OR_RETURN(const auto unmarked_ids, list_unmarked_logs(*archive));
-      if (std::ranges::count(unmarked_ids, log_id) > 0) log.initial_addresses_.emplace();
-    }
+  OldLog log(config, etcd, log_id, log_id);
+  if (archive != nullptr) RWAL_RETURN_IF_ERROR(log.read_archive_state(*archive, /*is_successor=*/false));
+  RWAL_RETURN_IF_ERROR(log.read_records());
+  return log;
+}
+
+Result<OldLog> OldLog::open_successor(LogId log_id) const {
+  OldLog log(config_, etcd_, log_id, root_log_id_);
+  if (archive_ != nullptr) RWAL_RETURN_IF_ERROR(log.read_archive_state(*archive_, /*is_successor=*/true));
+  RWAL_RETURN_IF_ERROR(log.read_records());
+  return log;
+}
+
+Result<OldLog> OldLog::reopen() const {
+  return root_log_id_ == log_id_ ? open(config_, etcd_, archive_, log_id_) : open_successor(log_id_);
+}
+
+Result<void> OldLog::read_archive_state(ObjectStore& archive, bool is_successor) {
+  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
+  if (const auto marker = std::ranges::find(markers, log_id_, &ArchiveMarker::log_id);
+      marker != markers.end())
+    marker_ = *marker;
+  RWAL_ASSIGN_OR_RETURN(const bool is_created, marker_ ? is_log_created(archive, *marker_)
+                                                       : has_creation_evidence(archive, log_id_));
+  if (is_created && marker_ && marker_->parent) initial_addresses_ = marker_->addresses;
+  if (is_created && !marker_) {
+    // A log that has lost its marker may run at unknown addresses.
+    RWAL_ASSIGN_OR_RETURN(const auto unmarked_ids, list_unmarked_logs(archive));
+    if (std::ranges::count(unmarked_ids, log_id_) > 0) initial_addresses_.emplace();
   }
-  Result<RecordMap> records = etcd.list_records();
+  if (!marker_ && !is_successor) return {};
+  archive_ = &archive;
+  is_unfinished_ = !is_created;
+  RWAL_ASSIGN_OR_RETURN(next_mark_number_, find_next_mark_number(archive, log_id_));
+  RWAL_ASSIGN_OR_RETURN(supersession_, read_supersession(archive, log_id_));
+  lacks_archive_mark_ = !supersession_;
+  return {};
+}
+
+Result<void> OldLog::read_records() {
+  std::set<std::string> log_names{config_.log_name};
+  if (marker_ && !marker_->log_name.empty()) log_names.insert(marker_->log_name);
+  Result<RecordMap> records = etcd_.list_records();
   // etcd's user may have access to single keys only.
   if (!records && records.error().code == ErrorCode::kPermissionDenied) {
     records = RecordMap{};
     for (const std::string& log_name : log_names) {
-      EtcdStore store = etcd.open_log(log_name);
+      EtcdStore store = etcd_.open_log(log_name);
       RWAL_ASSIGN_OR_RETURN((*records)[log_name], read_record_if_present(store));
     }
   }
   RWAL_RETURN_IF_ERROR(records);
   for (const auto& [log_name, reply] : *records) {
-    if (reply && reply->record.log_id == log_id) log.records_[log_name] = *reply;
-    if (const Supersession* supersession = reply ? reply->record.find_supersession(log_id) : nullptr;
-        supersession != nullptr && !log.supersession_)
-      log.supersession_ = *supersession;
+    if (reply && reply->record.log_id == log_id_) records_[log_name] = *reply;
+    if (const Supersession* supersession = reply ? reply->record.find_supersession(log_id_) : nullptr;
+        supersession != nullptr && !supersession_)
+      supersession_ = *supersession;
   }
-  return log;
+  return {};
+}
+
+Result<void> OldLog::check_unchanged() const {
+  RWAL_ASSIGN_OR_RETURN(const OldLog later, reopen());
+  if (later.next_mark_number_ == next_mark_number_ && later.is_unfinished_ == is_unfinished_) return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    "an overlapping restore, recovery or reinstatement has created or marked log_id={:016x} "
+                    "since this command started, so no log was created",
+                    log_id_);
 }
 
 Result<std::vector<OldLog>> OldLog::open_unmarked_successors() const {
@@ -134,7 +162,7 @@ Result<std::vector<OldLog>> OldLog::open_unmarked_successors() const {
   std::optional<Supersession> supersession = supersession_;
   // An interrupted `rwal reinstate` leaves two logs that supersede each other.
   for (std::set visited{log_id_}; supersession && visited.insert(supersession->successor_log_id).second;) {
-    RWAL_ASSIGN_OR_RETURN(OldLog successor, open(config_, etcd_, archive_, supersession->successor_log_id));
+    RWAL_ASSIGN_OR_RETURN(OldLog successor, open_successor(supersession->successor_log_id));
     supersession = successor.supersession_;
     if (!supersession || successor.lacks_archive_mark_) successors.push_back(std::move(successor));
   }
@@ -142,7 +170,7 @@ Result<std::vector<OldLog>> OldLog::open_unmarked_successors() const {
 }
 
 Result<LogState> OldLog::load_last_archived_state() const {
-  if (archive_ == nullptr) return LogState();
+  if (!marker_) return LogState();
   ArchiveReader reader(*archive_, log_id_);
   RWAL_RETURN_IF_ERROR(select_branch_through(reader, {}));
   Result<LogState> state = load_last_readable_state(reader, {});
@@ -168,6 +196,11 @@ Result<Epoch> OldLog::check_stopped(const LogState& state, const std::optional<T
     if (probes_configured_nodes || recorded.lacks_address(node.name))
       addresses_by_node[node.name].insert(node.address);
   }
+  // An unfinished command may have created a record in another etcd, and nodes may have started.
+  const bool probes_marker_addresses = is_unfinished_ && marker_ && addresses_by_node.empty();
+  if (probes_marker_addresses) {
+    for (const auto& [node, address] : marker_->addresses) addresses_by_node[node].insert(address);
+  }
   std::vector<NodeAddress> targets;
   for (const auto& [node, addresses] : addresses_by_node) {
     for (const std::string& address : addresses) targets.push_back({node, address});
@@ -175,7 +208,8 @@ Result<Epoch> OldLog::check_stopped(const LogState& state, const std::optional<T
   std::vector<NodeProbe> probes = probe_nodes(targets, tls, config_.deny_list_file);
   // Release 0.1 recorded no addresses, and the configuration may be that of another site.
   std::erase_if(probes, [&](const NodeProbe& probe) {
-    return recorded.lacks_address(probe.target.node) && (!probe.status || probe.status->log_id != log_id_);
+    return (probes_marker_addresses || recorded.lacks_address(probe.target.node)) &&
+           (!probe.status || probe.status->log_id != log_id_);
   });
   RWAL_RETURN_IF_ERROR(check_old_nodes_stopped(log_id_, recorded.members, probes, assumed_stopped));
   Epoch last_epoch;
@@ -188,7 +222,7 @@ Result<Epoch> OldLog::check_stopped(const LogState& state, const std::optional<T
 
 Result<void> OldLog::mark_superseded(LogId successor_log_id, BatchIndex archived_index) {
   const Supersession supersession{log_id_, successor_log_id, config_.log_name};
-  if (archive_ != nullptr) {
+  if (marker_) {
     RWAL_ASSIGN_OR_RETURN(const BatchIndex last_index, find_last_archived_index(*archive_, log_id_));
     archived_index = std::max(archived_index, last_index);
   }
@@ -198,7 +232,15 @@ Result<void> OldLog::mark_superseded(LogId successor_log_id, BatchIndex archived
     RWAL_ASSIGN_OR_RETURN(reply, replace_record(store, reply.revision, reply.record));
   }
   if (archive_ == nullptr) return {};
-  return write_supersession_mark(*archive_, log_id_, {supersession, archived_index});
+  RWAL_RETURN_IF_ERROR(read_archive_marker(*archive_, root_log_id_));
+  return write_numbered_mark(*archive_, log_id_, next_mark_number_, {supersession, archived_index});
+}
+
+Result<bool> OldLog::cancel_archive_mark() {
+  if (archive_ == nullptr || lacks_archive_mark_) return false;
+  RWAL_RETURN_IF_ERROR(read_archive_marker(*archive_, root_log_id_));
+  RWAL_RETURN_IF_ERROR(write_numbered_mark(*archive_, log_id_, next_mark_number_, {}));
+  return true;
 }
 
 int64_t OldLog::get_revision() const {

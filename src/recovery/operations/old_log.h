@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "archive/store/object_store.h"
+#include "archive/format/archive_marker.h"
 #include "metadata/etcd_store.h"
 #include "node/log/log_state.h"
 
@@ -36,26 +36,48 @@ class OldLog {
                                             bool probes_configured_nodes,
                                             const std::vector<std::string>& assumed_stopped) const;
 
-  /// Marks the record and the archive. Fails if the record has changed since `open`: a pair may have started.
+  /// Marks the record and the archive. Fails if either has changed since `open`: a pair may have started, or
+  /// another command may have created a successor.
   /// The archive is known to hold the log through `archived_index`.
   Result<void> mark_superseded(LogId successor_log_id, BatchIndex archived_index);
+
+  /// Cancels the mark that `open` has read from the archive. Returns false if there was none.
+  Result<bool> cancel_archive_mark();
+
+  /// Returns the present state of this log.
+  [[nodiscard]] Result<OldLog> reopen() const;
+  /// Fails with kAlreadyExists if another command has marked or created the log since `open`.
+  [[nodiscard]] Result<void> check_unchanged() const;
+
+  [[nodiscard]] LogId get_log_id() const { return log_id_; }
+  /// Returns true for a successor whose restore or recovery has failed, or is still running.
+  [[nodiscard]] bool is_unfinished() const { return is_unfinished_; }
 
   /// Returns the revision of the record under the configured log_name, or 0.
   [[nodiscard]] int64_t get_revision() const;
 
  private:
-  OldLog(const ClusterConfig& config, EtcdStore& etcd, ObjectStore* archive, LogId log_id)
-      : config_(config), etcd_(etcd), archive_(archive), log_id_(log_id) {}
+  OldLog(const ClusterConfig& config, EtcdStore& etcd, LogId log_id, LogId root_log_id)
+      : config_(config), etcd_(etcd), log_id_(log_id), root_log_id_(root_log_id) {}
+
+  /// Like `open`, for a log that a mark names. Its command may not have written its marker yet.
+  [[nodiscard]] Result<OldLog> open_successor(LogId log_id) const;
+  Result<void> read_archive_state(ObjectStore& archive, bool is_successor);
+  Result<void> read_records();
 
   const ClusterConfig& config_;
   EtcdStore& etcd_;
-  ObjectStore* archive_;
+  ObjectStore* archive_ = nullptr;  ///< Null unless it has the marker of this log, or a mark names this log.
   LogId log_id_;
+  LogId root_log_id_;  ///< This log or a predecessor. Its marker shows that `archive_` is mounted.
   std::map<std::string, MetadataReply> records_;  ///< By log_name. Empty if etcd has none.
   std::optional<Supersession> supersession_;
   /// From the marker, if a recovery or a restore has created the log.
   std::optional<AddressMap> initial_addresses_;
   bool lacks_archive_mark_ = false;
+  std::optional<ArchiveMarker> marker_;
+  uint64_t next_mark_number_ = 0;
+  bool is_unfinished_ = false;
 };
 
 /// Returns the value of `ArchiveMarker::addresses` for a new log.

@@ -22,7 +22,30 @@ Result<void> ReplacedLogs::check_stopped(const std::optional<TlsOptions>& tls,
   return {};
 }
 
+Result<void> ReplacedLogs::check_unchanged() const {
+  for (const auto& [log, state] : logs_) RWAL_RETURN_IF_ERROR(log.check_unchanged());
+  return {};
+}
+
+Result<void> ReplacedLogs::check_unfinished_logs_unused(
+    const std::optional<TlsOptions>& tls, const std::vector<std::string>& assumed_stopped) const {
+  for (const auto& [log, earlier_state] : logs_) {
+    if (!log.is_unfinished()) continue;
+    RWAL_ASSIGN_OR_RETURN(const OldLog later, log.reopen());
+    RWAL_RETURN_IF_ERROR(later.check_stopped({}, tls, /*probes_configured_nodes=*/false, assumed_stopped));
+    RWAL_ASSIGN_OR_RETURN(const LogState state, later.load_last_archived_state());
+    if (!state.history.empty() && state.history.back().start.log_id == log.get_log_id()) {
+      return make_error(
+          ErrorCode::kAlreadyExists,
+          "an overlapping command has created log_id={:016x}, which has archived through lsn={}",
+          log.get_log_id(), state.end.lsn);
+    }
+  }
+  return {};
+}
+
 Result<void> ReplacedLogs::mark_superseded(LogId successor_log_id) {
+  RWAL_RETURN_IF_ERROR(check_unchanged());
   for (auto& [log, state] : logs_)
     RWAL_RETURN_IF_ERROR(log.mark_superseded(successor_log_id, state.end.batch_index));
   return {};

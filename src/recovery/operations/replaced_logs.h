@@ -16,8 +16,14 @@ class ReplacedLogs {
 
   [[nodiscard]] Result<void> check_stopped(const std::optional<TlsOptions>& tls,
                                            const std::vector<std::string>& assumed_stopped) const;
-  /// Marks each successor before its predecessor.
+  /// Fails if another command has marked or created one of the logs since it was added.
+  [[nodiscard]] Result<void> check_unchanged() const;
+  /// Marks each successor before its predecessor. Fails like `check_unchanged`.
   Result<void> mark_superseded(LogId successor_log_id);
+  /// Call it after `mark_superseded`. An overlapping command may have finished a log just before its mark, so
+  /// this fails if such a log runs or has archived a batch.
+  [[nodiscard]] Result<void> check_unfinished_logs_unused(
+      const std::optional<TlsOptions>& tls, const std::vector<std::string>& assumed_stopped) const;
 
  private:
   std::list<std::pair<OldLog, LogState>> logs_;

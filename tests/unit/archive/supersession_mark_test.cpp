@@ -43,5 +43,16 @@ TEST(SupersessionMarkTest, RecognizesAColdCancellationOfAnEarlierReleaseByItsSiz
   EXPECT_FALSE(*supersession);
 }
 
+TEST(SupersessionMarkTest, AppendsAMarkAfterTheLossOfAnEarlierOne) {
+  MemoryObjectStore store;
+  const LogId log_id{7};
+  ASSERT_TRUE(write_archive_marker(store, {.log_id = log_id}));
+  for (const uint64_t value : {8, 9})
+    ASSERT_TRUE(write_supersession_mark(store, log_id, {Supersession{log_id, LogId{value}}}));
+  ASSERT_EQ(store.get_objects().erase("supersessions/0000000000000007/0000000000"), 1);
+  ASSERT_TRUE(write_supersession_mark(store, log_id, {}));
+  EXPECT_FALSE(read_supersession(store, log_id).value());
+}
+
 }  // namespace
 }  // namespace rwal

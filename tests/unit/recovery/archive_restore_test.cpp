@@ -7,6 +7,7 @@
 #include "recovery/archived_state.h"
 #include "recovery/branch_selection.h"
 #include "support/archive_batches.h"
+#include "support/error_code.h"
 #include "support/sample_batches.h"
 #include "unit/archive/memory_object_store.h"
 
@@ -37,6 +38,18 @@ class ArchiveRestoreTest : public testing::Test {
     const LogPosition start = end_;
     const Batch batch = append_batch(record);
     ASSERT_TRUE(archive_batches(store_, kLogId, start, {batch}));
+  }
+
+  void remove_index_keys() {
+    std::erase_if(store_.get_objects(), [](const auto& entry) { return entry.second.empty(); });
+  }
+  void remove_object(uint64_t lsn) {
+    ASSERT_TRUE(delete_object_and_index_entry(store_, list_objects(store_, kLogId, Lsn{lsn}).value().at(0)));
+  }
+  Result<ArchiveView> load_extended_view() {
+    ArchiveReader reader(store_, kLogId);
+    reader.include_unindexed_objects();
+    return reader.get_view();
   }
 
   MemoryObjectStore store_;
@@ -114,6 +127,49 @@ TEST_F(ArchiveRestoreTest, SelectsTheLatestLogOnlyIfItIsUnique) {
   EXPECT_FALSE(select_archived_log(store_, ""));
   EXPECT_FALSE(select_archived_log(store_, "0000000000000004"));
   EXPECT_EQ(select_archived_log(store_, "0000000000000001").value(), kLogId);
+}
+
+TEST_F(ArchiveRestoreTest, MissingUnindexedObjectIsALossOnlyIfTheLogHasRecordedIt) {
+  archive_batch(EpochStartRecord{});
+  const LogPosition first_end = end_;
+  archive_batch(CheckpointRecord{});
+  const LogPosition second_end = end_;
+  archive_batch(ArchiveRecord{first_end});
+  archive_batch(ArchiveRecord{second_end});
+  archive_batch(CheckpointRecord{});
+  remove_index_keys();
+  EXPECT_EQ(load_extended_view().value().head.position, end_);
+  remove_object(2);
+  EXPECT_EQ(get_error_code(load_extended_view()), ErrorCode::kCorruption);
+  EXPECT_EQ(find_last_readable_view(store_, kLogId, Lsn{1}).value().value_or(ArchiveView{}).head.position,
+            first_end);
+  // A crash during concurrent uploads can leave this state.
+  remove_object(4);
+  EXPECT_EQ(load_extended_view().value().head.position, first_end);
+}
+
+TEST_F(ArchiveRestoreTest, MissingUnindexedObjectIsALossIfTooManyFollowIt) {
+  archive_batch(EpochStartRecord{});
+  for (int index = 0; index < 66; ++index) archive_batch(CheckpointRecord{});
+  remove_index_keys();
+  remove_object(2);
+  EXPECT_EQ(get_error_code(load_extended_view()), ErrorCode::kCorruption);
+  remove_object(67);
+  EXPECT_EQ(load_extended_view().value().head.position.lsn, Lsn{1});
+}
+
+TEST_F(ArchiveRestoreTest, FindsTheUnindexedObjectsAfterAnExpiry) {
+  archive_batch(EpochStartRecord{});
+  const ChainPoint expired = find_last_view(store_, kLogId).value().head;
+  archive_batch(CheckpointRecord{});
+  const ChainPoint previous = find_last_view(store_, kLogId).value().head;
+  const std::vector batches{append_batch(CheckpointRecord{})};
+  ASSERT_TRUE(
+      upload_archive_range(store_, kLogId, {previous, previous.position, end_, {expired}, batches}, {}, {}));
+  remove_index_keys();
+  remove_object(1);
+  EXPECT_EQ(load_extended_view().value().head.position, end_);
+  EXPECT_EQ(find_last_stored_lsn(store_, kLogId, {}).value(), end_.lsn);
 }
 
 }  // namespace

@@ -89,6 +89,15 @@ TEST_F(BranchSelectionTest, RefusesThePredecessorOfALogWhoseMarkerIsLost) {
   expect_lost_marker();
 }
 
+TEST_F(BranchSelectionTest, MarkerOfAFailedRestoreDoesNotHideTheLossOfItsParentsMarker) {
+  supersede_parent(kChildId);
+  archive_commit_of_child();
+  ASSERT_TRUE(write_archive_marker(
+      store_, {.log_id = LogId{0xC}, .parent = ParentLog{kChildId, end_}, .needs_completion = true}));
+  store_.get_objects().erase("markers/000000000000000b");
+  expect_lost_marker();
+}
+
 TEST_F(BranchSelectionTest, DetectsTheLostMarkerOfALogThatHasArchivedNothing) {
   ASSERT_TRUE(write_completion_mark(store_, kChildId));
   store_.get_objects().erase("markers/000000000000000b");

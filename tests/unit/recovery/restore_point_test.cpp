@@ -4,6 +4,7 @@
 
 #include "archive/format/archive_marker.h"
 #include "archive/format/archive_snapshot.h"
+#include "archive/format/completion_mark.h"
 #include "format/commit_decoder.h"
 #include "support/archive_batches.h"
 #include "support/error_code.h"
@@ -116,6 +117,21 @@ TEST_F(RestorePointTest, FindsTheForkOfAMarkerWithoutASharedLsnInTheEpochHistory
   ASSERT_TRUE(archive_batches(store_, kBranchId, fork, batches));
   ASSERT_TRUE(store_snapshot(store_, kBranchId, create_snapshot(state)));
   EXPECT_EQ(load_shared_lsns(store_, kSourceLogId, Lsn{8}).value().at(kBranchId), Lsn{6});
+}
+
+TEST_F(RestorePointTest, RecordsABranchWhoseMarkerIsLostAndItsSuccessor) {
+  constexpr LogId kBranchId{2};
+  ASSERT_TRUE(write_archive_marker(store_, {kBranchId, ParentLog{kSourceLogId, {.lsn = {4}}}}));
+  ASSERT_TRUE(write_completion_mark(store_, kBranchId));
+  ASSERT_TRUE(write_archive_marker(store_, {LogId{3}, ParentLog{kBranchId, {.lsn = {7}}}}));
+  ASSERT_TRUE(store_.delete_object(format_marker_key(kBranchId)));
+  LogState state = load_restore_point(reader_, {}).value().state;
+  EXPECT_EQ(state.lineage.branches, (std::vector<RelatedBranch>{{kBranchId, Lsn{}}, {LogId{3}, Lsn{}}}));
+
+  state.lineage.branches = {{kSourceLogId, Lsn{4}}};
+  ASSERT_TRUE(store_snapshot(store_, kBranchId, create_snapshot(state)));
+  EXPECT_EQ(load_restore_point(reader_, {}).value().state.lineage.branches,
+            (std::vector<RelatedBranch>{{kBranchId, Lsn{4}}, {LogId{3}, Lsn{4}}}));
 }
 
 }  // namespace
