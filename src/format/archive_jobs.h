@@ -29,6 +29,7 @@ struct UploadJob {
   uint64_t max_io_bytes = kMinIoBytes;  ///< For reads of the local log.
   /// Of the object that ends at `previous`. If it is null, the job reads it from the store.
   std::shared_ptr<const ObjectHeader> previous_header;
+  std::optional<Duration> gap_unix_time;  ///< See `ObjectHeader`.
 };
 
 struct PreparedObject {

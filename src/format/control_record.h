@@ -74,6 +74,8 @@ struct ConsumerRemovalRecord {
 /// Allows every node to recycle the log through `end`.
 struct TrimRecord {
   LogPosition end;
+  /// Of the batch that ends at `end`, if the trim leaves a gap in the archive. Release 0.3 omits it.
+  std::optional<Duration> unix_time;
 };
 
 /// While enabled, consumers release commits that are not archived.

@@ -16,7 +16,7 @@ RWAL_DEFINE_FIELDS(WriterCloseRecord, (1, generation), (2, is_forgotten));
 RWAL_DEFINE_FIELDS(SkippedRange, (1, first_lsn), (2, last_lsn), (3, prefix_checksum));
 RWAL_DEFINE_FIELDS(CheckpointRecord, (1, consumer), (2, lsn), (40, skipped_range), (41, engine));
 RWAL_DEFINE_FIELDS(ConsumerRemovalRecord, (1, consumer), (40, stalled_lsn));
-RWAL_DEFINE_FIELDS(TrimRecord, (1, end));
+RWAL_DEFINE_FIELDS(TrimRecord, (1, end), (2, unix_time));
 RWAL_DEFINE_FIELDS(ArchiveOverrideRecord, (1, is_enabled), (2, reason));
 RWAL_DEFINE_FIELDS(NodeRecord, (1, node), (2, address), (3, is_removed));
 RWAL_DEFINE_FIELDS(TimeResetRecord, (1, reason));

@@ -39,7 +39,7 @@ struct NodeComponents : NodeEnvironment {
   AccessControl access{log.get_state(), peers, clients, problems};
   FailoverPolicy policy{options, now, membership, observer};
   BatchClock clock{options, now, membership, log, peers, problems};
-  PrimaryRole primary{options, now, clock, network, observer, retention, log, peers};
+  PrimaryRole primary{options, now, clock, network, observer, retention, log, loader, peers};
   Replica replica{options, now, clock, membership, network, observer, retention, log, loader, peers, primary};
   RecordMonitor record_monitor{options, now, metadata, observer, problems, log.get_state(), peers, replica};
   EpochChange epoch_change{options,   now, membership, network, metadata,      observer,

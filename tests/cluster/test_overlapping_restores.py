@@ -6,11 +6,11 @@ import threading
 import pytest
 
 from deployment import NODES, TIMEOUT_SECONDS, wait_until
-from etcd_control import delete_record
+from etcd_control import delete_record, read_record, write_record
 from s3_proxy import run_proxy
 from s3_store import S3Store
 from seaweedfs import ARCHIVE_URL, CLIENT_ENVIRONMENT
-from test_one_history import start_nodes
+from test_one_history import list_restored_site, start_nodes
 
 
 @pytest.fixture
@@ -138,3 +138,21 @@ def test_only_one_of_two_overlapping_restores_with_different_log_names_succeeds(
         assert restore.wait(TIMEOUT_SECONDS) == 1
     shutil.rmtree(deployment.get_data_directory("n3"))
     check_restored_log(deployment, ["first"])
+
+
+def test_restore_fails_if_the_old_nodes_start_before_the_archive_has_the_mark(deployment, store):
+    deployment.kill_nodes()
+    # The old nodes have their own etcd, which the restore cannot mark.
+    record = read_record(deployment)
+    delete_record(deployment)
+    with run_proxy(store.endpoint) as proxy:
+        barrier = RequestBarrier(proxy, lambda request: "/supersessions/" in request.path
+                                 and request.command == "PUT")
+        restore = start_restore(deployment, proxy, "n1", *list_restored_site(deployment))
+        with barrier:
+            write_record(deployment, record)
+            start_nodes(deployment)
+            deployment.append_records(["second"])
+        assert restore.wait(TIMEOUT_SECONDS) == 1
+    deployment.run_command("reinstate")
+    assert deployment.read_records() == ["first", "second"]

@@ -13,7 +13,7 @@ namespace rwal {
 RWAL_DEFINE_FIELDS(ChunkDescriptor, (1, end), (2, stored_bytes), (3, stored_checksum), (4, compression));
 RWAL_DEFINE_FIELDS(ObjectLink, (1, object_number), (2, end));
 RWAL_DEFINE_FIELDS(ObjectHeader, (1, log_id), (2, start), (3, chunks), (4, links), (5, extent),
-                   (6, time_runs), (0, version), (0, encoded_bytes));
+                   (6, time_runs), (7, gap_unix_time), (0, version), (0, encoded_bytes));
 
 struct Format1ObjectHeader {
   LogId log_id;

@@ -43,6 +43,8 @@ struct ObjectHeader {
   std::vector<ObjectLink> links;
   ArchiveExtent extent;
   std::vector<TimeRunStart> time_runs;  ///< The latest runs of the log. They can start after the object.
+  /// After a gap: the time of its last batch, if the log has recorded it.
+  std::optional<Duration> gap_unix_time;
   uint32_t version = kArchiveFormatVersion;
   size_t encoded_bytes = 0;
 

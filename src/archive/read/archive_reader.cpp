@@ -175,7 +175,9 @@ Result<std::optional<Batch>> ArchiveReader::find_batch_at_time(Duration unix_tim
     if (!is_reached({.position = batch.get_end(), .unix_time = Duration(batch.get_header().unix_time_ns)}))
       continue;
     if (batch.is_successor_of(header.start.position) && batch.get_index() > first_index &&
-        header.get_previous().position.lsn != header.start.position.lsn) {
+        header.get_previous().position.lsn != header.start.position.lsn &&
+        is_reached({.position = header.start.position,
+                    .unix_time = header.gap_unix_time.value_or(Duration::max())})) {
       return make_error(ErrorCode::kTrimmed,
                         "that time is in a gap of the archive, which continues at lsn={}",
                         header.start.position.lsn + 1);

@@ -164,13 +164,16 @@ Result<std::optional<LocatedObject>> ObjectLocator::find_unlinked_object(const A
     last_known_index_ = epochs.last_index;
     epoch_loader_ = nullptr;
   }
-  if (epochs_.empty()) return object;
+  if (epochs_.empty() && last_known_index_ == BatchIndex{UINT64_MAX}) return object;
   RWAL_ASSIGN_OR_RETURN(const ChainPoint end, object->read_point(object->last_index));
   if (end.position.epoch > view.head.position.epoch) return std::nullopt;
-  if (end.get_index() > last_known_index_ && end.position.epoch > epochs_.back().epoch) return object;
-  const EpochHistoryEntry* epoch = find_epoch_of_batch(epochs_, end.get_index());
-  if (epoch != nullptr ? end.position.epoch != epoch->epoch : end.position.epoch >= epochs_.front().epoch)
-    return std::nullopt;
+  const EpochHistoryEntry* epoch = nullptr;
+  if (!epochs_.empty() &&
+      (end.get_index() <= last_known_index_ || end.position.epoch <= epochs_.back().epoch)) {
+    epoch = find_epoch_of_batch(epochs_, end.get_index());
+    if (epoch != nullptr ? end.position.epoch != epoch->epoch : end.position.epoch >= epochs_.front().epoch)
+      return std::nullopt;
+  }
   const bool continues_compared_chain =
       end == unlinked_end_ || object->header.get_previous() == unlinked_end_;
   if (!continues_compared_chain || !is_in_same_epoch(unlinked_end_, end, epoch)) {

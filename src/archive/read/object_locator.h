@@ -49,7 +49,7 @@ class ObjectLocator {
   /// epochs.
   void set_epoch_history(std::vector<EpochHistoryEntry> epochs) { epochs_ = std::move(epochs); }
   /// With `allow_unlinked_objects`: compares such objects with the epochs that `loader` returns when the
-  /// first one is found. It accepts an object of a later epoch, which nothing can contradict.
+  /// first one is found. An object of a later epoch must share a link within that epoch.
   void set_epoch_loader(EpochLoader loader) { epoch_loader_ = std::move(loader); }
   /// For a scan: keeps the headers that a search passes, so that each is read once.
   void enable_object_cache() { caches_objects_ = true; }
@@ -88,7 +88,7 @@ class ObjectLocator {
   Result<std::optional<LocatedObject>> find_unlinked_object(const ArchiveView& view, const ReadStart& target,
                                                             DamagedObjects& damaged);
   /// Returns true if the epoch of `end`, in the object of `header`, is known to start as in this branch.
-  /// `epoch` is null if it precedes `epochs_`.
+  /// `epoch` is null if `epochs_` lacks it.
   Result<bool> has_same_epoch_start(const ArchiveView& view, const ObjectHeader& header,
                                     const ChainPoint& end, const EpochHistoryEntry* epoch);
   /// Returns true if the chain that ends at `end` has an object that directly follows `point`.

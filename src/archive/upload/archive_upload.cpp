@@ -36,7 +36,8 @@ ObjectHeader create_header(LogId log_id, const UploadJob& job, const std::option
                       .start = job.previous,
                       .links = {{0, job.previous}},
                       .extent = job.extent,
-                      .time_runs = job.time_runs};
+                      .time_runs = job.time_runs,
+                      .gap_unix_time = job.gap_unix_time};
   header.start.position = job.start;
   if (previous) {
     header.links = previous->links;
@@ -123,6 +124,7 @@ Result<void> upload_first_object(ObjectStore& store, LogId log_id, UploadJob& jo
   job.previous_header = object.header;
   job.start = object.end.position;
   job.snapshot.reset();
+  job.gap_unix_time.reset();
   std::erase_if(job.cached_batches,
                 [&](const Batch& batch) { return batch.get_index() <= job.start.batch_index; });
   return {};

@@ -131,6 +131,14 @@ bool LocalLog::is_removal_pending(const std::string& node) const {
   return state_.end.batch_index < recovered_end_index_ && std::ranges::count(recovered_removals_, node) > 0;
 }
 
+std::vector<std::string> LocalLog::list_excluded_nodes() const {
+  std::vector<std::string> removed_nodes = state_.list_removed_nodes();
+  if (state_.end.batch_index >= recovered_end_index_) return removed_nodes;
+  std::vector<std::string> nodes;
+  std::ranges::set_union(removed_nodes, recovered_removals_, std::back_inserter(nodes));
+  return nodes;
+}
+
 std::vector<EpochBoundary> LocalLog::list_epoch_boundaries() const {
   std::vector<EpochBoundary> boundaries;
   boundaries.reserve(state_.history.size() + 1);

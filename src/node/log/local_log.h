@@ -50,6 +50,8 @@ class LocalLog final : public RecoveryHandler {
   /// Returns true if a batch that recovery found, and that is not known to be committed yet, removes `node`.
   /// The last batch of a log is in that state after each restart, although it may have been confirmed.
   [[nodiscard]] bool is_removal_pending(const std::string& node) const;
+  /// Returns the nodes whose removal is committed or pending, in ascending order.
+  [[nodiscard]] std::vector<std::string> list_excluded_nodes() const;
   [[nodiscard]] std::vector<EpochBoundary> list_epoch_boundaries() const;
 
   /// Returns null unless the batch is in the cache.

@@ -105,7 +105,10 @@ void LogState::apply_record(const ControlRecord& record, uint64_t max_generation
                  [&](const RequestRecord& request) { requests.apply_record(request, unix_time); },
                  [](const SwitchoverRecord&) {},
                  [&](const FormatVersionRecord& upgrade) { format_version = upgrade.format_version; },
-                 [&](const TrimRecord& trim) { trimmed = trim.end; },
+                 [&](const TrimRecord& trim) {
+                   trimmed = trim.end;
+                   if (trim.unix_time) last_timed_trim = trim;
+                 },
                  [&](const ArchiveRecord& verified) {
                    archived = verified.end;
                    archive.apply_archived(verified);

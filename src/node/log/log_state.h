@@ -33,6 +33,7 @@ struct LogState {
   ArchiveState archive;
   uint32_t format_version = kMinFormatVersion;  ///< Nodes write nothing that needs a later one.
   EngineTable engines;
+  std::optional<TrimRecord> last_timed_trim;  ///< The last trim with a `unix_time`.
 
   /// `batch` must be the successor of `end`.
   void apply_batch(const Batch& batch, uint64_t max_generation_count);
@@ -41,6 +42,10 @@ struct LogState {
   /// Moves `archived` back to `position` or before it, for a recovery that discards later batches.
   void truncate_archive(const LogPosition& position);
 
+  /// Returns the time of the batch that ends at `position`, if `last_timed_trim` has it.
+  [[nodiscard]] std::optional<Duration> find_trim_time(const LogPosition& position) const {
+    return last_timed_trim && last_timed_trim->end == position ? last_timed_trim->unix_time : std::nullopt;
+  }
   [[nodiscard]] ArchiveView get_archive_view() const;
   [[nodiscard]] bool was_archived() const { return archived != LogPosition{} || !archive.points.empty(); }
   /// Returns true if all that is archived is legacy history.

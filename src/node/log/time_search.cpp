@@ -56,6 +56,9 @@ Result<std::optional<Lsn>> TimeSearch::search_trimmed_batches() {
       expired.position.lsn == last_lsn && expired.get_index() <= run_.last_batch_index &&
       expired.get_index() != extent.gap_end.batch_index && expired.unix_time < unix_time_)
     return last_lsn + 1;
+  if (const auto trim_time = log_->get_state().find_trim_time(trimmed_);
+      trim_time && trimmed_.batch_index <= run_.last_batch_index && *trim_time < unix_time_)
+    return last_lsn + 1;
   if (!archive_read_) {
     const ReadRequest request{.start = run_.first_batch_index,
                               .last_batch_index = std::min(run_.last_batch_index, trimmed_.batch_index),

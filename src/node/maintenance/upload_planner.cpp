@@ -28,6 +28,7 @@ std::optional<UploadJob> UploadPlanner::plan_upload(const ChainPoint& previous, 
   const LogPosition& end = select_earlier(log_.get_committed_end(), log_.get_durable_end());
   if (!is_upload_due(start, end)) return std::nullopt;
   UploadJob job{previous, start, end, state.archive.extent};
+  if (previous.position != start) job.gap_unix_time = state.find_trim_time(start);
   add_snapshot_if_due(job, requires_snapshot);
   add_cached_batches(job);
   planned_time_ = now_;

@@ -17,8 +17,8 @@ void PrimaryRole::prepare_epoch() {
 
 void PrimaryRole::start_primary(const std::optional<Shipper>& shipper) {
   if (!services_)
-    services_.emplace(options_, now_, clock_, network_, observer_, retention_, counters_, log_, peers_,
-                      shipper);
+    services_.emplace(options_, now_, clock_, network_, observer_, retention_, counters_, log_, loader_,
+                      peers_, shipper);
 }
 
 void PrimaryRole::stop_primary(const Error& reason) {

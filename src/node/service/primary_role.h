@@ -17,8 +17,8 @@ std::optional<TimePoint> find_standby_heartbeat_time(const PeerTable& peers);
 struct PrimaryServices {
   PrimaryServices(const NodeOptions& options, const TimePoint& now, const BatchClock& clock, Network& network,
                   NodeObserver& observer, const Retention& retention, CommitCounters& counters, LocalLog& log,
-                  const PeerTable& peers, const std::optional<Shipper>& shipper)
-      : sequencer(options, now, clock, observer, retention, log, shipper),
+                  BatchLoader& loader, const PeerTable& peers, const std::optional<Shipper>& shipper)
+      : sequencer(options, now, clock, observer, retention, log, loader, shipper),
         writers(options, now, network, counters, log, sequencer),
         engines(options, now, network, log, sequencer,
                 [&peers] { return find_standby_heartbeat_time(peers); }),
@@ -41,7 +41,8 @@ struct PrimaryServices {
 class PrimaryRole final : public RoleListener {
  public:
   PrimaryRole(const NodeOptions& options, const TimePoint& now, const BatchClock& clock, Network& network,
-              NodeObserver& observer, const Retention& retention, LocalLog& log, const PeerTable& peers)
+              NodeObserver& observer, const Retention& retention, LocalLog& log, BatchLoader& loader,
+              const PeerTable& peers)
       : options_(options),
         now_(now),
         clock_(clock),
@@ -49,6 +50,7 @@ class PrimaryRole final : public RoleListener {
         observer_(observer),
         retention_(retention),
         log_(log),
+        loader_(loader),
         peers_(peers) {}
 
   void prepare_epoch() override;
@@ -82,6 +84,7 @@ class PrimaryRole final : public RoleListener {
   NodeObserver& observer_;
   const Retention& retention_;
   LocalLog& log_;
+  BatchLoader& loader_;
   const PeerTable& peers_;
   CommitCounters counters_;
   std::optional<PrimaryServices> services_;

@@ -15,7 +15,7 @@ bool holds_one_segment(const SpaceReport& space) {
 }  // namespace
 
 Sequencer::Sequencer(const NodeOptions& options, const TimePoint& now, const BatchClock& clock,
-                     NodeObserver& observer, const Retention& retention, LocalLog& log,
+                     NodeObserver& observer, const Retention& retention, LocalLog& log, BatchLoader& loader,
                      const std::optional<Shipper>& shipper)
     : options_(options),
       now_(now),
@@ -23,6 +23,7 @@ Sequencer::Sequencer(const NodeOptions& options, const TimePoint& now, const Bat
       observer_(observer),
       retention_(retention),
       log_(log),
+      loader_(loader),
       shipper_(shipper),
 
       tail_(log.compute_tail_state()),
@@ -123,9 +124,27 @@ LogPosition Sequencer::find_requested_trim() const {
 
 void Sequencer::trim_if_requested() {
   const LogPosition end = retention_.select_trim_end(tail_, find_requested_trim());
+  if (end.batch_index <= tail_.trimmed.batch_index) return trim_time_read_.reset();
+  TrimRecord record{end};
+  // Without that time, a search cannot exclude the gap for the time of the first commit after it.
+  if (tail_.is_archive_overridden && end.lsn > tail_.archived.lsn && !read_trim_time(record)) return;
   // A refused record is requested again by the next report.
-  if (end.batch_index > tail_.trimmed.batch_index)
-    std::ignore = append_record(TrimRecord{end}, SpaceClass::kRelease);
+  if (append_record(record, SpaceClass::kRelease)) trim_time_read_.reset();
+}
+
+bool Sequencer::read_trim_time(TrimRecord& record) {
+  if (!trim_time_read_ || trim_time_read_->end != record.end) {
+    const ReadRequest request{record.end.batch_index, /*max_bytes=*/1, ReadPriority::kCommitPath};
+    trim_time_read_ = {record.end, BatchCursor(log_, loader_, request),
+                       trim_time_read_ ? trim_time_read_->deadline : now_ + options_.failure_timeout / 4};
+  }
+  const Result<const Batch*> batch = trim_time_read_->cursor.peek_batch(log_.get_end());
+  if (!batch) trim_time_read_->deadline = now_;
+  if (!batch || *batch == nullptr) return now_ >= trim_time_read_->deadline;
+  if (const Duration unix_time((*batch)->get_header().unix_time_ns);
+      (*batch)->get_end() == record.end && unix_time != Duration{})
+    record.unix_time = unix_time;
+  return true;
 }
 
 void Sequencer::defer_action(std::function<void()> action) {

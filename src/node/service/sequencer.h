@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "node/log/batch_cursor.h"
 #include "node/replication/batch_clock.h"
 #include "node/replication/shipper.h"
 #include "node/service/admission_window.h"
@@ -22,7 +23,8 @@ class Sequencer {
  public:
   /// `shipper` is that of the current epoch. It changes when the primary replaces its standby.
   Sequencer(const NodeOptions& options, const TimePoint& now, const BatchClock& clock, NodeObserver& observer,
-            const Retention& retention, LocalLog& log, const std::optional<Shipper>& shipper);
+            const Retention& retention, LocalLog& log, BatchLoader& loader,
+            const std::optional<Shipper>& shipper);
 
   /// Returns the lsn of the first of `commits`.
   Lsn append_commits(CommitRun commits, TimePoint arrival_time);
@@ -87,7 +89,14 @@ class Sequencer {
     uint64_t barrier;
     std::function<void()> action;
   };
+  struct TrimTimeRead {
+    LogPosition end;
+    BatchCursor cursor;
+    TimePoint deadline;
+  };
 
+  /// Sets `record.unix_time` unless its batch is unreadable. Returns false while the read is pending.
+  bool read_trim_time(TrimRecord& record);
   void prepare_batch(size_t body_bytes, TimePoint arrival_time);
   /// Calls `visit(node, report)` for this node and each follower.
   template <typename Visitor>
@@ -101,6 +110,7 @@ class Sequencer {
   NodeObserver& observer_;
   const Retention& retention_;
   LocalLog& log_;
+  BatchLoader& loader_;
   const std::optional<Shipper>& shipper_;
 
   LogState tail_;
@@ -114,6 +124,7 @@ class Sequencer {
   /// because the flush before it can be almost complete.
   TimePoint drain_start_time_;
   std::deque<DeferredAction> deferred_;
+  std::optional<TrimTimeRead> trim_time_read_;
   uint64_t barrier_ = 0;
   uint64_t record_count_ = 0;
 };

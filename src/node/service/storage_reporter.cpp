@@ -13,7 +13,7 @@ void StorageReporter::add_status(NodeStatus& status) const {
   status.is_archive_overridden = state.is_archive_overridden;
   status.consumers = state.list_consumers();
   status.consumer_owners = state.consumer_owners;
-  status.removed_nodes = state.list_removed_nodes();
+  status.removed_nodes = log_.list_excluded_nodes();
   status.time_runs = state.time_runs.runs;
   status.format_version = state.format_version;
   status.is_checkpoint_requested = retention_.is_checkpoint_requested();

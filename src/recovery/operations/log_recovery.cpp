@@ -139,10 +139,9 @@ Result<void> add_ended_branches(ObjectStore* archive, LogId source_id, const Log
 }
 
 /// Reports what may be lost, and fails unless the operator has accepted exactly that.
-Result<RecoveryPlan> confirm_plan(FileSystem& files, const StoredLog& log, const RecoveryOptions& options,
-                                  const RecoveryRequest& request) {
-  RWAL_ASSIGN_OR_RETURN(RecoveryPlan plan, plan_recovery(files, log, options));
-  RWAL_RETURN_IF_ERROR(request.report_plan(plan.report + "\n"));
+Result<void> confirm_plan(const RecoveryPlan& plan, const RecoveredRemovals& removals, const StoredLog& log,
+                          const RecoveryRequest& request) {
+  RWAL_RETURN_IF_ERROR(request.report_plan(plan.report + removals.report + "\n"));
   if (plan.has_unverified_commits && !request.keeps_unverified && !request.discards_unverified) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -150,7 +149,7 @@ Result<RecoveryPlan> confirm_plan(FileSystem& files, const StoredLog& log, const
         "--discard-unverified. etcd's record names the last epoch unless it is from a backup",
         log.end.epoch);
   }
-  if (request.accepted_lsn == plan.state.end.lsn.value) return plan;
+  if (request.accepted_lsn == plan.state.end.lsn.value) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "nothing was changed; to continue, pass --accept-loss-after={}", plan.state.end.lsn);
 }
@@ -188,13 +187,12 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   }
   RWAL_ASSIGN_OR_RETURN(ReplacedLogs unfinished_logs, list_unfinished_successors(old_logs, archive.get()));
   RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
-  RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, confirm_plan(*files, log, options, request));
+  RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, plan_recovery(*files, log, options));
   const LogState& state = plan.state;
-  RWAL_RETURN_IF_ERROR(check_recovered_size(log, state, config.log_budget));
-
   RWAL_ASSIGN_OR_RETURN(const RecoveredRemovals removals,
                         find_lost_removals(config, node, current.record, archive.get(), log, state));
-  if (!removals.report.empty()) RWAL_RETURN_IF_ERROR(request.report_plan(removals.report));
+  RWAL_RETURN_IF_ERROR(confirm_plan(plan, removals, log, request));
+  RWAL_RETURN_IF_ERROR(check_recovered_size(log, state, config.log_budget));
 
   EpochRecord record = create_recovered_record(current.record, node, log, state);
   record.removed_nodes = state.list_removed_nodes();
@@ -205,12 +203,16 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   if (archive) RWAL_RETURN_IF_ERROR(replace_damaged_objects(*archive, log, plan.uploads));
   for (const auto& [log_id, old_log] : old_logs) RWAL_RETURN_IF_ERROR(old_log.check_unchanged());
   RWAL_RETURN_IF_ERROR(unfinished_logs.mark_superseded(record.log_id));
-  RWAL_RETURN_IF_ERROR(unfinished_logs.check_unfinished_logs_unused(node.tls, request.assumed_stopped));
+  RWAL_RETURN_IF_ERROR(unfinished_logs.check_still_stopped(node.tls, request.assumed_stopped));
   for (auto& [log_id, old_log] : old_logs) {
     add_supersession(record, {log_id, record.log_id, config.log_name});
     RWAL_RETURN_IF_ERROR(old_log.mark_superseded(record.log_id, state.archived.batch_index));
     if (log_id == current.record.log_id) current.revision = old_log.get_revision();
   }
+  // A pair with another etcd may have started before the archive had the marks.
+  if (const Result<Epoch> epoch = archive ? check_logs_stopped(old_logs, log.state, node, request) : Epoch{};
+      !epoch)
+    return make_marked_log_error(epoch.error());
   if (archive) {
     RWAL_RETURN_IF_ERROR(write_archive_marker(
         *archive, {.log_id = record.log_id,

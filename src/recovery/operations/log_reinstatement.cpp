@@ -70,8 +70,7 @@ Result<ReinstatedLog> reinstate_log(const ClusterConfig& config, const Reinstate
   RWAL_RETURN_IF_ERROR(replaced_logs.check_stopped(config.client_tls, request.assumed_stopped));
   RWAL_RETURN_IF_ERROR(log.check_unchanged());
   RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
-  RWAL_RETURN_IF_ERROR(
-      replaced_logs.check_unfinished_logs_unused(config.client_tls, request.assumed_stopped));
+  RWAL_RETURN_IF_ERROR(replaced_logs.check_still_stopped(config.client_tls, request.assumed_stopped));
 
   if (current.record.log_id != LogId{} && current.record.log_id != log_id) {
     RWAL_ASSIGN_OR_RETURN(current, deactivate_successor_record(etcd));

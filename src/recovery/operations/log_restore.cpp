@@ -250,7 +250,9 @@ Result<ContinuedLog> restore_archived_log(const ClusterConfig& config, ArchiveRe
   const auto create_restored_log = [&]() -> Result<void> {
     if (request.source_url.empty()) {
       RWAL_RETURN_IF_ERROR(replaced_logs.mark_superseded(log_id));
-      RWAL_RETURN_IF_ERROR(replaced_logs.check_unfinished_logs_unused(node.tls, request.assumed_stopped));
+      RWAL_RETURN_IF_ERROR(replaced_logs.check_still_stopped(node.tls, request.assumed_stopped));
+      if (const Result<void> end = check_archive_end(store, source_id, archive_end); !end)
+        return make_marked_log_error(end.error());
       RWAL_RETURN_IF_ERROR(write_archive_marker(store, marker));
     } else {
       RWAL_RETURN_IF_ERROR(write_copy_marker(*archive, marker));

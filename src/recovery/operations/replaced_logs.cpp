@@ -27,12 +27,15 @@ Result<void> ReplacedLogs::check_unchanged() const {
   return {};
 }
 
-Result<void> ReplacedLogs::check_unfinished_logs_unused(
-    const std::optional<TlsOptions>& tls, const std::vector<std::string>& assumed_stopped) const {
+Result<void> ReplacedLogs::check_still_stopped(const std::optional<TlsOptions>& tls,
+                                               const std::vector<std::string>& assumed_stopped) const {
   for (const auto& [log, earlier_state] : logs_) {
-    if (!log.is_unfinished()) continue;
     RWAL_ASSIGN_OR_RETURN(const OldLog later, log.reopen());
-    RWAL_RETURN_IF_ERROR(later.check_stopped({}, tls, /*probes_configured_nodes=*/false, assumed_stopped));
+    if (const auto epoch =
+            later.check_stopped(earlier_state, tls, /*probes_configured_nodes=*/false, assumed_stopped);
+        !epoch)
+      return make_marked_log_error(epoch.error());
+    if (!log.is_unfinished()) continue;
     RWAL_ASSIGN_OR_RETURN(const LogState state, later.load_last_archived_state());
     if (!state.history.empty() && state.history.back().start.log_id == log.get_log_id()) {
       return make_error(
@@ -49,6 +52,14 @@ Result<void> ReplacedLogs::mark_superseded(LogId successor_log_id) {
   for (auto& [log, state] : logs_)
     RWAL_RETURN_IF_ERROR(log.mark_superseded(successor_log_id, state.end.batch_index));
   return {};
+}
+
+tl::unexpected<Error> make_marked_log_error(const Error& cause) {
+  return make_error(
+      cause.code,
+      "{}\nThat log was stopped when this command started, and is now marked as superseded. Stop its "
+      "nodes and repeat the command, or run `rwal reinstate` with its configuration to keep it.",
+      cause.message);
 }
 
 }  // namespace rwal

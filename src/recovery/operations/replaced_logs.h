@@ -20,13 +20,16 @@ class ReplacedLogs {
   [[nodiscard]] Result<void> check_unchanged() const;
   /// Marks each successor before its predecessor. Fails like `check_unchanged`.
   Result<void> mark_superseded(LogId successor_log_id);
-  /// Call it after `mark_superseded`. An overlapping command may have finished a log just before its mark, so
-  /// this fails if such a log runs or has archived a batch.
-  [[nodiscard]] Result<void> check_unfinished_logs_unused(
-      const std::optional<TlsOptions>& tls, const std::vector<std::string>& assumed_stopped) const;
+  /// Call it after `mark_superseded`. A node listens before it reads the marks, so it either finds them or
+  /// answers this probe. Also fails if an overlapping command has finished a log that has archived a batch.
+  [[nodiscard]] Result<void> check_still_stopped(const std::optional<TlsOptions>& tls,
+                                                 const std::vector<std::string>& assumed_stopped) const;
 
  private:
   std::list<std::pair<OldLog, LogState>> logs_;
 };
+
+/// Adds the remedies to the `cause` of a failure that follows the marks.
+tl::unexpected<Error> make_marked_log_error(const Error& cause);
 
 }  // namespace rwal

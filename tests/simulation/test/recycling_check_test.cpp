@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "archive/format/object_catalog.h"
+#include "client/core/reader_session.h"
 #include "simulation/recycled_history.h"
 #include "simulation/test/archiving_cluster.h"
+#include "simulation/test/scripted_client.h"
 
 namespace rwal::simulation {
 namespace {
@@ -65,6 +67,32 @@ TEST_F(RecyclingCheckTest, OverrideRecyclesNoUncheckedCommitThatNoConsumerHasPas
   world_.scheduler.run_for(30s);
   ASSERT_TRUE(get_status().is_archive_overridden);
   EXPECT_LE(get_status().first_lsn, commit_lsn + 1);
+}
+
+TEST_F(RecyclingCheckTest, FindsTheFirstCommitAfterAGapByItsTime) {
+  cluster_.operator_client.override_archive_for(120s);
+  store_.set_outage(40s, /*success_probability=*/0);
+  const TimePoint deadline = world_.get_time() + 40s;
+  while (get_status().first_lsn <= get_status().archived_lsn + 1 && world_.get_time() < deadline)
+    world_.scheduler.run_for(10ms);
+  const NodeStatus status = get_status();
+  ASSERT_GT(status.first_lsn, status.archived_lsn + 1);
+  ScriptedClient client(world_, "time");
+  const auto find_first_lsn = [&](Lsn lsn) {
+    const UtcTime time(world_.time_checker.get_commit_times().at(lsn.value - 1));
+    ReaderSession reader(client.get_core(), ReaderOptions{.from_time = time});
+    while (!reader.has_result()) world_.scheduler.run_for(1ms);
+    const Result<std::vector<Batch>> batches = reader.take_batches();
+    return batches ? batches->front().get_header().first_lsn : Lsn{};
+  };
+  EXPECT_EQ(find_first_lsn(status.first_lsn), status.first_lsn);
+  EXPECT_EQ(find_first_lsn(status.first_lsn - 1), Lsn{});
+
+  world_.scheduler.run_for(deadline + 30s - world_.get_time());
+  const Lsn gap_lsn = get_status().archive.extent.gap_end.lsn;
+  ASSERT_GT(get_status().first_lsn, gap_lsn + 1);
+  EXPECT_EQ(find_first_lsn(gap_lsn + 1), gap_lsn + 1);
+  EXPECT_EQ(find_first_lsn(gap_lsn), Lsn{});
 }
 
 TEST_F(RecyclingCheckTest, RecyclesNothingWhileTheStoreIsEmpty) {

@@ -18,6 +18,12 @@ TEST_P(RemovedNodeTest, StaysExcludedIfAllNodesRestartDirectlyAfterTheRemoval) {
     simulation.world.scheduler.run_for(1ms);
     const NodeStatus status = removed_host.get_status();
     ASSERT_FALSE(status.is_synchronized || status.role == Role::kStandby) << "step=" << step;
+    // `rwal etcd rebuild` takes the removals from the status of the nodes.
+    for (const NodeHost& host : simulation.cluster.hosts) {
+      const NodeStatus other = host.get_status();
+      if (&host == &removed_host || other.durable_lsn == Lsn{}) continue;
+      ASSERT_EQ(other.removed_nodes, std::vector{removed_host.get_node()}) << "step=" << step;
+    }
   }
   EXPECT_TRUE(simulation.wait_for_confirmation(3s));
 }

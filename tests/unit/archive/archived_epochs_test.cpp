@@ -69,5 +69,19 @@ TEST_F(ArchivedEpochsTest, AcceptsUnlinkedObjectsOfTheSameBranch) {
   EXPECT_TRUE(read_without_cluster(20));
 }
 
+TEST_F(ArchivedEpochsTest, RejectsAnUnlinkedObjectOfACopyIfNoSnapshotHasItsEpoch) {
+  upload_range(0, 50);
+  start_branch(Duration(2), {});
+  upload_range(60, 100);
+  start_branch(Duration(3), {});
+  upload_range(150, 300);
+  EXPECT_TRUE(is_damage(read_without_cluster(80)));
+  LogState state;
+  state.history = {{Epoch{0}, BatchIndex{1}, Lsn{1}, {.log_id = kLogId}}};
+  state.end = get_position(log_, 10);
+  ASSERT_TRUE(store_snapshot(store_, kLogId, create_snapshot(state)));
+  EXPECT_TRUE(is_damage(read_without_cluster(80)));
+}
+
 }  // namespace
 }  // namespace rwal
