@@ -9,7 +9,7 @@ Found by a model tester (part: remainder).
   The same holds for epochs that precede the epoch history, which were not compared at all.
   An object that continues an expiry within its epoch is accepted too. In the log's first epoch, the time of the first batch must also agree,
   which each header repeats. A command with neither a cluster nor a token takes the epochs from the last snapshot, and refuses if snapshots disagree.
-- **Limits.** Such a command accepts an object whose epoch is later than every remaining snapshot: nothing in the store contradicts it.
+  If no snapshot has the object's epoch, it needs such a shared link too.
 - **Test.** In `ArchiveLossTest`: `RejectsAConcurrentBranchWhoseEpochStartIsLost`, `RejectsAConcurrentCopyThatHasItsOwnFirstEpoch`, and two `Accepts` tests for
   the safe cases. `ArchivedEpochsTest` for the commands.
 - **Cost.** If both the links to an intact object and its epoch start are lost, nodes and commands can report it as lost.

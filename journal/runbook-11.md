@@ -7,8 +7,9 @@ A rebuilt record had no `removed_nodes` until the next epoch change, so the chec
 
 **Cause.** The recovery took node records only from the kept part of its directory. The rebuild did not read the removals in the nodes' status.
 
-**Fix.** The rebuild adds the removals that the primary reports, or without one, those of any node. The recovery appends a record for each removal
-in etcd's record, in the archive's later batches and in the discarded part of the directory, and prints them. As for
+**Fix.** The rebuild adds the removals that the primary reports, or without one, those of any node. A restarted node also reports a removal in its
+last batch. The recovery appends a record for each removal
+in etcd's record, in the archive's later batches and in the discarded part of the directory, and its preview lists them. As for
 [a restore](operator-21.md), configured nodes without TLS are exempt. So is the node on which the operator recovers, with a warning.
 A removal of which no copy survives is lost like the commits around it.
 
