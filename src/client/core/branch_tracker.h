@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "client/core/generation_cache.h"
 
 namespace rwal {
 
@@ -51,6 +52,8 @@ class BranchTracker {
   void remove_unchecked_position(const Position& position);
   [[nodiscard]] std::set<Position> list_unchecked_positions() const;
 
+  [[nodiscard]] GenerationCache& get_generation_cache() { return generation_cache_; }
+
  private:
   struct Range {
     Lsn first_lsn;
@@ -60,6 +63,7 @@ class BranchTracker {
   const LogId default_log_id_;
   std::atomic<LogId> log_id_;
   std::atomic<bool> is_unforked_ = false;
+  GenerationCache generation_cache_;
   mutable std::mutex mutex_;
   std::vector<Range> ranges_;  ///< Sorted, and neither overlapping nor adjacent. Guarded by `mutex_`.
   std::set<Position> unchecked_positions_;  ///< Guarded by `mutex_`.

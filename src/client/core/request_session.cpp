@@ -41,6 +41,9 @@ void RequestSession::handle_message(Message& message) {
     return fail_connection(*error);
   }
   reset_backoff();
+  if (auto* outcome = std::get_if<Outcome>(&response->body);
+      outcome != nullptr && outcome->kind == OutcomeKind::kUnknown)
+    *outcome = get_branch().get_generation_cache().find_outcome(outcome->commit_id).value_or(*outcome);
   if (error == nullptr) return finish_call(response->request_id, std::move(response->body));
   const bool may_apply_copy = call.unanswered_count > 0 && error->code != ErrorCode::kExpired;
   // These two errors say nothing about earlier copies.

@@ -93,6 +93,9 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
   if (state_ != State::kOpening) return;
   schedule_advance();
   if (opened.previous) {
+    if (queue_.has_unknown_outcome())
+      get_branch().get_generation_cache().add_generation(get_writer_id(), queue_.get_generation(),
+                                                         *opened.previous);
     queue_.requeue_commits(opened.previous->last_sequence + 1);
     confirm_commits(opened.previous->runs);
   }

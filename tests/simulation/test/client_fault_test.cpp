@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "client/core/reader_session.h"
 #include "simulation/test/healthy_cluster.h"
 #include "simulation/test/scripted_client.h"
@@ -66,6 +68,27 @@ TEST_F(ClientFaultTest, ConfirmsCommitsOfWritersThatReconnectDuringStall) {
   }
   run_for(10s);
   EXPECT_EQ(client_.confirmed_count, kWriterCount);
+}
+
+TEST_F(ClientFaultTest, ResolvesOwnCommitsAfterRepeatedStallsFillTheWriterTable) {
+  constexpr size_t kStallCount = 5;
+  open_writers();
+  for (size_t index = 0; index < kStallCount; ++index) {
+    for (NodeHost& host : cluster_.hosts) host.get_disk().stall_for(4s);
+    if (index == 1) client_.hold_next_message<SubmitCommits>();
+    client_.submit_commits(3s);
+    run_for(5s);
+    client_.submit_commits(60s);
+    run_for(5s);
+  }
+  ASSERT_GT(client_.unknown_commits.size(), kGenerationCount);
+  std::set<OutcomeKind> kinds;
+  for (const auto& [key, commit_id] : client_.unknown_commits) {
+    const Outcome outcome = std::get<Outcome>(client_.call_primary(ResolveCommit{commit_id}).value());
+    world_.history.record_resolution(key, outcome);
+    kinds.insert(outcome.kind);
+  }
+  EXPECT_EQ(kinds, (std::set{OutcomeKind::kConfirmed, OutcomeKind::kRefused}));
 }
 
 TEST_F(ClientFaultTest, KeepsEmptyGenerationsOfConnectedWriters) {

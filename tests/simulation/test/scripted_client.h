@@ -61,6 +61,8 @@ class ScriptedClient final : public ClientProcess {
                                           [this, key, &world](const Outcome& outcome) {
                                             world.history.record_outcome(key, outcome);
                                             if (outcome.is_confirmed()) ++confirmed_count;
+                                            if (outcome.kind == OutcomeKind::kUnknown)
+                                              unknown_commits.emplace_back(key, outcome.commit_id);
                                           });
       }
     });
@@ -70,6 +72,7 @@ class ScriptedClient final : public ClientProcess {
   BufferBudget budget{kMiB};
   std::deque<WriterSession> writers;
   size_t confirmed_count = 0;
+  std::vector<std::pair<CommitKey, CommitId>> unknown_commits;
   size_t open_count = 0;
 
  private:
