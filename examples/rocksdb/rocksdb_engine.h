@@ -1,6 +1,7 @@
 #pragma once
 
 #include <rocksdb/db.h>
+#include <rocksdb/table.h>
 #include <rwal/engine_host.h>
 
 #include <array>
@@ -14,14 +15,29 @@ class RocksDbEngine : public rwal::Engine {
   static constexpr const char* kCommitPrefix = "rocksdb/1";
   static constexpr const char* kPositionKey = "rwal/position";
 
-  explicit RocksDbEngine(rocksdb::DB& database) : database_(database) { write_options_.disableWAL = true; }
+  explicit RocksDbEngine(rocksdb::DB& database) : database_(database), options_(database.GetOptions()) {
+    write_options_.disableWAL = true;
+  }
 
   /// Replaces `DB::Write`. Returns once `batch` is durable in the log and visible in the database. A thread
   /// must see `host.is_active()` before it reads the values on which `batch` depends.
   static rwal::Result<rwal::Lsn> write_batch(rwal::EngineHost& host, const rocksdb::WriteBatch& batch) {
     BatchMerger validator;
     RWAL_RETURN_IF_ERROR(add_batch(validator, batch.Data()));
+    if (const auto* engine = dynamic_cast<const RocksDbEngine*>(&host.get_engine()))
+      RWAL_RETURN_IF_ERROR(engine->check_operations(batch));
     return host.commit_records(std::array<rwal::Record, 2>{kCommitPrefix, batch.Data()});
+  }
+
+  /// Fails if `DB::Write` would reject `batch` because of the database's options. No instance could apply it.
+  [[nodiscard]] rwal::Result<void> check_operations(const rocksdb::WriteBatch& batch) const {
+    if (!options_.merge_operator && batch.HasMerge())
+      return rwal::make_error({rwal::ErrorCode::kInvalidArgument, "Merge requires a merge_operator"});
+    if (!options_.table_factory->IsDeleteRangeSupported() && batch.HasDeleteRange()) {
+      return rwal::make_error(
+          {rwal::ErrorCode::kInvalidArgument, "DeleteRange requires a block-based table_factory"});
+    }
+    return {};
   }
 
   rwal::Result<rwal::Position> load_checkpoint() override {
@@ -73,5 +89,6 @@ class RocksDbEngine : public rwal::Engine {
   }
 
   rocksdb::DB& database_;
+  const rocksdb::Options options_;
   rocksdb::WriteOptions write_options_;
 };

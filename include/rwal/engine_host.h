@@ -95,9 +95,9 @@ using ReadCallback = std::function<void(const Result<void>&)>;
 /// Runs one instance of an engine on the log: recovery, following, takeover, fencing, the reset after a
 /// failed commit, and checkpoints. At most one instance of a name is active, that is, able to commit.
 ///
-/// `is_active`, `check_active`, `find_active_instance`, `request_checkpoint` and `get_position` are
-/// thread-safe. So are `commit_records`, `submit_commit` and `confirm_read`, unless the engine is pipelined.
-/// One thread at a time, the engine's loop, calls the other methods.
+/// `is_active`, `check_active`, `find_active_instance`, `request_checkpoint`, `get_position` and `get_engine`
+/// are thread-safe. So are `commit_records`, `submit_commit` and `confirm_read`, unless the engine is
+/// pipelined. One thread at a time, the engine's loop, calls the other methods.
 ///
 /// `apply_commit` runs on a thread that is in a call of the host. For an engine that is not pipelined it may
 /// also run on a thread of the host, while a `submit_commit` or a `confirm_read` is pending.
@@ -189,6 +189,8 @@ class EngineHost {
   void request_checkpoint();
   /// Returns the position of the engine's confirmed state.
   [[nodiscard]] Position get_position() const;
+  /// Returns the argument of `start`.
+  [[nodiscard]] Engine& get_engine() const;
 
   /// Waits for the submitted commits, lets a following instance take over, and saves a final checkpoint.
   /// Pending reads, and later commits and reads, fail with kClosed.

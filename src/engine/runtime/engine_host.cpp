@@ -69,12 +69,14 @@ class EngineHost::Impl {
   /// `start` is the last known position with the state of `checkpoint`, on the log's own branch.
   Impl(const Client& client, Engine& engine, EngineOptions options, LeasedWriter writer,
        const Position& checkpoint, const Position& start, Lsn consumer_lsn)
-      : options_(std::move(options)),
+      : engine_(engine),
+        options_(std::move(options)),
         driver_(client, engine, options_, std::move(writer), start, checkpoint.lsn),
         checkpointer_(client, engine, options_, driver_, checkpoint, consumer_lsn) {}
 
   ~Impl() { std::ignore = stop(); }
 
+  Engine& get_engine() { return engine_; }
   HostDriver& get_driver() { return driver_; }
   void request_checkpoint() {
     if (!is_inherited()) checkpointer_.request_checkpoint();
@@ -103,6 +105,7 @@ class EngineHost::Impl {
   }
 
  private:
+  Engine& engine_;
   const EngineOptions options_;
   const pid_t process_id_ = getpid();
   HostDriver driver_;
@@ -204,6 +207,8 @@ void EngineHost::confirm_read(ReadCallback callback) {
 void EngineHost::request_checkpoint() { impl_->request_checkpoint(); }
 
 Position EngineHost::get_position() const { return impl_->get_driver().get_position(); }
+
+Engine& EngineHost::get_engine() const { return impl_->get_engine(); }
 
 Result<void> EngineHost::stop() { return impl_->stop(); }
 
