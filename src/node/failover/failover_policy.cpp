@@ -352,17 +352,9 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_takeover(const C
   const NodeView* primary = membership_.active ? view.find_node(membership_.active->primary.node) : nullptr;
   if (primary != nullptr && primary->state.fence_epoch == self.state.fence_epoch &&
       (primary->state.role == Role::kPrimary || primary->state.role == Role::kCandidate)) {
-    const std::optional<Handover>& handover = primary->state.handover;
-    if (!handover || handover->successor != self.member.node || !view.can_serve(self) ||
-        !view.is_continuous(self)) {
-      return std::nullopt;
-    }
-    if (!handover->standby.empty()) {
-      const NodeView* standby = view.find_node(handover->standby);
-      if (standby == nullptr || standby->rack == self.rack || !view.can_serve(*standby)) return std::nullopt;
-      return Proposal{{handover->cause, standby->member}};
-    }
-    return Proposal{create_plan(handover->cause, view.rank_partners(self, StandbyRequirement::kCaughtUp))};
+    if (!view.can_serve(self) || !view.is_continuous(self)) return std::nullopt;
+    if (auto proposal = propose_requested_takeover(view, *primary)) return proposal;
+    return propose_unrequested_takeover(view, *primary);
   }
 
   const auto candidates = view.rank_candidates();
@@ -386,6 +378,42 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_takeover(const C
       {describe_missing_primary(view), partner->member},
       ((position - candidates.begin()) * (timeout_count_ > 0 ? 2 : 1) + (may_primary_work ? 2 : 0)) *
           options.failure_timeout};
+}
+
+std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_requested_takeover(
+    const ClusterView& view, const NodeView& primary) const {
+  const NodeView& self = view.get_self();
+  const std::optional<Handover>& handover = primary.state.handover;
+  if (!handover || handover->successor != self.member.node) return std::nullopt;
+  if (!handover->standby.empty()) {
+    const NodeView* standby = view.find_node(handover->standby);
+    if (standby == nullptr || standby->rack == self.rack || !view.can_serve(*standby)) return std::nullopt;
+    return Proposal{{handover->cause, standby->member}};
+  }
+  const auto partners = view.rank_partners(self, StandbyRequirement::kCaughtUp);
+  if (partners.empty()) return std::nullopt;
+  return Proposal{create_plan(handover->cause, partners)};
+}
+
+std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_unrequested_takeover(
+    const ClusterView& view, const NodeView& primary) const {
+  const NodeView& self = view.get_self();
+  const auto partners = view.rank_partners(self, StandbyRequirement::kNotStalled, primary.member.node);
+  if (primary.state.role != Role::kPrimary || self.state.disk.is_stalled || partners.empty())
+    return std::nullopt;
+  const NodeView& partner = *partners.front();
+  // A slow disk is no cause, because the link to the partner cannot be compared.
+  const auto fault = find_disk_fault(primary, partner, /*is_spare_link_slow=*/true);
+  if (!fault) return std::nullopt;
+  if (fault->severity != FaultSeverity::kStalled &&
+      (are_connected(primary, partner) || !self.state.disk.has_space || !partner.state.disk.has_space ||
+       !view.meets_requirement(partner, StandbyRequirement::kHealthy)))
+    return std::nullopt;
+  // Longer than the delay of `propose_degraded_pair`, so that a primary that can hand over does so first.
+  return Proposal{
+      {fmt::format("primary {} {}, and cannot hand over", primary.member.node, fault->description),
+       partner.member},
+      std::max(kSlowMemberDelay, 2 * options_.failure_timeout) + options_.failure_timeout};
 }
 
 std::string FailoverPolicy::describe_missing_primary(const ClusterView& view) const {

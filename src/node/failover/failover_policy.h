@@ -85,6 +85,11 @@ class FailoverPolicy {
   [[nodiscard]] std::optional<Proposal> propose_link_trial(const ClusterView& view) const;
   [[nodiscard]] std::optional<Proposal> propose_switchover(const ClusterView& view) const;
   [[nodiscard]] std::optional<Proposal> propose_takeover(const ClusterView& view) const;
+  [[nodiscard]] std::optional<Proposal> propose_requested_takeover(const ClusterView& view,
+                                                                   const NodeView& primary) const;
+  /// Replaces a primary with a faulty disk that cannot hand over, because it reaches no partner of this node.
+  [[nodiscard]] std::optional<Proposal> propose_unrequested_takeover(const ClusterView& view,
+                                                                     const NodeView& primary) const;
   [[nodiscard]] std::string describe_missing_primary(const ClusterView& view) const;
   [[nodiscard]] bool is_handover_pending(const ClusterView& view) const;
 

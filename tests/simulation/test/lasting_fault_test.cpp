@@ -57,6 +57,44 @@ TEST(UnequalDiskTest, StalledMemberIsReplacedBesideASlowMember) {
   }
 }
 
+void disconnect_hosts(HealthyCluster& simulation, const NodeHost& first, const NodeHost& second) {
+  simulation.world.network.block_link(first.get_index(), second.get_index(), kFaultDuration);
+  simulation.world.network.block_link(second.get_index(), first.get_index(), kFaultDuration);
+}
+
+TEST(DisconnectedSpareTest, StandbyReplacesAStalledPrimaryThatDoesNotReachTheSpare) {
+  HealthyCluster simulation(1, kLowRateInterval);
+  NodeHost& primary = simulation.get_host(Role::kPrimary);
+  disconnect_hosts(simulation, primary, simulation.get_host(Role::kSpare));
+  simulation.world.scheduler.run_for(3s);
+  ASSERT_EQ(simulation.world.counters["epoch.changed"], 0);
+  primary.get_disk().stall_for(kFaultDuration);
+  simulation.world.scheduler.run_for(100ms);
+  EXPECT_TRUE(simulation.wait_for_confirmation(3s));
+  simulation.world.scheduler.run_for(5s);
+  EXPECT_EQ(simulation.world.counters["epoch.changed"], 1);
+}
+
+TEST(DisconnectedSpareTest, StandbyReplacesAStalledPrimaryThatNamesAnUnreachableSpare) {
+  for (const size_t spare_index : {0, 1}) {
+    HealthyCluster simulation(1, kLowRateInterval, /*node_count=*/4);
+    NodeHost& primary = simulation.get_host(Role::kPrimary);
+    std::vector<const NodeHost*> spares;
+    for (NodeHost& host : simulation.cluster.hosts) {
+      if (host.get_status().role != Role::kSpare) continue;
+      // The primary names the next standby only if no spare is healthy.
+      host.get_disk().set_flush_latency(65ms);
+      spares.push_back(&host);
+    }
+    disconnect_hosts(simulation, primary, *spares.at(spare_index));
+    disconnect_hosts(simulation, simulation.get_host(Role::kStandby), *spares.at(1 - spare_index));
+    simulation.world.scheduler.run_for(3s);
+    primary.get_disk().stall_for(kFaultDuration);
+    simulation.world.scheduler.run_for(100ms);
+    EXPECT_TRUE(simulation.wait_for_confirmation(5s));
+  }
+}
+
 TEST(UnequalDiskTest, TwoSlowMembersAreReplacedOnlyByTwoFastSpares) {
   for (const size_t node_count : {3, 4}) {
     HealthyCluster simulation(1, kLowRateInterval, node_count);

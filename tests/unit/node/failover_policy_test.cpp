@@ -107,6 +107,30 @@ TEST_F(FailoverPolicyTest, NodeWithoutSpaceOutranksAndReplacesAStalledNode) {
   EXPECT_TRUE(policy_.get_handover());
 }
 
+TEST_F(FailoverPolicyTest, StandbyReplacesAPrimaryWithoutSpaceOnlyIfThatDoesNotReachTheSpare) {
+  membership_.active = ActiveEpoch{.primary = {"n2", 1}, .standbys = {membership_.self}};
+  for (const bool is_connected : {true, false}) {
+    const auto evaluate_policy = [&] {
+      for (const auto& [node, other_node] : {std::pair("n2", "n3"), std::pair("n3", "n2")}) {
+        const bool is_primary = node == membership_.active->primary.node;
+        peers_.handle_heartbeat(1, {.sender = {node, 1}, .rack = node},
+                                {.role = is_primary ? Role::kPrimary : Role::kSpare,
+                                 .log = {state_.end},
+                                 .disk = {.is_responsive = true, .has_space = !is_primary},
+                                 .is_synchronized = true,
+                                 .reachable_nodes = {"n1", is_connected ? other_node : "n4"}});
+      }
+      policy_.evaluate(
+          {{membership_.self, "n1", {.role = Role::kStandby, .active = membership_.active}}, peers_, state_});
+    };
+    evaluate_policy();
+    EXPECT_FALSE(policy_.get_plan());
+    now_ += 2s;
+    evaluate_policy();
+    EXPECT_EQ(policy_.get_plan().value_or(EpochPlan{}).standby.node, is_connected ? "" : "n3");
+  }
+}
+
 TEST_F(FailoverPolicyTest, FailingEtcdEndpointAloneDoesNotDisqualifyANode) {
   for (const auto& [problem, expected_node] :
        {std::pair("etcd_endpoint_failing", "n2"), std::pair("etcd_full", "n3")}) {
