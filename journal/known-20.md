@@ -16,8 +16,8 @@ Refusing only while the holder is connected was rejected: it would block the tak
 **Test.** `WriterOwnershipTest` and `test_another_certificate_cannot_open_a_writer_name`. `test_consumer_follows_its_writer_name_to_another_certificate`
 now lists its two certificates; its assertions are unchanged.
 
-**Cost.** A new application whose instances have different certificate names and no lease needs a list. A name becomes shared again if a primary of
-0.3 hands it over, or lacks the owner in its snapshot. Each open of a name adds about 50 bytes to the log.
+**Cost.** A new application whose instances have different certificate names and no lease needs a list. A name becomes shared if a node of
+0.3 has omitted the owner from its snapshot. Each open of a name adds about 50 bytes to the log.
 
 **Decision.** That any `write` certificate can join an engine without a list is no bug. `docs/security.md` names instances as permitted certificates,
 because 0.3 documents a certificate for each instance, and the log cannot tell a new instance from an application with a copied configuration.

@@ -16,7 +16,10 @@ void replay_batch(const Batch& batch, LogState& state) {
     const Entry entry = consume_entry(entries);
     if (!entry.is_control_record()) continue;
     const ControlRecord record = decode_control_record(entry).value();
-    if (is_needed_by_restore(record)) state.apply_record(record, /*max_generation_count=*/0);
+    // The open of a name records its owner, and in format 2 the prefix of its engine.
+    const auto* open = std::get_if<WriterOpenRecord>(&record);
+    if (is_needed_by_restore(record) || (open != nullptr && !open->name.empty()))
+      state.apply_record(record, /*max_generation_count=*/0);
   }
   // Nodes compare logs by their epoch history, which must therefore include the epoch of the last batch.
   if (const BatchHeader& header = batch.get_header();
@@ -56,6 +59,7 @@ void merge_later_state(const LogState& later, Lsn gap_lsn, LogState& state) {
   for (const auto& [name, owner] : later.consumer_owners) state.consumer_owners[name] = owner;
   for (const auto& [name, engine] : later.engines.engines_by_consumer)
     state.engines.engines_by_consumer[name] = engine;
+  for (const auto& [name, holder] : later.writers.names) state.writers.names[name] = holder;
   for (const auto& [name, node] : later.nodes) state.nodes[name] = node;
   for (auto [engine, periods] : later.engines.periods) {
     std::erase_if(periods, [&](const PrefixPeriod& period) { return period.first_lsn > state.end.lsn + 1; });
@@ -90,7 +94,7 @@ void prepare_restored_state(const ArchiveView& view, LogState& state) {
   state.is_archive_overridden = false;
   // A removal also ends the rights of the node's certificate.
   std::erase_if(state.nodes, [](const auto& entry) { return !entry.second.is_removed; });
-  state.writers = {.next_generation = state.writers.next_generation};
+  state.writers.expire_writers();
 }
 
 Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchIndex> last_index) {

@@ -29,7 +29,7 @@ void rewind_state(LogState& state, const LogPosition& end) {
   state.truncate_archive(end);
   std::erase_if(state.history, [&](const EpochHistoryEntry& entry) { return entry.epoch > end.epoch; });
   for (auto& [name, lsn] : state.consumers) lsn = std::min(lsn, end.lsn);
-  state.writers = {.next_generation = state.writers.next_generation};
+  state.writers.expire_writers();
   for (auto& [engine, periods] : state.engines.periods)
     std::erase_if(periods, [&](const PrefixPeriod& period) { return period.first_lsn > end.lsn + 1; });
   std::erase_if(state.engines.periods, [](const auto& entry) { return entry.second.empty(); });

@@ -30,8 +30,12 @@ void apply_writer_open(LogState& state, const WriterOpenRecord& open, uint64_t m
   const bool is_takeover = holder == state.writers.names.end() || holder->second.writer_id != open.writer_id;
   state.writers.apply_open(open, max_generation_count);
   if (open.name.empty()) return;
-  if (open.lease_timeout) state.writers.names[open.name].lease_timeout = open.lease_timeout;
-  if (open.owner) state.writers.names[open.name].owner = open.owner;
+  NameHolder& new_holder = state.writers.names[open.name];
+  if (open.lease_timeout) new_holder.lease_timeout = open.lease_timeout;
+  if (open.owner) {
+    new_holder.owner = open.owner;
+    new_holder.is_owner_inherited = false;
+  }
   // In format 2, a primary of an earlier release records no period, so the prefix becomes unknown.
   if (!open.period && (!is_takeover || state.format_version >= kEngineFormatVersion)) return;
   const PrefixPeriod period = open.period.value_or(PrefixPeriod{state.end.lsn + 1, std::nullopt});

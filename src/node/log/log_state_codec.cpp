@@ -10,7 +10,8 @@ namespace rwal {
 
 RWAL_DEFINE_FIELDS(Generation, (1, writer_id), (2, last_sequence), (3, last_use), (4, is_closed), (5, runs),
                    (6, was_open_at_fork));
-RWAL_DEFINE_FIELDS(NameHolder, (1, writer_id), (2, open_token), (40, lease_timeout), (50, owner));
+RWAL_DEFINE_FIELDS(NameHolder, (1, writer_id), (2, open_token), (40, lease_timeout), (50, owner),
+                   (51, is_owner_inherited));
 RWAL_DEFINE_FIELDS(WriterTable, (1, next_generation), (2, use_count), (3, run_count), (4, generations),
                    (5, names));
 RWAL_DEFINE_FIELDS(Lineage, (1, branches));

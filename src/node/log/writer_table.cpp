@@ -1,6 +1,7 @@
 #include "node/log/writer_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rwal {
 namespace {
@@ -71,8 +72,10 @@ std::optional<Lsn> Generation::find_lsn(uint64_t sequence) const {
 void WriterTable::apply_open(const WriterOpenRecord& record, uint64_t max_generation_count) {
   apply_close({.generation = record.previous_generation});
   if (!record.name.empty() && !check_name_holder(record.name, record.writer_id)) {
+    const auto previous = names.find(record.name);
+    const std::optional<WriterOwner> owner = previous == names.end() ? std::nullopt : previous->second.owner;
     remove_name(record.name);
-    names[record.name] = {record.writer_id, record.open_token};
+    names[record.name] = {record.writer_id, record.open_token, std::nullopt, owner, owner.has_value()};
   }
   generations[record.generation] = {.writer_id = record.writer_id, .last_use = ++use_count};
   next_generation = record.generation + 1;
@@ -84,6 +87,14 @@ void WriterTable::remove_name(const std::string& name) {
   if (!holder) return;
   for (auto& [id, generation] : generations)
     generation.is_closed |= generation.writer_id == holder.mapped().writer_id;
+}
+
+void WriterTable::expire_writers() {
+  WriterTable table{.next_generation = next_generation};
+  for (const auto& [name, holder] : names) {
+    if (holder.owner) table.names[name].owner = holder.owner;
+  }
+  *this = std::move(table);
 }
 
 void WriterTable::apply_close(const WriterCloseRecord& record) {
@@ -120,7 +131,7 @@ const Generation* WriterTable::find_generation(uint64_t generation) const {
 
 Result<void> WriterTable::check_name_holder(const std::string& name, uint64_t writer_id) const {
   const auto holder = names.find(name);
-  if (holder != names.end() && holder->second.writer_id == writer_id) return {};
+  if (holder != names.end() && writer_id != 0 && holder->second.writer_id == writer_id) return {};
   return make_error(ErrorCode::kWriterFenced, "another writer has opened the name writer={}", name);
 }
 

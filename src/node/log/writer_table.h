@@ -27,10 +27,12 @@ struct Generation {
 };
 
 struct NameHolder {
-  uint64_t writer_id = 0;
+  uint64_t writer_id = 0;  ///< Zero after a restore or a forced recovery, until the name is opened.
   uint64_t open_token = 0;
   std::optional<Duration> lease_timeout{};
   std::optional<WriterOwner> owner{};
+  /// A primary of release 0.3 gave the name to this holder, so `owner` is that of an earlier one.
+  bool is_owner_inherited = false;
 };
 
 /// Which commits of which writers are in the log. It is derived from the log and bounded: the least recently
@@ -46,6 +48,8 @@ struct WriterTable {
   void apply_close(const WriterCloseRecord& record);
   /// Closes all generations of the holder of `name`, if there is one, and deletes the name.
   void remove_name(const std::string& name);
+  /// Forgets all generations and holders. The names that have an owner keep it.
+  void expire_writers();
   void apply_fork();
   void apply_commits(const EntryHeader& entry, Lsn first_lsn, uint64_t max_generation_count);
 

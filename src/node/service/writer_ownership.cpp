@@ -30,13 +30,24 @@ std::string compute_client_digest(const ClientHello& client) {
   return format_digest(compute_digest(text)).substr(0, 32);
 }
 
-}  // namespace
+bool is_owner_inherited(const LogState& state, const std::string& name) {
+  const auto holder = state.writers.names.find(name);
+  return holder != state.writers.names.end() && holder->second.is_owner_inherited;
+}
 
-bool matches_name_holder(const LogState& state, const std::string& name, const ClientHello& client) {
+bool matches_owner(const LogState& state, const std::string& name, const ClientHello& client) {
   const WriterOwner* owner = find_writer_owner(state, name);
   // During a renewal that changes the certificate name, the connections of one client have both names.
   return owner == nullptr || owner->certificate_name == client.sender.get_certificate_name() ||
          (client.process_token != 0 && owner->client_digest == compute_client_digest(client));
+}
+
+}  // namespace
+
+bool matches_name_holder(const LogState& state, const std::string& name, const ClientHello& client) {
+  // A primary of release 0.3 may have given a shared name to any certificate.
+  return matches_owner(state, name, client) ||
+         (is_owner_inherited(state, name) && find_writer_owner(state, name)->sharing != WriterSharing::kNone);
 }
 
 Result<void> check_writer_certificates(const NodeOptions& options, const std::string& name,
@@ -59,13 +70,18 @@ Result<std::optional<WriterOwner>> authorize_writer_open(const NodeOptions& opti
   const WriterOwner previous = get_writer_owner(state, open);
   const bool is_admin = sender.has_role(AccessRole::kAdmin);
   const bool is_instance = has_lease_request || open.expected_holder || open.commit_prefix;
-  const bool may_take_name =
-      previous.sharing == WriterSharing::kAll || options.writer_certificates.contains(open.name) ||
-      (previous.sharing == WriterSharing::kInstances ? is_instance : previous.certificate_name.empty());
-  if (!is_admin && !matches_name_holder(state, open.name, client) &&
-      (open.writer_id != 0 || !may_take_name)) {
+  const bool is_listed = options.writer_certificates.contains(open.name);
+  const bool is_leased = previous.sharing == WriterSharing::kInstances;
+  const bool may_take_name = previous.sharing == WriterSharing::kAll || is_listed ||
+                             (is_leased ? is_instance : previous.certificate_name.empty());
+  const bool may_reopen = matches_name_holder(state, open.name, client) ||
+                          (may_take_name && is_owner_inherited(state, open.name));
+  if (!is_admin &&
+      !(open.writer_id != 0 ? may_reopen : may_take_name || matches_owner(state, open.name, client))) {
+    // A `LeasedWriter` of release 0.3 can send a forced takeover before its lease request, and repeats it.
+    const bool may_precede_lease_request = is_leased && open.writer_id == 0 && !is_current_takeover(open);
     return make_error(
-        ErrorCode::kPermissionDenied,
+        may_precede_lease_request ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
         "writer={0:?} belongs to certificate_name={1:?}, but the client has certificate_name={2:?}; "
         "use another writer name, or, for instances of one application, restart the nodes with "
         "`writer_certificates.{0:?} = [{1:?}, {2:?}]` at the top of cluster.toml",

@@ -18,7 +18,8 @@ Result<void> check_writer_certificates(const NodeOptions& options, const std::st
                                        const ClientOrigin& sender);
 
 /// Returns the owner of `open.name` after the open, or nothing for an anonymous writer or without TLS. Fails
-/// with kPermissionDenied. `has_lease_request` is true if `client` has requested the lease of that name.
+/// with kPermissionDenied, or with kUnavailable if a client of release 0.3 may yet request the lease.
+/// `has_lease_request` is true if `client` has requested the lease of that name.
 Result<std::optional<WriterOwner>> authorize_writer_open(const NodeOptions& options, const LogState& state,
                                                          const OpenWriter& open, const ClientHello& client,
                                                          bool has_lease_request);

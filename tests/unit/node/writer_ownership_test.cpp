@@ -24,6 +24,13 @@ class WriterOwnershipTest : public testing::Test {
     return owner.has_value();
   }
 
+  /// A primary of release 0.3 records no owner.
+  void take_over_at_previous_primary() {
+    state_.format_version = kEngineFormatVersion;
+    state_.apply_record(WriterOpenRecord{.writer_id = 8, .generation = 1, .name = "wallet"}, 100);
+    state_ = decode_log_state(create_snapshot(state_).state).value();
+  }
+
   const OpenWriter first_open_{.min_result_index = 0};
   const OpenWriter legacy_open_{};
   const OpenWriter reopen_{.writer_id = 7};
@@ -60,6 +67,37 @@ TEST_F(WriterOwnershipTest, NameOfPreviousPrimaryStaysSharedUntilEngineHostOpens
   EXPECT_TRUE(try_open(first_, first_open_));
   ASSERT_TRUE(try_open(first_, {.writer_id = 7, .commit_prefix = ""}));
   EXPECT_FALSE(try_open(second_, first_open_));
+}
+
+TEST_F(WriterOwnershipTest, TakeoverAtPreviousPrimaryKeepsOwner) {
+  ASSERT_TRUE(try_open(first_, first_open_));
+  take_over_at_previous_primary();
+  for (const OpenWriter& open : {first_open_, legacy_open_, reopen_, takeover_})
+    EXPECT_FALSE(try_open(second_, open));
+  EXPECT_FALSE(matches_name_holder(state_, "wallet", second_));
+  EXPECT_TRUE(try_open(first_, reopen_));
+  EXPECT_FALSE(try_open(second_, first_open_));
+}
+
+TEST_F(WriterOwnershipTest, PermittedCertificateKeepsNameThatItTookAtPreviousPrimary) {
+  for (const bool is_listed : {false, true}) {
+    state_ = {};
+    if (is_listed) options_.writer_certificates["wallet"] = {"first", "second"};
+    ASSERT_TRUE(try_open(first_, first_open_, /*has_lease_request=*/!is_listed));
+    take_over_at_previous_primary();
+    EXPECT_FALSE(try_open(create_tls_client("third", 3), first_open_));
+    EXPECT_TRUE(try_open(second_, reopen_));
+    EXPECT_FALSE(try_open(first_, reopen_));
+  }
+}
+
+TEST_F(WriterOwnershipTest, PreviousClientLibraryRetriesTakeoverThatPrecedesItsLeaseRequest) {
+  ASSERT_TRUE(try_open(first_, first_open_, /*has_lease_request=*/true));
+  const auto owner =
+      authorize_writer_open(options_, state_, {.name = "wallet"}, second_, /*has_lease_request=*/false);
+  ASSERT_FALSE(owner);
+  EXPECT_EQ(owner.error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(try_open(second_, legacy_open_, /*has_lease_request=*/true));
 }
 
 TEST_F(WriterOwnershipTest, NameOfPreviousClientLibraryIsShared) {

@@ -76,6 +76,24 @@ TEST_F(ArchiveRestoreTest, KeepsEpochsAndConsumersButNoAddressesWritersOrOverrid
   EXPECT_TRUE(state.writers.generations.empty() && !state.is_archive_overridden);
 }
 
+TEST_F(ArchiveRestoreTest, KeepsOwnersOfWriterNamesWithoutTheirHolders) {
+  archive_batch(EpochStartRecord{});
+  archive_batch(
+      WriterOpenRecord{.writer_id = 1, .generation = 1, .name = "ledger", .owner = WriterOwner{"engine"}});
+  archive_batch(WriterOpenRecord{.writer_id = 3, .generation = 2, .name = "unowned"});
+  const WriterTable writers = load_archived_state(reader_).value().writers;
+  ASSERT_EQ(writers.names.size(), 1);
+  EXPECT_EQ(writers.names.at("ledger").owner.value_or(WriterOwner{}).certificate_name, "engine");
+  for (const uint64_t writer_id : {0, 1}) EXPECT_FALSE(writers.check_name_holder("ledger", writer_id));
+}
+
+TEST_F(ArchiveRestoreTest, KeepsPrefixPeriodOfFormat2) {
+  const PrefixPeriod period{Lsn{3}, "counter/"};
+  archive_batch(EpochStartRecord{});
+  archive_batch(WriterOpenRecord{.writer_id = 1, .generation = 1, .name = "counter", .period = period});
+  EXPECT_EQ(load_archived_state(reader_).value().engines.find_last_prefix("counter"), period.commit_prefix);
+}
+
 TEST_F(ArchiveRestoreTest, ReportsAGapAndKeepsTheEpochThatStartedInIt) {
   archive_batch(EpochStartRecord{});
   append_batch(EpochStartRecord{});

@@ -110,6 +110,16 @@ TEST(RecoveredStateTest, RefersToNothingBeyondTheLog) {
   EXPECT_EQ(state.writers.next_generation, 3);
 }
 
+TEST(RecoveredStateTest, KeepsOwnersOfWriterNamesWithoutTheirHolders) {
+  StoredLog log{.end = {Epoch{1}, BatchIndex{5}, Lsn{4}},
+                .state = {.end = {Epoch{1}, BatchIndex{9}, Lsn{8}}, .history = {{Epoch{1}}}}};
+  log.state.writers.names["ledger"] = {.writer_id = 7, .owner = WriterOwner{"engine"}};
+  const WriterTable writers = select_recovered_state(log, {}, /*has_archive=*/false).value().writers;
+  ASSERT_TRUE(writers.names.contains("ledger"));
+  EXPECT_EQ(writers.names.at("ledger").owner.value_or(WriterOwner{}).certificate_name, "engine");
+  EXPECT_FALSE(writers.check_name_holder("ledger", 7));
+}
+
 TEST(RecoveredStateTest, OmitsPrefixPeriodsAndTimeRunsOfLostBatches) {
   StoredLog log{.end = {Epoch{1}, BatchIndex{5}, Lsn{4}},
                 .state = {.end = {Epoch{1}, BatchIndex{9}, Lsn{8}}, .history = {{Epoch{1}}}}};
