@@ -160,7 +160,8 @@ def test_node_commands_change_both_the_log_and_etcd_or_neither(deployment):
     address = get_other_address(deployment, "n1")
     move_member = "node", "add", f"--node={roles['standby']}", f"--address={address}", "--timeout=60s"
     history = deployment.run_command("history", "--timeout=60s")
-    for command in move_member, ("node", "remove", f"--node={roles['spare']}", "--timeout=60s"):
+    move_spare = "node", "add", f"--node={roles['spare']}", f"--address={address}", "--timeout=60s"
+    for command in move_member, move_spare, ("node", "remove", f"--node={roles['spare']}", "--timeout=60s"):
         result = deployment.run_executable(*command, f"--servers=127.0.0.1:{deployment.base_port}",
                                            expected_status=None)
         assert result.returncode != 0 and "--config is required" in result.stderr

@@ -31,7 +31,7 @@ class AddNodeCommand : public Command {
     RWAL_RETURN_IF_ERROR(validate_address(record_.address));
     Result<AdminClient> admin = connect_admin_client(connection_);
     Result<NodeStatus> primary = query_primary(admin);
-    if (primary && is_moving_member(*primary)) {
+    if (primary && changes_known_node(*primary)) {
       if (const auto checked = assign_address_in_etcd(primary, /*is_dry_run=*/true); !checked)
         return report_failure(describe_etcd_failure(ErrorCode::kUnavailable, checked.error()));
     }
@@ -47,7 +47,9 @@ class AddNodeCommand : public Command {
       return report_failure(format_error(primary.error().code, "{}; etcd's record is unchanged: {}",
                                          primary.error().message, assigned.error().message));
     }
-    if (!assigned && is_moving_member(*primary))
+    // The repetition of a command whose outcome was unknown finds the new address in the log.
+    if (!assigned && (changes_known_node(*primary) ||
+                      (is_listed(*primary) && assigned.error().code == ErrorCode::kUnavailable)))
       return report_failure(describe_etcd_failure(ErrorCode::kOutcomeUnknown, assigned.error()));
     fmt::print("{} node {} at {}\n", primary ? "added" : "no primary answered; etcd now records",
                record_.node, record_.address);
@@ -70,8 +72,8 @@ class AddNodeCommand : public Command {
   }
 
   [[nodiscard]] Error describe_etcd_failure(ErrorCode code, const Error& cause) const {
-    return format_error(code, "node={} is a member, so etcd must record its new address too: {}",
-                        record_.node, cause.message);
+    return format_error(code, "node={} is not new, so etcd must record its address too: {}", record_.node,
+                        cause.message);
   }
 
   [[nodiscard]] tl::unexpected<Error> make_removed_node_error() const {
@@ -132,9 +134,16 @@ class AddNodeCommand : public Command {
                                            options.deny_list_file, assumed_stopped_);
   }
 
-  [[nodiscard]] bool is_moving_member(const NodeStatus& status) const {
-    return status.active && status.active->find_member(record_.node) != nullptr &&
-           std::ranges::count(status.nodes, NodeAddress{record_.node, record_.address}) == 0;
+  [[nodiscard]] bool is_listed(const NodeStatus& status) const {
+    return std::ranges::count(status.nodes, record_.node, &NodeAddress::node) > 0 ||
+           (status.active && status.active->find_member(record_.node) != nullptr);
+  }
+
+  /// Returns true for a move or a readmission. etcd may have the previous address, or the removal.
+  [[nodiscard]] bool changes_known_node(const NodeStatus& status) const {
+    return std::ranges::count(status.removed_nodes, record_.node) > 0 ||
+           (is_listed(status) &&
+            std::ranges::count(status.nodes, NodeAddress{record_.node, record_.address}) == 0);
   }
 
   ConnectionOptions connection_;

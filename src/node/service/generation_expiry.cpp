@@ -14,7 +14,7 @@ constexpr Duration kMinAwaitedIdleTime = std::chrono::seconds(10);
 }  // namespace
 
 GenerationExpiry::GenerationExpiry(const TimePoint& now, const WriterTable& table, uint64_t max_count)
-    : now_(now), max_count_(max_count) {
+    : now_(now), max_count_(max_count), first_expiry_time_(now + kMinAwaitedIdleTime) {
   std::vector<std::pair<uint64_t, uint64_t>> ids_by_last_use;
   std::unordered_map<uint64_t, uint64_t> last_used_ids;  // By writer_id.
   for (const auto& [id, generation] : table.generations) {
@@ -28,6 +28,12 @@ GenerationExpiry::GenerationExpiry(const TimePoint& now, const WriterTable& tabl
     if (id < last_used_ids.at(table.generations.at(id).writer_id)) entry.kind = Kind::kFinished;
     enqueue_generation(id, entry);
   }
+  if (entries_.size() > max_count_ / 8) exempt_open_count_ = max_count_ / 32;
+}
+
+void GenerationExpiry::add_generation(uint64_t generation, bool may_use_reserve) {
+  if (!may_use_reserve && is_nearly_full() && exempt_open_count_ > 0) --exempt_open_count_;
+  entries_[generation].reference_count = 1;
 }
 
 void GenerationExpiry::remove_generation(uint64_t generation) {
@@ -58,19 +64,22 @@ Result<uint64_t> GenerationExpiry::select_generation(bool may_use_reserve) const
   // The free quarter lets writers reopen after a failover, when the new primary has no references yet.
   if (entries_.size() < max_count_ - max_count_ / 4) return 0;
   const uint64_t reserve_count = max_count_ / 8;
-  const bool is_nearly_full = entries_.size() >= max_count_ - reserve_count;
+  // The exempt opens must not keep finished generations from making room for reopenings.
+  const uint64_t min_queue_size = entries_.size() < max_count_ ? reserve_count : reserve_count / 2;
   const IdleQueue& awaited = queues_.at(static_cast<size_t>(Kind::kAwaited));
   // Generations of one kind cannot displace all those of another.
   const IdleQueue* longest = nullptr;
   for (const IdleQueue& queue : queues_) {
     Duration min_idle_time = kMinGenerationIdleTime;
-    if (is_nearly_full) min_idle_time = &queue == &awaited ? kMinAwaitedIdleTime : Duration{};
-    if (queue.size() > (longest == nullptr ? reserve_count : longest->size()) &&
+    if (is_nearly_full()) min_idle_time = &queue == &awaited ? kMinAwaitedIdleTime : Duration{};
+    if (queue.size() > (longest == nullptr ? min_queue_size : longest->size()) &&
         now_ - queue.front().start_time >= min_idle_time)
       longest = &queue;
   }
   if (longest != nullptr) return longest->front().generation;
-  const bool is_reserved = is_nearly_full && !may_use_reserve && awaited.size() > reserve_count;
+  const bool is_exempt = exempt_open_count_ > 0 && now_ < first_expiry_time_;
+  const bool is_reserved =
+      is_nearly_full() && !may_use_reserve && !is_exempt && awaited.size() > reserve_count;
   if (entries_.size() < max_count_ && !is_reserved) return 0;
   return make_error(
       ErrorCode::kOverloaded,

@@ -22,8 +22,8 @@ class GenerationExpiry {
   /// Tracks the generations of `table`, whose writers have lost their connection to the previous primary.
   GenerationExpiry(const TimePoint& now, const WriterTable& table, uint64_t max_count);
 
-  /// The new generation has one reference.
-  void add_generation(uint64_t generation) { entries_[generation].reference_count = 1; }
+  /// The new generation has one reference. `may_use_reserve` is as for `select_generation`.
+  void add_generation(uint64_t generation, bool may_use_reserve);
   void remove_generation(uint64_t generation);
   /// A generation with a reference is never selected.
   void add_reference(uint64_t generation);
@@ -48,11 +48,17 @@ class GenerationExpiry {
     IdleQueue::iterator position;  ///< Valid while `reference_count` is zero.
   };
 
+  [[nodiscard]] bool is_nearly_full() const { return entries_.size() >= max_count_ - max_count_ / 8; }
   IdleQueue& get_queue(const TrackedGeneration& entry) { return queues_.at(static_cast<size_t>(entry.kind)); }
   void enqueue_generation(uint64_t generation, TrackedGeneration& entry);
 
   const TimePoint& now_;
   const uint64_t max_count_;
+  /// Until then no inherited generation can expire, however long ago its writer has crashed.
+  const TimePoint first_expiry_time_;
+  /// The number of further opens that may use the reserve before `first_expiry_time_`, although they are not
+  /// entitled to it.
+  uint64_t exempt_open_count_ = 0;
   std::unordered_map<uint64_t, TrackedGeneration> entries_;
   /// The generations without a reference, oldest first, by `Kind`.
   std::array<IdleQueue, 3> queues_;

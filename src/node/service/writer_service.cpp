@@ -7,6 +7,9 @@
 namespace rwal {
 namespace {
 
+/// A client that crashes repeatedly with many writers must not prevent reopenings or takeovers.
+bool is_entitled_to_reserve(const OpenWriter& open) { return open.writer_id != 0 || !open.name.empty(); }
+
 constexpr uint64_t kMinWriterWindowBytes = 16 * kKiB;
 
 SpaceClass get_space_class(const OpenWriter& open) {
@@ -270,8 +273,7 @@ Result<void> WriterService::forget_generation(uint64_t generation, SpaceClass sp
 }
 
 Result<void> WriterService::expire_generations(const OpenWriter& open) {
-  // A client that crashes repeatedly with many writers must not prevent reopenings or takeovers.
-  const bool may_use_reserve = open.writer_id != 0 || !open.name.empty();
+  const bool may_use_reserve = is_entitled_to_reserve(open);
   RWAL_ASSIGN_OR_RETURN(uint64_t generation, expiry_.select_generation(may_use_reserve));
   // Two for each open let the table shrink again.
   for (int count = 0; count < 2 && generation != 0; ++count) {
@@ -307,7 +309,7 @@ Result<WriterOpenRecord> WriterService::append_open_record(const OpenWriter& ope
   const auto takeover = plan_prefix_period(tail, open, sequencer_.get_end_lsn() + 1);
   if (takeover && tail.format_version < kEngineFormatVersion) record.period = takeover->period;
   RWAL_RETURN_IF_ERROR(sequencer_.append_record(record, get_space_class(open)));
-  expiry_.add_generation(record.generation);
+  expiry_.add_generation(record.generation, is_entitled_to_reserve(open));
   // An earlier copy can still arrive, and must not take the name back from a later holder.
   if (open.unanswered_count > 0) {
     sequencer_.attach_record(

@@ -141,6 +141,24 @@ TEST_F(ClientFaultTest, CrashedWritersPreventNeitherReopeningNorTakeover) {
   EXPECT_EQ(client_.confirmed_count, kWriterCount);
 }
 
+TEST_F(ClientFaultTest, NewWriterOpensAfterFailoverWithGenerationsOfEarlierCrashes) {
+  ASSERT_TRUE(client_.open_writer(""));
+  for (size_t count = 0; abandon_writer(3s); ++count) ASSERT_LT(count, kGenerationCount);
+  run_for(2 * kReconnectTime);
+  const NodeHost* standby = find_host(Role::kStandby);
+  ASSERT_TRUE(other_client_.call_primary(StartSwitchover{standby->get_node()}));
+  run_for(1s);
+  ASSERT_EQ(find_host(Role::kPrimary), standby);
+  EXPECT_TRUE(abandon_writer(1s));
+
+  // Further crashes still leave most of the reserve.
+  for (size_t count = 0; abandon_writer(1s); ++count) ASSERT_LT(count, kGenerationCount / 32);
+  EXPECT_TRUE(other_client_.open_writer("ledger", 1s));
+  client_.submit_commits(1s);
+  run_for(1s);
+  EXPECT_EQ(client_.confirmed_count, 1);
+}
+
 TEST_F(ClientFaultTest, RefusesWritersBeyondGenerationLimitUntilOthersClose) {
   open_writers();
   for (size_t count = kWriterCount; count < kGenerationCount; ++count)
