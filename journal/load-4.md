@@ -19,4 +19,7 @@ Only a window near the size of the link's queue, here 0.6 MB, equalizes the proc
 full. A fixed 1 MiB limits every process to 15 MB/s at a commit latency of 70 ms, which is half of the normal load. The division would also leave
 the busiest of 64 writers 16 KiB. That is worse than the bug, so the change was dropped. A fix needs congestion control across connections.
 
+Turns between the connections of a process equalized readers in [known-41](known-41.md). They were not tried for writers, where each turn would add a
+round trip to a commit's latency.
+
 **Test.** `load-connections-gain-link-share` in `tests/reproductions` still shows it.

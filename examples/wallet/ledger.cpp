@@ -144,7 +144,8 @@ void Ledger::store_receipt(const Receipt& receipt, uint32_t fingerprint) {
   ReceiptPage& page = receipt_pages_[receipt.id / kIdsPerPage];
   page.balances[receipt.id % kIdsPerPage] = receipt.balance;
   page.fingerprints[receipt.id % kIdsPerPage] = fingerprint;
-  if (++page.receipt_count == 1 || page.receipt_count == kDenseReceiptCount)
+  ++page.receipt_count;
+  if (page.receipt_count == 1 || page.receipt_count == kDenseReceiptCount)
     admission_.update_page(receipt.id / kIdsPerPage, /*is_sparse=*/page.receipt_count == 1);
   highest_id_ = std::max(highest_id_, receipt.id);
 }

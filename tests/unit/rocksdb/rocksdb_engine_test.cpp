@@ -28,8 +28,7 @@ TEST_P(RocksDbEngineTest, RefusesExactlyTheOperationsThatItsDatabaseRejects) {
     const std::unique_ptr<rocksdb::DB> database(pointer);
     const bool is_accepted = RocksDbEngine(*database).check_operations(batch).has_value();
     const rocksdb::Status status = database->Write({}, &batch);
-    EXPECT_EQ(is_accepted, status.ok())
-        << "batch_index=" << &batch - batches.data() << ": " << status.ToString();
+    EXPECT_EQ(is_accepted, status.ok()) << "has_merge=" << batch.HasMerge() << ": " << status.ToString();
   }
 }
 
