@@ -37,10 +37,10 @@ Result<ArchivedSuffix> read_archived_suffix(ObjectStore* archive, const StoredLo
         "warning: a copied cluster has written to the archive, and no readable branch matches this node\n";
     if (fork_index) return suffix;
   }
-  // Damage is permanent, and must not prevent the recovery of an intact node.
-  if (scan.error().code != ErrorCode::kCorruption) return make_error(scan.error());
-  suffix.warning =
-      fmt::format("warning: the archive is damaged, and may have later commits: {}\n", scan.error().message);
+  // The fault of one object can be permanent, and must not prevent the recovery of an intact node.
+  if (!is_damaged_or_unreadable(scan) && !is_in_cold_storage(scan)) return make_error(scan.error());
+  suffix.warning = fmt::format("warning: the archive is {}, and may have later commits: {}\n",
+                               is_damage(scan) ? "damaged" : "partly unreadable", scan.error().message);
   return suffix;
 }
 

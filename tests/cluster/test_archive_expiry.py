@@ -4,6 +4,7 @@ import base64
 import hashlib
 import os
 import re
+import shutil
 from datetime import UTC, datetime, timedelta
 
 import rwal
@@ -37,6 +38,19 @@ def test_cutoff_within_the_nodes_min_archive_retention_is_refused(deployment, fi
     assert "min_archive_retention=30d" in expire_history(deployment, expected_status=2)
     assert expire_history(deployment, age_days=31) == "no history has expired\n"
     assert deployment.read_records(f"--archive={file_url}") == ["payout"]
+
+
+def test_expiry_and_prune_refuse_a_previous_copy_of_the_store(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s")
+    deployment.append_and_archive("first")
+    previous_directory = deployment.directory / "previous"
+    shutil.copytree(file_url.removeprefix("file://"), previous_directory,
+                    ignore=shutil.ignore_patterns(".upload-*"))
+    deployment.append_and_archive("second")
+    option = f"--archive=file://{previous_directory}"
+    assert "nothing was changed" in expire_history(deployment, option, expected_status=1)
+    assert "nothing was changed" in deployment.run_command("archive", "prune", option, expected_status=1)
+    assert deployment.read_records("--from=1") == ["first", "second"]
 
 
 def test_read_succeeds_if_every_commit_has_expired(deployment, file_url):

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "archive/audit/archive_branches.h"
 #include "archive/audit/archive_expiry.h"
 #include "archive/format/fork_mark.h"
 #include "cli/live_archive_command.h"
@@ -39,6 +40,8 @@ class ArchiveExpireCommand : public LiveArchiveCommand {
                         "another branch of log_id={:016x} shares this history; see `rwal archive prune`",
                         status.log_id);
     }
+    // The locks of another store say nothing about the objects that expire.
+    RWAL_RETURN_IF_ERROR(check_current_store(reader.get_store(), status.log_id, status.archive));
     RWAL_ASSIGN_OR_RETURN(auto epochs, extract_response<std::vector<EpochHistoryEntry>>(
                                            client.call_primary(GetHistory{}, get_timeout())));
     reader.set_epoch_history(std::move(epochs));

@@ -73,10 +73,10 @@ class RestoreCommand : public Command {
   }
 
  private:
-  /// Adds the last restorable lsn to the error for a lost or damaged last object.
+  /// Adds the last restorable lsn to the error for a lost, damaged or unreadable last object.
   static Result<void> check_readable_end(ArchiveReader& reader) {
     const Result<ArchiveView> view = reader.get_view();
-    if (!is_damage(view)) return {};
+    if (!is_damaged_or_unreadable(view)) return {};
     const auto readable = find_last_readable_view(reader.get_store(), reader.get_log_id(), Lsn{1});
     if (!readable || !*readable) return make_error(view.error());
     const ChainPoint& head = (*readable)->head;

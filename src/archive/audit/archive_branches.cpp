@@ -155,7 +155,24 @@ Result<void> select_branch_through(ArchiveReader& reader, const LogPosition& pos
   return {};
 }
 
+Result<void> check_current_store(ObjectStore& store, LogId log_id, const ArchiveView& view) {
+  RWAL_RETURN_IF_ERROR(check_archive_marker(store, log_id));
+  if (view.head.get_index() <= std::max(view.extent.expired.get_index(), view.extent.legacy_end.batch_index))
+    return {};
+  DamagedObjects damaged;
+  const auto objects =
+      ObjectLocator(store, log_id).list_objects_at(view.head, damaged, KeyScope::kAllCovering);
+  if (!objects) return ignore_cold_storage(objects);
+  if (!objects->empty() || !damaged.empty()) return {};
+  return make_error(
+      ErrorCode::kLogMismatch,
+      "nothing was changed; this store lacks the last archived object, which ends at lsn={} "
+      "batch_index={}. Use the archive_url of the nodes, or wait until they have uploaded it again",
+      view.head.position.lsn, view.head.get_index());
+}
+
 Result<uint64_t> prune_other_branches(ObjectStore& store, LogId log_id, const ArchiveView& view) {
+  RWAL_RETURN_IF_ERROR(check_current_store(store, log_id, view));
   RWAL_ASSIGN_OR_RETURN(const auto branches, group_objects(store, log_id));
   std::vector<ObjectName> names;
   for (const Branch& branch : branches) {

@@ -57,6 +57,14 @@ Result<RecoveredRemovals> find_lost_removals(const ClusterConfig& config, const 
   if (!node.tls) {
     for (const NodeConfig& configured : config.nodes) names.erase(configured.name);
   }
+  std::set<std::string> all_names = names;
+  std::ranges::copy(kept.list_removed_nodes(), std::inserter(all_names, all_names.end()));
+  if (!all_names.empty()) {
+    removals.report +=
+        fmt::format("removed_nodes={} stay removed until `rwal node add`\n", fmt::join(all_names, ","));
+  }
+  if (kept.is_node_removed(node.name))
+    removals.report += fmt::format("warning: node={} leaves once two other nodes have its log\n", node.name);
   if (names.empty()) return removals;
   if (std::ranges::none_of(config.nodes, [&](const NodeConfig& other) {
         return other.rack != node.rack && !names.contains(other.name) && !kept.is_node_removed(other.name);
@@ -66,8 +74,6 @@ Result<RecoveredRemovals> find_lost_removals(const ClusterConfig& config, const 
                       "rights; a node in another rack needs another name",
                       fmt::join(names, ","));
   }
-  removals.report +=
-      fmt::format("removed_nodes={} stay removed until `rwal node add`\n", fmt::join(names, ","));
   for (const std::string& name : names) removals.records.push_back({.node = name, .is_removed = true});
   return removals;
 }

@@ -1,5 +1,8 @@
+#include "archive/format/archive_head.h"
+#include "archive/format/archive_snapshot.h"
 #include "archive/upload/recycling_check.h"
 #include "archive/upload/unreadable_object_store.h"
+#include "recovery/archived_state.h"
 #include "unit/archive/archive_fixture.h"
 
 namespace rwal {
@@ -56,6 +59,31 @@ TEST_F(UnreadableObjectTest, IsNoLossForAReaderWhichUsesASecondUpload) {
   ASSERT_TRUE(store_index_entry(store_, second));
   EXPECT_TRUE(read_last_batch());
   EXPECT_FALSE(check_objects().value().missing_index);
+}
+
+TEST_F(UnreadableObjectTest, LeavesThePrecedingHistoryRestorable) {
+  upload_range(0, 100);
+  const ObjectName name = list_names().back();
+  failing_store_.unreadable_prefix = name.format_data_key();
+  const auto view = find_last_readable_view(failing_store_, kLogId, Lsn{1});
+  ASSERT_TRUE(view && *view);
+  const ChainPoint head = view->value_or(ArchiveView{}).head;
+  EXPECT_EQ(head.get_index(), name.first_batch_index - 1);
+  EXPECT_FALSE(list_continuing_objects(failing_store_, kLogId, head).value().completeness);
+  ArchiveReader reader(failing_store_, kLogId);
+  EXPECT_TRUE(load_last_readable_state(reader, {}));
+}
+
+TEST_F(UnreadableObjectTest, SkipsASnapshotOnlyIfAReplayCanReplaceIt) {
+  upload_range(0, 100);
+  LogState state;
+  state.end = get_position(log_, 90);
+  ASSERT_TRUE(store_snapshot(store_, kLogId, create_snapshot(state)));
+  failing_store_.unreadable_prefix = "00000000000000a1/snapshots/";
+  ArchiveReader reader(failing_store_, kLogId);
+  EXPECT_TRUE(load_archived_state(reader));
+  reader.set_view({get_point(100), {.expired = get_point(10)}});
+  EXPECT_EQ(get_error_code(load_archived_state(reader)), ErrorCode::kIoError);
 }
 
 }  // namespace

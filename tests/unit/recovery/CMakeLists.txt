@@ -1,1 +1,1 @@
-rwal_add_test(recovery rwal_recovery rwal_test_support)
+rwal_add_test(recovery rwal_recovery rwal_recovery_operations rwal_test_support)

@@ -5,6 +5,7 @@
 #include "archive/format/archive_marker.h"
 #include "archive/format/fork_mark.h"
 #include "recovery/forced_recovery.h"
+#include "recovery/operations/restored_removals.h"
 #include "support/archive_batches.h"
 #include "support/memory_file_system.h"
 #include "support/sample_batches.h"
@@ -125,6 +126,36 @@ TEST_F(RecoveryPlanTest, KeepsWholeLogAndWarnsIfArchiveIsDamaged) {
     if (key.find("/data/") != std::string::npos) ++bytes.at(30);
   }
   expect_plan({create_record(1), &archive, /*keeps_unverified=*/true}, 4, "warning: the archive is damaged");
+}
+
+TEST_F(RecoveryPlanTest, KeepsWholeLogAndWarnsIfAnObjectIsUnreadableOrCold) {
+  class FailingStore : public MemoryObjectStore {
+   public:
+    Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
+      if (error && key.find("/data/") != std::string::npos) return make_error(*error);
+      return MemoryObjectStore::read_object(key, offset, size);
+    }
+    std::optional<Error> error;
+  } archive;
+  ASSERT_TRUE(write_archive_marker(archive, {kOriginalLogId}));
+  ASSERT_TRUE(archive_batches(archive, kOriginalLogId, {}, batches_));
+  const RecoveryOptions options{create_record(1), &archive, /*keeps_unverified=*/true};
+  const Error outage{ErrorCode::kIoError, "outage"};
+  for (const auto& failure : {make_unreadable_object_error(outage), make_cold_storage_error("key")}) {
+    archive.error = failure.value();
+    expect_plan(options, 4, "warning: the archive is partly unreadable");
+  }
+  archive.error = outage;
+  EXPECT_FALSE(plan_recovery(files_, read_stored_log(files_).value(), options));
+}
+
+TEST_F(RecoveryPlanTest, ReportsTheRemovalsInTheDirectory) {
+  StoredLog log = read_stored_log(files_).value();
+  log.state.nodes["n1"] = {.node = "n1", .is_removed = true};
+  const std::string report =
+      find_lost_removals({}, {.name = "n1"}, {}, nullptr, log, log.state).value().report;
+  EXPECT_THAT(report, HasSubstr("removed_nodes=n1 stay removed"));
+  EXPECT_THAT(report, HasSubstr("node=n1 leaves"));
 }
 
 }  // namespace
