@@ -11,6 +11,7 @@ A rebuilt record had no `removed_nodes` until the next epoch change, so the chec
 last batch. The recovery appends a record for each removal
 in etcd's record, in the archive's later batches and in the discarded part of the directory, and its preview lists them. As for
 [a restore](operator-21.md), configured nodes without TLS are exempt. So is the node on which the operator recovers, with a warning.
+A node whose own directory holds its removal stays removed: it passes its log to two other nodes and leaves, as the preview says.
 A removal of which no copy survives is lost like the commits around it.
 
 **Test.** `test_recover_keeps_a_removal_that_its_directory_lacks` in `cluster/test_ended_branches.py`, and
