@@ -26,3 +26,5 @@ reservations shortens them. Of two pipelined engines with overlapping prefixes, 
 
 **Simulation.** Its last phase still stops the commits that conflict with a pipelined engine. With them, 1 of 3,400 seeds had no
 progress within the limit. Its trace shows conflicts about every 100 ms and repeated resets; the cause was not established.
+A later run of seeds 1 to 3,000 with them, built with Clang, had no failure. On real processes, a short timeout of the other writer still
+starves the engine, which is engine-22. The simulated writers use such timeouts too, so the exemption stays.

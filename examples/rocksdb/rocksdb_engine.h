@@ -4,7 +4,11 @@
 #include <rocksdb/table.h>
 #include <rwal/engine_host.h>
 
+#include <algorithm>
 #include <array>
+#include <string>
+#include <utility>
+#include <vector>
 
 #include "batch_merger.h"
 
@@ -72,7 +76,8 @@ class RocksDbEngine : public rwal::Engine {
   }
 
   rwal::Result<void> save_checkpoint(const rwal::Position& /*position*/) override {
-    return convert_status(database_.Flush({}));
+    RWAL_RETURN_IF_ERROR(convert_status(database_.Flush({})));
+    return check_manifest();
   }
 
   static rwal::Result<void> convert_status(const rocksdb::Status& status) {
@@ -81,6 +86,39 @@ class RocksDbEngine : public rwal::Engine {
   }
 
  private:
+  /// `DB::Flush` also succeeds after the directory was replaced, but no later start would find its result.
+  rwal::Result<void> check_manifest() {
+    // A compaction can start a new MANIFEST meanwhile, so only a failure that repeats for one file counts.
+    for (std::string failed_name;;) {
+      std::vector<std::string> files;
+      uint64_t expected_size = 0;
+      RWAL_RETURN_IF_ERROR(
+          convert_status(database_.GetLiveFiles(files, &expected_size, /*flush_memtable=*/false)));
+      const auto manifest =
+          std::ranges::find_if(files, [](const std::string& file) { return file.starts_with("/MANIFEST-"); });
+      if (manifest == files.end()) return {};
+      if (is_manifest_intact(manifest->substr(1), expected_size)) return {};
+      if (std::exchange(failed_name, *manifest) == *manifest) {
+        return rwal::make_error({rwal::ErrorCode::kIoError,
+                                 database_.GetName() + *manifest +
+                                     " or CURRENT was deleted or replaced while the database was open"});
+      }
+    }
+  }
+
+  /// CURRENT names a new MANIFEST before the database reports it, so it may have a higher number than `name`.
+  bool is_manifest_intact(const std::string& name, uint64_t expected_size) {
+    const std::string directory = database_.GetName() + "/";
+    std::string current;
+    uint64_t size = 0;
+    if (!rocksdb::ReadFileToString(options_.env, directory + "CURRENT", &current).ok() ||
+        !options_.env->GetFileSize(directory + name, &size).ok())
+      return false;
+    const std::string expected = name + "\n";
+    return size >= expected_size &&
+           std::pair(current.size(), current) >= std::pair(expected.size(), expected);
+  }
+
   /// `DB::Write` leaves the operations before an invalid one in the memtable, where a flush can store them.
   static rwal::Result<void> add_batch(BatchMerger& merger, std::string_view bytes) {
     const rocksdb::Status status = merger.add_batch(bytes);

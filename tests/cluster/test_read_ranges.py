@@ -27,6 +27,20 @@ def test_read_of_empty_period_ends(deployment, config_path):
     assert list(connect_client(deployment).open_reader(from_time=from_time, to_lsn=1)) == []
 
 
+def test_read_of_uncommitted_end_fails_while_log_receives_commits(deployment, config_path):
+    writer = connect_client(deployment).open_writer(timeout=TIMEOUT_SECONDS)
+    process = deployment.start_process(
+        BUILD_DIRECTORY / "bin/rwal", "read", f"--config={config_path}", "--to=1000000000", "--timeout=2s",
+        stdout=subprocess.DEVNULL)
+
+    def commit_and_poll():
+        writer.commit_records([b"bet"], TIMEOUT_SECONDS)
+        return process.poll() is not None
+
+    wait_until(commit_and_poll)
+    assert process.returncode == 1
+
+
 def test_follow_waits_through_an_outage_at_its_start(deployment, config_path):
     deployment.append_records(["payout"])
     deployment.signal_nodes(signal.SIGSTOP, *NODES)

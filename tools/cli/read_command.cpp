@@ -16,6 +16,12 @@ struct ReadEnd {
   NodeStatus status;       ///< If `certainty` has failed, of the node that has `lsn`.
 };
 
+/// Ends a read whose `--to` is not committed within the timeout, while earlier commits keep arriving.
+struct EndDeadline {
+  std::optional<TimePoint> time;    ///< Absent after the check.
+  std::optional<Lsn> commit_lsn{};  ///< At that time, if it was below the last lsn to print.
+};
+
 class ReadCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
@@ -121,7 +127,10 @@ class ReadCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(Reader reader,
                           retry_during_outage(is_following_, [&] { return client.open_reader(options); }));
     CommitPrinter printer(range_, last_lsn);
-    while (!printer.is_finished()) RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, last_lsn));
+    for (EndDeadline deadline = create_end_deadline(); !printer.is_finished();) {
+      RWAL_RETURN_IF_ERROR(check_end_deadline(client, printer, last_lsn, deadline));
+      RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, last_lsn));
+    }
     return {};
   }
 
@@ -141,8 +150,10 @@ class ReadCommand : public Command {
     }
     RWAL_RETURN_IF_ERROR(check_to_time(client, end));
     CommitPrinter printer(range_, end.lsn);
-    while (!printer.is_finished() && !reader.is_finished())
+    for (EndDeadline deadline = create_end_deadline(); !printer.is_finished() && !reader.is_finished();) {
+      RWAL_RETURN_IF_ERROR(check_end_deadline(client, printer, end.lsn, deadline));
       RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, end.lsn));
+    }
     return printer.has_passed_to_time() ? Result<void>() : end.certainty;
   }
 
@@ -211,15 +222,35 @@ class ReadCommand : public Command {
                       format_utc_time(range_.to_time.value_or(UtcTime())));
   }
 
+  static Result<void> make_uncommitted_end_error(Lsn last_lsn) {
+    return make_error(ErrorCode::kNotFound, "the committed log ends before lsn={}; --follow waits for it",
+                      last_lsn);
+  }
+
+  [[nodiscard]] EndDeadline create_end_deadline() const {
+    if (!range_.to_lsn || is_following_) return {};
+    return {TimePoint::clock::now() + connection_.get_timeout()};
+  }
+
+  /// Fails once the commits that the log had at the deadline are printed, if they end before `last_lsn`.
+  Result<void> check_end_deadline(Client& client, const CommitPrinter& printer, Lsn last_lsn,
+                                  EndDeadline& deadline) const {
+    if (deadline.time && TimePoint::clock::now() >= *deadline.time) {
+      deadline.time.reset();
+      // Without a primary no commit arrives, so the reader's own timeout ends the read.
+      const Lsn commit_lsn = client.get_commit_lsn(connection_.get_timeout()).value_or(last_lsn);
+      if (commit_lsn < last_lsn) deadline.commit_lsn = commit_lsn;
+    }
+    if (!deadline.commit_lsn || printer.get_printed_lsn() < *deadline.commit_lsn) return {};
+    return make_uncommitted_end_error(last_lsn);
+  }
+
   Result<void> print_next_commits(Reader& reader, CommitPrinter& printer, Lsn last_lsn) const {
     const auto commits = reader.read_commits(connection_.get_timeout());
     if (!commits && commits.error().code == ErrorCode::kUnavailable && reader.is_receiving()) return {};
     if (!commits && is_following_ && report_retry(commits.error())) return {};
     RWAL_RETURN_IF_ERROR(commits);
-    if (commits->empty() && !is_following_) {
-      return make_error(ErrorCode::kNotFound, "the committed log ends before lsn={}; --follow waits for it",
-                        last_lsn);
-    }
+    if (commits->empty() && !is_following_) return make_uncommitted_end_error(last_lsn);
     return printer.print_commits(*commits);
   }
 

@@ -28,6 +28,7 @@ class CommitPrinter {
   /// Fails with kTrimmed if `commits` start after `last_lsn`.
   Result<void> print_commits(std::span<const Commit> commits);
 
+  [[nodiscard]] Lsn get_printed_lsn() const { return printed_lsn_; }
   [[nodiscard]] bool has_passed_to_time() const { return has_passed_to_time_; }
   [[nodiscard]] bool is_finished() const { return has_passed_to_time_ || printed_lsn_ >= last_lsn_; }
 

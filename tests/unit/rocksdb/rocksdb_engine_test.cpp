@@ -4,6 +4,8 @@
 #include <rocksdb/convenience.h>
 
 #include <array>
+#include <cstdlib>
+#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -35,5 +37,54 @@ TEST_P(RocksDbEngineTest, RefusesExactlyTheOperationsThatItsDatabaseRejects) {
 INSTANTIATE_TEST_SUITE_P(Options, RocksDbEngineTest,
                          testing::Values("", "merge_operator=stringappend",
                                          "plain_table_factory={user_key_len=0}"));
+
+TEST(RocksDbCheckpointTest, FailsAfterBackupHasReplacedItsFiles) {
+  for (const bool is_directory_removed : {true, false}) {
+    std::string root = testing::TempDir() + "rocksdb-XXXXXX";
+    ASSERT_NE(mkdtemp(root.data()), nullptr);
+    const std::filesystem::path directory = root + "/database";
+    const std::filesystem::path backup_directory = root + "/backup";
+    const auto open_database = [&] {
+      rocksdb::Options options;
+      options.create_if_missing = true;
+      rocksdb::DB* pointer = nullptr;
+      EXPECT_TRUE(rocksdb::DB::Open(options, directory, &pointer).ok());
+      return std::unique_ptr<rocksdb::DB>(pointer);
+    };
+    open_database();
+    std::filesystem::copy(directory, backup_directory);
+    std::unique_ptr<rocksdb::DB> database = open_database();
+    ASSERT_TRUE(database);
+    RocksDbEngine engine(*database);
+    const auto write_and_save = [&] {
+      EXPECT_TRUE(database->Put({}, "key", "value").ok());
+      return engine.save_checkpoint({}).has_value();
+    };
+    EXPECT_TRUE(write_and_save());
+    if (is_directory_removed) std::filesystem::remove_all(directory);
+    std::filesystem::copy(
+        backup_directory, directory,
+        std::filesystem::copy_options::recursive | std::filesystem::copy_options::overwrite_existing);
+    EXPECT_FALSE(write_and_save()) << "is_directory_removed=" << is_directory_removed;
+    database.reset();
+    std::filesystem::remove_all(root);
+  }
+}
+
+TEST(RocksDbCheckpointTest, SucceedsWhileDatabaseReplacesItsManifest) {
+  const std::unique_ptr<rocksdb::Env> environment(rocksdb::NewMemEnv(rocksdb::Env::Default()));
+  rocksdb::Options options;
+  options.env = environment.get();
+  options.create_if_missing = true;
+  options.max_manifest_file_size = 1;
+  rocksdb::DB* pointer = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, "/database", &pointer).ok());
+  const std::unique_ptr<rocksdb::DB> database(pointer);
+  RocksDbEngine engine(*database);
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_TRUE(database->Put({}, "key", std::to_string(index)).ok());
+    ASSERT_TRUE(engine.save_checkpoint({}));
+  }
+}
 
 }  // namespace
