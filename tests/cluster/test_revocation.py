@@ -1,6 +1,7 @@
 """Clients apply the deny list, and a revocation affects only the certificate that it names."""
 
 import json
+import time
 
 import pytest
 
@@ -128,5 +129,7 @@ def test_revocation_outlasts_a_truncated_deny_list_and_ends_with_a_complete_one(
     path.write_text("")
     deployment.wait_for_status(lambda status: has_problem(status, "n1, n2, n3: the previous deny list"))
     assert "revoked" in run_client(deployment, "history", options, expected_status=1)
+    write_time = time.monotonic()
     path.write_text("# No entries\n")
     wait_until(lambda: "revoked" not in run_client(deployment, "history", options, expected_status=None))
+    assert time.monotonic() - write_time >= 10, "a valid file can be the beginning of a longer one"

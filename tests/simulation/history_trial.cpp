@@ -139,8 +139,12 @@ bool mark_archive(Cluster& cluster) {
   primary.cut_power(world.random.draw_duration(1ms, 500ms));
   cluster.wait_until("supersession: a node does not start beside a continuous member", [&] {
     const NodeStatus status = primary.get_status();
-    // A node that completes its start before its first read of the mark stops, and needs another restart.
-    if (status.role == Role::kStopped) primary.kill_process(1ms);
+    // Only a node that completes its start before its first read of the mark needs another restart.
+    if (primary.has_started_before_mark_read()) {
+      require(status.role == Role::kStopped, "supersession: node={} ignores a mark that preceded its start",
+              primary.get_node());
+      primary.kill_process(1ms);
+    }
     return status.role != Role::kStopped && status.role != Role::kStarting &&
            std::ranges::count(status.problems, "log_superseded", &Problem::kind) > 0;
   });

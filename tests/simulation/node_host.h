@@ -27,6 +27,9 @@ class NodeHost {
 
   /// Returns the status of a starting node while no process runs.
   [[nodiscard]] NodeStatus get_status() const;
+  [[nodiscard]] bool has_started_before_mark_read() const {
+    return process_ != nullptr && process_->has_started_before_mark_read();
+  }
   /// Returns false from a disk fault until a copy of the disk recovers the running node's whole log.
   bool is_log_intact();
   [[nodiscard]] const std::string& get_node() const { return node_; }

@@ -67,8 +67,10 @@ void NodeProcess::check_record(bool probes_write) {
 
 void NodeProcess::read_archive_mark() {
   post_event_after(world_.object_store.draw_latency(), [this] {
-    node_.handle_archive_mark_result(
-        read_supersession(world_.object_store, world_.scenario.node_options.log_id));
+    const auto mark = read_supersession(world_.object_store, world_.scenario.node_options.log_id);
+    if (mark && !std::exchange(has_read_mark_, true))
+      has_started_before_mark_read_ = node_.get_role() != Role::kStarting;
+    node_.handle_archive_mark_result(mark);
   });
 }
 

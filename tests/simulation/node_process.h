@@ -16,6 +16,8 @@ class NodeProcess final : public Process, private MetadataPort, private NodeObse
   void kill();
   void request_shutdown();
   [[nodiscard]] NodeStatus get_status() const { return node_.get_status(); }
+  /// Returns true if the node had completed its start when its first read of the archive's mark succeeded.
+  [[nodiscard]] bool has_started_before_mark_read() const { return has_started_before_mark_read_; }
 
   [[nodiscard]] LogPosition get_durable_end() const { return storage_.get_durable_end(); }
 
@@ -40,6 +42,8 @@ class NodeProcess final : public Process, private MetadataPort, private NodeObse
   World& world_;
   std::string name_;
   Action handle_exit_;
+  bool has_read_mark_ = false;
+  bool has_started_before_mark_read_ = false;
   StorageDriver storage_;
   ArchiveDriver archive_;
   Node node_;

@@ -74,13 +74,20 @@ void SimulatedDisk::check_budget(const std::string& node, bool is_reserve_exhaus
   uint64_t max_bytes = log_budget;
   if (has_extra_segment && was_reserve_exhausted_)
     max_bytes += std::min(20 * kMiB, (reserve_bytes + segment_bytes - 1) / segment_bytes * segment_bytes);
-  // The limits of a snapshot's tables are not scaled to the budget, so its two files have their own limit.
-  // The documented 10 MiB would exceed a simulated budget, and hide a table that grows with the log.
+  // The two snapshot files have the documented 5%. The limits of their tables are not scaled to the budget,
+  // so they can also outgrow their prewritten size, up to a limit that a table that grows with the log
+  // exceeds.
   constexpr uint64_t kMaxSnapshotBytes = 256 * kKiB;
+  const uint64_t prewritten_bytes = round_down_to_block(log_budget / 25 - 2 * kBlockBytes);
+  uint64_t snapshot_bytes = 0;
+  uint64_t growth_bytes = 0;
   for (const std::string& name : list_files("snapshot")) {
-    if (name == "snapshot-0" || name == "snapshot-1")
-      max_bytes += std::min<uint64_t>(files_.get_bytes(name).size(), kMaxSnapshotBytes);
+    if (name != "snapshot-0" && name != "snapshot-1") continue;
+    const uint64_t file_bytes = std::min<uint64_t>(files_.get_bytes(name).size(), kMaxSnapshotBytes);
+    snapshot_bytes += file_bytes;
+    growth_bytes += subtract_saturating(file_bytes, prewritten_bytes);
   }
+  max_bytes += std::min(snapshot_bytes, log_budget / 20 + growth_bytes);
   const uint64_t total_bytes = files_.get_total_bytes();
   if (total_bytes <= max_bytes) return;
   std::string sizes;

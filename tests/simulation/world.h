@@ -1,5 +1,8 @@
 #pragma once
 
+#include <cstdlib>
+#include <string>
+
 #include "simulation/log_checker.h"
 #include "simulation/scenario.h"
 #include "simulation/simulated_clocks.h"
@@ -9,11 +12,17 @@
 
 namespace rwal::simulation {
 
+/// RWAL_SEED_OFFSET shifts every seed, which shows whether a test depends on its own.
+inline uint64_t read_seed_offset() {
+  const char* text = secure_getenv("RWAL_SEED_OFFSET");
+  return text != nullptr ? std::stoull(text) : 0;
+}
+
 /// Everything outside the nodes and the clients.
 struct World : Context {
   World(uint64_t seed, TraceSink sink, const std::optional<Scenario>& fixed_scenario = {},
         uint64_t min_generation_count = 0)
-      : Context{Random(seed), std::move(sink)},
+      : Context{Random(seed + read_seed_offset()), std::move(sink)},
         scenario(fixed_scenario ? *fixed_scenario : draw_scenario(random, min_generation_count)),
         clocks(seed, scenario.racks) {
     log_checker.set_commit_observer([this](const TimeChecker::BatchTime& batch) {

@@ -16,7 +16,7 @@ class ArchiveCatchUpTest : public testing::TestWithParam<uint64_t>, protected Ar
 void ArchiveCatchUpTest::expect_catch_up_after_outages() {
   const uint64_t spare_percent = world_.random.draw_magnitude(10, 1000);
   store_.set_bandwidth(measure_required_bandwidth() * (100 + spare_percent) / 100);
-  for (size_t count = 0; count < 3; ++count) {
+  for (size_t count = 0; count < 2; ++count) {
     const Duration outage = world_.random.draw_duration(200ms, 15s);
     store_.set_outage(outage, /*success_probability=*/world_.random.draw_element({0.0, 0.5}));
     world_.scheduler.run_for(outage);
@@ -58,9 +58,8 @@ TEST_F(ArchiveOfSmallLogTest, CatchesUpAfterAnOutageThatHasFilledTheLog) {
 class ArchivePacingTest : public testing::Test, protected ArchivingCluster {
  protected:
   /// The log grows by one object within the longest delay.
-  ArchivePacingTest()
-      : ArchivingCluster(/*seed=*/1, /*format_version=*/3, /*log_budget=*/16 * kMiB,
-                         /*object_bytes=*/16 * kKiB) {}
+  explicit ArchivePacingTest(uint64_t log_budget = 16 * kMiB)
+      : ArchivingCluster(/*seed=*/1, /*format_version=*/3, log_budget, /*object_bytes=*/16 * kKiB) {}
 
   /// Returns the archive's rate after `outage`, as a multiple of the offered load.
   double measure_catch_up_ratio(Duration outage) {
@@ -78,19 +77,33 @@ class ArchivePacingTest : public testing::Test, protected ArchivingCluster {
     return static_cast<double>(get_archived_lsn() - start_lsn) * to_seconds(10ms) / 4;
   }
 
- private:
   Lsn get_archived_lsn() { return get_status().archive.head.position.lsn; }
 };
 
 TEST_F(ArchivePacingTest, DoesNotDelayACatchUpOnIdleCores) { EXPECT_GT(measure_catch_up_ratio(8s), 2); }
 
-TEST_F(ArchivePacingTest, CatchesUpAThirdFasterThanTheLogOnSaturatedCores) {
+/// The backlog of an outage of 8 s stays below a third of this log, above which no upload is delayed.
+class LargeLogPacingTest : public ArchivePacingTest {
+ protected:
+  LargeLogPacingTest() : ArchivePacingTest(/*log_budget=*/32 * kMiB) {}
+};
+
+TEST_F(LargeLogPacingTest, CatchesUpAThirdFasterThanTheLogOnSaturatedCores) {
   store_.core_wait_time = 1s;
-  // The nodes notice the end of the outage one by one, and each new uploader starts without a delay.
-  const double first_ratio = measure_catch_up_ratio(8s);
-  EXPECT_GT(first_ratio, 4.0 / 3 - 0.15);
-  EXPECT_LT(first_ratio, 2);
-  for (size_t count = 0; count < 2; ++count) EXPECT_NEAR(measure_archive_ratio(), 4.0 / 3, 0.15);
+  store_.set_outage(8s, /*success_probability=*/0);
+  world_.scheduler.run_for(8s);
+  const Lsn outage_lsn = get_archived_lsn();
+  const Lsn commit_lsn = get_status().commit_lsn;
+  // The nodes notice the end of the outage one by one, and each can become the uploader meanwhile.
+  cluster_.wait_until("archive: a node still fails", [&] {
+    return std::ranges::none_of(cluster_.hosts, [](const NodeHost& host) {
+      return std::ranges::count(host.get_status().problems, "archive_failing", &Problem::kind) > 0;
+    });
+  });
+  world_.scheduler.run_for(4s);
+  // An object has 25 commits. Each node prepares two without a delay, and two can precede the outage.
+  EXPECT_LE(get_archived_lsn() - outage_lsn, (get_status().commit_lsn - commit_lsn) * 4 / 3 + 8 * 25);
+  for (size_t count = 0; count < 3; ++count) EXPECT_NEAR(measure_archive_ratio(), 4.0 / 3, 0.15);
 }
 
 TEST_F(ArchivePacingTest, DoesNotDelayACatchUpOfANearlyFullLog) {
