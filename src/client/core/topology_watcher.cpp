@@ -35,6 +35,8 @@ class TopologyWatcher::WatchSession final : public Session {
                                           "node={} has log_id={:016x}, expected log_id={:016x}",
                                           topology.node, topology.log_id, expected));
     }
+    if (const Result<void> result = watcher_.check_same_cluster(address_, topology); !result)
+      return fail_connection(result.error());
     stopped_log_id_ = topology.stopped_log_id;
     if (topology.is_unforked) get_branch().mark_unforked();
     reset_backoff();
@@ -222,6 +224,22 @@ void TopologyWatcher::apply_held_answers(TimePoint now) {
   }
 }
 
+Result<void> TopologyWatcher::check_same_cluster(const std::string& address, const Topology& topology) const {
+  if (accepted_nodes_.contains(address) || std::ranges::count(servers_, address) > 0) return {};
+  Result<void> result;
+  for (const auto& [accepted_address, accepted] : accepted_nodes_) {
+    const auto listed = std::ranges::find(topology.nodes, accepted.node, &NodeAddress::node);
+    if (listed == topology.nodes.end() || accepted.node == topology.node) continue;
+    if (listed->address == accepted.address) return {};
+    result =
+        make_error(ErrorCode::kUnavailable,
+                   "node={} lists node={} at address={} instead of {}, so one of them may belong to a copy "
+                   "of the cluster; if that node has moved, correct servers",
+                   topology.node, accepted.node, listed->address, accepted.address);
+  }
+  return result;
+}
+
 void TopologyWatcher::record_topology(const std::string& address, const Topology& topology) {
   const bool is_newer = topology_.node.empty() || topology.epoch > topology_.epoch ||
                         (topology.epoch == topology_.epoch &&
@@ -231,6 +249,7 @@ void TopologyWatcher::record_topology(const std::string& address, const Topology
   if (is_own_log) own_addresses_.insert(address);
   for (const NodeAddress& node : topology.nodes) {
     if (is_own_log) own_addresses_.insert(node.address);
+    if (node.node == topology.node) accepted_nodes_[address] = node;
     watch_address(node.address);
   }
   record_report(address, topology);

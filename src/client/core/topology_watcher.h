@@ -57,6 +57,9 @@ class TopologyWatcher {
   [[nodiscard]] bool is_log_replaced() const;
   /// Binds the client if the answers so far select a log, and then accepts or rejects each of them.
   void apply_held_answers(TimePoint now);
+  /// A copy of a cluster has its log_id, and can list a node of the original. Fails if `address` is only
+  /// known from such a list, and its `topology` has the nodes that have answered only at other addresses.
+  [[nodiscard]] Result<void> check_same_cluster(const std::string& address, const Topology& topology) const;
   void record_topology(const std::string& address, const Topology& topology);
   void record_report(const std::string& address, Result<Topology> report);
 
@@ -71,6 +74,8 @@ class TopologyWatcher {
   std::map<std::string, Topology> held_answers_;  ///< By address. They wait for `selector_`.
   std::set<std::string>
       own_addresses_;  ///< Those that have served the client's log, or that its nodes have listed.
+  /// For each address whose answer was accepted: its node, and the address that this node lists for itself.
+  std::map<std::string, NodeAddress> accepted_nodes_;
   std::set<std::string> other_log_addresses_;  ///< Their last answer had another `log_name`.
   std::map<std::string, std::unique_ptr<WatchSession>> sessions_;
 };

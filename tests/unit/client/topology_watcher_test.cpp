@@ -30,6 +30,40 @@ TEST_F(TopologyWatcherTest, OutageIsUnavailableAlthoughAStaleAddressServesAnothe
   EXPECT_EQ(error.code, ErrorCode::kUnavailable);
 }
 
+TEST_F(TopologyWatcherTest, DoesNotFollowAnAddressThatACopyListsToTheOriginal) {
+  Topology copy = topologies.at("n1");
+  copy.nodes = {{"n1", "copy1"}, {"n2", "copy2"}, {"n3", "n3"}};
+  Topology original = topologies.at("n3");
+  original.epoch = Epoch{2};
+  ClientCore client({.servers = {"copy1"}}, *this, now);
+  client.finish_events();
+  client.handle_message(watch_connections.at("copy1"), copy);
+  client.finish_events();
+  const auto previous_connections = watch_connections;
+  client.handle_message(watch_connections.at("n3"), original);
+  client.finish_events();
+  EXPECT_EQ(watch_connections.at("n1"), previous_connections.at("n1"));
+  EXPECT_EQ(client.get_watcher().find_primary(), (NodeAddress{"n1", "copy1"}));
+  client.handle_disconnect(watch_connections.at("copy1"));
+  const Error error = client.get_watcher().make_unavailable_error("");
+  EXPECT_THAT(error.message, testing::HasSubstr("may belong to a copy"));
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+}
+
+TEST_F(TopologyWatcherTest, FollowsNodesThatMoveOneByOne) {
+  for (const std::string node : {"n1", "n2", "n3"}) {
+    const std::string address = "moved-" + node;
+    auto entry = topologies.extract(node);
+    entry.key() = address;
+    topologies.insert(std::move(entry));
+    for (auto& [listing_address, topology] : topologies)
+      std::ranges::find(topology.nodes, node, &NodeAddress::node)->address = address;
+    advance_time(2s);
+    EXPECT_TRUE(core.get_watcher().get_reports().at(address));
+  }
+  EXPECT_EQ(core.get_watcher().find_primary(), (NodeAddress{"n1", "moved-n1"}));
+}
+
 TEST_F(TopologyWatcherTest, ReportsLogMismatchOnlyIfEveryAddressHasAnotherLogName) {
   topologies.clear();
   const auto reject_connection = [&](const char* node) {
