@@ -30,6 +30,8 @@ struct EndpointState {
   /// The body that came with the status 200. `error` then applies unless the response is accepted.
   std::optional<std::string> response{};
   std::string cluster_id{};  ///< That of `response`.
+
+  [[nodiscard]] bool has_key() const { return response && !lacks_key; }
 };
 
 using EndpointStates = std::vector<EndpointState>;
@@ -215,36 +217,84 @@ Error describe_failure(const EtcdConfig& config, const EndpointStates& states) {
   return error;
 }
 
-/// Requires an endpoint without a response.
-size_t skip_answered_endpoints(const EndpointStates& states, size_t index) {
-  while (states[index % states.size()].response) ++index;
-  return index;
-}
+/// Decides the result of one request from the states of the endpoints.
+class ResponseCollector {
+ public:
+  /// A result sets `preferred_index` to the endpoint that has given it.
+  ResponseCollector(const EtcdConfig& config, EtcdClusterSelector& selector, size_t& preferred_index,
+                    Duration timeout)
+      : config_(config),
+        selector_(selector),
+        preferred_index_(preferred_index),
+        states_(config.endpoints.size(), {"no response in " + format_duration(timeout)}) {}
 
-/// Returns the index of a response that has the key and is of the selected cluster, or else of one that at
-/// least `min_missing_count` endpoints of a cluster have given without the key.
-std::optional<size_t> find_accepted_response(const EndpointStates& states,
-                                             const EtcdClusterSelector& selector, size_t min_missing_count) {
-  const std::optional<std::string> selected_id = selector.get_cluster_id();
-  std::map<std::string, size_t> missing_counts;
-  std::optional<size_t> missing_index;
-  for (size_t index = 0; index < states.size(); ++index) {
-    const EndpointState& state = states[index];
-    if (!state.response || (selected_id && state.cluster_id != *selected_id)) continue;
-    if (!state.lacks_key && selected_id) return index;
-    if (state.lacks_key && ++missing_counts[state.cluster_id] >= min_missing_count) missing_index = index;
+  /// Returns the result of the request if `state` decides it.
+  std::optional<Result<std::string>> record_state(size_t index, const EndpointState& state,
+                                                  bool has_other_attempts) {
+    states_[index] = state;
+    if (state.response) selector_.record_cluster_id(config_.endpoints[index], state.cluster_id);
+    if (is_final_rejection(state) && !selector_.is_foreign_endpoint(config_.endpoints[index])) {
+      // A rejection also shows a running member, where the authentication that follows should start.
+      preferred_index_ = index;
+      return make_error(state.code, "etcd rejected the request: {}", state.error);
+    }
+    if (const auto accepted_index = find_accepted_response(states_.size() / 2 + 1))
+      return accept_response(*accepted_index);
+    const bool have_all_answered =
+        std::ranges::all_of(states_, [](const EndpointState& other) { return other.response.has_value(); });
+    if (have_all_answered || (have_all_failed() && !has_other_attempts)) return create_final_result();
+    return std::nullopt;
   }
-  return missing_index;
-}
 
-/// Returns the clusters of the responses that have the key.
-std::set<std::string> list_clusters_with_key(const EndpointStates& states) {
-  std::set<std::string> cluster_ids;
-  for (const EndpointState& state : states) {
-    if (state.response && !state.lacks_key) cluster_ids.insert(state.cluster_id);
+  /// No further response is expected, so half of the endpoints suffice unless another cluster has the key.
+  Result<std::string> create_final_result() {
+    std::set<std::string> cluster_ids;
+    for (const EndpointState& state : states_) {
+      if (state.has_key()) cluster_ids.insert(state.cluster_id);
+    }
+    if (cluster_ids.size() == 1) selector_.select_without_majority(*cluster_ids.begin());
+    const bool is_contested = !cluster_ids.empty() && !selector_.get_cluster_id();
+    const auto index = find_accepted_response((states_.size() + 1) / 2);
+    if (!index || is_contested) return make_error(describe_failure(config_, states_));
+    return accept_response(*index);
   }
-  return cluster_ids;
-}
+
+  [[nodiscard]] bool have_all_failed() const {
+    return std::ranges::all_of(states_, &EndpointState::has_failed);
+  }
+
+  /// Requires an endpoint without a response.
+  [[nodiscard]] size_t skip_answered_endpoints(size_t index) const {
+    while (states_[index % states_.size()].response) ++index;
+    return index % states_.size();
+  }
+
+ private:
+  /// Returns the index of a response that has the key and is of the selected cluster, or else of one that at
+  /// least `min_missing_count` endpoints of a cluster have given without the key.
+  [[nodiscard]] std::optional<size_t> find_accepted_response(size_t min_missing_count) const {
+    const std::optional<std::string> selected_id = selector_.get_cluster_id();
+    std::map<std::string, size_t> missing_counts;
+    std::optional<size_t> missing_index;
+    for (size_t index = 0; index < states_.size(); ++index) {
+      const EndpointState& state = states_[index];
+      if (selected_id && state.cluster_id != *selected_id) continue;
+      if (state.has_key() && selected_id) return index;
+      if (state.lacks_key && ++missing_counts[state.cluster_id] >= min_missing_count) missing_index = index;
+    }
+    return missing_index;
+  }
+
+  Result<std::string> accept_response(size_t index) {
+    preferred_index_ = index;
+    return *states_[index].response;
+  }
+
+  const EtcdConfig& config_;
+  EtcdClusterSelector& selector_;
+  size_t& preferred_index_;
+  EndpointStates states_;
+};
 
 }  // namespace
 
@@ -274,28 +324,16 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
   CURLM* multi_handle = multi_handle_.get();
   const TimePoint start_time = Clock::now();
   TimePoint deadline = start_time + timeout;
-  EndpointStates states(config_.endpoints.size(), {"no response in " + format_duration(timeout)});
+  ResponseCollector collector(config_, *selector_, preferred_endpoint_index_, timeout);
   std::list<Attempt> attempts;
   size_t next_endpoint_index = preferred_endpoint_index_;
   TimePoint next_attempt_time = start_time;
-  const auto accept_response = [&](size_t index) -> Result<std::string> {
-    preferred_endpoint_index_ = index;
-    return *states[index].response;
-  };
-  // No further response is expected, so half of the endpoints suffice unless another cluster has the key.
-  const auto create_final_result = [&]() -> Result<std::string> {
-    const std::set<std::string> cluster_ids = list_clusters_with_key(states);
-    if (cluster_ids.size() == 1) selector_->select_without_majority(*cluster_ids.begin());
-    const bool is_contested = !cluster_ids.empty() && !selector_->get_cluster_id();
-    const auto index = find_accepted_response(states, *selector_, (states.size() + 1) / 2);
-    return index && !is_contested ? accept_response(*index) : make_error(describe_failure(config_, states));
-  };
 
   for (TimePoint now = start_time; now < deadline; now = Clock::now()) {
     if (now >= next_attempt_time) {
-      next_endpoint_index = skip_answered_endpoints(states, next_endpoint_index);
-      attempts.emplace_back(multi_handle, config_, files.get(), next_endpoint_index++ % states.size(), path,
-                            body, options.token);
+      next_endpoint_index = collector.skip_answered_endpoints(next_endpoint_index);
+      attempts.emplace_back(multi_handle, config_, files.get(), next_endpoint_index++, path, body,
+                            options.token);
       attempts.back().set_certificate_inspection(inspects_certificates_);
       // The interval grows, so that a slow etcd receives few duplicates.
       next_attempt_time = now + std::max<Duration>(options.min_attempt_interval, (now - start_time) / 4);
@@ -308,31 +346,19 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
 
     while (const CURLMsg* message = curl_multi_info_read(multi_handle, &remaining_count)) {
       const auto attempt = std::ranges::find(attempts, message->easy_handle, &Attempt::get_handle);
-      EndpointState& state = states[attempt->get_endpoint_index()];
-      state = attempt->classify_completion(message->data.result, options.expects_key);
+      const size_t index = attempt->get_endpoint_index();
+      const EndpointState state = attempt->classify_completion(message->data.result, options.expects_key);
       if (const auto expiry_time = attempt->find_certificate_expiry_time())
         certificate_expiry_time_ = expiry_time;
-      const std::string& endpoint = config_.endpoints[attempt->get_endpoint_index()];
-      if (state.response) selector_->record_cluster_id(endpoint, state.cluster_id);
-      if (is_final_rejection(state) && !selector_->is_foreign_endpoint(endpoint)) {
-        // A rejection also shows a running member, where the authentication that follows should start.
-        preferred_endpoint_index_ = attempt->get_endpoint_index();
-        return make_error(state.code, "etcd rejected the request: {}", state.error);
-      }
-      if (const auto index = find_accepted_response(states, *selector_, states.size() / 2 + 1))
-        return accept_response(*index);
-      // Half of the endpoints may have to suffice, and the caller may need the time for another request.
-      if (state.response && !state.lacks_key && selector_->can_select_without_majority(state.cluster_id))
-        deadline = std::min(deadline, now + timeout / 3);
       attempts.erase(attempt);
-      const bool have_all_failed = std::ranges::all_of(states, &EndpointState::has_failed);
-      const bool have_all_answered =
-          std::ranges::all_of(states, [](const EndpointState& other) { return other.response.has_value(); });
-      if (have_all_answered || (have_all_failed && attempts.empty())) return create_final_result();
-      if (state.has_failed && !have_all_failed) next_attempt_time = now;
+      if (auto result = collector.record_state(index, state, !attempts.empty())) return std::move(*result);
+      // Half of the endpoints may have to suffice, and the caller may need the time for another request.
+      if (state.has_key() && selector_->can_select_without_majority(state.cluster_id))
+        deadline = std::min(deadline, now + timeout / 3);
+      if (state.has_failed && !collector.have_all_failed()) next_attempt_time = now;
     }
   }
-  return create_final_result();
+  return collector.create_final_result();
 }
 
 }  // namespace rwal
