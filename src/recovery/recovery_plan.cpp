@@ -21,11 +21,17 @@ Result<ArchivedSuffix> read_archived_suffix(ObjectStore* archive, const StoredLo
   ArchivedSuffix suffix;
   if (archive == nullptr) return suffix;
   ArchiveReader reader(*archive, log.identity.log_id);
-  const auto add_batch = [&](const Batch& batch) {
+  bool is_other_branch = false;
+  const auto add_batch = [&](const Batch& batch) -> Result<void> {
+    // A branch can agree with the node's archived batches, and fork before its last committed one.
+    is_other_branch =
+        batch.get_index() == log.committed_end.batch_index + 1 && !batch.is_successor_of(log.committed_end);
+    if (is_other_branch)
+      return make_error(ErrorCode::kLogMismatch, "batch_index={} is of another branch", batch.get_index());
     if (batch.get_end().epoch != suffix.end.epoch)
       suffix.boundaries.push_back({batch.get_end().epoch, batch.get_index()});
     suffix.end = batch.get_end();
-    return Result<void>();
+    return {};
   };
   Result<void> scan = select_branch_through(reader, log.state.archived);
   if (scan) scan = reader.scan_batches(log.committed_end.batch_index + 1, add_batch);
@@ -35,7 +41,7 @@ Result<ArchivedSuffix> read_archived_suffix(ObjectStore* archive, const StoredLo
     // The objects of the node's own branch have expired or are damaged.
     suffix.warning =
         "warning: a copied cluster has written to the archive, and no readable branch matches this node\n";
-    if (fork_index) return suffix;
+    if (fork_index || is_other_branch) return suffix;
   }
   // The fault of one object can be permanent, and must not prevent the recovery of an intact node.
   if (!is_damaged_or_unreadable(scan) && !is_in_cold_storage(scan)) return make_error(scan.error());

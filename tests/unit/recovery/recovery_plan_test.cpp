@@ -118,6 +118,22 @@ TEST_F(RecoveryPlanTest, HasAPlanIfNoArchivedBranchMatchesTheNode) {
   EXPECT_EQ(plan.state.end, log.end);
 }
 
+TEST_F(RecoveryPlanTest, IgnoresArchivedBranchThatForksAfterTheArchivedPosition) {
+  // The node has archived nothing, so only its committed batches contradict the branch.
+  for (const uint64_t epoch : {1, 2}) {
+    MemoryObjectStore archive;
+    ASSERT_TRUE(write_archive_marker(archive, {kOriginalLogId}));
+    std::vector<Batch> branch{batches_.front(), create_batch(batches_.front().get_end(), "copy")};
+    while (branch.size() < 8) {
+      BatchBuilder builder;
+      branch.push_back(builder.build(branch.back().get_end(), Epoch{epoch}, BatchIndex{}));
+    }
+    ASSERT_TRUE(archive_batches(archive, kOriginalLogId, {}, branch));
+    expect_plan({create_record(1), &archive, /*keeps_unverified=*/true}, 4, "a copied cluster");
+    expect_plan({create_record(1), &archive}, 1, "unverified: lsn=2 to lsn=4");
+  }
+}
+
 TEST_F(RecoveryPlanTest, KeepsWholeLogAndWarnsIfArchiveIsDamaged) {
   MemoryObjectStore archive;
   ASSERT_TRUE(write_archive_marker(archive, {kOriginalLogId}));
