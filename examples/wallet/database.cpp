@@ -87,12 +87,6 @@ uint64_t hash_account(uint64_t player, uint64_t credits, uint64_t debits) {
   return (hash_values({player, 0}) | 1U) * credits + (hash_values({player, 1}) | 1U) * debits;
 }
 
-tl::unexpected<Error> format_replacement_failure(const std::string& path) {
-  return format_failure(ErrorCode::kIoError,
-                        "database={:?} or its -wal file was deleted or replaced while the instance ran",
-                        path);
-}
-
 }  // namespace
 
 uint64_t Database::CheckpointRow::compute_hash() const {
@@ -112,8 +106,10 @@ Result<Database> Database::open_for_writing(const std::string& path) {
   RWAL_RETURN_IF_ERROR(database.connect(path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
   for (const char* sql : kSetupStatements) RWAL_RETURN_IF_ERROR(database.execute_sql(sql));
   RWAL_RETURN_IF_ERROR(database.upgrade_schema());
+  RWAL_ASSIGN_OR_RETURN(const CheckpointRow row, database.read_checkpoint_row());
+  database.stored_position_ = row.position;
   database.inode_numbers_ = read_inode_numbers(path);
-  database.modification_time_ = read_modification_time(path);
+  database.modification_times_ = read_modification_times(path);
   return database;
 }
 
@@ -145,9 +141,11 @@ Result<Position> Database::load_checkpoint(Ledger& ledger) {
 
 Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, const Position& position,
                                         uint64_t window_start_id) {
-  if (read_modification_time(path_) != modification_time_) return format_replacement_failure(path_);
+  if (read_modification_times(path_) != modification_times_) return report_replacement();
   RWAL_RETURN_IF_ERROR(execute_sql("BEGIN IMMEDIATE"));
   RWAL_ASSIGN_OR_RETURN(CheckpointRow row, read_checkpoint_row());
+  // `entries` continue only that position.
+  if (row.position != stored_position_) return report_replacement();
   uint64_t content_hash = row.checksum.value_or(0) - row.compute_hash();
   row.position = position;
   row.window_start_id = std::max(row.window_start_id, window_start_id);
@@ -157,9 +155,10 @@ Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, co
   RWAL_RETURN_IF_ERROR(write_receipts(entries, content_hash));
   RWAL_RETURN_IF_ERROR(write_checkpoint_row(row, content_hash));
   RWAL_RETURN_IF_ERROR(execute_sql("COMMIT"));
-  modification_time_ = read_modification_time(path_);
+  stored_position_ = position;
+  modification_times_ = read_modification_times(path_);
   if (read_inode_numbers(path_) == inode_numbers_ && is_in_wal_mode(database_file_.get())) return {};
-  return format_replacement_failure(path_);
+  return report_replacement();
 }
 
 Result<void> Database::copy_checkpoint(const std::string& path) {
@@ -176,6 +175,13 @@ Result<void> Database::copy_checkpoint(const std::string& path) {
     return format_failure(ErrorCode::kIoError, "cannot create database={:?}: {}", path,
                           sqlite3_errmsg(connection_.get()));
   });
+}
+
+tl::unexpected<Error> Database::report_replacement() {
+  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  return format_failure(ErrorCode::kIoError,
+                        "database={:?} or its -wal file was deleted or replaced while the instance ran",
+                        path_);
 }
 
 Result<void> Database::upgrade_schema() {

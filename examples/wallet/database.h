@@ -55,6 +55,8 @@ class Database {
     [[nodiscard]] uint64_t compute_hash() const;
   };
 
+  /// Also keeps SQLite from merging its log into the replaced files when the connection closes.
+  tl::unexpected<Error> report_replacement();
   Result<void> upgrade_schema();
   Result<CheckpointRow> read_checkpoint_row();
   /// `content_hash` is the sum of the hashes of all other rows.
@@ -74,8 +76,9 @@ class Database {
   Result<void> delete_receipts(uint64_t window_start_id, uint64_t& hash);
 
   std::string path_;
-  std::array<uint64_t, 2> inode_numbers_{};            ///< Of the files that `connection_` writes.
-  std::filesystem::file_time_type modification_time_;  ///< Of the main file, after the last own write.
+  std::array<uint64_t, 2> inode_numbers_{};  ///< Of the files that `connection_` writes.
+  std::array<std::filesystem::file_time_type, 2> modification_times_;  ///< After the last own write.
+  Position stored_position_;  ///< At the opening or the last own write.
   std::shared_ptr<std::FILE>
       database_file_;                     ///< Its lock excludes an instance with another path to the file.
   std::shared_ptr<std::FILE> lock_file_;  ///< Its lock excludes an instance with another file at the path.

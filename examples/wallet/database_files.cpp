@@ -41,6 +41,10 @@ std::string resolve_links(std::filesystem::path path) {
   return path;
 }
 
+std::string resolve_wal_path(const std::string& path) {
+  return std::filesystem::weakly_canonical(path).string() + "-wal";
+}
+
 Result<void> check_absent_or_empty(const std::string& path) {
   if (!std::filesystem::exists(path) ||
       (std::filesystem::is_regular_file(path) && std::filesystem::is_empty(path)))
@@ -82,9 +86,10 @@ bool is_in_wal_mode(std::FILE* file) {
   return pread(fileno(file), &write_version, 1, kFormatVersionOffset) == 1 && write_version == 2;
 }
 
-std::filesystem::file_time_type read_modification_time(const std::string& path) {
+std::array<std::filesystem::file_time_type, 2> read_modification_times(const std::string& path) {
   std::error_code error;
-  return std::filesystem::last_write_time(path, error);
+  return {std::filesystem::last_write_time(path, error),
+          std::filesystem::last_write_time(resolve_wal_path(path), error)};
 }
 
 std::array<uint64_t, 2> read_inode_numbers(const std::string& path) {
@@ -92,8 +97,7 @@ std::array<uint64_t, 2> read_inode_numbers(const std::string& path) {
     struct stat status {};
     return stat(file_path.c_str(), &status) == 0 ? status.st_ino : 0;
   };
-  return {read_inode_number(path),
-          read_inode_number(std::filesystem::weakly_canonical(path).string() + "-wal")};
+  return {read_inode_number(path), read_inode_number(resolve_wal_path(path))};
 }
 
 Result<void> sync_file_and_directory(const std::string& path) {

@@ -25,8 +25,9 @@ bool has_foreign_wal(const std::string& path);
 /// descriptor would release SQLite's locks.
 bool is_in_wal_mode(std::FILE* file);
 
-/// Returns the minimum time if `path` does not exist.
-std::filesystem::file_time_type read_modification_time(const std::string& path);
+/// Returns the modification times of the database `path` and of its write-ahead log. An absent file has the
+/// minimum time.
+std::array<std::filesystem::file_time_type, 2> read_modification_times(const std::string& path);
 
 /// Returns the inode numbers of the database `path` and of its write-ahead log. An absent file has zero.
 std::array<uint64_t, 2> read_inode_numbers(const std::string& path);

@@ -167,6 +167,28 @@ TEST_F(DatabaseTest, CheckpointFailsAfterOverwriteThatKeepsModificationTime) {
   EXPECT_FALSE(instance.write_checkpoint({}, {kLogId, Lsn{7}}));
 }
 
+TEST_F(DatabaseTest, CheckpointFailsAfterItsWriteAheadLogIsOverwritten) {
+  using std::filesystem::copy_options;
+  // With the shared memory file, SQLite returns to the earlier checkpoint. Without it, the log gets a gap.
+  for (const bool restores_shared_memory : {true, false}) {
+    const std::string path = directory_ + (restores_shared_memory ? "/first.db" : "/second.db");
+    Database instance = Database::open_for_writing(path).value();
+    ASSERT_TRUE(instance.write_checkpoint({}, {kLogId, Lsn{1}}));
+    for (const char* suffix : {"-wal", "-shm"})
+      std::filesystem::copy(path + suffix, path + suffix + "-backup");
+    const LedgerEntry entry{{5, 7, TransactionKind::kPayout, 1}, 1};
+    ASSERT_TRUE(instance.write_checkpoint({&entry, 1}, {kLogId, Lsn{2}}));
+    const auto modification_time = std::filesystem::last_write_time(path + "-wal");
+    std::filesystem::copy(path + "-wal-backup", path + "-wal", copy_options::overwrite_existing);
+    if (restores_shared_memory)
+      std::filesystem::copy(path + "-shm-backup", path + "-shm", copy_options::overwrite_existing);
+    // Each case leaves only one sign of the overwrite.
+    std::filesystem::last_write_time(path + "-wal",
+                                     modification_time - std::chrono::hours(restores_shared_memory ? 0 : 1));
+    EXPECT_FALSE(instance.write_checkpoint({}, {kLogId, Lsn{3}})) << path;
+  }
+}
+
 TEST_F(DatabaseTest, DistantIdKeepsNoOtherReceiptOfItsCheckpointInFile) {
   write_transactions(
       {{5, 7, TransactionKind::kPayout, 1}, {100 * kIdWindowSize, 7, TransactionKind::kPayout, 1}}, Lsn{6});
