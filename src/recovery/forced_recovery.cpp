@@ -135,12 +135,12 @@ std::optional<Lsn> find_shared_lsn(const LogState& state, LogId log_id) {
 
 Result<void> record_replaced_branch(FileSystem& files, LogId log_id, uint64_t log_budget,
                                     const LogState& state, LogId replaced_id,
-                                    std::span<const NodeRecord> removed_nodes) {
+                                    std::span<const ControlRecord> other_records) {
   const bool is_branch_unknown = replaced_id != LogId{} && !find_shared_lsn(state, replaced_id);
-  if (!is_branch_unknown && removed_nodes.empty()) return {};
+  if (!is_branch_unknown && other_records.empty()) return {};
   BatchBuilder builder;
   if (is_branch_unknown) builder.add_control_record(RelatedBranch{replaced_id});
-  for (const NodeRecord& record : removed_nodes) builder.add_control_record(record);
+  for (const ControlRecord& record : other_records) builder.add_control_record(record);
   const Batch batch =
       builder.build(state.end, state.end.epoch, state.end.batch_index, state.time_runs.get_last_time());
   return execute_offline_command(files, log_id, log_budget, AppendBatch{batch});

@@ -35,9 +35,9 @@ ActiveEpoch create_single_member_epoch(const std::string& node, const LogState& 
 
 /// Appends a record of `replaced_id` to the rewritten log, unless `state` knows that branch. Clients may
 /// hold positions of it, and where it forked is unknown, so every position then needs a log_id.
-/// The same batch records the removal of each of `removed_nodes`.
+/// The same batch has `other_records`.
 Result<void> record_replaced_branch(FileSystem& files, LogId log_id, uint64_t log_budget,
                                     const LogState& state, LogId replaced_id,
-                                    std::span<const NodeRecord> removed_nodes = {});
+                                    std::span<const ControlRecord> other_records = {});
 
 }  // namespace rwal

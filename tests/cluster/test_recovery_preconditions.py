@@ -58,6 +58,19 @@ def test_no_command_unlinks_archived_history_unless_it_is_abandoned(deployment, 
     deployment.run_command(*initialize, "--abandon-archive")
 
 
+def test_abandoned_archive_does_not_hold_the_recovered_log(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    deployment.append_and_archive("first")
+    kill_synchronized_nodes(deployment)
+    deployment.run_command("recover", "--node=n1", "--keep-unverified", "--accept-loss-after=1",
+                           "--set=archive_url=", "--abandon-archive")
+    for node in NODES[1:]:
+        shutil.rmtree(deployment.get_data_directory(node))
+    start_nodes(deployment, "--set=archive_url=")
+    deployment.append_records(["second"])
+    assert deployment.wait_for_status(lambda status: status["writable"])["archive_overridden"]
+
+
 def test_recovery_trims_no_commit_whose_object_is_damaged(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
     deployment.append_and_archive("first")

@@ -1,6 +1,7 @@
 #include "archive/format/archive_head.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "archive/format/archive_marker.h"
 #include "archive/format/fork_mark.h"
@@ -62,8 +63,8 @@ Result<void> add_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint
 
 /// Returns the end of the expired history according to the last intact header of `names`.
 Result<ChainPoint> find_last_expiry(ObjectStore& store, const std::vector<ObjectName>& names) {
-  for (auto name = names.rbegin(); name != names.rend(); ++name) {
-    const Result<StoredObject> object = StoredObject::open(store, *name);
+  for (const ObjectName& name : std::views::reverse(names)) {
+    const Result<StoredObject> object = StoredObject::open(store, name);
     if (object) return object->header.extent.expired;
     if (!is_damaged_or_unreadable(object)) return make_error(object.error());
   }
@@ -94,13 +95,13 @@ Result<BatchIndex> find_recorded_index(ObjectStore& store, const std::vector<Obj
   // Only objects that do not overlap count, because each uploader can leave its own.
   size_t object_count = 0;
   BatchIndex first_index{UINT64_MAX};
-  for (auto name = names.rbegin(); name != names.rend(); ++name) {
-    if (name->last_batch_index >= first_index) continue;
-    if (++object_count > kMaxUnrecordedObjectCount) return name->last_batch_index;
-    first_index = name->first_batch_index;
+  for (const ObjectName& name : std::views::reverse(names)) {
+    if (name.last_batch_index >= first_index) continue;
+    if (++object_count > kMaxUnrecordedObjectCount) return name.last_batch_index;
+    first_index = name.first_batch_index;
   }
-  for (auto name = names.rbegin(); name != names.rend(); ++name) {
-    Result<BatchIndex> recorded_index = read_recorded_index(store, *name);
+  for (const ObjectName& name : std::views::reverse(names)) {
+    Result<BatchIndex> recorded_index = read_recorded_index(store, name);
     if (!is_damaged_or_unreadable(recorded_index) && (!recorded_index || *recorded_index != BatchIndex{}))
       return recorded_index;
   }

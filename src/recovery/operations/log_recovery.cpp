@@ -187,8 +187,15 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   }
   RWAL_ASSIGN_OR_RETURN(ReplacedLogs unfinished_logs, list_unfinished_successors(old_logs, archive.get()));
   RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
-  RWAL_ASSIGN_OR_RETURN(const RecoveryPlan plan, plan_recovery(*files, log, options));
+  RWAL_ASSIGN_OR_RETURN(RecoveryPlan plan, plan_recovery(*files, log, options));
   const LogState& state = plan.state;
+  // A log that was ever archived releases nothing else without its archive.
+  const bool overrides_archive = request.abandons_archive && log.state.was_archived();
+  if (overrides_archive) {
+    plan.report +=
+        "archive override: checkpoints alone release the log; after adding a new archive, run `rwal archive "
+        "override --end`\n";
+  }
   RWAL_ASSIGN_OR_RETURN(const RecoveredRemovals removals,
                         find_lost_removals(config, node, current.record, archive.get(), log, state));
   RWAL_RETURN_IF_ERROR(confirm_plan(plan, removals, log, request));
@@ -225,9 +232,11 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
   const uint64_t segment_bytes = log.identity.segment_bytes;
   RWAL_RETURN_IF_ERROR(
       rewrite_stored_log(*files, {record.log_id, segment_bytes, source_id}, config.log_budget, state));
+  std::vector<ControlRecord> records(removals.records.begin(), removals.records.end());
+  if (overrides_archive) records.emplace_back(ArchiveOverrideRecord{true, "rwal recover --abandon-archive"});
   const LogId replaced_id = current.record.log_id != log.identity.log_id ? current.record.log_id : LogId{};
   RWAL_RETURN_IF_ERROR(
-      record_replaced_branch(*files, record.log_id, config.log_budget, state, replaced_id, removals.records));
+      record_replaced_branch(*files, record.log_id, config.log_budget, state, replaced_id, records));
   // Nodes can start as soon as the record matches the directory.
   RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
   if (archive) RWAL_RETURN_IF_ERROR(write_completion_mark(*archive, record.log_id));
