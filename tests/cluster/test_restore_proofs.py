@@ -17,6 +17,14 @@ ALTERATION_COUNT = 40
 PROVED_STATE_FIELDS = [number for number in (*range(1, 15), 40) if number != 9]
 
 
+def delete_uncovered_objects(directory, token):
+    """Nodes that are killed one at a time can still archive an epoch start, which `token` does not prove."""
+    log_id, _, batch_index, *_ = token.split("-")
+    for path in list(directory.glob(f"{log_id}/*/**/*.batch-*")):
+        if int(re.search(r"\.batch-(\d+)", path.name)[1]) > int(batch_index):
+            path.unlink()
+
+
 @pytest.fixture
 def branches(deployment, file_url):
     """Archives two logs with different payouts at lsn 2, and keeps a copy before and after the fork."""
@@ -31,6 +39,8 @@ def branches(deployment, file_url):
     deployment.append_and_archive("payout 1")
     new_token = create_token(deployment)
     deployment.kill_nodes()
+    for token in old_token, new_token:
+        delete_uncovered_objects(directory / "archive", token)
     shutil.copytree(directory / "archive", directory / "forked")
     return SimpleNamespace(old_token=old_token, new_token=new_token)
 
