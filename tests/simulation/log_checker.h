@@ -30,6 +30,8 @@ class LogChecker {
   void set_commit_observer(std::function<void(const TimeChecker::BatchTime&)> observer) {
     commit_observer_ = std::move(observer);
   }
+  /// From now on a trim needs the archive or the override.
+  void require_archive() { has_archive_ = true; }
   /// From now on `node` may stop, and may not append or truncate.
   void expect_stop(const std::string& node) { nodes_.at(node).is_stop_expected = true; }
   /// From now on any node may stop, and may continue afterwards.

@@ -12,10 +12,9 @@ NodeProcess::NodeProcess(World& world, size_t host_index, const NodeOptions& opt
       handle_exit_(handle_exit),
       storage_({world, *this, node_}, name_, disk, handle_exit),
       archive_({world, *this, node_}, storage_),
-      node_(options, {*this, storage_, *this, *this,
-                      world.scenario.has_archive && name_ != world.scenario.node_without_archive ? &archive_
-                                                                                                 : nullptr}) {
-}
+      node_(options,
+            {*this, storage_, *this, *this,
+             world.has_archive_url && name_ != world.scenario.node_without_archive ? &archive_ : nullptr}) {}
 
 void NodeProcess::start() {
   storage_.start_node();

@@ -42,6 +42,7 @@ struct World : Context {
       scenario.etcd_latency,
       {.log_id = scenario.node_options.log_id, .initial_format_version = scenario.initial_format_version}};
   SimulatedObjectStore object_store{*this};
+  bool has_archive_url = scenario.has_archive;  ///< For the nodes that start from now on.
   bool was_archive_overridden = false;
   bool were_objects_deleted = false;
   BatchIndex max_checked_index;  ///< Of the checks before recycling that have run.

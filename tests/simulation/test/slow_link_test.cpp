@@ -38,10 +38,9 @@ TEST_P(SlowLinkTest, ReplacesEachAffectedMemberWithoutFlapping) {
     simulation.world.scheduler.run_for(8s);
     // The simulated consumer holds the log for a random time, which may rightly cause log_half_full.
     const NodeStatus status = simulation.get_status();
-    // The fullest node decides that, and it need not be the primary.
+    // The fullest node decides that, at half of its segments, which take 14/16 of the budget.
     const bool is_half_full = std::ranges::any_of(simulation.cluster.hosts, [](const NodeHost& node) {
-      const NodeStatus node_status = node.get_status();
-      return node_status.held_bytes > kLogBudget / 2 || node_status.is_checkpoint_requested;
+      return node.get_status().held_bytes > kLogBudget * 7 / 16;
     });
     EXPECT_GE(status.problems.size(), status.held_bytes > kLogBudget / 2 ? 1 : 0);
     for (const Problem& problem : status.problems)
