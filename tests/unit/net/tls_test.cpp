@@ -240,6 +240,19 @@ TEST_F(TlsTest, RevocationOfTheServerEndsAnOutgoingConnectionInBothDirections) {
   }
 }
 
+TEST_F(TlsTest, RevokedServerDoesNotSeeTheEndOfAControlConnectionBeforeTheNextOne) {
+  TestEndpoint server({.tls = issue("node", "n1")});
+  const auto certificates = CertificateStore::open({issue("write")}).value();
+  TestEndpoint client({.certificates = certificates});
+  const ConnectionId connection = client.connect_and_send(server, WatchTopology{});
+  server.take_message<WatchTopology>();
+  certificates->set_deny_list({.names = {"n1"}});
+  client.send_message(connection, WatchTopology{});
+  expect_error(client.take_error(), ErrorCode::kUnavailable, "revoked");
+  // A primary would release the lease of that connection.
+  expect_delivery(server, issue("read", "reader"));
+}
+
 TEST_F(TlsTest, ReloadReplacesTheAuthorityAndKeepsConnections) {
   const TlsOptions paths = issue("node", "n1");
   const auto store = CertificateStore::open({.files = paths,
