@@ -10,6 +10,6 @@
 A revoked control connection stays open for 30 s without I/O, because the primary would take its close for the crash of a lease holder.
 The status probes of the recovery commands do not apply the list.
 
-**Test.** `test_client_rejects_the_nodes_of_its_own_deny_list`.
+**Test.** `test_client_rejects_the_nodes_of_its_own_deny_list`, and `TlsTest.RevokedServerDoesNotSeeTheEndOfAControlConnectionBeforeTheNextOne`.
 
 **Cost.** C++ programs must be rebuilt, and client machines need the file. Each network thread with a deny list has a further thread.
