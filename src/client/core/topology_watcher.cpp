@@ -225,7 +225,9 @@ void TopologyWatcher::apply_held_answers(TimePoint now) {
 }
 
 Result<void> TopologyWatcher::check_same_cluster(const std::string& address, const Topology& topology) const {
-  if (accepted_nodes_.contains(address) || std::ranges::count(servers_, address) > 0) return {};
+  if (accepted_nodes_.contains(address) || std::ranges::count(servers_, address) > 0 ||
+      moved_addresses_.contains(address))
+    return {};
   Result<void> result;
   for (const auto& [accepted_address, accepted] : accepted_nodes_) {
     const auto listed = std::ranges::find(topology.nodes, accepted.node, &NodeAddress::node);
@@ -240,7 +242,17 @@ Result<void> TopologyWatcher::check_same_cluster(const std::string& address, con
   return result;
 }
 
+void TopologyWatcher::record_moves(const Topology& previous, const Topology& topology) {
+  for (const auto& [accepted_address, accepted] : accepted_nodes_) {
+    if (std::ranges::count(previous.nodes, accepted) == 0) continue;
+    const auto listed = std::ranges::find(topology.nodes, accepted.node, &NodeAddress::node);
+    if (listed != topology.nodes.end() && *listed != accepted) moved_addresses_.insert(listed->address);
+  }
+}
+
 void TopologyWatcher::record_topology(const std::string& address, const Topology& topology) {
+  if (const auto report = reports_.find(address); report != reports_.end() && report->second)
+    record_moves(*report->second, topology);
   const bool is_newer = topology_.node.empty() || topology.epoch > topology_.epoch ||
                         (topology.epoch == topology_.epoch &&
                          (topology.node == topology_.primary || topology.node == topology_.node));

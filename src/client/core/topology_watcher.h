@@ -59,7 +59,10 @@ class TopologyWatcher {
   void apply_held_answers(TimePoint now);
   /// A copy of a cluster has its log_id, and can list a node of the original. Fails if `address` is only
   /// known from such a list, and its `topology` has the nodes that have answered only at other addresses.
+  /// An address to which the client has seen a node move is exempt.
   [[nodiscard]] Result<void> check_same_cluster(const std::string& address, const Topology& topology) const;
+  /// Both arguments are answers on one connection.
+  void record_moves(const Topology& previous, const Topology& topology);
   void record_topology(const std::string& address, const Topology& topology);
   void record_report(const std::string& address, Result<Topology> report);
 
@@ -76,6 +79,8 @@ class TopologyWatcher {
       own_addresses_;  ///< Those that have served the client's log, or that its nodes have listed.
   /// For each address whose answer was accepted: its node, and the address that this node lists for itself.
   std::map<std::string, NodeAddress> accepted_nodes_;
+  /// The new addresses of accepted nodes, which a running node has listed instead of the accepted ones.
+  std::set<std::string> moved_addresses_;
   std::set<std::string> other_log_addresses_;  ///< Their last answer had another `log_name`.
   std::map<std::string, std::unique_ptr<WatchSession>> sessions_;
 };

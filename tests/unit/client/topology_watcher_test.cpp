@@ -64,6 +64,35 @@ TEST_F(TopologyWatcherTest, FollowsNodesThatMoveOneByOne) {
   EXPECT_EQ(core.get_watcher().find_primary(), (NodeAddress{"n1", "moved-n1"}));
 }
 
+TEST_F(TopologyWatcherTest, FollowsClusterThatMovesAtOnceAfterListingOneNewAddress) {
+  // The others list the new address of a node once it has stopped.
+  topologies.at("n2").nodes.at(0).address = "moved-n1";
+  promote_node("n2");
+  advance_time(2s);
+  for (auto [address, topology] : std::exchange(topologies, {})) {
+    for (NodeAddress& node : topology.nodes) node.address = "moved-" + node.node;
+    topologies.emplace("moved-" + address, topology);
+  }
+  for (int count = 0; count < 4; ++count) advance_time(2s);
+  EXPECT_EQ(core.get_watcher().find_primary(), (NodeAddress{"n2", "moved-n2"}));
+}
+
+TEST_F(TopologyWatcherTest, DoesNotFollowACopyWhoseNodesListOnlySomeAddressesOfTheOriginal) {
+  Topology first = topologies.at("n1");
+  first.nodes = {{"n1", "copy1"}, {"n2", "copy2"}, {"n3", "n3"}};
+  Topology second = topologies.at("n2");
+  second.nodes = {{"n1", "n1"}, {"n2", "copy2"}, {"n3", "n3"}};
+  ClientCore client({.servers = {"copy1", "copy2"}}, *this, now);
+  client.finish_events();
+  client.handle_message(watch_connections.at("copy1"), first);
+  client.handle_message(watch_connections.at("copy2"), second);
+  client.finish_events();
+  for (const char* address : {"n3", "n1"}) {
+    client.handle_message(watch_connections.at(address), topologies.at(address));
+    EXPECT_FALSE(client.get_watcher().get_reports().at(address)) << address;
+  }
+}
+
 TEST_F(TopologyWatcherTest, ReportsLogMismatchOnlyIfEveryAddressHasAnotherLogName) {
   topologies.clear();
   const auto reject_connection = [&](const char* node) {
