@@ -10,6 +10,6 @@ Found by a model tester (bindings and connectors).
 
 **Test.** `RocksDbCheckpointTest.FailsAfterBackupHasReplacedItsFiles`, which failed without the fix, and `SucceedsWhileDatabaseReplacesItsManifest`.
 
-**Limit.** It does not detect a deleted table file, or the open MANIFEST being overwritten in place.
+**Limit.** It does not detect a deleted table file. See takeover-2 for files that are overwritten in place.
 
 **Cost.** Each checkpoint lists the live files and reads `CURRENT`.

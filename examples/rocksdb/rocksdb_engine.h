@@ -6,6 +6,9 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -76,6 +79,8 @@ class RocksDbEngine : public rwal::Engine {
   }
 
   rwal::Result<void> save_checkpoint(const rwal::Position& /*position*/) override {
+    // The flush would restore the size of a truncated MANIFEST.
+    RWAL_RETURN_IF_ERROR(check_manifest());
     RWAL_RETURN_IF_ERROR(convert_status(database_.Flush({})));
     return check_manifest();
   }
@@ -97,7 +102,9 @@ class RocksDbEngine : public rwal::Engine {
       const auto manifest =
           std::ranges::find_if(files, [](const std::string& file) { return file.starts_with("/MANIFEST-"); });
       if (manifest == files.end()) return {};
-      if (is_manifest_intact(manifest->substr(1), expected_size)) return {};
+      if (is_manifest_intact(manifest->substr(1), expected_size) &&
+          verify_manifest_tail(*manifest, expected_size))
+        return {};
       if (std::exchange(failed_name, *manifest) == *manifest) {
         return rwal::make_error({rwal::ErrorCode::kIoError,
                                  database_.GetName() + *manifest +
@@ -119,6 +126,26 @@ class RocksDbEngine : public rwal::Engine {
            std::pair(current.size(), current) >= std::pair(expected.size(), expected);
   }
 
+  /// Returns false if the bytes that ended `file` at the previous call have changed. Otherwise stores those
+  /// that end at `size`.
+  bool verify_manifest_tail(const std::string& file, uint64_t size) {
+    const std::scoped_lock lock(tail_mutex_);
+    if (file == tail_.file && read_tail(file, tail_.size) != tail_.bytes) return false;
+    const std::optional<std::string> bytes = read_tail(file, size);
+    if (bytes) tail_ = {file, size, *bytes};
+    return bytes.has_value();
+  }
+
+  [[nodiscard]] std::optional<std::string> read_tail(const std::string& file, uint64_t size) const {
+    std::string buffer(std::min<uint64_t>(size, 4096), '\0');
+    std::unique_ptr<rocksdb::RandomAccessFile> input;
+    rocksdb::Slice bytes;
+    if (!options_.env->NewRandomAccessFile(database_.GetName() + file, &input, {}).ok() ||
+        !input->Read(size - buffer.size(), buffer.size(), &bytes, buffer.data()).ok())
+      return std::nullopt;
+    return bytes.ToString();
+  }
+
   /// `DB::Write` leaves the operations before an invalid one in the memtable, where a flush can store them.
   static rwal::Result<void> add_batch(BatchMerger& merger, std::string_view bytes) {
     const rocksdb::Status status = merger.add_batch(bytes);
@@ -129,4 +156,10 @@ class RocksDbEngine : public rwal::Engine {
   rocksdb::DB& database_;
   const rocksdb::Options options_;
   rocksdb::WriteOptions write_options_;
+  std::mutex tail_mutex_;
+  struct {
+    std::string file;
+    uint64_t size = 0;
+    std::string bytes;
+  } tail_;
 };

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "client/runtime/admin_client.h"
 #include "engine/core/commit_selector.h"
 #include "engine/core/host_core.h"
+#include "engine/core/search_ranges.h"
 #include "engine/runtime/checkpointer.h"
 #include "engine/runtime/commit_cursor.h"
 
@@ -16,9 +18,9 @@ Result<std::optional<Lsn>> find_skipped_commit(const Client& client, const Engin
                                                std::span<const PrefixPeriod> periods,
                                                const Position& checkpoint) {
   std::optional<Lsn> skipped_lsn;
-  // A prefix that is in use usually has a commit at the start of its period, so the search starts there.
-  const Lsn split_lsn = std::min(periods.front().first_lsn - 1, checkpoint.lsn);
-  for (auto [lsn, last_lsn] : {std::pair(split_lsn + 1, checkpoint.lsn), std::pair(Lsn{1}, split_lsn)}) {
+  RWAL_ASSIGN_OR_RETURN(const NodeStatus status, AdminClient(client).get_primary_status(options.timeout));
+  for (auto [lsn, last_lsn] :
+       list_search_ranges(periods.front().first_lsn, status.first_lsn, checkpoint.lsn)) {
     for (CommitCursor cursor(client, checkpoint.log_id); lsn <= last_lsn;) {
       RWAL_ASSIGN_OR_RETURN(const auto commits, cursor.wait_for_commits(lsn, options.timeout, {}));
       for (const Commit& commit : commits) {

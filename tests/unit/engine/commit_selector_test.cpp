@@ -7,6 +7,8 @@
 #include <memory>
 #include <random>
 
+#include "engine/core/search_ranges.h"
+
 namespace rwal {
 namespace {
 
@@ -46,6 +48,16 @@ TEST(CommitSelectorTest, SkipsMatchingCommitOnlyIfActiveInstanceWithWiderPrefixL
   EXPECT_EQ(selector.select_commit(Lsn{2}, kVersion2Records), CommitSelector::Selection::kSkip);
   EXPECT_EQ(selector.select_commit(Lsn{3}, kVersion1Records), CommitSelector::Selection::kApply);
   EXPECT_EQ(selector.select_commit(Lsn{6}, kVersion2Records), CommitSelector::Selection::kApply);
+}
+
+TEST(SearchRangesTest, CoverEachLsnOnceAndStartInLiveLog) {
+  using Ranges = std::array<std::pair<Lsn, Lsn>, 3>;
+  EXPECT_EQ(list_search_ranges(Lsn{3}, Lsn{7}, Lsn{9}),
+            (Ranges{{{Lsn{7}, Lsn{9}}, {Lsn{3}, Lsn{6}}, {Lsn{1}, Lsn{2}}}}));
+  EXPECT_EQ(list_search_ranges(Lsn{3}, Lsn{1}, Lsn{9}),
+            (Ranges{{{Lsn{3}, Lsn{9}}, {Lsn{3}, Lsn{2}}, {Lsn{1}, Lsn{2}}}}));
+  EXPECT_EQ(list_search_ranges(Lsn{8}, Lsn{7}, Lsn{4}),
+            (Ranges{{{Lsn{5}, Lsn{4}}, {Lsn{5}, Lsn{4}}, {Lsn{1}, Lsn{4}}}}));
 }
 
 /// A log with instances that start, pause, take over and restart from any checkpoint with any prefix.

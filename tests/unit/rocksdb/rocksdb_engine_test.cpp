@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <memory>
 #include <string>
 
@@ -68,6 +69,33 @@ TEST(RocksDbCheckpointTest, FailsAfterBackupHasReplacedItsFiles) {
     EXPECT_FALSE(write_and_save()) << "is_directory_removed=" << is_directory_removed;
     database.reset();
     std::filesystem::remove_all(root);
+  }
+}
+
+TEST(RocksDbCheckpointTest, FailsAfterItsManifestIsOverwrittenInPlace) {
+  for (const bool has_flush_before_save : {false, true}) {
+    std::string directory = testing::TempDir() + "rocksdb-XXXXXX";
+    ASSERT_NE(mkdtemp(directory.data()), nullptr);
+    rocksdb::Options options;
+    options.create_if_missing = options.disable_auto_compactions = true;
+    rocksdb::DB* pointer = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(options, directory, &pointer).ok());
+    std::unique_ptr<rocksdb::DB> database(pointer);
+    std::filesystem::path manifest_path = directory;
+    std::string manifest_name;
+    std::ifstream(manifest_path / "CURRENT") >> manifest_name;
+    manifest_path /= manifest_name;
+    const uint64_t backup_size = std::filesystem::file_size(manifest_path);
+    RocksDbEngine engine(*database);
+    EXPECT_TRUE(database->Put({}, "key", "1").ok());
+    EXPECT_TRUE(engine.save_checkpoint({}));
+    // A backup of the same run has a prefix of that file.
+    std::filesystem::resize_file(manifest_path, backup_size);
+    EXPECT_TRUE(database->Put({}, "key", "2").ok());
+    EXPECT_TRUE(!has_flush_before_save || database->Flush({}).ok());
+    EXPECT_FALSE(engine.save_checkpoint({})) << "has_flush_before_save=" << has_flush_before_save;
+    database.reset();
+    std::filesystem::remove_all(directory);
   }
 }
 
