@@ -23,14 +23,12 @@ Result<void> IdAdmission::admit_request(const Request& request) {
   const uint64_t id = request.id;
   recent_ids_[++request_count_ % recent_ids_.size()] = id;
   overtaken_score_ = std::max(overtaken_score_ - 1, 0);
-  if (request.continues_dense_page && id + kIdWindowSize / 2 < last_new_page_id_ &&
-      exceeds_page_limit(id, last_new_page_id_)) {
+  if (request.continues_dense_page && id + kIdWindowSize / 2 < request.highest_id &&
+      exceeds_page_limit(id, request.highest_id)) {
     overtaken_id_ = id;
     overtaken_score_ = std::min(overtaken_score_ + kScoreIncrement, kMaxScore);
   }
-  if (!request.needs_page) return {};
-  last_new_page_id_ = id;
-  if (request.continues_dense_page) return {};
+  if (!request.needs_page || request.continues_dense_page) return {};
   if (overtaken_score_ > kScoreThreshold && exceeds_page_limit(overtaken_id_, id)) {
     return format_failure(
         ErrorCode::kInvalidArgument,

@@ -49,9 +49,8 @@ class IdAdmission {
   std::vector<uint64_t> sparse_page_indexes_;  ///< Sorted.
   std::array<uint64_t, 64> recent_ids_{};      ///< A ring buffer of the latest requests, also refused ones.
   uint64_t request_count_ = 0;
-  uint64_t last_new_page_id_ = 0;  ///< Of the latest request that needed a page, also a refused one.
 
-  /// The latest id that continued a dense page far below `last_new_page_id_`.
+  /// The latest id that continued a dense page far below the highest id.
   uint64_t overtaken_id_ = 0;
   /// A leaky bucket. Each such id adds to it, and each request subtracts one.
   int overtaken_score_ = 0;

@@ -128,6 +128,14 @@ TEST_F(LedgerTest, SparseCounterContinuesBelowScatteredIds) {
   for (uint64_t index = 9; index < 3000; ++index) ASSERT_TRUE(execute_payout(index * kGap, 1)) << index;
 }
 
+TEST_F(LedgerTest, RefusesAscendingIdAfterLongRunOfCounterAlone) {
+  uint64_t stray_id = 100 * kIdWindowSize;
+  for (int count = 0; count < IdAdmission::kMaxSparsePageCount + 1; ++count)
+    confirm_payout(stray_id += kIdsPerPage);
+  for (uint64_t id = 2; id < 100'000; ++id) confirm_payout(id);
+  EXPECT_EQ(get_error_code(execute_payout(stray_id + kIdsPerPage, 1)), ErrorCode::kInvalidArgument);
+}
+
 TEST_F(LedgerTest, AcceptsSparseCounterAfterDenseCounterHasStopped) {
   uint64_t sparse_id = 100 * kIdWindowSize;
   for (uint64_t id = 2; id < kIdsPerPage; ++id) {
