@@ -118,12 +118,12 @@ Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchI
 }
 
 Result<LogState> load_last_readable_state(ArchiveReader& reader, LogState earlier_state) {
-  if (Result<LogState> state = load_archived_state(reader); !is_damaged_or_unreadable(state)) return state;
+  if (Result<LogState> state = load_archived_state(reader); !is_damage(state)) return state;
   const Result<void> scan = reader.scan_batches(earlier_state.end.batch_index + 1, [&](const Batch& batch) {
     replay_batch(batch, earlier_state);
     return Result<void>();
   });
-  if (!is_damaged_or_unreadable(scan)) RWAL_RETURN_IF_ERROR(scan);
+  if (!is_damage(scan)) RWAL_RETURN_IF_ERROR(scan);
   return earlier_state;
 }
 

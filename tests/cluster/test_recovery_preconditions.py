@@ -3,9 +3,10 @@
 import shutil
 import signal
 
+import archive_forgery as forgery
 from certificates import run_openssl
 from deployment import NODES, format_commit_line, wait_until
-from etcd_control import delete_record, get_revision
+from etcd_control import delete_record, get_revision, read_record, write_record
 from test_one_history import list_other_site, list_restored_site, start_nodes
 from test_recover import flip_bit, kill_synchronized_nodes, make_records, recover_and_restart
 
@@ -69,6 +70,30 @@ def test_abandoned_archive_does_not_hold_the_recovered_log(deployment, file_url)
     start_nodes(deployment, "--set=archive_url=")
     deployment.append_records(["second"])
     assert deployment.wait_for_status(lambda status: status["writable"])["archive_overridden"]
+
+
+def test_recovery_repeats_an_attempt_of_an_earlier_release(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    deployment.append_and_archive("first")
+    kill_synchronized_nodes(deployment)
+    record = read_record(deployment)
+    data_directory, saved_directory = deployment.get_data_directory("n1"), deployment.directory / "saved"
+    shutil.copytree(data_directory, saved_directory)
+    recover = "recover", "--node=n1", "--keep-unverified", "--accept-loss-after=1"
+    deployment.run_command(*recover)
+
+    # Leaves what release 0.3 does if it fails after its marker, which has only the fields 1 to 3.
+    new_record = read_record(deployment)
+    archive_directory = deployment.directory / "archive"
+    shutil.rmtree(archive_directory / new_record["log_id"])
+    forgery.edit_envelope(
+        archive_directory / "markers" / new_record["log_id"],
+        lambda value: forgery.encode_message(
+            {number: forgery.parse_message(value)[number] for number in (1, 2, 3)}))
+    write_record(deployment, record | {"supersessions": new_record["supersessions"]})
+    shutil.rmtree(data_directory)
+    saved_directory.rename(data_directory)
+    assert "continues at lsn=2" in deployment.run_command(*recover)
 
 
 def test_recovery_trims_no_commit_whose_object_is_damaged(deployment, file_url):

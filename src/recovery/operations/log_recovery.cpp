@@ -5,6 +5,7 @@
 
 #include "archive/format/archive_marker.h"
 #include "archive/format/completion_mark.h"
+#include "archive/format/object_catalog.h"
 #include "archive/format/supersession_mark.h"
 #include "node/log/record_check.h"
 #include "platform/posix_file_system.h"
@@ -50,9 +51,21 @@ Result<void> check_no_other_successor(const ClusterConfig& config, const EpochRe
   return check_archive_mark(archive, log_id);
 }
 
+/// Release 0.3 and earlier did not record whether a command has finished. Such a successor with this log_name
+/// and no object counts as an interrupted recovery, if `check_no_other_successor` accepts it.
+Result<bool> is_attempt_of_earlier_release(const ClusterConfig& config, ObjectStore& archive, LogId log_id) {
+  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
+  const auto marker = std::ranges::find(markers, log_id, &ArchiveMarker::log_id);
+  if (marker == markers.end() || marker->needs_completion || marker->log_name != config.log_name)
+    return false;
+  RWAL_ASSIGN_OR_RETURN(const bool has_objects, has_archived_objects(archive, log_id));
+  return !has_objects;
+}
+
 /// Returns the successors that another command is creating, or has failed to create. Fails for any other one,
 /// because it would continue beside the recovered log.
-Result<ReplacedLogs> list_unfinished_successors(const std::map<LogId, OldLog>& old_logs,
+Result<ReplacedLogs> list_unfinished_successors(const ClusterConfig& config,
+                                                const std::map<LogId, OldLog>& old_logs,
                                                 ObjectStore* archive) {
   ReplacedLogs unfinished;
   if (archive == nullptr) return unfinished;
@@ -64,9 +77,11 @@ Result<ReplacedLogs> list_unfinished_successors(const std::map<LogId, OldLog>& o
         continue;
       if (successor.is_unfinished()) {
         unfinished.add_log(successor, {});
-      } else {
-        RWAL_RETURN_IF_ERROR(check_archive_mark(archive, log_id));
+        continue;
       }
+      RWAL_ASSIGN_OR_RETURN(const bool is_attempt,
+                            is_attempt_of_earlier_release(config, *archive, successor.get_log_id()));
+      if (!is_attempt) RWAL_RETURN_IF_ERROR(check_archive_mark(archive, log_id));
     }
   }
   return unfinished;
@@ -185,7 +200,8 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
       return make_error(ErrorCode::kAlreadyExists, "a node has changed etcd's record; repeat this command");
     old_logs.emplace(log_id, std::move(old_log));
   }
-  RWAL_ASSIGN_OR_RETURN(ReplacedLogs unfinished_logs, list_unfinished_successors(old_logs, archive.get()));
+  RWAL_ASSIGN_OR_RETURN(ReplacedLogs unfinished_logs,
+                        list_unfinished_successors(config, old_logs, archive.get()));
   RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
   RWAL_ASSIGN_OR_RETURN(RecoveryPlan plan, plan_recovery(*files, log, options));
   const LogState& state = plan.state;

@@ -71,7 +71,8 @@ TEST_F(UnreadableObjectTest, LeavesThePrecedingHistoryRestorable) {
   EXPECT_EQ(head.get_index(), name.first_batch_index - 1);
   EXPECT_FALSE(list_continuing_objects(failing_store_, kLogId, head).value().completeness);
   ArchiveReader reader(failing_store_, kLogId);
-  EXPECT_TRUE(load_last_readable_state(reader, {}));
+  // The object may become readable, and hold later addresses or node removals.
+  EXPECT_EQ(get_error_code(load_last_readable_state(reader, {})), ErrorCode::kIoError);
 }
 
 TEST_F(UnreadableObjectTest, SkipsASnapshotOnlyIfAReplayCanReplaceIt) {
