@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/names.h"
 #include "config/units.h"
@@ -227,6 +228,11 @@ Result<void> finalize_config(ClusterConfig& config, ConfigScope scope) {
                         other->second, node.name, node.address);
     }
     if (node.listen_address.empty()) node.listen_address = node.address;
+  }
+  // Each endpoint counts once towards a majority.
+  std::vector<std::string>& endpoints = config.etcd.endpoints;
+  for (const std::string& endpoint : std::exchange(endpoints, {})) {
+    if (std::ranges::count(endpoints, endpoint) == 0) endpoints.push_back(endpoint);
   }
   RWAL_RETURN_IF_ERROR(validate_etcd(config.etcd));
   return validate_tls("client", config.client_tls);

@@ -52,6 +52,11 @@ TEST(ConfigTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(parse_config(text, kPath).value().log_budget, kGiB);
 }
 
+TEST(ConfigTest, IgnoresRepeatedEtcdEndpoint) {
+  const std::string text = append_node_table("etcd.endpoints = ['http://b:1', 'http://a:1', 'http://b:1']");
+  EXPECT_THAT(parse_config(text, kPath).value().etcd.endpoints, ElementsAre("http://b:1", "http://a:1"));
+}
+
 TEST(ConfigTest, OverrideReplacesValuesAndLists) {
   const std::string text = append_node_table("log_budget = '1GB'\netcd.endpoints = ['http://old:1']");
   const ClusterConfig config = parse_config(text, kPath,

@@ -117,7 +117,7 @@ TEST_F(FailoverPolicyTest, StandbyReplacesAPrimaryWithoutSpaceOnlyIfThatDoesNotR
                                 {.role = is_primary ? Role::kPrimary : Role::kSpare,
                                  .log = {state_.end},
                                  .disk = {.is_responsive = true, .has_space = !is_primary},
-                                 .is_synchronized = true,
+                                 .is_synchronized = is_primary || is_connected,
                                  .reachable_nodes = {"n1", is_connected ? other_node : "n4"}});
       }
       policy_.evaluate(
