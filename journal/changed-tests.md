@@ -64,6 +64,15 @@ In the traced one, the primary first replaced the standby, and itself 3 s later.
 `ArchiveGapTest` adds the simulator's missing archive faults: a late start, and the loss of an object after a gap without a restart. It passes on 124 seeds.
 One of its eight cases fails without the fix of [archive-6](archive-6.md). The random seeds still have neither fault.
 
+### Tests of the last fixes
+
+| Test | Result |
+|---|---|
+| `CorrectsPrefixThatSelectedNoCommit`, `ReplacesUnusedPrefixUntilItSelectsCommit` | Removed with the correction that they tested. Their successors require the refusal, and equal selections in 2,000 random histories. |
+| The scripts of owner-1, -2 and -6 | They also accept a refusal, so they no longer reach the trim or the pause. `UntrimmedLogTest` requires that refusal, and that the safe cases start. |
+| The fixture of `test_restore_proofs.py` | As strict. It deletes only objects that its tokens do not cover. |
+| `FindsTheFirstCommitAfterAGapByItsTime` | It failed on 4 of 24 seeds, because a second trim discarded the commit that it searched. It now lets that trim pass first. 80 seeds pass. |
+
 ## The wallet's regression tests
 
 Each of 38 parts of the wallet's fixes since release 0.3 was disabled by itself. Six went unnoticed, and five got a test: the header

@@ -75,6 +75,8 @@ TEST_F(RecyclingCheckTest, FindsTheFirstCommitAfterAGapByItsTime) {
   const TimePoint deadline = world_.get_time() + 40s;
   while (get_status().first_lsn <= get_status().archived_lsn + 1 && world_.get_time() < deadline)
     world_.scheduler.run_for(10ms);
+  // The trim that another node requests can follow at once, and discard the commit that is searched.
+  world_.scheduler.run_for(100ms);
   const NodeStatus status = get_status();
   ASSERT_GT(status.first_lsn, status.archived_lsn + 1);
   ScriptedClient client(world_, "time");
