@@ -253,10 +253,14 @@ void EpochChange::handle_synchronization_timeout() {
   const Shipper* shipper = replica_.find_shipper();
   if (shipper == nullptr) return;
   const std::string& standby = attempt_->plan.standby.node;
-  if (const auto stream = shipper->get_streams().find(standby); stream != shipper->get_streams().end())
+  const auto stream = shipper->get_streams().find(standby);
+  const bool has_stream = stream != shipper->get_streams().end();
+  if (has_stream)
     attempt_->progress_time =
         now_ - std::min(now_ - attempt_->progress_time, stream->second.measure_send_idle_time());
   if (!is_overdue()) return;
+  // The stream ends with the attempt, so its own timeout may never replace a silent connection.
+  if (has_stream && !stream->second.get_ack()) peers_.close_stream_connection(standby);
   timeout_counts_ = get_timeout_counts();
   timeout_epoch_ = membership_.get_active_epoch();
   ++timeout_counts_[standby];

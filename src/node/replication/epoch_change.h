@@ -17,7 +17,7 @@ class EpochChange {
  public:
   EpochChange(const NodeOptions& options, const TimePoint& now, const Membership& membership,
               Network& network, MetadataPort& metadata, NodeObserver& observer, const Retention& retention,
-              const LocalLog& log, const PeerTable& peers, Replica& replica, const RecordMonitor& monitor)
+              const LocalLog& log, PeerTable& peers, Replica& replica, const RecordMonitor& monitor)
       : options_(options),
         now_(now),
         membership_(membership),
@@ -90,7 +90,7 @@ class EpochChange {
   NodeObserver& observer_;
   const Retention& retention_;
   const LocalLog& log_;
-  const PeerTable& peers_;
+  PeerTable& peers_;
   Replica& replica_;
   const RecordMonitor& monitor_;
   std::mt19937_64 random_{options_.random_seed};

@@ -117,6 +117,25 @@ TEST(UnequalDiskTest, SilentStreamIsReplacedWhileAllDisksAreSlow) {
   }
 }
 
+TEST(UnequalDiskTest, HandoverReplacesASilentConnectionToTheSpare) {
+  HealthyCluster simulation(1, kLowRateInterval);
+  NodeHost& primary = simulation.get_host(Role::kPrimary);
+  NodeHost& standby = simulation.get_host(Role::kStandby);
+  const size_t spare_index = simulation.get_host(Role::kSpare).get_index();
+  const auto is_stream_start = [](const Message& message, size_t /*byte_count*/) {
+    return std::holds_alternative<StartStream>(message);
+  };
+  simulation.world.network.set_link_fault(standby.get_index(), spare_index, {.drops_frame = is_stream_start});
+  primary.get_disk().set_flush_latency(30ms);
+  simulation.cluster.wait_until("no handover", [&] { return standby.get_status().role == Role::kCandidate; });
+  simulation.world.scheduler.run_for(100ms);
+  // Only the connection of the first attempt stays silent.
+  simulation.world.network.set_link_fault(standby.get_index(), spare_index, {});
+  simulation.world.scheduler.run_for(10s);
+  EXPECT_EQ(primary.get_status().role, Role::kSpare);
+  EXPECT_LE(simulation.world.counters["epoch.changed"], 2);
+}
+
 TEST(ReseedTest, OnlyPossibleStandbyDoesNotWaitForATrim) {
   Scenario scenario = HealthyCluster::create_scenario(2, 32 * kMiB);
   scenario.has_archive = true;
