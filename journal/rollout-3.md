@@ -1,15 +1,14 @@
-# rollout-3: one unreadable object blocked `recover` and `restore`
+# rollout-3: one unreadable object blocked `recover`
 
 Found by a model tester (part: rollout).
 
-- **Symptom.** The store answered status 500 for the last data object or a snapshot. `rwal recover` of an intact node and `rwal restore` failed,
-  although they tolerate damage to the same objects. A cold last object blocked the recovery too.
-- **Cause.** They recognized only damage.
-- **Fix.** The recovery warns and continues. A restore to an earlier lsn ignores the object, and a full one names that `--to-lsn`. A restore skips an
-  unreadable snapshot if a replay can replace it.
-- **Refusals that stay.** The object may become readable again, so nothing that only it holds is given up without the operator: a snapshot that no
-  replay replaces, and the objects of segments that a recovery would trim. `rwal verify` also fails for an unreadable duplicate, because it cannot
-  exclude that the object differs from the history and is served later.
-- **Test.** `RecoveryPlanTest.KeepsWholeLogAndWarnsIfAnObjectIsUnreadableOrCold`, and `LeavesThePrecedingHistoryRestorable` and
-  `SkipsASnapshotOnlyIfAReplayCanReplaceIt` in `UnreadableObjectTest`.
+- **Symptom.** The store answered status 500 for the last data object, or had it in cold storage. `rwal recover` of an intact node failed, although it
+  tolerates damage to that object. `rwal restore` failed too, also for a snapshot.
+- **Cause.** The recovery recognized only damage.
+- **Fix.** The recovery warns and continues. The restore still refuses, and now names the remedy.
+- **Refusals that stay.** Letting a restore skip such objects caused [overlap-2](overlap-2.md) and [overlap-4](overlap-4.md), and is undone: the
+  object may become readable, and only it may hold an address or a removal. The script's options `--restore` and `--snapshot` show that intended
+  refusal. `rwal verify` also fails for an unreadable duplicate, because it cannot exclude that the object differs from the history and is served
+  later.
+- **Test.** `RecoveryPlanTest.KeepsWholeLogAndWarnsIfAnObjectIsUnreadableOrCold`.
 - **Cost.** None.

@@ -44,7 +44,8 @@ Result<ArchivedSuffix> read_archived_suffix(ObjectStore* archive, const StoredLo
     if (fork_index || is_other_branch) return suffix;
   }
   // The fault of one object can be permanent, and must not prevent the recovery of an intact node.
-  if (!is_damaged_or_unreadable(scan) && !is_in_cold_storage(scan)) return make_error(scan.error());
+  if (!is_damage(scan) && !is_object_unreadable(scan) && !is_in_cold_storage(scan))
+    return make_error(scan.error());
   suffix.warning = fmt::format("warning: the archive is {}, and may have later commits: {}\n",
                                is_damage(scan) ? "damaged" : "partly unreadable", scan.error().message);
   return suffix;

@@ -74,7 +74,7 @@ Result<AuditReport> print_audit(ArchiveReader& reader, AuditOptions options) {
 
 Result<void> select_readable_prefix(ArchiveReader& reader, Lsn last_lsn) {
   const Result<ArchiveView> last_view = reader.get_view();
-  if (!is_damaged_or_unreadable(last_view)) return {};
+  if (!is_damage(last_view)) return {};
   RWAL_ASSIGN_OR_RETURN(const auto view,
                         find_last_readable_view(reader.get_store(), reader.get_log_id(), last_lsn));
   if (!view) return make_error(last_view.error());

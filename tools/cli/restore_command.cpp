@@ -42,6 +42,16 @@ class RestoreCommand : public Command {
   }
 
   Result<ExitStatus> run() override {
+    Result<ExitStatus> status = run_restore();
+    if (!is_object_unreadable(status)) return status;
+    return make_error(status.error().code,
+                      "{}\nRepeat the command. If one data object or snapshot stays unreadable, delete it to "
+                      "give up its commits, addresses and node removals.",
+                      status.error().message);
+  }
+
+ private:
+  Result<ExitStatus> run_restore() {
     if (request_.target.lsn && request_.target.time)
       return make_error(ErrorCode::kInvalidArgument, "--to-lsn excludes --to-time");
     if (request_.shares_history && request_.source_url.empty())
@@ -72,11 +82,10 @@ class RestoreCommand : public Command {
     return ExitStatus::kSuccess;
   }
 
- private:
-  /// Adds the last restorable lsn to the error for a lost, damaged or unreadable last object.
+  /// Adds the last restorable lsn to the error for a lost or damaged last object.
   static Result<void> check_readable_end(ArchiveReader& reader) {
     const Result<ArchiveView> view = reader.get_view();
-    if (!is_damaged_or_unreadable(view)) return {};
+    if (!is_damage(view)) return {};
     const auto readable = find_last_readable_view(reader.get_store(), reader.get_log_id(), Lsn{1});
     if (!readable || !*readable) return make_error(view.error());
     const ChainPoint& head = (*readable)->head;

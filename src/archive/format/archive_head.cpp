@@ -47,7 +47,7 @@ Result<void> add_continuing_objects(ObjectStore& store, LogId log_id, ChainPoint
       visit_objects(store, log_id, head.position.lsn, [&](const ObjectName& name) -> Result<bool> {
         if (name.last_batch_index <= head.get_index()) return true;
         const Result<void> added = add_object(name);
-        if (!is_damaged_or_unreadable(added)) RWAL_RETURN_IF_ERROR(added);
+        if (!is_damage(added)) RWAL_RETURN_IF_ERROR(added);
         if (name.starts_after(head.get_index() + 1)) result.detached_objects.push_back(name);
         if (!added && !name.starts_after(head.get_index() + 1)) {
           result.completeness = added;
@@ -66,7 +66,7 @@ Result<ChainPoint> find_last_expiry(ObjectStore& store, const std::vector<Object
   for (const ObjectName& name : std::views::reverse(names)) {
     const Result<StoredObject> object = StoredObject::open(store, name);
     if (object) return object->header.extent.expired;
-    if (!is_damaged_or_unreadable(object)) return make_error(object.error());
+    if (!is_damage(object)) return make_error(object.error());
   }
   return ChainPoint{};
 }
@@ -102,7 +102,7 @@ Result<BatchIndex> find_recorded_index(ObjectStore& store, const std::vector<Obj
   }
   for (const ObjectName& name : std::views::reverse(names)) {
     Result<BatchIndex> recorded_index = read_recorded_index(store, name);
-    if (!is_damaged_or_unreadable(recorded_index) && (!recorded_index || *recorded_index != BatchIndex{}))
+    if (!is_damage(recorded_index) && (!recorded_index || *recorded_index != BatchIndex{}))
       return recorded_index;
   }
   return BatchIndex{};
@@ -147,7 +147,7 @@ Result<std::optional<ArchiveView>> find_last_readable_view(ObjectStore& store, L
   while (name && name->last_lsn >= min_lsn) {
     const Result<StoredObject> object = StoredObject::open(store, *name);
     if (object) return create_object_view(object->header);
-    if (!is_damaged_or_unreadable(object)) return make_error(object.error());
+    if (!is_damage(object)) return make_error(object.error());
     const BatchIndex index = name->first_batch_index - 1;
     RWAL_ASSIGN_OR_RETURN(const auto page, list_objects(store, log_id, index));
     name =

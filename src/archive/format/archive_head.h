@@ -14,8 +14,8 @@ Result<ArchiveView> find_last_view(ObjectStore& store, LogId log_id);
 /// object.
 Result<BatchIndex> find_last_archived_index(ObjectStore& store, LogId log_id);
 
-/// Like `find_last_view`, but omits the last objects while they are lost, unreadable or have a damaged
-/// header. Returns nothing unless the remaining history reaches `min_lsn`.
+/// Like `find_last_view`, but omits the last objects while they are lost or have a damaged header. Returns
+/// nothing unless the remaining history reaches `min_lsn`.
 Result<std::optional<ArchiveView>> find_last_readable_view(ObjectStore& store, LogId log_id, Lsn min_lsn);
 
 struct ContinuingObjects {

@@ -67,16 +67,11 @@ Result<void> store_snapshot(ObjectStore& store, LogId log_id, const Snapshot& sn
 
 Result<std::optional<Snapshot>> find_stored_snapshot(
     ObjectStore& store, LogId log_id, BatchIndex max_index,
-    const std::function<Result<bool>(const Snapshot&)>& is_in_history, Result<void>* readability) {
+    const std::function<Result<bool>(const Snapshot&)>& is_in_history) {
   RWAL_ASSIGN_OR_RETURN(const auto keys, list_snapshot_keys(store, log_id, max_index, kObjectsPerListing));
   for (const std::string& key : keys) {
-    const Result<std::string> bytes = store.read_object(key, 0, kMaxStateBytes);
-    if (readability != nullptr && is_object_unreadable(bytes)) {
-      *readability = make_error(bytes.error());
-      continue;
-    }
-    RWAL_RETURN_IF_ERROR(bytes);
-    const Result<Snapshot> snapshot = decode_archived_snapshot(*bytes);
+    RWAL_ASSIGN_OR_RETURN(const std::string bytes, store.read_object(key, 0, kMaxStateBytes));
+    const Result<Snapshot> snapshot = decode_archived_snapshot(bytes);
     if (is_damage(snapshot)) continue;
     RWAL_RETURN_IF_ERROR(snapshot);
     RWAL_ASSIGN_OR_RETURN(const bool is_accepted, is_in_history(*snapshot));

@@ -15,11 +15,10 @@ Result<Snapshot> decode_archived_snapshot(std::string_view bytes);
 Result<void> store_snapshot(ObjectStore& store, LogId log_id, const Snapshot& snapshot);
 
 /// Returns the last intact snapshot of `log_id` at or before `max_index` that `is_in_history`
-/// accepts. Examines a bounded number of them. If `readability` is not null, skips those that the store
-/// cannot read, and stores their error there.
+/// accepts. Examines a bounded number of them.
 Result<std::optional<Snapshot>> find_stored_snapshot(
     ObjectStore& store, LogId log_id, BatchIndex max_index,
-    const std::function<Result<bool>(const Snapshot&)>& is_in_history, Result<void>* readability = nullptr);
+    const std::function<Result<bool>(const Snapshot&)>& is_in_history);
 
 /// Copies the snapshots from `first_index` through `last_index`.
 Result<void> copy_snapshots(ObjectStore& source, ObjectStore& target, LogId log_id, BatchIndex first_index,

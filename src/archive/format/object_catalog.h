@@ -83,10 +83,4 @@ bool is_damage(const Result<Value>& result) {
   return !result && result.error().code == ErrorCode::kCorruption;
 }
 
-/// Also true for an object that the store cannot read. That can be temporary, so it proves no loss.
-template <typename Value>
-bool is_damaged_or_unreadable(const Result<Value>& result) {
-  return is_damage(result) || is_object_unreadable(result);
-}
-
 }  // namespace rwal

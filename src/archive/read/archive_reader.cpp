@@ -198,20 +198,13 @@ Result<std::optional<Snapshot>> ArchiveReader::find_snapshot(BatchIndex max_inde
     return batches && batches->front().get_end() == position;
   };
   RWAL_ASSIGN_OR_RETURN(const auto lineage, load_lineage(store_, log_id_));
-  std::optional<Snapshot> snapshot;
-  Result<void> readability;
   for (const ArchivedLog& log : lineage) {
     const BatchIndex last_index = std::min({max_index, view.head.get_index(), log.end.batch_index});
-    RWAL_ASSIGN_OR_RETURN(
-        snapshot, find_stored_snapshot(*log.store, log.log_id, last_index, is_in_history, &readability));
-    if (snapshot) break;
+    RWAL_ASSIGN_OR_RETURN(auto snapshot,
+                          find_stored_snapshot(*log.store, log.log_id, last_index, is_in_history));
+    if (snapshot) return snapshot;
   }
-  // A replay replaces an unreadable snapshot, unless it would cross a gap or expired history.
-  const BatchIndex min_index = std::max(view.extent.expired.get_index(), view.extent.gap_end.batch_index);
-  if (readability || (snapshot ? snapshot->applied.batch_index : BatchIndex{}) >= min_index) return snapshot;
-  return make_error(readability.error().code,
-                    "{}; no other snapshot has its metadata. If it stays unreadable, delete that object",
-                    readability.error().message);
+  return std::nullopt;
 }
 
 }  // namespace rwal

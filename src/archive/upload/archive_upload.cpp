@@ -25,7 +25,8 @@ Result<std::optional<ObjectHeader>> find_previous_header(ObjectStore& store, Log
   const auto objects = ObjectLocator(store, log_id).list_objects_at(job.previous, damaged);
   if (objects) return objects->empty() ? std::nullopt : std::optional(objects->front().header);
   // A copy continues to archive if the archive of its source has been removed.
-  if (objects.error().code != ErrorCode::kLogMismatch && !is_in_cold_storage(objects))
+  if (objects.error().code != ErrorCode::kLogMismatch && !is_in_cold_storage(objects) &&
+      !is_object_unreadable(objects))
     return make_error(objects.error());
   return std::nullopt;
 }

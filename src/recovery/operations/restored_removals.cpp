@@ -17,15 +17,6 @@ Result<void> restore_node_removals(const ClusterConfig& config, const NodeConfig
     for (const NodeConfig& configured : config.nodes) state.nodes.erase(configured.name);
     return {};
   }
-  // The view of `reader` can end before an unreadable last object.
-  ArchiveReader end_reader(reader.get_store(), reader.get_log_id());
-  end_reader.include_unindexed_objects();
-  if (const Result<ArchiveView> end = end_reader.get_view(); is_object_unreadable(end)) {
-    return make_error(end.error().code,
-                      "{}; that object may hold a node removal. Repeat the command, or delete the object if "
-                      "it stays unreadable",
-                      end.error().message);
-  }
   RWAL_ASSIGN_OR_RETURN(const LogState last_state, load_last_readable_state(reader, state));
   state.nodes = last_state.nodes;
   const auto can_be_standby = [&](const NodeConfig& other) {

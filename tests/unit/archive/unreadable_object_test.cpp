@@ -1,5 +1,4 @@
 #include "archive/format/archive_head.h"
-#include "archive/format/archive_snapshot.h"
 #include "archive/upload/recycling_check.h"
 #include "archive/upload/unreadable_object_store.h"
 #include "recovery/archived_state.h"
@@ -61,30 +60,29 @@ TEST_F(UnreadableObjectTest, IsNoLossForAReaderWhichUsesASecondUpload) {
   EXPECT_FALSE(check_objects().value().missing_index);
 }
 
-TEST_F(UnreadableObjectTest, LeavesThePrecedingHistoryRestorable) {
+/// The object may become readable, and hold later addresses or node removals.
+TEST_F(UnreadableObjectTest, DoesNotEndTheHistoryOfARestore) {
   upload_range(0, 100);
-  const ObjectName name = list_names().back();
-  failing_store_.unreadable_prefix = name.format_data_key();
-  const auto view = find_last_readable_view(failing_store_, kLogId, Lsn{1});
-  ASSERT_TRUE(view && *view);
-  const ChainPoint head = view->value_or(ArchiveView{}).head;
-  EXPECT_EQ(head.get_index(), name.first_batch_index - 1);
-  EXPECT_FALSE(list_continuing_objects(failing_store_, kLogId, head).value().completeness);
+  failing_store_.unreadable_prefix = list_names().back().format_data_key();
+  EXPECT_EQ(get_error_code(find_last_readable_view(failing_store_, kLogId, Lsn{1})), ErrorCode::kIoError);
   ArchiveReader reader(failing_store_, kLogId);
-  // The object may become readable, and hold later addresses or node removals.
   EXPECT_EQ(get_error_code(load_last_readable_state(reader, {})), ErrorCode::kIoError);
 }
 
-TEST_F(UnreadableObjectTest, SkipsASnapshotOnlyIfAReplayCanReplaceIt) {
+TEST_F(UnreadableObjectTest, IsMissingForARecoveredLogWhichContinuesToUpload) {
   upload_range(0, 100);
-  LogState state;
-  state.end = get_position(log_, 90);
-  ASSERT_TRUE(store_snapshot(store_, kLogId, create_snapshot(state)));
-  failing_store_.unreadable_prefix = "00000000000000a1/snapshots/";
-  ArchiveReader reader(failing_store_, kLogId);
-  EXPECT_TRUE(load_archived_state(reader));
-  reader.set_view({get_point(100), {.expired = get_point(10)}});
-  EXPECT_EQ(get_error_code(load_archived_state(reader)), ErrorCode::kIoError);
+  const ObjectName name = list_names().back();
+  failing_store_.unreadable_prefix = name.format_data_key();
+  fork_history(100);
+  const RecyclingCheckJob check{{get_point(100)}, {}, get_point(100)};
+  UnreadableObjectStore recovered_store(failing_store_, log_id_);
+  const auto result =
+      check_recorded_objects(recovered_store, log_id_, check, /*uses_threads=*/false, ignore_progress);
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->missing_index, name.last_batch_index);
+  const UploadJob upload{
+      get_point(100), get_position(log_, 100), get_position(log_, 101), {}, {log_.at(100)}};
+  EXPECT_TRUE(prepare_object(failing_store_, log_id_, upload, {}, kObjectBytes));
 }
 
 }  // namespace

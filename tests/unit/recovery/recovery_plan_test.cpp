@@ -18,15 +18,6 @@ using testing::HasSubstr;
 
 constexpr LogId kOriginalLogId{7};
 
-class FailingStore : public MemoryObjectStore {
- public:
-  Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
-    if (error && key.find("/data/") != std::string::npos) return make_error(*error);
-    return MemoryObjectStore::read_object(key, offset, size);
-  }
-  std::optional<Error> error;
-};
-
 /// The node has lsns 1 to 4 in batches 2 to 5 of epoch 1, and knows that lsn 1 is committed.
 class RecoveryPlanTest : public testing::Test {
  protected:
@@ -154,7 +145,14 @@ TEST_F(RecoveryPlanTest, KeepsWholeLogAndWarnsIfArchiveIsDamaged) {
 }
 
 TEST_F(RecoveryPlanTest, KeepsWholeLogAndWarnsIfAnObjectIsUnreadableOrCold) {
-  FailingStore archive;
+  class FailingStore : public MemoryObjectStore {
+   public:
+    Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
+      if (error && key.find("/data/") != std::string::npos) return make_error(*error);
+      return MemoryObjectStore::read_object(key, offset, size);
+    }
+    std::optional<Error> error;
+  } archive;
   ASSERT_TRUE(write_archive_marker(archive, {kOriginalLogId}));
   ASSERT_TRUE(archive_batches(archive, kOriginalLogId, {}, batches_));
   const RecoveryOptions options{create_record(1), &archive, /*keeps_unverified=*/true};
@@ -174,22 +172,6 @@ TEST_F(RecoveryPlanTest, ReportsTheRemovalsInTheDirectory) {
       find_lost_removals({}, {.name = "n1"}, {}, nullptr, log, log.state).value().report;
   EXPECT_THAT(report, HasSubstr("removed_nodes=n1 stay removed"));
   EXPECT_THAT(report, HasSubstr("node=n1 leaves"));
-}
-
-TEST_F(RecoveryPlanTest, RestoreWithTheOldCertificatesFailsWhileTheLastObjectIsUnreadable) {
-  FailingStore archive;
-  ASSERT_TRUE(write_archive_marker(archive, {kOriginalLogId}));
-  ASSERT_TRUE(archive_batches(archive, kOriginalLogId, {}, batches_));
-  archive.error = make_unreadable_object_error({ErrorCode::kIoError, "status 500"}).value();
-  ArchiveReader reader(archive, kOriginalLogId);
-  reader.set_view({});
-  LogState state;
-  NodeConfig node{.name = "n1"};
-  EXPECT_TRUE(restore_node_removals({}, node, reader, state));
-  node.tls.emplace();
-  const Result<void> result = restore_node_removals({}, node, reader, state);
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, HasSubstr("may hold a node removal"));
 }
 
 }  // namespace
