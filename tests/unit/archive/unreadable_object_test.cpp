@@ -1,4 +1,5 @@
 #include "archive/format/archive_head.h"
+#include "archive/format/archive_snapshot.h"
 #include "archive/upload/recycling_check.h"
 #include "archive/upload/unreadable_object_store.h"
 #include "recovery/archived_state.h"
@@ -83,6 +84,17 @@ TEST_F(UnreadableObjectTest, IsMissingForARecoveredLogWhichContinuesToUpload) {
   const UploadJob upload{
       get_point(100), get_position(log_, 100), get_position(log_, 101), {}, {log_.at(100)}};
   EXPECT_TRUE(prepare_object(failing_store_, log_id_, upload, {}, kObjectBytes));
+}
+
+/// Only a snapshot holds the node removals that an earlier restore has kept.
+TEST_F(UnreadableObjectTest, ReplayDoesNotReplaceASnapshot) {
+  upload_range(0, 100);
+  LogState state;
+  state.end = get_position(log_, 90);
+  ASSERT_TRUE(store_snapshot(store_, kLogId, create_snapshot(state)));
+  failing_store_.unreadable_prefix = "00000000000000a1/snapshots/";
+  ArchiveReader reader(failing_store_, kLogId);
+  EXPECT_EQ(get_error_code(load_archived_state(reader)), ErrorCode::kIoError);
 }
 
 }  // namespace
