@@ -20,13 +20,17 @@ EtcdMemberMonitor::EtcdMemberMonitor(const EtcdSession& session, const std::stri
 void EtcdMemberMonitor::check_next_member(Duration timeout) {
   if (sessions_.empty()) return;
   EtcdSession& session = sessions_[check_count_++ % sessions_.size()];
-  const std::string response = session.post_request("/v3/kv/range", request_, timeout).value_or("");
+  const auto response =
+      nlohmann::json::parse(session.post_request("/v3/kv/range", request_, timeout).value_or(""), nullptr,
+                            /*allow_exceptions=*/false);
   const std::string& endpoint = session.get_config().endpoints.front();
   replies_.erase(endpoint);
-  if (const std::optional<std::string> cluster_id = extract_cluster_id(response)) {
+  // The session has one endpoint, so it has selected the cluster of its last response.
+  if (const auto cluster_id = session.get_selector()->get_cluster_id();
+      cluster_id && response.contains("header")) {
     selector_->record_cluster_id(endpoint, *cluster_id);
     // The gateway omits a count of zero.
-    replies_[endpoint] = {*cluster_id, nlohmann::json::parse(response).contains("count")};
+    replies_[endpoint] = {*cluster_id, response.contains("count")};
   }
   const bool is_working =
       replies_.contains(endpoint) && replies_.at(endpoint).cluster_id == select_cluster_id();

@@ -29,7 +29,10 @@ struct EndpointState {
   bool lacks_key = false;  ///< See `EtcdRequestOptions::expects_key`.
   /// The body that came with the status 200. `error` then applies unless the response is accepted.
   std::optional<std::string> response{};
-  std::string cluster_id{};  ///< That of `response`.
+  /// That of `response`. For a cluster of one member it includes the id of that member.
+  std::string cluster_id{};
+  std::string term{};      ///< The cluster_id and the raft_term of `response`.
+  bool has_peers = false;  ///< This attempt has read a list of several members.
 
   [[nodiscard]] bool has_key() const { return response && !lacks_key; }
 };
@@ -80,6 +83,24 @@ std::string extract_error_message(const std::string& response) {
   const auto document = nlohmann::json::parse(response, nullptr, /*allow_exceptions=*/false);
   const auto message = document.find("message");
   return message != document.end() && message->is_string() ? message->get<std::string>() : response;
+}
+
+/// Returns an empty string if `response` has no JSON value at `path`.
+std::string extract_value(const std::string& response, const std::string& path) {
+  const auto document = nlohmann::json::parse(response, nullptr, /*allow_exceptions=*/false);
+  const nlohmann::json::json_pointer pointer(path);
+  return document.contains(pointer) ? document.at(pointer).dump() : "";
+}
+
+/// A member keeps its cluster_id if it is forced to be a cluster of its own. If a proxy or etcd denies the
+/// list, the cluster_id must suffice.
+EndpointState apply_member_list(EndpointState state, const std::string& member_list) {
+  const std::string member_id = extract_value(member_list, "/members/0/ID");
+  state.has_peers = !extract_value(member_list, "/members/1/ID").empty();
+  if (member_id.empty() || state.has_peers) return state;
+  state.cluster_id += "/" + member_id;
+  state.error += " (its cluster has one member)";
+  return state;
 }
 
 /// Returns the last known addresses of `endpoint` for CURLOPT_RESOLVE, so that a failover waits for no name
@@ -158,19 +179,41 @@ class Attempt {
     return expiry_time;
   }
 
+  void update_certificate_expiry_time(std::optional<int64_t>& expiry_time) const {
+    if (const std::optional<int64_t> found_time = find_certificate_expiry_time()) expiry_time = found_time;
+  }
+
   [[nodiscard]] CURL* get_handle() const { return handle_; }
   [[nodiscard]] size_t get_endpoint_index() const { return endpoint_index_; }
+
+  /// Makes this attempt, which lists the members, complete with the state of an earlier one.
+  void set_pending_state(const EndpointState& state) { pending_state_ = state; }
+
+  /// Returns true if the members must be listed before `state` counts. Updates `checked_term`, the term in
+  /// which the endpoint has listed several. A restarted member has a new connection, or behind a proxy at
+  /// least a new term.
+  bool needs_member_list(const EndpointState& state, std::string& checked_term) const {
+    if (pending_state_) {
+      checked_term = state.has_peers ? state.term : "";
+      return false;
+    }
+    long connect_count = 0;
+    curl_easy_getinfo(handle_, CURLINFO_NUM_CONNECTS, &connect_count);
+    if (connect_count > 0) checked_term.clear();
+    return state.response && state.term != checked_term;
+  }
 
   /// Returns a state with a response if the request that completed with `code` succeeded.
   [[nodiscard]] EndpointState classify_completion(CURLcode code, bool expects_key) const {
     if (code != CURLE_OK)
       return {append_setting_hint(error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code)),
               true};
+    if (pending_state_) return apply_member_list(*pending_state_, response_);
     long status = 0;
     curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
     if (status == 200) {
       const bool lacks_key = expects_key && response_.find(R"("kvs")") == std::string::npos;
-      const std::string cluster_id = extract_cluster_id(response_).value_or("");
+      const std::string cluster_id = extract_value(response_, "/header/cluster_id");
       return {
           .error = fmt::format("it {}, but no majority of etcd.endpoints does so with cluster_id={}; correct "
                                "etcd.endpoints if the others are outdated",
@@ -178,7 +221,8 @@ class Attempt {
           .has_failed = true,
           .lacks_key = lacks_key,
           .response = response_,
-          .cluster_id = cluster_id};
+          .cluster_id = cluster_id,
+          .term = cluster_id + "/" + extract_value(response_, "/header/raft_term")};
     }
     const std::string message = extract_error_message(response_).substr(0, 200);
     const bool is_transient = status >= 500 || status == 408 || status == 429;
@@ -203,6 +247,7 @@ class Attempt {
   curl_slist* addresses_ = nullptr;
   size_t endpoint_index_;
   std::string response_;
+  std::optional<EndpointState> pending_state_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
 };
 
@@ -298,12 +343,6 @@ class ResponseCollector {
 
 }  // namespace
 
-std::optional<std::string> extract_cluster_id(const std::string& response) {
-  const auto document = nlohmann::json::parse(response, nullptr, /*allow_exceptions=*/false);
-  const nlohmann::json::json_pointer path("/header/cluster_id");
-  return document.contains(path) ? std::optional(document.at(path).dump()) : std::nullopt;
-}
-
 EtcdTransport::EtcdTransport(EtcdConfig config, bool inspects_certificates)
     : config_(std::move(config)), inspects_certificates_(inspects_certificates) {
   static const CURLcode kInitializationResult = curl_global_init(CURL_GLOBAL_DEFAULT);
@@ -325,6 +364,7 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
   const TimePoint start_time = Clock::now();
   TimePoint deadline = start_time + timeout;
   ResponseCollector collector(config_, *selector_, preferred_endpoint_index_, timeout);
+  const std::string empty_body = "{}";
   std::list<Attempt> attempts;
   size_t next_endpoint_index = preferred_endpoint_index_;
   TimePoint next_attempt_time = start_time;
@@ -348,9 +388,17 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
       const auto attempt = std::ranges::find(attempts, message->easy_handle, &Attempt::get_handle);
       const size_t index = attempt->get_endpoint_index();
       const EndpointState state = attempt->classify_completion(message->data.result, options.expects_key);
-      if (const auto expiry_time = attempt->find_certificate_expiry_time())
-        certificate_expiry_time_ = expiry_time;
+      attempt->update_certificate_expiry_time(certificate_expiry_time_);
+      const bool needs_member_list =
+          lists_members_ && attempt->needs_member_list(state, checked_terms_[index]);
       attempts.erase(attempt);
+      if (needs_member_list) {
+        attempts
+            .emplace_back(multi_handle, config_, files.get(), index, "/v3/cluster/member/list", empty_body,
+                          options.token)
+            .set_pending_state(state);
+        continue;
+      }
       if (auto result = collector.record_state(index, state, !attempts.empty())) return std::move(*result);
       // Half of the endpoints may have to suffice, and the caller may need the time for another request.
       if (state.has_key() && selector_->can_select_without_majority(state.cluster_id))

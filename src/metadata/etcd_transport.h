@@ -18,9 +18,6 @@ struct EtcdRequestOptions {
   bool expects_key = false;
 };
 
-/// Returns the cluster_id in the header of a response of etcd.
-std::optional<std::string> extract_cluster_id(const std::string& response);
-
 /// Sends hedged HTTP requests to the JSON gateway of an etcd cluster. Not thread-safe.
 class EtcdTransport {
  public:
@@ -42,6 +39,8 @@ class EtcdTransport {
   [[nodiscard]] const std::shared_ptr<EtcdClusterSelector>& get_selector() const { return selector_; }
   /// `selector` must be that of a transport with the same endpoints.
   void set_selector(std::shared_ptr<EtcdClusterSelector> selector) { selector_ = std::move(selector); }
+  /// Makes a transport for one of several endpoints identify its cluster as a transport for all does.
+  void enable_member_lists() { lists_members_ = true; }
 
  private:
   EtcdConfig config_;
@@ -50,6 +49,8 @@ class EtcdTransport {
   std::shared_ptr<CertificateStore> certificates_;  ///< The first request with TLS opens it.
   std::shared_ptr<void> multi_handle_;              ///< The CURLM, which owns the idle connections.
   size_t preferred_endpoint_index_ = 0;
+  bool lists_members_ = config_.endpoints.size() > 1;
+  std::vector<std::string> checked_terms_ = std::vector<std::string>(config_.endpoints.size());
   std::shared_ptr<EtcdClusterSelector> selector_ =
       std::make_shared<EtcdClusterSelector>(config_.endpoints.size());
 };

@@ -126,6 +126,7 @@ class EtcdStoreTest : public testing::Test {
                           "--cert-file=" + tls->certificate_file, "--key-file=" + tls->key_file});
       }
       EXPECT_TRUE(processes_->start_child(name, arguments));
+      member_arguments_[name] = arguments;
     }
     for (const std::string& endpoint : config.etcd.endpoints) {
       ClusterConfig member_config = config;
@@ -144,11 +145,21 @@ class EtcdStoreTest : public testing::Test {
     if (signal_number == SIGSTOP) waitpid(pid, nullptr, WUNTRACED);
   }
 
+  /// Restarts the first member as a cluster of its own, which keeps the cluster_id.
+  void force_new_cluster() {
+    signal_member(0, SIGKILL);
+    EXPECT_TRUE(wait_until([&] { return !processes_->reap_children().empty(); }));
+    std::vector<std::string> arguments = member_arguments_.at("etcd0");
+    arguments.emplace_back("--force-new-cluster");
+    EXPECT_TRUE(processes_->start_child("forced", arguments));
+  }
+
   static EtcdStore open_store(const ClusterConfig& config) { return EtcdStore::open(config).value(); }
 
  private:
   std::string directory_ = std::filesystem::temp_directory_path() / "rwal-etcd-XXXXXX";
   std::vector<int> reserved_sockets_;
+  std::map<std::string, std::vector<std::string>> member_arguments_;
   std::unique_ptr<ChildProcesses> processes_;
 };
 
@@ -282,6 +293,31 @@ TEST_F(EtcdStoreTest, UsesOnlyClusterOfMostEndpointsIfAnotherHasTheRecord) {
   const Result<MetadataReply> isolated = open_store(config).read_record(kTestTimeout);
   ASSERT_EQ(get_error_code(isolated), ErrorCode::kUnavailable);
   EXPECT_THAT(isolated.error().message, HasSubstr("no majority of etcd.endpoints"));
+}
+
+TEST_F(EtcdStoreTest, RejectsMemberThatIsForcedToBeClusterOfItsOwn) {
+  ClusterConfig config = start_etcd(3);
+  EtcdStore store = open_store(config);
+  ASSERT_TRUE(store.create_record(make_record(0), kTestTimeout));
+  config.etcd.endpoints.resize(1);
+  ASSERT_TRUE(open_store(config).read_record(kTestTimeout));
+  for (const size_t index : {1, 2}) signal_member(index, SIGSTOP);
+  force_new_cluster();
+  // A read succeeds only once the member has become its own leader.
+  ASSERT_TRUE(wait_until([&] { return open_store(config).read_record().has_value(); }));
+  EXPECT_EQ(get_error_code(store.read_record(1s)), ErrorCode::kUnavailable);
+}
+
+TEST_F(EtcdStoreTest, AcceptsSingleMemberAtSeveralEndpoints) {
+  ClusterConfig config = start_etcd(1);
+  const std::string port = config.etcd.endpoints[0].substr(config.etcd.endpoints[0].rfind(':'));
+  config.etcd.endpoints.insert(config.etcd.endpoints.end(), {reserve_url("http"), "http://localhost" + port});
+  EtcdStore store = open_store(config);
+  ASSERT_TRUE(store.create_record(make_record(0), kTestTimeout));
+  EtcdMemberMonitor monitor = store.create_member_monitor();
+  for (int index = 0; index < 6; ++index) monitor.check_next_member(kTestTimeout);
+  EXPECT_EQ(monitor.list_failing_endpoints(), std::vector{config.etcd.endpoints[1]});
+  EXPECT_TRUE(store.read_record(kTestTimeout));
 }
 
 TEST_F(EtcdStoreTest, CreatesRecordOnlyInClusterOfMostEndpoints) {
