@@ -405,10 +405,10 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_unrequested_take
   // A slow disk is no cause, because the link to the partner cannot be compared.
   const auto fault = find_disk_fault(primary, partner, /*is_spare_link_slow=*/true);
   if (!fault) return std::nullopt;
-  // A primary without space still commits, so it keeps its role if commits would wait for a long catch-up.
+  // A partner that the primary does not reach can catch up only in the epoch change.
   if (fault->severity != FaultSeverity::kStalled &&
       (are_connected(primary, partner) || !self.state.disk.has_space || !partner.state.disk.has_space ||
-       !partner.state.disk.is_responsive || !view.meets_requirement(partner, StandbyRequirement::kCaughtUp)))
+       !partner.state.disk.is_responsive))
     return std::nullopt;
   // Longer than the delay of `propose_degraded_pair`, so that a primary that can hand over does so first.
   return Proposal{

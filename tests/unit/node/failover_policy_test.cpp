@@ -115,7 +115,7 @@ TEST_F(FailoverPolicyTest, StandbyReplacesAPrimaryWithoutSpaceOnlyIfThatDoesNotR
         const bool is_primary = node == membership_.active->primary.node;
         peers_.handle_heartbeat(1, {.sender = {node, 1}, .rack = node},
                                 {.role = is_primary ? Role::kPrimary : Role::kSpare,
-                                 .log = {state_.end},
+                                 .log = {is_primary || is_connected ? state_.end : LogPosition{}},
                                  .disk = {.is_responsive = true, .has_space = !is_primary},
                                  .is_synchronized = is_primary || is_connected,
                                  .reachable_nodes = {"n1", is_connected ? other_node : "n4"}});
