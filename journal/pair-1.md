@@ -11,8 +11,7 @@ primary stopped the log although etcd's majority was healthy. Script: `pair-rest
 **Fix.** `EtcdClusterSelector` keeps the last `cluster_id` of each endpoint, for all connections of a process. The transport accepts only responses of the cluster
 of a majority, and asks further endpoints until there is one. Half suffice if no other cluster has the key, because two endpoints must survive the failure of one.
 
-**Limit.** A lone member that keeps the `cluster_id` is not recognized by a running node. In a run with `--force-new-cluster`, the other two members ended by themselves, so
-two clusters exist only if an operator forces one behind a partition. That remains under the assumption that etcd is linearizable.
+A lone member that keeps the `cluster_id` is [quorum-4](quorum-4.md).
 
 **Test.** `UsesOnlyClusterOfMostEndpointsIfAnotherHasTheRecord`, which failed without the fix, and `EtcdClusterSelectorTest`.
 

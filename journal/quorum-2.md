@@ -7,10 +7,10 @@ Script: `quorum-full-primary-cut-from-spare`.
 
 **Cause.** The takeover required a synchronized spare, and a spare without a link to the primary never is. The unit test had given it both properties.
 
-**Fix.** The spare must be responsive, and at most 16 MiB behind.
+**Fix.** The spare need only be responsive. It catches up in the epoch change.
 
-**Limit.** With a spare that is further behind, the primary keeps its role and its smaller log, as beside any spare that is not synchronized: commits would otherwise wait for the catch-up.
+**Failed attempt.** A first fix allowed a lag of 16 MiB. A spare that is cut off cannot catch up, so `--lagging` still failed.
 
-**Test.** `StandbyReplacesAPrimaryWithoutSpaceOnlyIfThatDoesNotReachTheSpare`, now with an unsynchronized spare, failed without the fix.
+**Test.** `StandbyReplacesAPrimaryWithoutSpaceOnlyIfThatDoesNotReachTheSpare`, now with a spare that is unsynchronized and far behind, failed without the fix.
 
-**Cost.** None.
+**Cost.** Commits wait once for that catch-up, although the primary might have continued with its smaller log.
