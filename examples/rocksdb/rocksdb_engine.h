@@ -106,6 +106,9 @@ class RocksDbEngine : public rwal::Engine {
           verify_manifest_tail(*manifest, expected_size))
         return {};
       if (std::exchange(failed_name, *manifest) == *manifest) {
+        // Closing the database would otherwise delete or overwrite the table files of a backup.
+        database_.DisableFileDeletions().PermitUncheckedError();
+        database_.SetDBOptions({{"avoid_flush_during_shutdown", "true"}}).PermitUncheckedError();
         return rwal::make_error({rwal::ErrorCode::kIoError,
                                  database_.GetName() + *manifest +
                                      " or CURRENT was deleted or replaced while the database was open"});
@@ -113,7 +116,8 @@ class RocksDbEngine : public rwal::Engine {
     }
   }
 
-  /// CURRENT names a new MANIFEST before the database reports it, so it may have a higher number than `name`.
+  /// A higher number in CURRENT than that of `name` is from a backup, or from a rollover that the database
+  /// does not report yet. Returns false in both cases, but only after that rollover has ended.
   bool is_manifest_intact(const std::string& name, uint64_t expected_size) {
     const std::string directory = database_.GetName() + "/";
     std::string current;
@@ -122,8 +126,14 @@ class RocksDbEngine : public rwal::Engine {
         !options_.env->GetFileSize(directory + name, &size).ok())
       return false;
     const std::string expected = name + "\n";
-    return size >= expected_size &&
-           std::pair(current.size(), current) >= std::pair(expected.size(), expected);
+    if (std::pair(current.size(), current) > std::pair(expected.size(), expected)) wait_for_manifest_writes();
+    return size >= expected_size && current == expected;
+  }
+
+  /// `DB::SetOptions` queues an empty MANIFEST edit behind the running ones. This call changes no option.
+  void wait_for_manifest_writes() {
+    const char* value = database_.GetOptions().report_bg_io_stats ? "true" : "false";
+    database_.SetOptions({{"report_bg_io_stats", value}}).PermitUncheckedError();
   }
 
   /// Returns false if the bytes that ended `file` at the previous call have changed. Otherwise stores those

@@ -2,13 +2,19 @@
 
 #include <gtest/gtest.h>
 #include <rocksdb/convenience.h>
+#include <rocksdb/utilities/stackable_db.h>
 
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <memory>
 #include <string>
+#include <unordered_map>
+#include <utility>
+#include <vector>
 
 namespace {
 
@@ -113,6 +119,86 @@ TEST(RocksDbCheckpointTest, SucceedsWhileDatabaseReplacesItsManifest) {
     ASSERT_TRUE(database->Put({}, "key", std::to_string(index)).ok());
     ASSERT_TRUE(engine.save_checkpoint({}));
   }
+}
+
+TEST(RocksDbCheckpointTest, FailsIfCurrentNamesHigherManifestOfBackup) {
+  const std::unique_ptr<rocksdb::Env> environment(rocksdb::NewMemEnv(rocksdb::Env::Default()));
+  rocksdb::Options options;
+  options.env = environment.get();
+  options.create_if_missing = true;
+  rocksdb::DB* pointer = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, "/database", &pointer).ok());
+  std::unique_ptr<rocksdb::DB> database(pointer);
+  RocksDbEngine engine(*database);
+  EXPECT_TRUE(engine.save_checkpoint({}));
+  ASSERT_TRUE(rocksdb::WriteStringToFile(options.env, "backup", "/database/MANIFEST-000100").ok());
+  ASSERT_TRUE(rocksdb::WriteStringToFile(options.env, "MANIFEST-000100\n", "/database/CURRENT").ok());
+  ASSERT_TRUE(database->Put({}, "key", "value").ok());
+  ASSERT_TRUE(rocksdb::WriteStringToFile(options.env, "backup", "/database/000099.sst").ok());
+  EXPECT_FALSE(engine.save_checkpoint({}));
+  database.reset();
+  std::vector<std::string> files;
+  ASSERT_TRUE(options.env->GetChildren("/database", &files).ok());
+  std::erase_if(files, [](const std::string& file) { return !file.ends_with(".sst"); });
+  EXPECT_EQ(files, std::vector<std::string>{"000099.sst"});
+}
+
+/// Blocks one MANIFEST rollover after it has replaced CURRENT, until `resume` is set.
+struct BlockingRenameEnv : rocksdb::EnvWrapper {
+  using EnvWrapper::EnvWrapper;
+
+  rocksdb::Status RenameFile(const std::string& source, const std::string& destination) override {
+    rocksdb::Status status = EnvWrapper::RenameFile(source, destination);
+    if (destination.ends_with("/CURRENT") && should_block.exchange(false)) {
+      blocked.set_value();
+      resume.get_future().wait();
+      SleepForMicroseconds(100'000);  // Simulates a slow sync of the directory.
+    }
+    return status;
+  }
+
+  std::atomic<bool> should_block = false;
+  std::promise<void> blocked;
+  std::promise<void> resume;
+};
+
+/// Sets `resume` at the first `SetOptions`, with which the engine waits for a rollover.
+struct ResumingDatabase : rocksdb::StackableDB {
+  using StackableDB::SetOptions;
+  using StackableDB::StackableDB;
+
+  rocksdb::Status SetOptions(rocksdb::ColumnFamilyHandle* column_family,
+                             const std::unordered_map<std::string, std::string>& options) override {
+    resume_rollover();
+    return StackableDB::SetOptions(column_family, options);
+  }
+
+  void resume_rollover() {
+    if (resume != nullptr) std::exchange(resume, nullptr)->set_value();
+  }
+
+  std::promise<void>* resume = nullptr;
+};
+
+TEST(RocksDbCheckpointTest, SucceedsIfCurrentNamesManifestOfRunningRollover) {
+  const std::unique_ptr<rocksdb::Env> memory_environment(rocksdb::NewMemEnv(rocksdb::Env::Default()));
+  BlockingRenameEnv environment(memory_environment.get());
+  rocksdb::Options options;
+  options.env = &environment;
+  options.create_if_missing = true;
+  options.max_manifest_file_size = 1;
+  rocksdb::DB* pointer = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, "/database", &pointer).ok());
+  ResumingDatabase database(pointer);
+  database.resume = &environment.resume;
+  ASSERT_TRUE(database.Put({}, "key", "value").ok());
+  environment.should_block = true;
+  rocksdb::FlushOptions flush_options;
+  flush_options.wait = false;
+  ASSERT_TRUE(pointer->Flush(flush_options).ok());
+  environment.blocked.get_future().wait();
+  EXPECT_TRUE(RocksDbEngine(database).save_checkpoint({}));
+  database.resume_rollover();
 }
 
 }  // namespace
