@@ -8,7 +8,7 @@ stop until the primary returns or `rwal recover` runs. Nothing is lost.
 
 **Cause.** The refusal is intended, but `etcd.endpoints` changes only by a restart.
 
-**Not fixed.** No change of the behavior was tried, because it was found too late to test one. The manual now advises adding an etcd member
+**Not fixed.** No change of the behavior was tried, because it was found too late to test one. The manual and the error now advise adding an etcd member
 first, with which the script's control resumes. The fix of quorum-4 stays, because that bug allowed two primaries.
 
 **Test.** `handover-etcd-remedy-restarts-last-member` in `tests/reproductions`, as an expected failure.

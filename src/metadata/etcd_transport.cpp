@@ -215,8 +215,8 @@ class Attempt {
       const bool lacks_key = expects_key && response_.find(R"("kvs")") == std::string::npos;
       const std::string cluster_id = extract_value(response_, "/header/cluster_id");
       return {
-          .error = fmt::format("it {}, but no majority of etcd.endpoints does so with cluster_id={}; correct "
-                               "etcd.endpoints if the others are outdated",
+          .error = fmt::format("it {}, but no majority of etcd.endpoints does so with cluster_id={}; add the "
+                               "other members, or correct etcd.endpoints while a primary runs",
                                lacks_key ? "lacks the key" : "answers", cluster_id),
           .has_failed = true,
           .lacks_key = lacks_key,
