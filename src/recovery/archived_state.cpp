@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "archive/format/archive_head.h"
 #include "archive/format/archive_lineage.h"
 #include "archive/format/archive_snapshot.h"
 
@@ -125,6 +126,37 @@ Result<LogState> load_last_readable_state(ArchiveReader& reader, LogState earlie
   });
   if (!is_damage(scan)) RWAL_RETURN_IF_ERROR(scan);
   return earlier_state;
+}
+
+Result<void> replay_intact_node_records(ArchiveReader reader, LogState& state) {
+  if (is_damage(reader.get_view())) {
+    const auto readable = find_last_readable_view(reader.get_store(), reader.get_log_id(), Lsn{1});
+    if (!is_damage(readable)) RWAL_RETURN_IF_ERROR(readable);
+    if (!readable || !*readable) return {};
+    reader.set_view(**readable);
+  }
+  RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
+  ObjectLocator locator(reader.get_store(), reader.get_log_id());
+  for (BatchIndex next_index = state.end.batch_index + 1; next_index <= view.head.get_index();) {
+    Result<void> scan = reader.scan_batches(next_index, [&](const Batch& batch) {
+      for (Entries entries = batch.get_entries(); !entries.empty();) {
+        const Entry entry = consume_entry(entries);
+        if (!entry.is_control_record()) continue;
+        const ControlRecord record = decode_control_record(entry).value();
+        if (std::holds_alternative<NodeRecord>(record))
+          state.apply_record(record, /*max_generation_count=*/0);
+      }
+      state.end = batch.get_end();
+      next_index = batch.get_index() + 1;
+      return Result<void>();
+    });
+    if (!is_damage(scan)) return scan;
+    const auto later = locator.find_object_after_loss(view, next_index);
+    if (!is_damage(later)) RWAL_RETURN_IF_ERROR(later);
+    if (!later || !*later) break;
+    next_index = std::max(next_index + 1, (*later)->name.first_batch_index);
+  }
+  return {};
 }
 
 Result<bool> has_expired_state(ArchiveReader& reader, BatchIndex last_index) {

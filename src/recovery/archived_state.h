@@ -17,6 +17,10 @@ Result<LogState> load_archived_state(ArchiveReader& reader, std::optional<BatchI
 /// the readable batches that follow it.
 Result<LogState> load_last_readable_state(ArchiveReader& reader, LogState earlier_state);
 
+/// Applies to `state` the node records of the intact batches that follow it, also of those after a lost or
+/// damaged object. Changes only `state.nodes` and `state.end`, which keep their progress on failure.
+Result<void> replay_intact_node_records(ArchiveReader reader, LogState& state);
+
 /// Returns true if history has expired and no snapshot is at or before `last_index`. `load_archived_state`
 /// then omits the control records of the expired batches.
 Result<bool> has_expired_state(ArchiveReader& reader, BatchIndex last_index);

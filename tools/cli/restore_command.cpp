@@ -45,8 +45,9 @@ class RestoreCommand : public Command {
     Result<ExitStatus> status = run_restore();
     if (!is_object_unreadable(status)) return status;
     return make_error(status.error().code,
-                      "{}\nRepeat the command. If one data object or snapshot stays unreadable, delete it to "
-                      "give up its commits, addresses and node removals.",
+                      "{}\nRepeat the command. If one data object or snapshot stays unreadable, put it back "
+                      "from a backup of the store. Deleting it is irreversible: that loses its addresses and "
+                      "node removals, and for a data object its commits and possibly all later ones.",
                       status.error().message);
   }
 

@@ -6,8 +6,8 @@
 namespace rwal {
 
 /// Reports an object that `store` cannot read as damaged, if it can read another data object of the same log
-/// or of `log_id`. Only for jobs on live batches, which can be uploaded again: a recycled object may still
-/// become readable. `store` must outlive it.
+/// or of `log_id`. Only for jobs on live batches, which can be uploaded again, and for callers that report
+/// the omission: a recycled object may still become readable. `store` must outlive it.
 class UnreadableObjectStore final : public ForwardingStore {
  public:
   UnreadableObjectStore(ObjectStore& store, LogId log_id) : ForwardingStore(store), log_id_(log_id) {}

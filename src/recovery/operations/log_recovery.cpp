@@ -51,20 +51,9 @@ Result<void> check_no_other_successor(const ClusterConfig& config, const EpochRe
   return check_archive_mark(archive, log_id);
 }
 
-/// Release 0.3 and earlier did not record whether a command has finished. Such a successor with this log_name
-/// and no object counts as an interrupted recovery, if `check_no_other_successor` accepts it.
-Result<bool> is_attempt_of_earlier_release(const ClusterConfig& config, ObjectStore& archive, LogId log_id) {
-  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
-  const auto marker = std::ranges::find(markers, log_id, &ArchiveMarker::log_id);
-  if (marker == markers.end() || marker->needs_completion || marker->log_name != config.log_name)
-    return false;
-  RWAL_ASSIGN_OR_RETURN(const bool has_objects, has_archived_objects(archive, log_id));
-  return !has_objects;
-}
-
 /// Returns the successors that another command is creating, or has failed to create. Fails for any other one,
 /// because it would continue beside the recovered log.
-Result<ReplacedLogs> list_unfinished_successors(const ClusterConfig& config,
+Result<ReplacedLogs> list_unfinished_successors(const ClusterConfig& config, const EpochRecord& record,
                                                 const std::map<LogId, OldLog>& old_logs,
                                                 ObjectStore* archive) {
   ReplacedLogs unfinished;
@@ -80,7 +69,7 @@ Result<ReplacedLogs> list_unfinished_successors(const ClusterConfig& config,
         continue;
       }
       RWAL_ASSIGN_OR_RETURN(const bool is_attempt,
-                            is_attempt_of_earlier_release(config, *archive, successor.get_log_id()));
+                            is_attempt_of_earlier_release(config, record, *archive, successor.get_log_id()));
       if (!is_attempt) RWAL_RETURN_IF_ERROR(check_archive_mark(archive, log_id));
     }
   }
@@ -171,6 +160,17 @@ Result<void> confirm_plan(const RecoveryPlan& plan, const RecoveredRemovals& rem
 
 }  // namespace
 
+Result<bool> is_attempt_of_earlier_release(const ClusterConfig& config, const EpochRecord& record,
+                                           ObjectStore& archive, LogId log_id) {
+  if (std::ranges::count(record.supersessions, log_id, &Supersession::successor_log_id) == 0) return false;
+  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
+  const auto marker = std::ranges::find(markers, log_id, &ArchiveMarker::log_id);
+  if (marker == markers.end() || marker->needs_completion || marker->log_name != config.log_name)
+    return false;
+  RWAL_ASSIGN_OR_RETURN(const bool has_objects, has_archived_objects(archive, log_id));
+  return !has_objects;
+}
+
 Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const RecoveryRequest& request) {
   RWAL_ASSIGN_OR_RETURN(const NodeConfig node, find_node(config, request.node));
   RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
@@ -201,7 +201,7 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
     old_logs.emplace(log_id, std::move(old_log));
   }
   RWAL_ASSIGN_OR_RETURN(ReplacedLogs unfinished_logs,
-                        list_unfinished_successors(config, old_logs, archive.get()));
+                        list_unfinished_successors(config, current.record, old_logs, archive.get()));
   RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
   RWAL_ASSIGN_OR_RETURN(RecoveryPlan plan, plan_recovery(*files, log, options));
   const LogState& state = plan.state;

@@ -21,4 +21,10 @@ struct RecoveryRequest {
 /// is the last lsn that is kept.
 Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const RecoveryRequest& request);
 
+/// Release 0.3 and earlier did not record whether a command has finished. Their successor `log_id` counts as
+/// an interrupted recovery if etcd's `record` names it, and it has this log_name and no object. One that only
+/// `archive` names may be a finished restore with another etcd.
+Result<bool> is_attempt_of_earlier_release(const ClusterConfig& config, const EpochRecord& record,
+                                           ObjectStore& archive, LogId log_id);
+
 }  // namespace rwal

@@ -35,7 +35,8 @@ Result<void> ReplacedLogs::check_still_stopped(const std::optional<TlsOptions>& 
             later.check_stopped(earlier_state, tls, /*probes_configured_nodes=*/false, assumed_stopped);
         !epoch)
       return make_marked_log_error(epoch.error());
-    if (!log.is_unfinished()) continue;
+    // A log that is still unfinished has no objects, and those of its parent may be unreadable.
+    if (!log.is_unfinished() || later.is_unfinished()) continue;
     RWAL_ASSIGN_OR_RETURN(const LogState state, later.load_last_archived_state());
     if (!state.history.empty() && state.history.back().start.log_id == log.get_log_id()) {
       return make_error(

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "archive/format/archive_marker.h"
+#include "archive/upload/unreadable_object_store.h"
 #include "recovery/archived_state.h"
 
 namespace rwal {
@@ -17,8 +19,15 @@ Result<void> restore_node_removals(const ClusterConfig& config, const NodeConfig
     for (const NodeConfig& configured : config.nodes) state.nodes.erase(configured.name);
     return {};
   }
-  RWAL_ASSIGN_OR_RETURN(const LogState last_state, load_last_readable_state(reader, state));
-  state.nodes = last_state.nodes;
+  Result<LogState> last_state = load_archived_state(reader);
+  if (is_damage(last_state)) {
+    fmt::print(stderr, "warning: node removals in a lost or damaged object are not restored: {}\n",
+               last_state.error().message);
+    last_state = state;
+    RWAL_RETURN_IF_ERROR(replay_intact_node_records(reader, *last_state));
+  }
+  RWAL_RETURN_IF_ERROR(last_state);
+  state.nodes = last_state->nodes;
   const auto can_be_standby = [&](const NodeConfig& other) {
     return other.rack != node.rack && !state.is_node_removed(other.name);
   };
@@ -45,11 +54,18 @@ Result<RecoveredRemovals> find_lost_removals(const ClusterConfig& config, const 
   add_later_removals(log.state);
   if (archive != nullptr) {
     ArchiveReader reader(*archive, log.identity.log_id);
-    if (const Result<LogState> archived = load_last_readable_state(reader, kept)) {
+    if (const Result<LogState> archived = load_archived_state(reader)) {
       add_later_removals(*archived);
     } else if (archived.error().code != ErrorCode::kNotFound) {
-      removals.report +=
-          fmt::format("warning: cannot read the archive's node removals: {}\n", archived.error().message);
+      removals.report += fmt::format("warning: cannot read all node removals in the archive: {}\n",
+                                     archived.error().message);
+      if (is_damage(archived) || is_object_unreadable(archived)) {
+        UnreadableObjectStore intact_objects(*archive, log.identity.log_id);
+        LogState later = kept;
+        // The warning also covers a failure of this replay.
+        std::ignore = replay_intact_node_records(ArchiveReader(intact_objects, log.identity.log_id), later);
+        add_later_removals(later);
+      }
     }
   }
   if (names.erase(node.name) > 0 && !kept.is_node_removed(node.name))

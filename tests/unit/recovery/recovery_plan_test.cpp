@@ -2,9 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include <utility>
+
 #include "archive/format/archive_marker.h"
 #include "archive/format/fork_mark.h"
+#include "archive/format/object_catalog.h"
 #include "recovery/forced_recovery.h"
+#include "recovery/operations/log_recovery.h"
 #include "recovery/operations/restored_removals.h"
 #include "support/archive_batches.h"
 #include "support/memory_file_system.h"
@@ -172,6 +176,84 @@ TEST_F(RecoveryPlanTest, ReportsTheRemovalsInTheDirectory) {
       find_lost_removals({}, {.name = "n1"}, {}, nullptr, log, log.state).value().report;
   EXPECT_THAT(report, HasSubstr("removed_nodes=n1 stay removed"));
   EXPECT_THAT(report, HasSubstr("node=n1 leaves"));
+}
+
+TEST_F(RecoveryPlanTest, SuccessorOfEarlierReleaseIsAnAttemptOnlyIfEtcdNamesIt) {
+  MemoryObjectStore archive;
+  ASSERT_TRUE(write_archive_marker(archive, {.log_id = LogId{8}, .log_name = "log"}));
+  ClusterConfig config;
+  config.log_name = "log";
+  EpochRecord record = create_record(1);
+  record.supersessions = {{kOriginalLogId, LogId{8}, "log"}};
+  EXPECT_TRUE(is_attempt_of_earlier_release(config, record, archive, LogId{8}).value());
+  record.supersessions = {{kOriginalLogId, LogId{9}, "log"}};
+  EXPECT_FALSE(is_attempt_of_earlier_release(config, record, archive, LogId{8}).value());
+}
+
+/// The archive has four objects: the node's log, a commit, the removal of n3, and another commit.
+class ArchivedRemovalTest : public RecoveryPlanTest {
+ protected:
+  class UnreadableKeyStore : public MemoryObjectStore {
+   public:
+    Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size) override {
+      if (key == unreadable_key) return make_unreadable_object_error({ErrorCode::kIoError, key});
+      return MemoryObjectStore::read_object(key, offset, size);
+    }
+    std::string unreadable_key;
+  };
+
+  void SetUp() override {
+    RecoveryPlanTest::SetUp();
+    ASSERT_TRUE(write_archive_marker(archive_, {kOriginalLogId}));
+    ASSERT_TRUE(archive_batches(archive_, kOriginalLogId, {}, batches_));
+    LogPosition end = batches_.back().get_end();
+    for (const bool is_removal : {false, true, false}) {
+      const Batch batch = is_removal ? create_control_batch(end, NodeRecord{.node = "n3", .is_removed = true})
+                                     : create_batch(end, "record");
+      ASSERT_TRUE(archive_batches(archive_, kOriginalLogId, end, {batch}));
+      end = batch.get_end();
+    }
+    config_.nodes = {{.name = "n2", .rack = "r2"}};
+    node_.tls.emplace();
+  }
+
+  std::string get_data_key(size_t index) {
+    return list_objects(archive_, kOriginalLogId, BatchIndex{1}).value().at(index).format_data_key();
+  }
+
+  void expect_recovered_removal() {
+    const StoredLog log = read_stored_log(files_).value();
+    const std::string report =
+        find_lost_removals(config_, node_, {}, &archive_, log, log.state).value().report;
+    EXPECT_THAT(report, HasSubstr("removed_nodes=n3 stay removed"));
+    EXPECT_THAT(report, HasSubstr("warning: cannot read all node removals"));
+  }
+
+  UnreadableKeyStore archive_;
+  ClusterConfig config_;
+  NodeConfig node_{.name = "n1", .rack = "r1"};
+};
+
+TEST_F(ArchivedRemovalTest, RecoveryKeepsItIfTheLastObjectIsDamaged) {
+  ++archive_.get_objects().at(get_data_key(3)).at(30);
+  expect_recovered_removal();
+}
+
+TEST_F(ArchivedRemovalTest, RecoveryKeepsItIfAnotherObjectIsUnreadable) {
+  for (const size_t index : {1U, 3U}) {
+    archive_.unreadable_key = get_data_key(index);
+    expect_recovered_removal();
+  }
+}
+
+TEST_F(ArchivedRemovalTest, RestoreKeepsItIfAnEarlierObjectIsLostAndFailsIfThatIsUnreadable) {
+  LogState state = read_stored_log(files_).value().state;
+  archive_.unreadable_key = get_data_key(1);
+  ArchiveReader reader(archive_, kOriginalLogId);
+  EXPECT_FALSE(restore_node_removals(config_, node_, reader, state));
+  archive_.get_objects().erase(std::exchange(archive_.unreadable_key, ""));
+  ASSERT_TRUE(restore_node_removals(config_, node_, reader, state));
+  EXPECT_TRUE(state.is_node_removed("n3"));
 }
 
 }  // namespace
