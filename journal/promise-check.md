@@ -85,7 +85,7 @@ These runs, between `924ee2b` and `59aedcb`, had no violation. Seven more ended 
 | `wallet` | S3 | 403 |
 | `wallet` | TSan | 122 |
 
-The runs of `docs/guarantees.md` had these options. `RELEASES` is `--previous-release` for 0.1 and then for 0.2.
+The runs at 650f588, below, had these options. `RELEASES` is `--previous-release` for 0.1 and then for 0.2.
 
 ```sh
 run_check.py --faults 800 --operator-rounds 20 --scheduled-rounds 3 --seed 401
@@ -105,7 +105,21 @@ On separate machines, release 0.1 committed 320 MB, more than the budget. All no
 
 ## The repeat at 650f588
 
-docs/guarantees.md has the runs. Seeds from 5000000 and 6000001 ran at 650f588, and those from 8000001 at f7a455c; each series had 50,000.
+These runs had TLS, and each had its own virtual 8-core machines. Only the run under TSan violated a rule, `late_outcome`.
+
+| Workload | Nodes | Disks | Variant | Faults | Confirmed | Refused | Unknown | Worst timeout overrun |
+|---|---|---|---|---|---|---|---|---|
+| `load` | 3 | tmpfs | Two clusters | 932 | 15,004,451 | 1,510,421 | 179,146 | 40 ms |
+| `load` | 3 | tmpfs | 250,000/s offered throughout, no archive | 111 | 10,772,333 | 2,932,002 | 113,569 | 101 ms |
+| `load` | 5 | ext4 | Upgraded from 0.1 through 0.2 | 189 | 5,778,350 | 1,446,898 | 83,657 | 96 ms |
+| `load` | 3 | ext4 | ASan and UBSan | 155 | 1,346,008 | 85,276 | 25,439 | 87 ms |
+| `load` | 3 | tmpfs | TSan | 132 | 806,696 | 256,215 | 19,370 | 338 ms |
+| `load` | 3 | ext4 | Separate machines, host names, S3, data of 0.1, upgraded through 0.2 | 114 | 4,315,422 | 230,365 | 12,584 | 5 ms |
+| `clients` | 3 | tmpfs | S3, upgraded from 0.1 through 0.2 | 133 | 177,424 | 10,311 | 3,221 | Not checked |
+| `wallet` | 3 | tmpfs | 65,319 requests | 150 | Not counted | Not counted | Not counted | Not checked |
+
+Each of the nine targets of `scripts/fuzz` ran for 10 minutes without a finding. Four of 150,000 simulator seeds failed, and none of 20,000 with `--engines`.
+Seeds from 5000000 and 6000001 ran at 650f588, and those from 8000001 at f7a455c; each series had 50,000.
 
 - Seed 6033728: the fault cuts all power and deletes the live objects, and expects no earlier check of the store to survive. A heartbeat that n4 had sent 0.4 s before
   the fault was delayed by a partition, and reached the restarted primary, which trimmed on it. The first guess, that the primary checked an outdated head, was wrong.
@@ -114,3 +128,21 @@ docs/guarantees.md has the runs. Seeds from 5000000 and 6000001 ran at 650f588, 
   It never tries the empty n1. Not fixed.
 - Seed 8011686: lsn 223 is the last trimmed commit, and the requested time is between it and lsn 224. Seed 5044034 has the same message and was not traced.
 - TSan: the late outcomes followed a failover, while the client's submissions also fell to a fifth of their rate. Its threads were not sampled.
+
+## The repeat at ee19517
+
+docs/guarantees.md has the runs. They shared 8 cores with builds and other tests. Each had `--clusters 1`:
+
+```sh
+run_check.py --faults 150 --operator-rounds 20
+run_check.py --workload clients --faults 40 --operator-rounds 38
+run_check.py --workload wallet --faults 60 --operator-rounds 21
+```
+
+The later product changes concern only `rwal recover`, `rwal restore`, the RocksDB example and one error message.
+
+The simulator ran 10,000 seeds from 74000000, and 5,000 from 75000000 with `--engines`. In seed 74002223, delayed heartbeats of the spare's previous process
+made the restarted primary reject the current one for a `failure_timeout`. Neither the product nor the trial is changed.
+
+Before that, 33,000 seeds on earlier commits had four failures. One is branch-10, and one is stream-1. Two more, 72011844 and 72012622, repeat
+stream-1's `synchronization timed out`, and were not traced further. All four pass at ee19517, but other changes may have shifted them.

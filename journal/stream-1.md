@@ -1,6 +1,6 @@
 # stream-1: a silent connection between the standby and the spare made each handover fail
 
-Found by the simulator, in one of 12,000 new seeds. It was not shown on separate processes, and that seed was not rerun with the fix.
+Found by the simulator, in one of 12,000 new seeds. It was not shown on separate processes.
 
 **Symptom.** The primary had a slow disk. Each 1.5 s the standby began a takeover, timed out after 0.5 s, and the primary resumed. This never ended.
 
