@@ -1,4 +1,4 @@
-/* Safety model of replication and epoch change. README.md maps each step to src/node.
+/* Safety model of replication and epoch change. README.md maps each step to src/replica.
  *
  * Each step is atomic and may be delayed without limit, which covers pauses, partitions and late
  * messages. Streams, acknowledgments and etcd requests outlive the processes that sent them.

@@ -1,2 +1,2 @@
-rwal_add_library(recovery PUBLIC rwal_archive_audit rwal_archive_upload rwal_node_log rwal_storage)
+rwal_add_library(recovery PUBLIC rwal_archive_audit rwal_archive_upload rwal_replica_log rwal_storage)
 add_subdirectory(operations)

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "node/log/log_state.h"
+#include "replica/log/log_state.h"
 
 namespace rwal {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "archive/audit/archive_audit.h"
 #include "archive/read/archive_reader.h"
-#include "node/log/time_runs.h"
+#include "replica/log/time_runs.h"
 
 namespace rwal {
 

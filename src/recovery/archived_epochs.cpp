@@ -4,7 +4,7 @@
 
 #include "archive/format/archive_snapshot.h"
 #include "archive/read/epoch_comparison.h"
-#include "node/log/log_state.h"
+#include "replica/log/log_state.h"
 
 namespace rwal {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/read/archive_reader.h"
-#include "node/log/log_state.h"
+#include "replica/log/log_state.h"
 
 namespace rwal {
 

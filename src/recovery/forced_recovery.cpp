@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/log/node_options.h"
-#include "node/log/retention.h"
-#include "storage/log_store.h"
+#include "replica/log/replica_options.h"
+#include "replica/log/retention.h"
+#include "storage/log/log_store.h"
 
 namespace rwal {
 namespace {
@@ -45,7 +45,7 @@ Result<LogState> replay_untrimmed_log(LogStore& store, BatchIndex end_index) {
   while (state.end.batch_index < end_index) {
     RWAL_ASSIGN_OR_RETURN(const auto batches, store.read_batches({state.end.batch_index + 1}));
     for (const Batch& batch : batches) {
-      if (batch.get_index() <= end_index) state.apply_batch(batch, NodeOptions{}.max_generation_count);
+      if (batch.get_index() <= end_index) state.apply_batch(batch, ReplicaOptions{}.max_generation_count);
     }
   }
   return state;

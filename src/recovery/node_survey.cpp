@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/log/record_check.h"
+#include "replica/log/record_check.h"
 
 namespace rwal {
 namespace {

@@ -2,10 +2,10 @@
 
 #include "archive/audit/archive_branches.h"
 #include "archive/format/fork_mark.h"
-#include "node/log/epoch_history.h"
-#include "node/log/record_check.h"
 #include "recovery/forced_recovery.h"
 #include "recovery/trim_check.h"
+#include "replica/log/epoch_history.h"
+#include "replica/log/record_check.h"
 
 namespace rwal {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/audit/archive_audit.h"
-#include "node/log/log_state.h"
+#include "replica/log/log_state.h"
 #include "rwal/utc_time.h"
 
 namespace rwal {

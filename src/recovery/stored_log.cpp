@@ -1,7 +1,7 @@
 #include "recovery/stored_log.h"
 
-#include "node/log/node_options.h"
-#include "storage/recovery.h"
+#include "replica/log/replica_options.h"
+#include "storage/log/recovery.h"
 
 namespace rwal {
 namespace {
@@ -17,7 +17,7 @@ class StateBuilder : public RecoveryHandler {
   }
   void replay_batch(const Batch& batch) override {
     if (batch.get_index() > max_index_) return;
-    log_.state.apply_batch(batch, NodeOptions{}.max_generation_count);
+    log_.state.apply_batch(batch, ReplicaOptions{}.max_generation_count);
     std::deque<LogPosition>& ends = log_.uncommitted_ends;
     for (; !ends.empty() && ends.front().batch_index <= batch.get_header().commit_batch_index;
          ends.pop_front())

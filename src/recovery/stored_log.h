@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "node/log/log_state.h"
-#include "storage/metadata_files.h"
+#include "replica/log/log_state.h"
+#include "storage/log/metadata_files.h"
 
 namespace rwal {
 

@@ -11,7 +11,7 @@ namespace rwal {
 /// Runs each archive job and each archive read on its own thread.
 class ArchiveService final : public ArchivePort {
  public:
-  ArchiveService(std::unique_ptr<ObjectStore> store, const NodeOptions& options,
+  ArchiveService(std::unique_ptr<ObjectStore> store, const ReplicaOptions& options,
                  BatchSource read_local_batches, NodeDriver& driver);
 
   void submit_job(uint64_t job_id, ArchiveJob job) override;

@@ -3,9 +3,9 @@
 #include <set>
 
 #include "config/config.h"
-#include "node/service/certificate_state.h"
 #include "pki/certificate_store.h"
 #include "pki/effective_deny_list.h"
+#include "replica/service/certificate_state.h"
 #include "server/logger.h"
 
 namespace rwal {

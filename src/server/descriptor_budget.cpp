@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "net/socket.h"
-#include "node/log/retention.h"
 #include "platform/posix_file_system.h"
-#include "storage/log_store.h"
+#include "replica/log/retention.h"
+#include "storage/log/log_store.h"
 
 namespace rwal {
 namespace {

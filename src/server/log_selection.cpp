@@ -1,10 +1,10 @@
 #include "server/log_selection.h"
 
-#include "node/log/record_check.h"
 #include "platform/posix_file_system.h"
 #include "recovery/operations/previous_address.h"
 #include "recovery/stored_log.h"
-#include "storage/metadata_files.h"
+#include "replica/log/record_check.h"
+#include "storage/log/metadata_files.h"
 
 namespace rwal {
 namespace {

@@ -5,7 +5,7 @@
 #include <shared_mutex>
 #include <string>
 
-#include "node/log/environment.h"
+#include "replica/log/environment.h"
 
 namespace spdlog {
 class logger;

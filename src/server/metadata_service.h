@@ -17,7 +17,7 @@ namespace rwal {
 class MetadataService final : public MetadataPort {
  public:
   /// `archive` is null without `archive_url`.
-  MetadataService(EtcdStore etcd, ObjectStore* archive, const NodeOptions& options, NodeDriver& driver)
+  MetadataService(EtcdStore etcd, ObjectStore* archive, const ReplicaOptions& options, NodeDriver& driver)
       : etcd_(std::move(etcd)),
         check_etcd_(etcd_.open_for_checks()),
         archive_(archive),
@@ -42,14 +42,14 @@ class MetadataService final : public MetadataPort {
     }
     check_thread_.submit_task([=, this] {
       const auto reply = probes_write ? check_etcd_.probe_write() : check_etcd_.read_record();
-      driver_.post_event([reply](Node& node) { node.handle_record_check_result(reply); });
+      driver_.post_event([reply](Replica& node) { node.handle_record_check_result(reply); });
     });
   }
 
   void read_archive_mark() override {
     mark_thread_.submit_task([this] {
       const auto mark = read_mark_from_own_store();
-      driver_.post_event([mark](Node& node) { node.handle_archive_mark_result(mark); });
+      driver_.post_event([mark](Replica& node) { node.handle_archive_mark_result(mark); });
     });
   }
 
@@ -76,7 +76,7 @@ class MetadataService final : public MetadataPort {
   }
 
   void deliver_reply(uint64_t request_id, const Result<MetadataReply>& reply) {
-    driver_.post_event([=](Node& node) { node.handle_metadata_result(request_id, reply); });
+    driver_.post_event([=](Replica& node) { node.handle_metadata_result(request_id, reply); });
   }
 
   EtcdStore etcd_;

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <string>
 
-#include "node/log/environment.h"
 #include "protocol/node_status.h"
+#include "replica/log/environment.h"
 
 namespace prometheus {
 struct ClientMetric;

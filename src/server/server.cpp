@@ -4,11 +4,11 @@
 #include <random>
 
 #include "config/shared_settings.h"
-#include "node/log/retention.h"
 #include "platform/disk_model.h"
 #include "platform/heap/heap.h"
 #include "platform/posix_file_system.h"
 #include "platform/thread.h"
+#include "replica/log/retention.h"
 #include "server/archive_service.h"
 #include "server/certificate_monitor.h"
 #include "server/descriptor_budget.h"
@@ -68,26 +68,26 @@ Result<LogId> wait_for_log_id(EtcdStore& etcd, const NodeConfig& node, Logger& l
 }
 
 uint64_t get_cache_bytes(const ClusterConfig& config) {
-  return std::min(NodeOptions().max_cache_bytes, config.log_budget / 10);
+  return std::min(ReplicaOptions().max_cache_bytes, config.log_budget / 10);
 }
 
 Duration read_unix_time_offset() {
   return std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
 }
 
-NodeOptions create_node_options(const ClusterConfig& config, const NodeConfig& node, LogId log_id,
-                                uint64_t max_connections) {
-  NodeOptions options{.log_id = log_id,
-                      .node = node.name,
-                      .rack = node.rack,
-                      .random_seed = generate_random_seed(),
-                      .unix_time_offset = read_unix_time_offset(),
-                      .failure_timeout = config.failure_timeout,
-                      .log_budget = config.log_budget,
-                      .max_commit_bytes = config.max_commit_bytes,
-                      .log_name = config.log_name,
-                      .allows_benchmark = config.allow_benchmark,
-                      .max_cache_bytes = get_cache_bytes(config)};
+ReplicaOptions create_replica_options(const ClusterConfig& config, const NodeConfig& node, LogId log_id,
+                                      uint64_t max_connections) {
+  ReplicaOptions options{.log_id = log_id,
+                         .node = node.name,
+                         .rack = node.rack,
+                         .random_seed = generate_random_seed(),
+                         .unix_time_offset = read_unix_time_offset(),
+                         .failure_timeout = config.failure_timeout,
+                         .log_budget = config.log_budget,
+                         .max_commit_bytes = config.max_commit_bytes,
+                         .log_name = config.log_name,
+                         .allows_benchmark = config.allow_benchmark,
+                         .max_cache_bytes = get_cache_bytes(config)};
   options.max_connections = max_connections;
   options.network_thread_count = std::max<uint64_t>(config.network_threads, 1);
   options.min_archive_retention = config.min_archive_retention;
@@ -123,10 +123,10 @@ struct NodeResources {
   std::unique_ptr<ObjectStore> archive;  ///< Null without `archive_url`.
 };
 
-/// Connects a `Node` to its network, disk, etcd and archive.
-class Server final : private NodeObserver {
+/// Connects a `Replica` to its network, disk, etcd and archive.
+class Server final : private ReplicaObserver {
  public:
-  Server(const ClusterConfig& config, NodeOptions options, NodeResources resources, Logger& logger)
+  Server(const ClusterConfig& config, ReplicaOptions options, NodeResources resources, Logger& logger)
       : config_(config),
         options_(std::move(options)),
         logger_(logger),
@@ -167,7 +167,7 @@ class Server final : private NodeObserver {
   void handle_network_events(EventGroup& group) {
     const bool is_tick_due = Clock::now() >= tick_time_;
     bool loses_power = false;
-    const Node& state = driver_.run_round([&](Node& node) {
+    const Replica& state = driver_.run_round([&](Replica& node) {
       while (auto event = group.take_event()) {
         const auto* request = event->message ? std::get_if<Request>(&*event->message) : nullptr;
         const auto* fault = request != nullptr ? std::get_if<InjectFault>(&request->body) : nullptr;
@@ -213,7 +213,7 @@ class Server final : private NodeObserver {
                                             std::bind_front(&StorageService::read_store, &storage_), driver_);
   }
 
-  void handle_disconnect(Node& node, ConnectionId connection, const Error& reason) {
+  void handle_disconnect(Replica& node, ConnectionId connection, const Error& reason) {
     if (reason.code == ErrorCode::kPermissionDenied) logger_.log_rate_limited_warning(reason.message);
     if (connection == flush_failure_requester_) disk_.inject_fault({.fails_flush = true});
     node.handle_disconnect(connection);
@@ -238,12 +238,12 @@ class Server final : private NodeObserver {
     for (;;) {
       start_certificate_reload(certificates);
       const int signal_number = wait_for_signal(kCertificateReloadInterval);
-      if (is_stop_signal(signal_number)) driver_.post_event(std::mem_fn(&Node::handle_shutdown_request));
+      if (is_stop_signal(signal_number)) driver_.post_event(std::mem_fn(&Replica::handle_shutdown_request));
     }
   }
 
   /// Runs on the handler's thread, which then sends the heartbeats without another wake-up.
-  void run_tick(Node& node) {
+  void run_tick(Replica& node) {
     node.set_unix_time_offset(read_unix_time_offset());
     node.handle_tick();
     tick_time_ = Clock::now() + node.get_tick_delay();
@@ -265,12 +265,12 @@ class Server final : private NodeObserver {
       CertificateState state = certificates.reload_files(logger_);
       report_etcd_member_expiry(metadata_.get_member_monitor().get_expiry_times(), state);
       metadata_.add_endpoint_problem(config_.etcd.endpoints.size(), state.problems);
-      driver_.post_event([state](Node& node) { node.handle_certificate_state(state); });
+      driver_.post_event([state](Replica& node) { node.handle_certificate_state(state); });
     });
   }
 
   const ClusterConfig& config_;
-  const NodeOptions options_;
+  const ReplicaOptions options_;
   Logger& logger_;
   const std::unique_ptr<Transport> transport_;
   NodeMetrics metrics_;
@@ -319,7 +319,7 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
                                                                  config.poll_duration));
   NodeResources resources{std::move(transport), std::move(data_directory), std::move(etcd),
                           std::move(archive)};
-  server = std::make_unique<Server>(config, create_node_options(config, node, log_id, max_connections),
+  server = std::make_unique<Server>(config, create_replica_options(config, node, log_id, max_connections),
                                     std::move(resources), logger);
   return server->run(node, certificates);
 }

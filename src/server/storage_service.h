@@ -2,14 +2,14 @@
 
 #include <deque>
 
-#include "node/log/batch_cursor.h"
 #include "platform/worker_pool.h"
+#include "replica/log/batch_cursor.h"
 #include "server/flush_predictor.h"
 #include "server/logger.h"
 #include "server/metrics.h"
 #include "server/node_driver.h"
 #include "server/worker_thread.h"
-#include "storage/log_store.h"
+#include "storage/log/log_store.h"
 
 namespace rwal {
 

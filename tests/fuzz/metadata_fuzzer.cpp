@@ -1,6 +1,6 @@
 #include "fuzz_target.h"
 #include "metadata/record_codec.h"
-#include "node/log/log_state.h"
+#include "replica/log/log_state.h"
 
 // The input is the value of a log's etcd key, or the state in a snapshot.
 

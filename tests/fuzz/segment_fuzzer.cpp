@@ -1,6 +1,6 @@
 #include "fuzz_target.h"
-#include "storage/file_access.h"
-#include "storage/log_store.h"
+#include "storage/log/file_access.h"
+#include "storage/log/log_store.h"
 #include "support/memory_file_system.h"
 #include "support/sample_batches.h"
 

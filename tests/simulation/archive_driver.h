@@ -28,7 +28,7 @@ class ArchiveDriver final : public ArchivePort {
   PortOwner owner_;
   StorageDriver& storage_;
   ObjectStore& store_;
-  const NodeOptions& options_;
+  const ReplicaOptions& options_;
   ArchiveReader reader_;
   std::map<uint64_t, uint64_t> transferred_bytes_;  ///< By job id.
 };

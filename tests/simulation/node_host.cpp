@@ -89,7 +89,7 @@ bool NodeHost::is_log_intact() {
 }
 
 void NodeHost::start_process() {
-  NodeOptions options = world_.scenario.node_options;
+  ReplicaOptions options = world_.scenario.node_options;
   options.node = node_;
   std::erase_if(options.nodes,
                 [&](const NodeAddress& entry) { return unlisted_peers_.contains(entry.node); });

@@ -4,7 +4,7 @@
 
 namespace rwal::simulation {
 
-NodeProcess::NodeProcess(World& world, size_t host_index, const NodeOptions& options, SimulatedDisk& disk,
+NodeProcess::NodeProcess(World& world, size_t host_index, const ReplicaOptions& options, SimulatedDisk& disk,
                          const Action& handle_exit)
     : Process(world, world.network, host_index),
       world_(world),

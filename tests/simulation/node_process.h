@@ -5,11 +5,11 @@
 
 namespace rwal::simulation {
 
-/// One incarnation of a node: the production `Node`, wired to the simulated ports.
-class NodeProcess final : public Process, private MetadataPort, private NodeObserver {
+/// One incarnation of a node: the production `Replica`, wired to the simulated ports.
+class NodeProcess final : public Process, private MetadataPort, private ReplicaObserver {
  public:
   /// `handle_exit` runs when the process ends by itself, and must call `kill`.
-  NodeProcess(World& world, size_t host_index, const NodeOptions& options, SimulatedDisk& disk,
+  NodeProcess(World& world, size_t host_index, const ReplicaOptions& options, SimulatedDisk& disk,
               const Action& handle_exit);
 
   void start();
@@ -46,7 +46,7 @@ class NodeProcess final : public Process, private MetadataPort, private NodeObse
   bool has_started_before_mark_read_ = false;
   StorageDriver storage_;
   ArchiveDriver archive_;
-  Node node_;
+  Replica node_;
 };
 
 }  // namespace rwal::simulation

@@ -12,7 +12,7 @@ void add_nodes(Scenario& scenario, uint64_t node_count, uint64_t rack_count) {
 
 Scenario draw_scenario(Random& random, uint64_t min_generation_count) {
   Scenario scenario;
-  NodeOptions& options = scenario.node_options;
+  ReplicaOptions& options = scenario.node_options;
   const auto node_count = random.draw_element<uint64_t>({2, 3, 3, 3, 3, 3, 4, 5});
   const uint64_t rack_count = random.draw_bool(0.7) ? node_count : random.draw_integer(2, node_count);
   add_nodes(scenario, node_count, rack_count);

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "format/format_version.h"
-#include "node/log/node_options.h"
+#include "replica/log/replica_options.h"
 #include "simulation/context.h"
 
 namespace rwal::simulation {
@@ -14,7 +14,7 @@ enum class CheckpointMode : uint8_t { kPeriodic, kOnRequest, kSmallSteps };
 
 /// The cluster and the load of one seed.
 struct Scenario {
-  NodeOptions node_options;                  ///< Without the fields that differ between nodes.
+  ReplicaOptions node_options;               ///< Without the fields that differ between nodes.
   std::map<std::string, std::string> racks;  ///< By node.
   uint64_t segment_bytes = 0;
   uint32_t initial_format_version = kMaxFormatVersion;

@@ -1,12 +1,12 @@
 #include "simulation/storage_driver.h"
 
-#include "node/log/retention.h"
+#include "replica/log/retention.h"
 #include "simulation/describe.h"
 
 namespace rwal::simulation {
 
 LogStoreOptions draw_store_options(World& world) {
-  const NodeOptions& options = world.scenario.node_options;
+  const ReplicaOptions& options = world.scenario.node_options;
   return {options.log_id, options.log_budget, world.scenario.segment_bytes, world.random.draw_seed(),
           derive_space_reserve(options)};
 }

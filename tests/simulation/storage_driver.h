@@ -1,8 +1,8 @@
 #pragma once
 
-#include "node/node.h"
+#include "replica/replica.h"
 #include "simulation/simulated_disk.h"
-#include "storage/log_store.h"
+#include "storage/log/log_store.h"
 
 namespace rwal::simulation {
 
@@ -10,7 +10,7 @@ namespace rwal::simulation {
 struct PortOwner {
   World& world;
   Process& process;
-  Node& node;
+  Replica& node;
 };
 
 LogStoreOptions draw_store_options(World& world);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/service/uncertain_period_recorder.h"
+#include "replica/service/uncertain_period_recorder.h"
 
 namespace rwal::simulation {
 

@@ -6,8 +6,8 @@
 #include "archive/format/fork_mark.h"
 #include "cli/live_archive_command.h"
 #include "config/units.h"
-#include "node/log/log_state.h"
 #include "recovery/archived_state.h"
+#include "replica/log/log_state.h"
 
 namespace rwal {
 namespace {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "cli/read_range.h"
-#include "node/log/time_runs.h"
+#include "replica/log/time_runs.h"
 
 namespace rwal {
 

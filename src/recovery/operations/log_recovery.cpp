@@ -7,13 +7,13 @@
 #include "archive/format/completion_mark.h"
 #include "archive/format/object_catalog.h"
 #include "archive/format/supersession_mark.h"
-#include "node/log/record_check.h"
 #include "platform/posix_file_system.h"
 #include "recovery/forced_recovery.h"
 #include "recovery/operations/replaced_logs.h"
 #include "recovery/operations/restored_removals.h"
 #include "recovery/recovery_plan.h"
 #include "recovery/trim_check.h"
+#include "replica/log/record_check.h"
 
 namespace rwal {
 namespace {

@@ -11,7 +11,7 @@
 #include "recovery/operations/replaced_logs.h"
 #include "recovery/operations/restored_removals.h"
 #include "recovery/restore_directory.h"
-#include "storage/metadata_files.h"
+#include "storage/log/metadata_files.h"
 
 namespace rwal {
 namespace {

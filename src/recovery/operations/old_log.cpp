@@ -9,10 +9,10 @@
 #include "archive/format/supersession_mark.h"
 #include "archive/format/unmarked_logs.h"
 #include "archive/read/archive_reader.h"
-#include "node/log/record_check.h"
 #include "recovery/archived_state.h"
 #include "recovery/operations/node_probe.h"
 #include "recovery/restore_point.h"
+#include "replica/log/record_check.h"
 
 namespace rwal {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "archive/format/archive_marker.h"
 #include "metadata/etcd_store.h"
-#include "node/log/log_state.h"
+#include "replica/log/log_state.h"
 
 namespace rwal {
 

@@ -2,8 +2,8 @@
 
 #include "archive/read/archive_reader.h"
 #include "config/config.h"
-#include "node/log/log_state.h"
 #include "recovery/stored_log.h"
+#include "replica/log/log_state.h"
 
 namespace rwal {
 

@@ -2,7 +2,7 @@
 #include "format/commit.h"
 #include "harness/history.h"
 #include "platform/posix_file_system.h"
-#include "storage/log_store.h"
+#include "storage/log/log_store.h"
 
 namespace rwal::promises {
 namespace {

@@ -1,1 +1,1 @@
-rwal_add_test(archive rwal_archive_audit rwal_recovery rwal_archive_upload rwal_node_log)
+rwal_add_test(archive rwal_archive_audit rwal_recovery rwal_archive_upload rwal_replica_log)

@@ -12,7 +12,7 @@
 #include "archive/upload/archive_upload.h"
 #include "archive/upload/upload_verification.h"
 #include "format/commit.h"
-#include "node/log/time_runs.h"
+#include "replica/log/time_runs.h"
 #include "support/error_code.h"
 #include "support/sample_batches.h"
 #include "unit/archive/memory_object_store.h"

@@ -1,7 +1,7 @@
 #include "recovery/archived_epochs.h"
 
 #include "archive/format/archive_snapshot.h"
-#include "node/log/log_state.h"
+#include "replica/log/log_state.h"
 #include "unit/archive/archive_fixture.h"
 
 namespace rwal {

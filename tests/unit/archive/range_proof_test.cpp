@@ -1,7 +1,7 @@
 #include "archive/audit/range_proof.h"
 
 #include "archive/audit/restore_proof.h"
-#include "node/log/time_table.h"
+#include "replica/log/time_table.h"
 #include "unit/archive/audit_fixture.h"
 
 namespace rwal {

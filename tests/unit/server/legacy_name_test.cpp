@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "node/log/names.h"
+#include "replica/log/names.h"
 #include "server/metrics.h"
 
 namespace rwal {

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "platform/posix_file_system.h"
-#include "storage/log_store.h"
+#include "storage/log/log_store.h"
 #include "support/sample_batches.h"
 #include "support/temporary_directory.h"
 

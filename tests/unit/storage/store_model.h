@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/log_store.h"
+#include "storage/log/log_store.h"
 #include "support/memory_file_system.h"
 #include "support/sample_batches.h"
 

@@ -1,1 +1,0 @@
-rwal_add_library(node_failover PUBLIC rwal_node_log)

@@ -1,1 +1,0 @@
-rwal_add_library(node_log PUBLIC rwal_protocol)

@@ -1,1 +1,0 @@
-rwal_add_library(node_maintenance PUBLIC rwal_node_failover)

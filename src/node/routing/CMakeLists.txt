@@ -1,1 +1,0 @@
-rwal_add_library(node_routing PUBLIC rwal_node_service)

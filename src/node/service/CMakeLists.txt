@@ -1,1 +1,0 @@
-rwal_add_library(node_service PUBLIC rwal_node_maintenance rwal_node_replication PRIVATE rwal_archive_format)

@@ -1,0 +1,1 @@
+rwal_add_library(replica_failover PUBLIC rwal_replica_log)

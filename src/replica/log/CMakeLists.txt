@@ -1,0 +1,1 @@
+rwal_add_library(replica_log PUBLIC rwal_protocol)

@@ -1,0 +1,207 @@
+#include "replica/log/local_log.h"
+
+#include <algorithm>
+
+#include "replica/log/epoch_history.h"
+
+namespace rwal {
+namespace {
+
+/// Recovery replays the log after the snapshot, so this bounds the restart time.
+constexpr size_t kSegmentsPerSnapshot = 4;
+/// The memory that a cached batch uses beyond its bytes.
+constexpr uint64_t kCacheOverheadBytes = 256;
+
+/// Until a truncation completes, the store lists ends of discarded batches. A trim must never select one.
+void remove_segment_ends_after(const LogPosition& durable_end, StorageState& storage) {
+  std::vector<LogPosition>& ends = storage.segment_ends;
+  while (!ends.empty() && ends.back().batch_index > durable_end.batch_index) ends.pop_back();
+}
+
+}  // namespace
+
+Result<void> LocalLog::restore_snapshot(const Snapshot& snapshot) {
+  RWAL_ASSIGN_OR_RETURN(state_, decode_log_state(snapshot.state));
+  snapshot_applied_index_ = state_.end.batch_index;
+  snapshot_trimmed_index_ = state_.trimmed.batch_index;
+  reset_cache(state_.end);
+  return {};
+}
+
+void LocalLog::replay_batch(const Batch& batch) {
+  cache_batch(batch);
+  durable_end_ = end_;
+  apply_through(batch.get_header().commit_batch_index);
+}
+
+void LocalLog::finish_recovery(const StorageState& storage, std::optional<TailDamage> tail_damage) {
+  storage_ = storage;
+  tail_damage_ = tail_damage;
+  was_tail_damaged_ = tail_damage.has_value();
+  durable_end_ = storage.durable_end;
+  if (end_ != durable_end_) reset_cache(durable_end_);
+  recovered_end_index_ = end_.batch_index;
+  recovered_removals_ = compute_tail_state().list_removed_nodes();
+  save_snapshot_if_due();
+}
+
+void LocalLog::append_batch(const Batch& batch) {
+  cache_batch(batch);
+  disk_.submit_command(AppendBatch{batch});
+}
+
+void LocalLog::commit_through(BatchIndex batch_index) {
+  apply_through(batch_index);
+  save_snapshot_if_due();
+}
+
+Result<void> LocalLog::truncate_to_match(std::span<const EpochBoundary> history) {
+  // A log that ends before `history` begins is about to be reseeded.
+  const bool is_comparable = state_.end.batch_index >= history.front().start_batch_index;
+  if (is_comparable && !is_in_history(state_.end, history)) {
+    return make_error(ErrorCode::kLogMismatch,
+                      "the log of epoch={} lacks committed batch_index={} of epoch={}", history.back().epoch,
+                      state_.end.batch_index, state_.end.epoch);
+  }
+  const BatchIndex old_end_index = end_.batch_index;
+  while (end_.batch_index > state_.end.batch_index && !is_in_history(end_, history)) {
+    cache_bytes_ -= cache_.back().size() + kCacheOverheadBytes;
+    cache_.pop_back();
+    end_ = cache_.empty() ? cache_start_ : cache_.back().get_end();
+  }
+  if (end_.batch_index == old_end_index) return {};
+  observer_.log(Severity::kInfo, "truncating uncommitted batch_index={} to {}", end_.batch_index + 1,
+                old_end_index);
+  ++truncation_count_;
+  if (end_.batch_index < recovered_end_index_) {
+    recovered_end_index_ = end_.batch_index;
+    recovered_removals_ = compute_tail_state().list_removed_nodes();
+  }
+  durable_end_ = select_earlier(durable_end_, end_);
+  remove_segment_ends_after(durable_end_, storage_);
+  disk_.submit_command(TruncateLog{end_});
+  commands_until_truncated_ = disk_.get_pending_count();
+  return {};
+}
+
+void LocalLog::install_state(LogState state) {
+  if (state.end.batch_index <= state_.end.batch_index) return;
+  state_ = std::move(state);
+  if (end_.batch_index < state_.trimmed.batch_index) {
+    observer_.log(Severity::kWarning, "reseeding: the log ends at lsn={}, before first_lsn={}", end_.lsn,
+                  state_.trimmed.lsn + 1);
+    ++reseed_count_;
+    reset_cache(state_.trimmed);
+  }
+  save_snapshot_if_due();
+}
+
+void LocalLog::handle_storage_progress(uint64_t command_count, StorageState storage) {
+  disk_.record_completions(command_count);
+  storage_ = std::move(storage);
+  commands_until_truncated_ = subtract_saturating(commands_until_truncated_, command_count);
+  const std::optional<ReplayGap>& gap = storage_.replay_gap;
+  if (commands_until_truncated_ == 0)
+    durable_end_ = gap ? select_later(durable_end_, gap->acknowledged_end) : storage_.durable_end;
+  remove_segment_ends_after(durable_end_, storage_);
+  evict_batches();
+  if (storage_.needs_compaction || gap) save_snapshot_if_due();
+}
+
+bool LocalLog::is_committed(const LogPosition& position) const {
+  return position.batch_index <= state_.end.batch_index && is_in_history(position, state_.history);
+}
+
+LogReport LocalLog::get_report() const {
+  return {.end = end_,
+          .commit_batch_index =
+              std::max(state_.end.batch_index, tail_damage_.value_or(TailDamage{}).commit_batch_index),
+          .is_tail_damaged = tail_damage_.has_value()};
+}
+
+LogState LocalLog::compute_tail_state() const {
+  LogState state = state_;
+  while (state.end.batch_index < end_.batch_index) {
+    state.apply_batch(get_cached_batch(state.end.batch_index + 1), options_.max_generation_count);
+  }
+  return state;
+}
+
+bool LocalLog::is_removal_pending(const std::string& node) const {
+  return state_.end.batch_index < recovered_end_index_ && std::ranges::count(recovered_removals_, node) > 0;
+}
+
+std::vector<std::string> LocalLog::list_excluded_nodes() const {
+  std::vector<std::string> removed_nodes = state_.list_removed_nodes();
+  if (state_.end.batch_index >= recovered_end_index_) return removed_nodes;
+  std::vector<std::string> nodes;
+  std::ranges::set_union(removed_nodes, recovered_removals_, std::back_inserter(nodes));
+  return nodes;
+}
+
+std::vector<EpochBoundary> LocalLog::list_epoch_boundaries() const {
+  std::vector<EpochBoundary> boundaries;
+  boundaries.reserve(state_.history.size() + 1);
+  for (const EpochHistoryEntry& entry : state_.history)
+    boundaries.push_back({entry.epoch, entry.start_batch_index});
+  for (BatchIndex index = state_.end.batch_index + 1; index <= end_.batch_index; index = index + 1) {
+    const Epoch epoch = get_cached_batch(index).get_header().epoch;
+    if (boundaries.empty() || boundaries.back().epoch != epoch) boundaries.push_back({epoch, index});
+  }
+  return boundaries;
+}
+
+const Batch* LocalLog::find_cached_batch(ReadStart start) const {
+  if (is_within(start, cache_start_) || !is_within(start, end_)) return nullptr;
+  if (const auto* index = std::get_if<BatchIndex>(&start)) return &get_cached_batch(*index);
+  return &*std::partition_point(cache_.begin(), cache_.end(),
+                                [&](const Batch& batch) { return !is_within(start, batch.get_end()); });
+}
+
+void LocalLog::cache_batch(const Batch& batch) {
+  RWAL_ASSERT(batch.is_successor_of(end_), "batch_index={} does not continue the log at batch_index={}",
+              batch.get_index(), end_.batch_index);
+  cache_.push_back(batch);
+  cache_bytes_ += batch.size() + kCacheOverheadBytes;
+  end_ = batch.get_end();
+}
+
+void LocalLog::apply_through(BatchIndex batch_index) {
+  while (state_.end.batch_index < std::min(batch_index, end_.batch_index)) {
+    state_.apply_batch(get_cached_batch(state_.end.batch_index + 1), options_.max_generation_count);
+  }
+  evict_batches();
+}
+
+void LocalLog::evict_batches() {
+  const BatchIndex last_evictable = std::min(state_.end.batch_index, durable_end_.batch_index);
+  while (cache_bytes_ > options_.max_cache_bytes && cache_start_.batch_index < last_evictable) {
+    cache_start_ = cache_.front().get_end();
+    cache_bytes_ -= cache_.front().size() + kCacheOverheadBytes;
+    cache_.pop_front();
+  }
+}
+
+void LocalLog::reset_cache(const LogPosition& end) {
+  cache_.clear();
+  cache_bytes_ = 0;
+  cache_start_ = end_ = end;
+}
+
+void LocalLog::save_snapshot_if_due() {
+  const std::vector<LogPosition>& ends = storage_.segment_ends;
+  const size_t segment_count = storage_.needs_compaction ? 2 : kSegmentsPerSnapshot;
+  const BatchIndex due_index =
+      ends.size() < segment_count ? BatchIndex{} : ends[ends.size() - segment_count].batch_index;
+  const bool is_outdated = snapshot_applied_index_ < due_index && state_.end.batch_index >= due_index;
+  const std::optional<ReplayGap>& gap = storage_.replay_gap;
+  const bool closes_gap =
+      gap && gap->end_index != closed_gap_index_ && gap->end_index <= state_.end.batch_index;
+  if (!is_outdated && !closes_gap && snapshot_trimmed_index_ == state_.trimmed.batch_index) return;
+  if (closes_gap) closed_gap_index_ = gap->end_index;
+  snapshot_applied_index_ = state_.end.batch_index;
+  snapshot_trimmed_index_ = state_.trimmed.batch_index;
+  disk_.submit_command(SaveSnapshot{create_snapshot(state_)});
+}
+
+}  // namespace rwal

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "format/epoch_record.h"
+
+namespace rwal {
+
+/// This run of the node, and the highest active epoch that it knows. Only `Replicator` changes it.
+struct Membership {
+  Member self;
+  std::optional<ActiveEpoch> active;
+
+  [[nodiscard]] Epoch get_active_epoch() const { return active ? active->epoch : Epoch{}; }
+  /// Returns true if commits wait for this node, as the primary or the standby.
+  [[nodiscard]] bool is_member() const { return active && active->find_member(self.node) != nullptr; }
+};
+
+}  // namespace rwal

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/node_status.h"
+
+namespace rwal {
+
+/// Connections beyond `max_connections` that only operators' commands can use.
+inline constexpr uint64_t kOperatorConnectionCount = 64;
+
+struct ReplicaOptions {
+  LogId log_id;  ///< Of the data directory.
+  std::string node;
+  std::string rack;
+  std::vector<NodeAddress> nodes;  ///< Includes this node.
+  uint64_t random_seed = 0;        ///< Differs at each process start. Determines the incarnation.
+  Duration unix_time_offset{};     ///< Unix time minus `TimePoint::time_since_epoch()`.
+
+  Duration failure_timeout = std::chrono::milliseconds(250);
+  uint64_t log_budget = 0;
+  uint64_t max_commit_bytes = kMiB;
+  std::string log_name;
+  bool allows_benchmark = false;
+  bool has_archive = false;  ///< `Replica` sets it from its environment.
+
+  uint64_t max_intake_bytes = 64 * kMiB;  ///< Received commits that have no lsn yet.
+  uint64_t max_cache_bytes = 96 * kMiB;   ///< Recent batches that are served from memory.
+  /// A stream that always has this much in the network uses several connections.
+  uint64_t parallel_stream_bytes = 256 * kKiB;
+  uint64_t max_generation_count = 32768;  ///< Entries of the writer table.
+  uint64_t max_connections = 16384;
+  uint64_t archive_object_bytes = 16 * kMiB;
+  /// Committed commits are uploaded after this time even if they do not fill an object.
+  Duration archive_interval = std::chrono::seconds(5);
+  Duration min_archive_retention{};  ///< Younger history does not expire.
+  /// The text of each setting that should be equal on all nodes, by key.
+  std::map<std::string, std::string> shared_settings;
+
+  uint64_t network_thread_count = 1;
+  bool allows_start_without_archive = false;
+  /// The certificate names that may open a writer name, by writer name.
+  std::map<std::string, std::vector<std::string>> writer_certificates{};
+
+  [[nodiscard]] Member get_self() const { return {node, random_seed | 1U}; }
+  [[nodiscard]] std::string get_address() const {
+    for (const NodeAddress& entry : nodes) {
+      if (entry.node == node) return entry.address;
+    }
+    return {};
+  }
+  /// The longest period of heartbeats and of `Replica::handle_tick`.
+  [[nodiscard]] Duration get_tick_interval() const {
+    return std::min<Duration>(failure_timeout / 5, std::chrono::milliseconds(50));
+  }
+  /// Returns for how long this node did not run, if `elapsed` has passed since its previous tick.
+  [[nodiscard]] Duration compute_pause(Duration elapsed) const {
+    return std::max(Duration{}, elapsed - 2 * get_tick_interval());
+  }
+};
+
+}  // namespace rwal

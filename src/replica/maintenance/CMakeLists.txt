@@ -1,0 +1,1 @@
+rwal_add_library(replica_maintenance PUBLIC rwal_replica_failover)

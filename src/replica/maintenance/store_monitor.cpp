@@ -1,0 +1,77 @@
+#include "replica/maintenance/store_monitor.h"
+
+namespace rwal {
+namespace {
+
+// A search takes dozens of requests, which a cloud store bills.
+constexpr int kIntervalsPerFullCheck = 12;
+
+std::string format_lost_ranges(const StoreCheck& check) {
+  constexpr size_t kMaxListedRangeCount = 100;
+  const auto& ranges = check.loss_scan.lost_ranges;
+  std::vector<std::string> parts;
+  for (const auto& [first, last] : ranges) {
+    if (parts.size() == kMaxListedRangeCount) {
+      parts.push_back(fmt::format("and {} more ranges through lsn={}", ranges.size() - parts.size(),
+                                  ranges.rbegin()->second));
+      break;
+    }
+    parts.push_back(fmt::format("lsn={} to lsn={}", first, last));
+  }
+  // The scan has not reached this loss yet.
+  if (ranges.empty() || ranges.rbegin()->second < check.lost_lsn)
+    parts.push_back(fmt::format("a range with lsn={}", check.lost_lsn));
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+}  // namespace
+
+std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> suspect_index) {
+  const LogState& state = log_.get_state();
+  if (now_ < check_time_ && suspect_index == suspect_index_) return std::nullopt;
+  suspect_index_ = suspect_index;
+  is_full_check_ =
+      now_ >= full_check_time_ || suspect_index || last_check_.lost_lsn != Lsn{} || !has_scanned_history_;
+  return StoreCheckJob{state.get_archive_view(),
+                       state.archive.find_live_start(state.trimmed),
+                       suspect_index,
+                       !is_full_check_,
+                       last_check_.loss_scan,
+                       state.history};
+}
+
+void StoreMonitor::record_success(const StoreCheck& check) {
+  last_check_ = check;
+  has_scanned_history_ |= !check.missing_live_index && check.loss_scan.scanned_lsn == Lsn{};
+  if (is_full_check_) full_check_time_ = now_ + kIntervalsPerFullCheck * options_.archive_interval;
+  check_time_ = now_ + options_.archive_interval;
+}
+
+void StoreMonitor::restart_checks() {
+  last_check_.missing_live_index.reset();
+  check_time_ = full_check_time_ = now_;
+}
+
+void StoreMonitor::add_problems(std::vector<Problem>& problems) const {
+  if (last_check_.has_other_branch) {
+    problems.push_back(
+        {fmt::format("another cluster with log_id={:016x} has written different commits to the archive",
+                     options_.log_id),
+         "stop the copied cluster, then run `rwal archive prune` against the original", "archive_forked"});
+  }
+  if (last_check_.lost_lsn != Lsn{}) {
+    problems.push_back(
+        {fmt::format("the archive has a gap: recycled history is missing from the store: {}",
+                     format_lost_ranges(last_check_)),
+         "copy the objects from the previous store or a backup, or accept the loss with `rwal archive "
+         "expire`",
+         "archive_loss"});
+  }
+  if (const auto index = last_check_.missing_live_index) {
+    problems.push_back(
+        {fmt::format("the store lacks archived batch_index={}, which the live log still has", *index),
+         "give all nodes the same archive_url; the batch is then uploaded again", "archive_incomplete"});
+  }
+}
+
+}  // namespace rwal

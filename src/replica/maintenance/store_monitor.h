@@ -1,0 +1,34 @@
+#pragma once
+
+#include "format/archive_jobs.h"
+#include "replica/log/local_log.h"
+
+namespace rwal {
+
+/// Checks that this node's store holds what the log has recorded: at the start, periodically, and when
+/// some node misses a live batch.
+class StoreMonitor {
+ public:
+  StoreMonitor(const ReplicaOptions& options, const TimePoint& now, const LocalLog& log)
+      : options_(options), now_(now), log_(log) {}
+
+  /// `suspect_index` is a live batch that some node did not find.
+  std::optional<StoreCheckJob> plan_check(std::optional<BatchIndex> suspect_index);
+  void record_success(const StoreCheck& check);
+  /// Call when the log has rewound its archive.
+  void restart_checks();
+  void add_problems(std::vector<Problem>& problems) const;
+
+ private:
+  const ReplicaOptions& options_;
+  const TimePoint& now_;
+  const LocalLog& log_;
+  StoreCheck last_check_;
+  TimePoint check_time_;
+  TimePoint full_check_time_;
+  bool is_full_check_ = false;
+  bool has_scanned_history_ = false;  ///< The first pass of the loss scan has ended.
+  std::optional<BatchIndex> suspect_index_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replica/log/environment.h"
+#include "replica/log/problem_registry.h"
+#include "replica/log/replica_options.h"
+#include "replica/service/certificate_state.h"
+
+namespace rwal {
+
+/// One replica of one log as a deterministic state machine: no I/O, no clock, no threads. Not thread-safe.
+///
+/// The owner recovers the store into `get_recovery_handler()`, calls `start`, and then delivers events in
+/// groups: `begin_events`, any number of `handle_` calls, `finish_events`.
+class Replica {
+ public:
+  Replica(ReplicaOptions options, ReplicaEnvironment environment);
+  ~Replica();
+
+  RecoveryHandler& get_recovery_handler();
+  /// Adds the problems that only the owner can detect to the status.
+  void add_problem_source(ProblemSource source);
+  void start(TimePoint now, const StorageState& storage, std::optional<TailDamage> tail_damage);
+
+  /// `now` never decreases.
+  void begin_events(TimePoint now);
+  /// Forms one batch from the commits of the group, ships batches and sends confirmations.
+  void finish_events();
+
+  /// Replaces `ReplicaOptions::unix_time_offset`. Call it before each tick, because the clock can step.
+  void set_unix_time_offset(Duration offset);
+  void handle_tick();
+  void handle_message(ConnectionId connection, Message message);
+  void handle_disconnect(ConnectionId connection);
+  /// The next tick closes the connections of revoked certificates.
+  void handle_certificate_state(CertificateState state);
+  /// The next `command_count` commands are durable. Zero reports a change of `state` alone, such as damage.
+  /// States must be delivered in the order in which they were taken.
+  /// `flush_duration` is the time that the store needed for the `command_count` commands.
+  void handle_storage_progress(uint64_t command_count, StorageState state, Duration flush_duration = {});
+  void handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches);
+  void handle_maintenance_result(bool has_prewritten);
+  void handle_repair_result(const Result<void>& result);
+  void handle_metadata_result(uint64_t request_id, const Result<MetadataReply>& reply);
+  void handle_record_check_result(const Result<MetadataReply>& reply);
+  void handle_archive_mark_result(const Result<std::optional<Supersession>>& mark);
+  void handle_archive_result(uint64_t job_id, const ArchiveJobResult& result);
+  /// Starts to hand this node's role over, with a deadline. The process may exit once `can_exit` is true.
+  void handle_shutdown_request();
+
+  /// Returns the time from the last `handle_tick` to the next, which is shorter if a timeout is about to
+  /// expire.
+  [[nodiscard]] Duration get_tick_delay() const;
+  /// The owner should run a group of events, possibly empty, by this time.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  /// Returns true if the node has admitted `connection` as a client.
+  [[nodiscard]] bool is_client(ConnectionId connection) const;
+  [[nodiscard]] bool can_exit() const;
+  [[nodiscard]] Role get_role() const;
+  [[nodiscard]] NodeStatus get_status() const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "replica/routing/message_router.h"
+#include "replica/service/handshake_priority.h"
+
+namespace rwal {
+
+/// Creates and connects the parts of a node. Each receives only parts that are declared before it.
+struct ReplicaComponents : ReplicaEnvironment {
+  ReplicaComponents(ReplicaOptions node_options, ReplicaEnvironment environment)
+      : ReplicaEnvironment(environment), options(complete_options(std::move(node_options), environment)) {
+    problems.add_source(std::bind_front(&PrimaryRole::add_problems, &primary));
+  }
+
+  static ReplicaOptions complete_options(ReplicaOptions options, const ReplicaEnvironment& environment) {
+    options.has_archive = environment.archive != nullptr;
+    return options;
+  }
+
+  const ReplicaOptions options;
+  TimePoint now;
+  ProblemRegistry problems;
+  Membership membership{options.get_self()};
+  StorageScheduler scheduler{options, now, membership, storage};
+  DiskMonitor disk{options, now, scheduler};
+  LocalLog log{options, observer, disk};
+  Retention retention{options, membership, log};
+  BatchLoader loader{scheduler, archive};
+  PeerTable peers{options,
+                  now,
+                  membership,
+                  network,
+                  observer,
+                  log.get_state(),
+                  std::bind_front(&LocalLog::is_removal_pending, &log)};
+  LinkMonitor links{options, now, network, peers};
+  ClientTable clients{options, now, problems};
+  HandshakePriority handshake_priority{network, peers, clients};
+  AccessControl access{log.get_state(), peers, clients, problems};
+  FailoverPolicy policy{options, now, membership, observer};
+  BatchClock clock{options, now, membership, log, peers, problems};
+  PrimaryRole primary{options, now, clock, network, observer, retention, log, loader, peers};
+  Replicator replicator{options,   now, clock,  membership, network, observer,
+                        retention, log, loader, peers,      primary};
+  RecordMonitor record_monitor{options,         now,   metadata,  observer, problems,
+                               log.get_state(), peers, replicator};
+  EpochChange epoch_change{options,   now, membership, network,    metadata,      observer,
+                           retention, log, peers,      replicator, record_monitor};
+  ReaderService readers{options, now, membership, network, log, loader, clients};
+  Archiver archiver{options, now, archive, observer, scheduler, log, peers, problems};
+  Repairer repairer{options, now, network, scheduler, observer, log, loader, peers};
+  StatePublisher publisher{options,    clock,        membership, network, retention, log,   disk,
+                           replicator, epoch_change, archiver,   policy,  peers,     links, problems};
+
+  ProgressMonitor progress{options, now, retention, log};
+  ClusterReporter cluster_reporter{options, membership, log, peers, replicator, epoch_change, publisher};
+  CommitReporter commit_reporter{options, membership, log, disk, peers, replicator, primary, progress};
+  StorageReporter storage_reporter{options, log, retention, disk, repairer, progress};
+  StatusReporter reporter{options, cluster_reporter, commit_reporter, storage_reporter,
+                          primary, readers,          access,          problems};
+
+  QueryService queries{now, log.get_state(), clients, readers, reporter};
+  SwitchoverService switchover{options, peers, policy, publisher};
+  RequestRouter request_router{options, network, access, replicator, primary, queries, switchover};
+  ClientRouter client_router{options, now, network, replicator, primary, readers, publisher, request_router};
+  PeerRouter peer_router{now, observer, peers, replicator, epoch_change, repairer};
+  MessageRouter router{options, network, peers, clients, access, peer_router, client_router};
+};
+
+}  // namespace rwal

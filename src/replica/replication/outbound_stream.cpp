@@ -1,0 +1,266 @@
+#include "replica/replication/outbound_stream.h"
+
+#include <algorithm>
+
+namespace rwal {
+namespace {
+
+/// Bounds the batches that wait for a follower's flush, in its memory or in the connection.
+constexpr uint64_t kWindowBytes = 32 * kMiB;
+constexpr uint64_t kTicksPerSpareWindow = 4;
+constexpr uint64_t kMinMessageBytes = 8 * kKiB;
+/// Each message wakes two threads of a spare, and two more for each of its readers.
+constexpr unsigned kFlushesPerSpareMessage = 4;
+constexpr unsigned kMaxTimeoutDoublings = 4;
+
+}  // namespace
+
+OutboundStream::OutboundStream(const ReplicaOptions& options, const TimePoint& now, Network& network,
+                               ReplicaObserver& observer, const Retention& retention,
+                               uint64_t& last_stream_id, const LocalLog& log, BatchLoader& loader,
+                               const StreamTarget& target)
+    : options_(options),
+      now_(now),
+      network_(network),
+      observer_(observer),
+      retention_(retention),
+      log_(log),
+      loader_(loader),
+      connection_(target.connection),
+      standby_incarnation_(target.standby_incarnation),
+      is_relay_(target.is_relay),
+      epoch_(log.get_end().epoch),
+      id_(++last_stream_id),
+      progress_time_(now) {
+  network_.send(connection_, is_relay_ ? Message(StartRelay{epoch_, id_})
+                                       : Message(StartStream{epoch_, id_, log_.list_epoch_boundaries()}));
+}
+
+Result<void> OutboundStream::handle_started(const StreamStarted& started) {
+  if (cursor_ || started.end.batch_index > log_.get_end().batch_index) {
+    return make_error(ErrorCode::kProtocolViolation,
+                      "stream_id={} started twice, or at batch_index={} beyond the log's batch_index={}", id_,
+                      started.end.batch_index, log_.get_end().batch_index);
+  }
+  is_standby_ = started.incarnation == standby_incarnation_;
+  start_at(started.end);
+  return {};
+}
+
+void OutboundStream::add_connections(const std::vector<ConnectionId>& connections) {
+  has_parallel_connections_ = true;
+  for (const ConnectionId connection : connections)
+    network_.send(connection, StreamBatches{.stream_id = id_});
+}
+
+void OutboundStream::handle_joined(ConnectionId connection) {
+  if (std::ranges::count(connections_, connection) == 0) connections_.push_back(connection);
+}
+
+Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
+  // A spare also has the batches of the other member's stream.
+  const BatchIndex max_index = (is_standby_ ? sent_end_ : log_.get_end()).batch_index;
+  if (!cursor_ || ack.epoch != epoch_ || ack.durable_end.batch_index > max_index) {
+    return make_error(
+        ErrorCode::kProtocolViolation,
+        "acknowledged epoch={} batch_index={}, but expected epoch={} and at most batch_index={}", ack.epoch,
+        ack.durable_end.batch_index, epoch_, max_index);
+  }
+  if (!ack_ || ack_->durable_end != ack.durable_end) progress_time_ = now_;
+  has_delivered_batch_ |= ack_ && ack_->durable_end != ack.durable_end;
+  ack_ = ack;
+  if (feed_ == SpareFeed::kRelayed && !has_unacknowledged_batch()) {
+    sent_end_ = ack.durable_end;
+    cursor_.emplace(log_, loader_, sent_end_);
+  }
+  ack_time_ = now_;
+  if (ack.echoed_time) {
+    const Duration delay = now_.time_since_epoch() - *ack.echoed_time;
+    max_delay_ = std::max(max_delay_, delay);
+    min_delay_ = std::min(min_delay_, delay);
+  }
+  update_rate();
+  return {};
+}
+
+void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
+  if (!ack_) return;
+  if (reseed_time_) return reseed_if_due(needs_standby);
+  if (feed_ != SpareFeed::kDirect) return;
+  if (!is_standby_) barrier = 0;
+  const bool is_urgent = is_standby_ || needs_standby;
+  const BatchIndex commit_index = log_.get_committed_end().batch_index;
+  if (!is_urgent && should_collect_more(commit_index)) return;
+  // Under load the commit index travels with the next batch.
+  const bool is_commit_due =
+      sent_commit_index_ < std::min(commit_index, sent_end_.batch_index) &&
+      (log_.get_uncommitted_bytes() == 0 || now_ - send_time_ >= options_.get_tick_interval());
+  for (bool is_message_due = is_commit_due || barrier != sent_barrier_;; is_message_due = false) {
+    const ConnectionId connection = select_connection();
+    if (connection == 0) return;
+    std::vector<Batch> batches =
+        collect_batches(is_urgent ? ReadPriority::kCommitPath : ReadPriority::kCatchUp, needs_standby);
+    if (batches.empty() && !is_message_due) return;
+    network_.send_with_priority(
+        connection, StreamBatches{id_, commit_index, barrier, std::move(batches), now_.time_since_epoch()},
+        is_urgent ? SendPriority::kCommitPath : SendPriority::kBackground);
+    ++connection_index_;
+    sent_commit_index_ = commit_index;
+    sent_barrier_ = barrier;
+    send_time_ = now_;
+    unsent_flush_count_ = 0;
+  }
+}
+
+ConnectionId OutboundStream::select_connection() {
+  const size_t connection_count = parallel_rate_ ? connections_.size() : 1;
+  ConnectionId selected = connection_;
+  uint64_t min_bytes = UINT64_MAX;
+  // With equal turns, the path that carries the most connections would limit the stream.
+  for (size_t offset = 0; connection_count > 1 && offset < connection_count && min_bytes > 0; ++offset) {
+    const ConnectionId connection = connections_[(connection_index_ + offset) % connection_count];
+    if (const uint64_t byte_count = network_.get_unacknowledged_bytes(connection); byte_count < min_bytes) {
+      min_bytes = byte_count;
+      selected = connection;
+    }
+  }
+  // A spare's catch-up thus proceeds in small steps, and a stream that ends leaves little in its connections.
+  return is_standby_ || network_.has_output_space(selected) ? selected : 0;
+}
+
+bool OutboundStream::should_collect_more(BatchIndex commit_index) {
+  if (std::exchange(seen_commit_index_, commit_index) != commit_index) ++unsent_flush_count_;
+  return unsent_flush_count_ < kFlushesPerSpareMessage && log_.get_uncommitted_bytes() > 0 &&
+         log_.get_committed_end().offset < sent_end_.offset + kTransferBytes &&
+         now_ - send_time_ < options_.get_tick_interval() / 16;
+}
+
+bool OutboundStream::check_timeout(unsigned timeout_count) {
+  const bool is_fully_acknowledged = ack_ && !has_unacknowledged_batch() && ack_->barrier == sent_barrier_;
+  // A follower also acknowledges each disk probe. Otherwise a half-open stream would go unnoticed while the
+  // follower's last report leaves no space to send into.
+  if (is_fully_acknowledged) progress_time_ = std::max(progress_time_, ack_time_);
+  const bool is_handshake_pending = !ack_ && network_.get_idle_time(connection_) == Duration{};
+  if (is_handshake_pending) progress_time_ = now_;
+  const Duration timeout = (2U << std::min(timeout_count, kMaxTimeoutDoublings)) * options_.failure_timeout;
+  if (now_ - progress_time_ <= timeout) return false;
+  // On a slow link, a message can take longer than the timeout. The window bounds how long this lasts.
+  const Duration idle_time = std::min(now_ - progress_time_, measure_send_idle_time());
+  progress_time_ = now_ - idle_time;
+  return idle_time > timeout;
+}
+
+Duration OutboundStream::measure_send_idle_time() const {
+  Duration idle_time = Duration::max();
+  for (const ConnectionId connection : connections_)
+    idle_time = std::min(idle_time, network_.get_send_idle_time(connection));
+  return idle_time;
+}
+
+void OutboundStream::update_rate() {
+  const uint64_t tick_count = (now_ - rate_sample_time_) / options_.get_tick_interval();
+  if (tick_count == 0) return;
+  const uint64_t offset = ack_->durable_end.offset;
+  const uint64_t byte_count = subtract_saturating(offset, std::exchange(rate_sample_offset_, offset));
+  bytes_per_tick_ = byte_count / tick_count;
+  rate_sample_time_ = now_;
+  update_parallelism();
+}
+
+void OutboundStream::update_parallelism() {
+  const Duration min_delay = std::exchange(min_delay_, Duration::max());
+  // Further connections shorten the delay, so only a lower rate shows that they are no longer needed.
+  if (parallel_rate_ && bytes_per_tick_ < *parallel_rate_ / 2) parallel_rate_.reset();
+  if (parallel_rate_ || min_delay == Duration::max()) return;
+  const double network_bytes =
+      static_cast<double>(bytes_per_tick_) * to_seconds(min_delay) / to_seconds(options_.get_tick_interval());
+  if (network_bytes >= static_cast<double>(options_.parallel_stream_bytes)) parallel_rate_ = bytes_per_tick_;
+}
+
+void OutboundStream::start_at(const LogPosition& position) {
+  rate_sample_offset_ = position.offset;
+  rate_sample_time_ = now_;
+  sent_end_ = position;
+  cursor_.emplace(log_, loader_, position);
+}
+
+void OutboundStream::schedule_reseed() {
+  // A trim of archived batches follows a download of their objects, and would overtake an earlier reseed.
+  constexpr int kIntervalsPerCheckedTrim = 6;
+  reseed_time_ = now_ + options_.failure_timeout;
+  if (log_.get_state().was_archived()) *reseed_time_ += kIntervalsPerCheckedTrim * options_.archive_interval;
+  if (!is_standby_ || !log_.get_state().was_archived()) awaited_trim_ = retention_.find_trim_position();
+}
+
+void OutboundStream::reseed_if_due(bool needs_standby) {
+  const LogState& state = log_.get_state();
+  // No trim can be committed without a standby.
+  if (!is_standby_ && !needs_standby && now_ < *reseed_time_ && awaited_trim_ &&
+      awaited_trim_->batch_index > state.trimmed.batch_index &&
+      (state.was_archived() || retention_.is_released(state, *awaited_trim_)))
+    return;
+  reseed_time_.reset();
+  awaited_trim_.reset();
+  send_snapshot();
+}
+
+void OutboundStream::send_snapshot() {
+  const Snapshot snapshot = create_snapshot(log_.get_state());
+  network_.send_with_priority(connection_, InstallSnapshot{id_, snapshot.state}, SendPriority::kBackground);
+  sent_trim_index_ = snapshot.trimmed.batch_index;
+  if (sent_end_.batch_index < sent_trim_index_) start_at(snapshot.trimmed);
+}
+
+std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool needs_standby) {
+  std::vector<Batch> batches;
+  // A longer queue would outlast a change of the spare's feed.
+  const uint64_t window_bytes =
+      priority == ReadPriority::kCommitPath
+          ? kWindowBytes
+          : std::clamp(kTicksPerSpareWindow * bytes_per_tick_, kTransferBytes, kWindowBytes);
+  const uint64_t end_offset =
+      std::min(sent_end_.offset + std::clamp(bytes_per_tick_, kMinMessageBytes, kTransferBytes),
+               ack_->durable_end.offset + window_bytes);
+  while (sent_end_.offset < end_offset && now_ >= read_retry_time_) {
+    const auto batch = cursor_->peek_batch(is_standby_ ? log_.get_end() : log_.get_committed_end(), priority);
+    if (!batch && batch.error().code == ErrorCode::kTrimmed && !is_relay_) {
+      schedule_reseed();
+    } else if (!batch) {
+      observer_.log(Severity::kWarning, "cannot read batch_index={} for a follower: {}",
+                    sent_end_.batch_index + 1, batch.error().message);
+      read_retry_time_ = now_ + options_.failure_timeout;
+    }
+    if (!batch || *batch == nullptr) break;
+    if (!has_space_for(**batch, needs_standby)) {
+      // The trim record that would free the follower's space may be among the batches that do not fit.
+      if (!is_relay_ && !has_unacknowledged_batch() &&
+          sent_trim_index_ < log_.get_state().trimmed.batch_index)
+        send_snapshot();
+      break;
+    }
+    batches.push_back(cursor_->take_batch(**batch));
+    sent_end_ = batches.back().get_end();
+  }
+  return batches;
+}
+
+bool OutboundStream::has_unacknowledged_batch() const {
+  return ack_->durable_end.batch_index < sent_end_.batch_index;
+}
+
+bool OutboundStream::has_space_for(const Batch& batch, bool needs_standby) const {
+  if (batch.get_index() <= ack_->durable_end.batch_index) return true;
+  const SpaceReport& space = ack_->space;
+  const uint64_t excluded_bytes = batch.get_header().commit_count > 0 ? space.extra_free_bytes : 0;
+  // A follower exceeds its budget only for a log that no trim shortens, and that no higher budget still
+  // admits. A sender without a standby confirms nothing, so its log does not keep growing.
+  const bool may_exceed_budget = (needs_standby || space.log_budget >= options_.log_budget) &&
+                                 space.oldest_segment_end &&
+                                 space.oldest_segment_end->batch_index > log_.get_state().trimmed.batch_index;
+  const uint64_t writable_bytes =
+      std::max({subtract_saturating(space.writable_bytes, excluded_bytes), space.catch_up_bytes,
+                may_exceed_budget ? space.excess_catch_up_bytes : 0});
+  return estimate_remaining_space(writable_bytes, ack_->durable_end, batch.get_end()) > 0;
+}
+
+}  // namespace rwal

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <optional>
+
+#include "replica/failover/feed_policy.h"
+#include "replica/log/pipelined_cursor.h"
+#include "replica/log/retention.h"
+
+namespace rwal {
+
+struct StreamTarget {
+  ConnectionId connection = 0;
+  /// A follower that answers with this is a standby, and receives batches as they are formed. Any other is a
+  /// spare, and receives them once they are committed.
+  uint64_t standby_incarnation = 0;
+  bool is_relay = false;  ///< The sender is the standby. It leaves matching and reseeding to the primary.
+};
+
+/// The sending end of one stream: brings one follower up to date and keeps it there.
+class OutboundStream {
+ public:
+  /// Sends `StartStream` or `StartRelay`.
+  OutboundStream(const ReplicaOptions& options, const TimePoint& now, Network& network,
+                 ReplicaObserver& observer, const Retention& retention, uint64_t& last_stream_id,
+                 const LocalLog& log, BatchLoader& loader, const StreamTarget& target);
+
+  Result<void> handle_started(const StreamStarted& started);
+  /// Asks the follower to accept batches on `connections` too. Each is used after `handle_joined`.
+  void add_connections(const std::vector<ConnectionId>& connections);
+  void handle_joined(ConnectionId connection);
+  Result<void> handle_ack(const StreamAck& ack);
+  void set_feed(SpareFeed feed) { feed_ = feed; }
+  /// Sends what the follower's window and free space allow. `needs_standby` says that commits wait until a
+  /// spare, or the standby of a starting epoch, has caught up.
+  void send_batches(uint64_t barrier, bool needs_standby);
+  /// Returns true after twice `failure_timeout` without progress. While nothing is in flight, any
+  /// acknowledgment counts as progress. So does a TLS handshake. The timeout
+  /// doubles with `timeout_count`, so that a large batch eventually crosses a slow link.
+  bool check_timeout(unsigned timeout_count = 0);
+  /// Returns the time since a message in transit last advanced, or `Duration::max()`.
+  [[nodiscard]] Duration measure_send_idle_time() const;
+  /// Excludes a `pause` of this node or of the follower's disk from the timeout.
+  void extend_timeout(Duration pause) { progress_time_ = std::min(now_, progress_time_ + pause); }
+  /// Returns the longest round trip since the last call, without the time on the follower.
+  Duration take_max_delay() { return std::exchange(max_delay_, {}); }
+
+  [[nodiscard]] ConnectionId get_connection() const { return connection_; }
+  /// Returns true if the stream would use more connections, and has not been given any.
+  [[nodiscard]] bool needs_connections() const { return parallel_rate_ && !has_parallel_connections_; }
+  [[nodiscard]] uint64_t get_id() const { return id_; }
+  [[nodiscard]] bool has_delivered_batch() const { return has_delivered_batch_; }
+  [[nodiscard]] bool is_standby() const { return is_standby_; }
+  [[nodiscard]] const std::optional<StreamAck>& get_ack() const { return ack_; }
+  /// A reseed waits briefly for a trim, so that it copies only what is not released.
+  [[nodiscard]] const std::optional<LogPosition>& get_awaited_trim() const { return awaited_trim_; }
+
+ private:
+  void update_rate();
+  void update_parallelism();
+  /// Returns the connection with the fewest unacknowledged bytes, or zero if that is a spare's and is full.
+  ConnectionId select_connection();
+  /// Returns true if a spare can wait for the commits of further flushes.
+  bool should_collect_more(BatchIndex commit_index);
+  void start_at(const LogPosition& position);
+  void schedule_reseed();
+  void reseed_if_due(bool needs_standby);
+  void send_snapshot();
+  std::vector<Batch> collect_batches(ReadPriority priority, bool needs_standby);
+  [[nodiscard]] bool has_unacknowledged_batch() const;
+  [[nodiscard]] bool has_space_for(const Batch& batch, bool needs_standby) const;
+
+  const ReplicaOptions& options_;
+  const TimePoint& now_;
+  Network& network_;
+  ReplicaObserver& observer_;
+  const Retention& retention_;
+  const LocalLog& log_;
+  BatchLoader& loader_;
+  const ConnectionId connection_;
+  const uint64_t standby_incarnation_;
+  const bool is_relay_;
+  const Epoch epoch_;
+  const uint64_t id_;
+  bool is_standby_ = false;
+  bool has_delivered_batch_ = false;
+  SpareFeed feed_ = SpareFeed::kDirect;
+
+  /// What the follower acknowledges in one tick. A larger message would hide the progress of a slow link.
+  uint64_t bytes_per_tick_ = 0;
+  uint64_t rate_sample_offset_ = 0;
+  TimePoint rate_sample_time_;
+
+  Duration min_delay_ = Duration::max();  ///< Since `rate_sample_time_`.
+  /// While the stream uses all of `connections_`: the `bytes_per_tick_` at which one was too few.
+  std::optional<uint64_t> parallel_rate_;
+  bool has_parallel_connections_ = false;
+  std::vector<ConnectionId> connections_{connection_};  ///< Those that carry batches.
+  size_t connection_index_ = 0;
+
+  std::optional<PipelinedCursor> cursor_;  ///< Empty until the follower has reported its end.
+  std::optional<StreamAck> ack_;
+  LogPosition sent_end_;
+  BatchIndex sent_commit_index_;
+  BatchIndex seen_commit_index_;
+  unsigned unsent_flush_count_ = 0;
+  BatchIndex sent_trim_index_;
+  uint64_t sent_barrier_ = 0;
+  TimePoint send_time_;
+  TimePoint ack_time_;
+  Duration max_delay_{};
+  TimePoint progress_time_;
+  TimePoint read_retry_time_;
+  std::optional<TimePoint> reseed_time_;
+  std::optional<LogPosition> awaited_trim_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "replica/replication/stream_set.h"
+
+namespace rwal {
+
+/// On a standby, forwards committed batches to spares, so that the primary sends the log only once. It
+/// exists only while the node follows the primary of the epoch at which it is fenced.
+class Relay {
+ public:
+  Relay(StreamSet streams, Epoch epoch) : streams_(std::move(streams)), epoch_(epoch) {}
+
+  /// Serves the spares that `primary` last listed. While `primary` is not connected, the next epoch waits for
+  /// their catch-up.
+  void update_streams(const Peer& primary);
+  void send_batches();
+
+  [[nodiscard]] StreamSet& get_stream_set() { return streams_; }
+
+ private:
+  StreamSet streams_;
+  const Epoch epoch_;
+  bool needs_standby_ = false;
+};
+
+}  // namespace rwal

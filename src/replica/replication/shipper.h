@@ -1,0 +1,41 @@
+#pragma once
+
+#include "replica/replication/stream_set.h"
+
+namespace rwal {
+
+/// Ships the log of the epoch that this node leads: to the standby from the epoch's start, and to the
+/// spares from its activation. It exists only while the node's fence equals that epoch.
+class Shipper {
+ public:
+  Shipper(StreamSet streams, const LocalLog& log, const PeerTable& peers, ActiveEpoch epoch)
+      : streams_(std::move(streams)), log_(log), peers_(peers), epoch_(std::move(epoch)) {}
+
+  /// Ends broken streams and starts missing ones. `feeds` applies unless commits wait for a spare.
+  void update_streams(bool includes_spares, const SpareFeeds& feeds);
+  /// The standby comes first. It echoes `barrier`, which never decreases.
+  void send_batches(uint64_t barrier);
+
+  /// The commit rule: returns the last batch that is durable on this node and on the standby.
+  [[nodiscard]] BatchIndex get_replicated_index() const;
+  /// Returns the highest barrier that the standby echoed. No later epoch was active when it was sent.
+  [[nodiscard]] uint64_t get_echoed_barrier() const;
+  [[nodiscard]] bool has_standby_stream() const;
+
+  [[nodiscard]] const ActiveEpoch& get_epoch() const { return epoch_; }
+  [[nodiscard]] const std::map<std::string, OutboundStream>& get_streams() const {
+    return streams_.get_streams();
+  }
+  [[nodiscard]] StreamSet& get_stream_set() { return streams_; }
+
+ private:
+  [[nodiscard]] const StreamAck* find_standby_ack() const;
+
+  StreamSet streams_;
+  const LocalLog& log_;
+  const PeerTable& peers_;
+  const ActiveEpoch epoch_;
+  bool needs_standby_ = false;
+};
+
+}  // namespace rwal

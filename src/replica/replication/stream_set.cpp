@@ -1,0 +1,81 @@
+#include "replica/replication/stream_set.h"
+
+#include <algorithm>
+
+#include "replica/failover/slowness.h"
+
+namespace rwal {
+namespace {
+
+/// Networks assign a connection to a path or a queue by a hash, so two connections often share one.
+constexpr size_t kParallelConnectionCount = 3;
+
+}  // namespace
+
+void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(const Peer&)>& select_target) {
+  const Duration elapsed = now_ - std::exchange(update_time_, now_);
+  const Duration pause = options_.compute_pause(elapsed);
+  std::erase_if(streams_, [&](const auto& entry) {
+    const auto peer = peers_.get_peers().find(entry.first);
+    return peer == peers_.get_peers().end() ||
+           select_target(peer->second).connection != entry.second.get_connection();
+  });
+  for (const auto& [node, peer] : peers_.get_peers()) {
+    if (const auto stream = streams_.find(node); stream != streams_.end()) {
+      if (stream->second.needs_connections() && peer.state.supports_relay) {
+        stream->second.add_connections(peers_.open_parallel_connections(node, stream->second.get_connection(),
+                                                                        kParallelConnectionCount));
+      }
+      unsigned& timeout_count = timeout_counts_[node];
+      if (stream->second.has_delivered_batch()) timeout_count = 0;
+      stream->second.extend_timeout(std::max(pause, compute_disk_allowance(peer, elapsed)));
+      if (!stream->second.check_timeout(timeout_count)) continue;
+      // A stream that never started was not slow, but broken.
+      if (stream->second.get_ack() && !stream->second.has_delivered_batch()) ++timeout_count;
+      observer_.log(Severity::kWarning, "node={} does not answer on its stream; reconnecting", node);
+      peers_.close_stream_connection(node);
+      streams_.erase(stream);
+    } else if (const StreamTarget target = select_target(peer); target.connection != 0 && peer.is_connected &&
+                                                                peer.state.fence_epoch <= epoch &&
+                                                                peer.state.role != Role::kStopped) {
+      streams_.try_emplace(node, options_, now_, network_, observer_, retention_, last_stream_id_, log_,
+                           loader_, target);
+    }
+  }
+}
+
+template <typename Reply>
+void StreamSet::dispatch_reply(ConnectionId connection, const Reply& reply,
+                               Result<void> (OutboundStream::*handle)(const Reply&)) {
+  const auto entry = std::find_if(streams_.begin(), streams_.end(), [&](const auto& candidate) {
+    return candidate.second.get_connection() == connection && candidate.second.get_id() == reply.stream_id;
+  });
+  if (entry == streams_.end()) return;
+  if (const auto result = (entry->second.*handle)(reply); !result) {
+    observer_.log(Severity::kError, "closing the stream to node={}: {}", entry->first,
+                  result.error().message);
+    network_.close(connection);
+    peers_.handle_disconnect(connection);
+    streams_.erase(entry);
+  }
+}
+
+void StreamSet::handle_started(ConnectionId connection, const StreamStarted& started) {
+  for (auto& [node, stream] : streams_) {
+    const auto peer = peers_.get_peers().find(node);
+    if (stream.get_id() == started.stream_id && peer != peers_.get_peers().end() &&
+        std::ranges::count(peer->second.parallel_connections, connection) > 0)
+      return stream.handle_joined(connection);
+  }
+  dispatch_reply(connection, started, &OutboundStream::handle_started);
+}
+
+void StreamSet::handle_ack(ConnectionId connection, const StreamAck& ack) {
+  dispatch_reply(connection, ack, &OutboundStream::handle_ack);
+}
+
+void StreamSet::report_delays(LinkMonitor& links) {
+  for (auto& [node, stream] : streams_) links.record_stream_delay(node, stream.take_max_delay());
+}
+
+}  // namespace rwal

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "replica/failover/link_monitor.h"
+#include "replica/replication/outbound_stream.h"
+
+namespace rwal {
+
+/// The streams that this node sends in one epoch, by follower. Starts them, and replaces broken ones.
+class StreamSet {
+ public:
+  StreamSet(const ReplicaOptions& options, const TimePoint& now, Network& network, ReplicaObserver& observer,
+            const Retention& retention, uint64_t& last_stream_id, const LocalLog& log, BatchLoader& loader,
+            PeerTable& peers)
+      : options_(options),
+        now_(now),
+        network_(network),
+        observer_(observer),
+        retention_(retention),
+        last_stream_id_(last_stream_id),
+        log_(log),
+        loader_(loader),
+        peers_(peers) {}
+
+  /// Gives each peer the stream that `select_target` describes, or none if its `connection` is zero.
+  void update_streams(Epoch epoch, const std::function<StreamTarget(const Peer&)>& select_target);
+  void handle_started(ConnectionId connection, const StreamStarted& started);
+  void handle_ack(ConnectionId connection, const StreamAck& ack);
+  void report_delays(LinkMonitor& links);
+
+  [[nodiscard]] std::map<std::string, OutboundStream>& get_streams() { return streams_; }
+  [[nodiscard]] const std::map<std::string, OutboundStream>& get_streams() const { return streams_; }
+
+ private:
+  template <typename Reply>
+  void dispatch_reply(ConnectionId connection, const Reply& reply,
+                      Result<void> (OutboundStream::*handle)(const Reply&));
+
+  const ReplicaOptions& options_;
+  const TimePoint& now_;
+  Network& network_;
+  ReplicaObserver& observer_;
+  const Retention& retention_;
+  uint64_t& last_stream_id_;
+  const LocalLog& log_;
+  BatchLoader& loader_;
+  PeerTable& peers_;
+  std::map<std::string, OutboundStream> streams_;
+  std::map<std::string, unsigned> timeout_counts_;  ///< By node, since it last received a batch.
+  TimePoint update_time_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_library(replica_routing PUBLIC rwal_replica_service)

@@ -1,0 +1,1 @@
+rwal_add_library(replica_service PUBLIC rwal_replica_maintenance rwal_replica_replication PRIVATE rwal_archive_format)

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "replica/service/discovery_service.h"
+#include "replica/service/engine_monitor.h"
+
+namespace rwal {
+
+/// Connects the primary's services for the instances of engines, and passes each event to them in order.
+struct EngineServices {
+  EngineServices(const ReplicaOptions& options, const TimePoint& now, Network& network, const LocalLog& log,
+                 Sequencer& sequencer, LeaseService::HeartbeatTimeSource find_heartbeat_time)
+      : client_network(network),
+        leases(options, now, network, log, sequencer, std::move(find_heartbeat_time)),
+        instances(now, log, leases),
+        discovery(network, instances),
+        monitor(now, log, instances) {}
+
+  /// The caller sends a returned error as `LeaseRefused`.
+  Result<void> handle_lease_request(ConnectionId connection, const ClientHello& client,
+                                    const LeaseRequest& request) {
+    if (request.report) RWAL_RETURN_IF_ERROR(validate_report(*request.report));
+    RWAL_ASSIGN_OR_RETURN(std::optional<LeaseState> state, leases.handle_request(connection, request));
+    instances.record_request(connection, client, request);
+    if (state) {
+      RWAL_ASSIGN_OR_RETURN(const bool is_admitted, instances.admit_instance(connection));
+      state->is_instance_name_in_use = !is_admitted;
+      client_network.send(connection, *state);
+    }
+    discovery.publish_change(request.name);
+    return {};
+  }
+
+  void handle_disconnect(ConnectionId connection) {
+    const std::optional<std::string> engine = instances.remove_connection(connection);
+    leases.handle_disconnect(connection);
+    discovery.handle_disconnect(connection);
+    if (engine) discovery.publish_change(*engine);
+  }
+
+  void handle_tick() {
+    leases.handle_tick();
+    instances.handle_tick();
+    discovery.handle_tick();
+    monitor.handle_tick();
+  }
+
+  Network& client_network;
+  LeaseService leases;
+  InstanceTable instances;
+  DiscoveryService discovery;
+  EngineMonitor monitor;
+};
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_test(replica rwal_replica rwal_storage rwal_test_support)

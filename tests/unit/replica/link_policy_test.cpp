@@ -1,0 +1,90 @@
+#include <gtest/gtest.h>
+
+#include "replica/failover/loss_window.h"
+#include "replica/failover/slowness.h"
+#include "replica/failover/trial_backoff.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(TrialBackoffTest, AllowsAtMostThreeTrialsInAnyTenMinutes) {
+  for (Duration congestion_period = 1s; congestion_period < 30min; congestion_period += 7s) {
+    TimePoint now;
+    TrialBackoff backoff(now);
+    std::vector<TimePoint> trial_times;
+    for (; now < TimePoint(3h); now += congestion_period) {
+      const Epoch epoch{trial_times.size() + 1};
+      if (!backoff.allows_trial(epoch)) continue;
+      backoff.record_trial(epoch, "n1");
+      trial_times.push_back(now);
+    }
+    ASSERT_GE(trial_times.size(), 4);
+    for (size_t index = 3; index < trial_times.size(); ++index)
+      ASSERT_GT(trial_times[index] - trial_times[index - 3], 10min);
+  }
+}
+
+/// Each of `lost_totals` is the loss counter of the link to the standby after 100 more segments.
+bool is_standby_slower(std::initializer_list<uint32_t> lost_totals) {
+  LossWindow window;
+  uint32_t sent_count = UINT32_MAX - 150;
+  for (const uint32_t lost_count : lost_totals)
+    window.record_totals(1, {{1, {sent_count += 100, lost_count}}});
+  NodeView primary;
+  primary.state.network.links["standby"].loss = window.get_loss();
+  return has_slower_link(primary, {.member = {"standby"}}, {.member = {"spare"}});
+}
+
+TEST(PacketLossTest, CountsOnlyIfItLasts) {
+  EXPECT_TRUE(is_standby_slower({0, 3, 6, 9, 12, 15}));
+  EXPECT_FALSE(is_standby_slower({0, 50, 90, 90, 90, 90}));
+}
+
+TEST(PacketLossTest, IgnoresRetransmissionsThatTurnOutToBeNeedless) {
+  EXPECT_FALSE(is_standby_slower({0, 20, 0, 20, 0, 20, 0, 20, 0, 20}));
+}
+
+/// The values are from separate machines, on whose links a burst of batches queues or is partly lost.
+class SlownessTest : public testing::Test {
+ protected:
+  SlownessTest() {
+    primary_.state.network.links["standby"] = create_link(200ms, 400ms);
+    spare_link_ = create_link({}, 88ms);
+    relay_link_ = create_link(10ms, 15ms);
+  }
+
+  static LinkHealth create_link(Duration stream_delay, Duration peak_stream_delay) {
+    return {.round_trip = 5ms, .stream_delay = stream_delay, .peak_stream_delay = peak_stream_delay};
+  }
+  [[nodiscard]] std::string_view find_suspect() const {
+    if (are_primary_links_slow(primary_, standby_, spare_)) return "primary";
+    return has_slower_link(primary_, standby_, spare_) ? "standby" : "";
+  }
+
+  NodeView primary_{.member = {"primary"}};
+  NodeView standby_{.member = {"standby"}};
+  NodeView spare_{.member = {"spare"}};
+  LinkHealth& spare_link_ = primary_.state.network.links["spare"];
+  LinkHealth& relay_link_ = standby_.state.network.links["spare"];
+};
+
+TEST_F(SlownessTest, ProbeSelectsThePrimaryOnlyIfItsBurstDrainsSlowly) {
+  EXPECT_EQ(find_suspect(), "standby");
+  spare_link_.peak_stream_delay = 150ms;
+  EXPECT_EQ(find_suspect(), "primary");
+}
+
+TEST_F(SlownessTest, SlowRelaySelectsTheStandbyUnlessTheThirdLinkStaysSlow) {
+  relay_link_.peak_stream_delay = 318ms;
+  spare_link_.peak_stream_delay = 152ms;
+  spare_link_.loss = {0.06, 100ms};
+  EXPECT_EQ(find_suspect(), "standby");
+  EXPECT_FALSE(is_primary_link_full(primary_, standby_, spare_));
+  spare_link_.stream_delay = spare_link_.peak_stream_delay = 200ms;
+  EXPECT_NE(find_suspect(), "standby");
+}
+
+}  // namespace
+}  // namespace rwal
