@@ -36,6 +36,7 @@ struct DiskModelConfig {
 struct ClusterConfig {
   std::string log_name = "default";  ///< Selects the etcd key.
   uint64_t log_budget = 4'000'000'000;
+  uint64_t node_budget = 0;  ///< The space of a node's volume. 0 selects what one log of `log_budget` needs.
   uint64_t max_commit_bytes = kMiB;
   uint64_t max_connections = 16384;
   uint64_t network_threads = 0;  ///< 0 derives the count from the number of cores.

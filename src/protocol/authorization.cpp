@@ -16,7 +16,7 @@ template <typename Type>
 AccessRole get_required_role(const Type& /*message*/) {
   if (OneOf<Type, ClientHello, UnknownType, WatchTopology, Subscribe, GrantReadCredit, GetStatus, GetHistory,
             GetCommitLsn, CheckPosition, ListConsumers, GetAdminHistory, ListClients, ListWriters,
-            GetEngineInfo, WatchEngine>) {
+            GetEngineInfo, WatchEngine, LocateLogs, ListLogs>) {
     return AccessRole::kRead;
   }
   if (OneOf<Type, OpenWriter, SubmitCommits, LeaseRequest, ReleaseWriter, ResolveCommit, AdvanceCheckpoint>) {
@@ -24,7 +24,7 @@ AccessRole get_required_role(const Type& /*message*/) {
   }
   if (OneOf<Type, StartSwitchover, UpgradeFormat, TimeResetRecord, ConsumerRemovalRecord, ConsumerOwnerRecord,
             WriterRemovalRecord, NodePurgeRecord, ArchiveOverrideRecord, ArchiveExpiryRecord, NodeRecord,
-            InjectFault, RetireEngine>) {
+            InjectFault, RetireEngine, CreateLogs>) {
     return AccessRole::kAdmin;
   }
   return AccessRole::kNode;

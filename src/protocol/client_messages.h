@@ -8,6 +8,7 @@
 #include "base/disk_fault.h"
 #include "format/batch.h"
 #include "format/commit.h"
+#include "protocol/cluster_messages.h"
 #include "protocol/identity.h"
 #include "protocol/lease_messages.h"
 #include "protocol/node_status.h"
@@ -29,6 +30,8 @@ struct ClientHello {
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
   /// Random. Distinguishes containers that have one address and one `process_id`. Zero from release 0.2.
   uint64_t process_token = 0;
+  bool is_cluster_scope =
+      false;  ///< The connection is for the requests of cluster_messages.h, and for no log.
 };
 
 /// Asks for a `Topology` now and whenever it changes.
@@ -291,15 +294,15 @@ using RequestBody =
                  AdvanceCheckpoint, StartSwitchover, ConsumerRemovalRecord, ArchiveOverrideRecord, NodeRecord,
                  ArchiveExpiryRecord, UnknownType, CheckPosition, TimeResetRecord, GetAdminHistory,
                  ListClients, ListWriters, ConsumerOwnerRecord, WriterRemovalRecord, NodePurgeRecord,
-                 UpgradeFormat, RetireEngine, GetEngineInfo>;
+                 UpgradeFormat, RetireEngine, GetEngineInfo, LocateLogs, ListLogs, CreateLogs>;
 
 /// Returns true if `body` may be executed any number of times. Any other request is applied at most once.
 bool is_query(const RequestBody& body);
 
-using ResponseBody =
-    std::variant<std::monostate, Error, NodeStatus, std::vector<EpochHistoryEntry>, Lsn,
-                 std::vector<Consumer>, Outcome, CheckpointAdvanced, NodeAddress, AdminHistory,
-                 std::vector<ClientStatus>, std::vector<WriterName>, FormatUpgraded, EngineInfo>;
+using ResponseBody = std::variant<std::monostate, Error, NodeStatus, std::vector<EpochHistoryEntry>, Lsn,
+                                  std::vector<Consumer>, Outcome, CheckpointAdvanced, NodeAddress,
+                                  AdminHistory, std::vector<ClientStatus>, std::vector<WriterName>,
+                                  FormatUpgraded, EngineInfo, LogLocations>;
 
 std::string encode_response_body(const ResponseBody& body);
 Result<ResponseBody> decode_response_body(std::string bytes);

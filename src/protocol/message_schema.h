@@ -3,6 +3,7 @@
 #include "format/fixed_codec.h"
 #include "format/record_schema.h"
 #include "protocol/archive_report_schema.h"
+#include "protocol/cluster_schema.h"
 #include "protocol/message.h"
 #include "protocol/sequence_run_schema.h"
 
@@ -123,7 +124,7 @@ RWAL_DEFINE_FIELDS(WriterName, (1, name), (2, writer_id));
 RWAL_DEFINE_FIELDS(FormatUpgraded, (1, previous_version), (2, version), (3, outdated_nodes));
 RWAL_DEFINE_FIELDS(StartSwitchover, (1, node));
 RWAL_DEFINE_FIELDS(ClientHello, (1, log_name), (2, log_id), (0, sender), (3, process_id), (4, client_index),
-                   (5, is_operator), (6, purpose), (7, process_token));
+                   (5, is_operator), (6, purpose), (7, process_token), (8, is_cluster_scope));
 
 RWAL_DEFINE_TYPES(RequestBody, (1, GetStatus), (2, GetHistory), (3, InjectFault), (4, GetCommitLsn),
                   (5, ListConsumers), (6, ResolveCommit), (7, AdvanceCheckpoint), (8, StartSwitchover),
@@ -131,12 +132,13 @@ RWAL_DEFINE_TYPES(RequestBody, (1, GetStatus), (2, GetHistory), (3, InjectFault)
                   (14, GetAdminHistory), (15, ListClients), (16, ListWriters), (17, ConsumerOwnerRecord),
                   (18, WriterRemovalRecord), (19, NodePurgeRecord), (20, ArchiveExpiryRecord),
                   (1000, UnknownType), (12, CheckPosition), (13, TimeResetRecord), (21, UpgradeFormat),
-                  (40, GetEngineInfo), (50, RetireEngine));
+                  (40, GetEngineInfo), (50, RetireEngine), (60, LocateLogs), (61, ListLogs),
+                  (62, CreateLogs));
 RWAL_DEFINE_TYPES(ResponseBody, (1, std::monostate), (2, Error), (3, NodeStatus),
                   (4, std::vector<EpochHistoryEntry>), (5, Lsn), (6, std::vector<Consumer>), (7, Outcome),
                   (8, CheckpointAdvanced), (9, NodeAddress), (10, AdminHistory),
                   (11, std::vector<ClientStatus>), (12, std::vector<WriterName>), (13, FormatUpgraded),
-                  (40, EngineInfo));
+                  (40, EngineInfo), (60, LogLocations));
 RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topology), (4, OpenWriter),
                   (5, WriterOpened), (6, SubmitCommits), (7, CommitsConfirmed), (8, CommitsRefused),
                   (9, WriterEnded), (10, ReleaseWriter), (11, Subscribe), (12, GrantReadCredit),

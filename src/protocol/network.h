@@ -32,6 +32,11 @@ class Network {
 
   /// Starts to connect to HOST:PORT. Messages can be sent at once.
   virtual ConnectionId connect(const std::string& address) = 0;
+  /// Like `connect`, but the *channel* shares a socket with the others to `address` that have this `purpose`.
+  /// At both ends it has its own `ConnectionId`, and behaves as a connection. Release 0.4 accepts none.
+  virtual ConnectionId open_channel(const std::string& address, ConnectionPurpose /*purpose*/) {
+    return connect(address);
+  }
   /// Does nothing if `connection` is closed.
   virtual void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) = 0;
   /// Makes one attempt to send what is queued, then closes. No further event is delivered for `connection`.

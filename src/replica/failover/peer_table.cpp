@@ -395,7 +395,8 @@ void PeerTable::open_connections(Peer& peer) {
 }
 
 ConnectionId PeerTable::open_connection(const Peer& peer, ConnectionPurpose purpose) {
-  const ConnectionId connection = network_.connect(peer.address);
+  const ConnectionId connection = options_.shares_connections ? network_.open_channel(peer.address, purpose)
+                                                              : network_.connect(peer.address);
   PeerHello hello{options_.log_id,   options_.get_self(),     own_address_, options_.rack, peer.member.node,
                   options_.log_name, options_.shared_settings};
   hello.max_format_version = kMaxFormatVersion;

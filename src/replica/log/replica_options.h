@@ -38,6 +38,8 @@ struct ReplicaOptions {
   /// The text of each setting that should be equal on all nodes, by key.
   std::map<std::string, std::string> shared_settings;
 
+  /// Peers and clients use `Network::open_channel`. False for the initial log, which release 0.4 may share.
+  bool shares_connections = false;
   uint64_t network_thread_count = 1;
   bool allows_start_without_archive = false;
   /// The certificate names that may open a writer name, by writer name.

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+// The catalog is intent. A log's epoch record is the only authority on which replicas may confirm commits.
+
+namespace rwal {
+
+enum class NodeState : uint8_t { kActive, kDraining };
+
+struct CatalogNode {
+  std::string rack;
+  std::string address;  ///< HOST:PORT.
+  NodeState state = NodeState::kActive;
+
+  friend bool operator==(const CatalogNode&, const CatalogNode&) = default;
+};
+
+struct LogSettings {
+  uint64_t log_budget = 0;
+  std::string primary_rack;  ///< Empty for no preference.
+
+  friend bool operator==(const LogSettings&, const LogSettings&) = default;
+};
+
+/// A log from `rwal log create`.
+struct CatalogLog {
+  std::string log_name;
+  LogId log_id;  ///< A name that is created again has another one.
+  LogSettings settings;
+  /// The nodes that should have a replica: the preferred primary, the preferred standby, then the spares.
+  std::vector<std::string> replicas;
+
+  friend bool operator==(const CatalogLog&, const CatalogLog&) = default;
+};
+
+/// Omits the cluster's *initial log*, which `rwal init` creates as `log_name` on all configured nodes.
+struct Catalog {
+  uint64_t generation = 0;  ///< Increases with each change. Zero before the first one.
+  std::map<std::string, CatalogNode> nodes;
+  std::map<std::string, CatalogLog> logs;  ///< By `log_name`.
+};
+
+}  // namespace rwal
