@@ -24,7 +24,7 @@ The restored forms are that model's own, and have had no further check.
 | Test | What was weaker | Now |
 |---|---|---|
 | `CatchesUpAThirdFaster` | The first 4 s could have a ratio of 2. The test's backlog had reached a third of its log, where pacing ends by design. The form of 0.3 fails on 15 of 60 seeds of 0.3, because each new uploader starts without a delay. | The log has 32 MiB. The time until the uploader is stable has a bound of eight undelayed objects, and two windows have the old tolerance. 250 seeds pass. |
-| `mark_archive` | It restarted any stopped node, also one that must start by itself. | It restarts only a node that had started before its first read of the mark, and requires that this node stops. That was 8 restarts in 457 trials. They are the cost of [known-11](known-11.md). |
+| `mark_archive` | It restarted any stopped node, also one that must start by itself. | It restarts only a node that had started before its first read of the mark, and requires that this node stops. That was 8 restarts in 457 trials. They are the cost of [known-11](bugs/recovery/known-11.md). |
 | Disk bound | The snapshot files had their whole size on top of the budget, about 8% of it. | They have the documented 5% again, plus their growth beyond the prewritten size. Simulated budgets are too small for the limits of the tables, so that growth must be allowed. |
 | `ReplacesEachAffectedMemberWithoutFlapping` | The product's own checkpoint request excused `log_half_full`. | A node must hold half of its segments. |
 
@@ -62,7 +62,7 @@ In the traced one, the primary first replaced the standby, and itself 3 s later.
 | branch-9 | `DoesNotAdviseWaitingWhileTheCheckIsStalled` and `DoesNotAdviseWaitingInAnOutageOfTheChecks` fail. `...OfTheStore` passes, because the uploads stall too. |
 
 `ArchiveGapTest` adds the simulator's missing archive faults: a late start, and the loss of an object after a gap without a restart. It passes on 124 seeds.
-One of its eight cases fails without the fix of [archive-6](archive-6.md). The random seeds still have neither fault.
+One of its eight cases fails without the fix of [archive-6](bugs/archive/archive-6.md). The random seeds still have neither fault.
 
 ### Tests of the last fixes
 

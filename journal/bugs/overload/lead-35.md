@@ -6,7 +6,7 @@ Found by a model tester (part: lead).
 
 **Cause.** All reads shared one queue and one thread.
 
-**Fix.** Client processes take turns in that queue, and [four reads run at once](archive-5.md).
+**Fix.** Client processes take turns in that queue, and [four reads run at once](../archive/archive-5.md).
 
 **Test.** `ArchiveAccessTest.ProcessesTakeTurnsInReadingTheArchive`.
 

@@ -1,6 +1,6 @@
 # quorum-1: a running client never followed a cluster that had moved
 
-**Found by.** A model tester of the fixes to failover and etcd. The fix of [assumption-2](assumption-2.md) caused it.
+**Found by.** A model tester of the fixes to failover and etcd. The fix of [assumption-2](../recovery/assumption-2.md) caused it.
 
 **How it showed.** After `rwal node add` for each node, a stop of all and a start at the new addresses, each commit was refused with
 `unavailable` until the client restarted.

@@ -1,6 +1,6 @@
 # runbook-12: the wallet served a revoked certificate while its deny list was rewritten in place
 
-**Found by.** A model, while it fixed [runbook-9](runbook-9.md).
+**Found by.** A model, while it fixed [runbook-9](../security/runbook-9.md).
 
 **How it showed.** After the file was truncated, the wallet credited a deposit for a certificate that the file had revoked.
 

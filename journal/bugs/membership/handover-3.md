@@ -1,6 +1,6 @@
 # handover-3: a client that starts during a move of the cluster does not follow it (open)
 
-**Found by.** A model tester (handover). It is a remainder of [quorum-1](quorum-1.md), which the fix of [assumption-2](assumption-2.md) caused.
+**Found by.** A model tester (handover). It is a remainder of [quorum-1](quorum-1.md), which the fix of [assumption-2](../recovery/assumption-2.md) caused.
 
 **How it shows.** `rwal node add` gives all nodes new addresses, and the spare stops. A client starts. Both members then stop at once, and all
 nodes start at the new addresses. Each commit of that client is refused with `unavailable`, by the code until it restarts. Nothing is lost.

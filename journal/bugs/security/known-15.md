@@ -5,7 +5,7 @@ Recorded in `handshakes.md`, and listed by a model tester (records).
 **Decision.** It did not recur on 8 cores, and what remains is a limit of capacity. It was not run on a machine that other programs saturate,
 where the guarantees assume enough CPU for each step of a handshake.
 
-The command of [known-5](known-5.md) ran three times with `--tls` at each rate. The timelines show no later dip, so the kill probably came while the 10,000
+The command of [known-5](../overload/known-5.md) ran three times with `--tls` at each rate. The timelines show no later dip, so the kill probably came while the 10,000
 connections were being set up, or as the load began.
 
 | Offered per second | Confirmed per second | Refused |

@@ -3,7 +3,7 @@
 **Found by.** A model tester of the manual's procedures, as two leads.
 
 **How it showed.** After a recovery from a directory that was older than `rwal node remove`, the removed node's key could read the history.
-A rebuilt record had no `removed_nodes` until the next epoch change, so the check of [known-36](known-36.md) had no effect.
+A rebuilt record had no `removed_nodes` until the next epoch change, so the check of [known-36](../membership/known-36.md) had no effect.
 
 **Cause.** The recovery took node records only from the kept part of its directory. The rebuild did not read the removals in the nodes' status.
 

@@ -14,4 +14,4 @@ A longer run shows the recovery: `scripts/bench --connections 10000 --rate 25000
 | 3 | 155,000 | 301,000 | 274,000 | 72,206 |
 
 No outcome was unknown. These cores have no spare capacity at that load: run 1 confirmed 237,000/s for its last 10 s, and had 238,000/s in one interval
-before the kill. Release 0.3 refused 0 to 41,506 in the same runs, so the current code may cost slightly more. [known-15](known-15.md) has the runs with TLS.
+before the kill. Release 0.3 refused 0 to 41,506 in the same runs, so the current code may cost slightly more. [known-15](../security/known-15.md) has the runs with TLS.
