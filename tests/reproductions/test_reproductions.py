@@ -1,7 +1,6 @@
-"""Runs the reproduction script of each bug. The README's known issues list the bugs that are open."""
+"""Runs the script of each bug in cases.toml. A script exits with 0 if the promise holds, and 1 if the bug shows."""
 
 import os
-import re
 import subprocess
 import sys
 import tomllib
@@ -12,8 +11,6 @@ import pytest
 SCRIPT_DIRECTORY = Path(__file__).parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
 CASES = tomllib.loads((SCRIPT_DIRECTORY / "cases.toml").read_text())
-KNOWN_ISSUES = (PROJECT_DIRECTORY / "README.md").read_text().partition("## Known issues")[2]
-OPEN_BUG_IDS = set(re.findall(r"^\| ([a-z]+-\d+) \|", KNOWN_ISSUES, re.MULTILINE))
 TIMEOUT_S = 400
 
 
@@ -21,11 +18,11 @@ def list_cases():
     for bug_id, commands in CASES["commands"].items():
         for command in commands:
             marks = []
-            if bug_id in OPEN_BUG_IDS:
+            if bug_id in CASES["open_bug_ids"]:
                 marks.append(pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False))
-            if bug_id not in OPEN_BUG_IDS or bug_id in CASES["slow_bug_ids"]:
+            if bug_id not in CASES["ci_bug_ids"]:
                 marks.append(pytest.mark.extended)
-            yield pytest.param(bug_id, command, marks=marks, id=f"{bug_id}:{command.replace(' ', '')}")
+            yield pytest.param(bug_id, command, marks=marks, id=f"{command.replace(' ', '')}:{bug_id}")
 
 
 @pytest.mark.parametrize("bug_id, command", list_cases())
@@ -38,12 +35,13 @@ def test_promise_holds(bug_id, command):
     print(result.stdout)
     last_line = result.stdout.strip().rpartition("\n")[2]
     if result.returncode not in (0, 1):
-        report_error = pytest.skip if bug_id in OPEN_BUG_IDS else pytest.fail
+        report_error = pytest.skip if bug_id in CASES["open_bug_ids"] else pytest.fail
         report_error(f"{command} has no verdict: exit_status={result.returncode}: {last_line}")
     assert result.returncode == 0, last_line
 
 
-def test_each_script_and_each_open_bug_has_a_case():
+def test_each_script_and_each_listed_bug_has_a_case():
     scripts = {command.split()[0] for commands in CASES["commands"].values() for command in commands}
-    assert scripts == {path.name for path in SCRIPT_DIRECTORY.glob("*-*") if os.access(path, os.X_OK)}
-    assert OPEN_BUG_IDS <= CASES["commands"].keys()
+    assert scripts == {str(path.relative_to(SCRIPT_DIRECTORY))
+                       for path in SCRIPT_DIRECTORY.glob("*/*-*") if os.access(path, os.X_OK)}
+    assert {*CASES["open_bug_ids"], *CASES["ci_bug_ids"]} <= CASES["commands"].keys()
