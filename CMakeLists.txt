@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(rwal VERSION 0.3.0 DESCRIPTION "Replicated write-ahead log" LANGUAGES C CXX)
+project(rwal VERSION 0.5.0 DESCRIPTION "Replicated write-ahead log" LANGUAGES C CXX)
 
 option(RWAL_BUILD_SERVER "Build the rwal command, not only the client library" ${PROJECT_IS_TOP_LEVEL})
 option(RWAL_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})

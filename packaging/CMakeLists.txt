@@ -5,7 +5,7 @@ install(FILES rwal@.service DESTINATION lib/systemd/system)
 install(FILES cluster.toml monitoring/alerts.yml monitoring/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/rwal)
 # The documentation keeps the layout of the source tree, so that its relative links work.
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal ${PROJECT_SOURCE_DIR}/spec TYPE DOC
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/spec TYPE DOC
         FILES_MATCHING PATTERN *.md PATTERN *.svg PATTERN *.png PATTERN *.pml)
 install(FILES ${PROJECT_SOURCE_DIR}/benchmarks/peers/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/benchmarks/peers)
 install(PROGRAMS ${PROJECT_SOURCE_DIR}/scripts/verify-archive DESTINATION ${CMAKE_INSTALL_DOCDIR}/scripts)

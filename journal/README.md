@@ -1,0 +1,116 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. Files describe the code of their time.
+[`bugs/SUBJECT/ID.md`](bugs) has a note on each bug, and `tests/reproductions/cases.toml` names its scripts.
+
+## Commit path and speed
+
+- [Commit latency](commit-latency.md)
+- [Trade-offs of the commit path](commit-path-trade-offs.md)
+- [The commit path with libssl](commit-path.md)
+- [Event loops](event-loop.md)
+- [Latency breakdown](latency-breakdown.md)
+- [Threads of a node](network-threads.md)
+- [Wake-ups and polling](wake-ups.md)
+- [The cost of TLS](tls-cost.md)
+- [Limits of saturation, replay and reader lag](throughput-limits.md)
+- [Resident memory of a node](memory.md)
+- [Who feeds the spare](spare-feed.md)
+- [Overload with short timeouts](deadline-overload.md)
+- [Shares per client](client-shares.md)
+- [Recovery with many handshakes](handshakes.md)
+- [Replay beside commits](replay.md)
+
+## Failover and health
+
+- [Protocol model](protocol-model.md)
+- [The model's nine bugs in the C++ code](seeded-bugs.md)
+- [The failover gap and the slowest commit](failover-gap.md)
+- [Catch-up while commits wait](catch-up.md)
+- [Slow links](slow-links.md)
+- [True health](true-health.md)
+- [Two standbys](two-standbys.md)
+- [Checking etcd, and rebuilding its record](etcd-checks.md)
+- [Requests to etcd](etcd-requests.md)
+- [Timeouts and retries](timeouts-and-retries.md)
+- [Structure of the node](node-structure.md)
+
+## Storage and retention
+
+- [Prewriting under load](prewriting.md)
+- [Flushes on a real disk](real-disk.md)
+- [Retention and reserved space](retention.md)
+- [A full file system](full-file-system.md)
+- [No state without an exit](limit-exits.md)
+- [Formats that can change](format-versions.md)
+
+## Clients
+
+- [Client library](client-library.md)
+- [Clients that survive interruption](client-interruption.md)
+- [Exactly-once commits across failover](writer-generations.md)
+- [The limit on runs expired the outcome of a writer with one commit in flight](outcome-runs.md)
+- [A writer's open was neither tracked nor recorded](untracked-writer-opens.md)
+- [Requests that apply at most once](requests-at-most-once.md)
+- [Bad input](bad-input.md)
+- [Commands that did not do what they reported](reported-effects.md)
+- [Reloading certificates](certificate-reloading.md)
+
+## Engines
+
+- [The engine host](engine-host.md)
+- [The engine host as a state machine](engine-core.md)
+- [Reads, groups and waiting threads in the engine host](engine-calls.md)
+- [Takeover driven by the log](engine-takeover.md)
+- [Discovery and monitoring of engines](engine-discovery.md)
+- [Checks of the engine host on a running cluster](engine-host-checks.md)
+- [Wallet checkpoints and the id window](wallet-checkpoints.md)
+- [The networked wallet](wallet-server.md)
+
+## Archive and evidence
+
+- [Archive layout and upload](archive.md)
+- [Archive format 2](archive-format-2.md)
+- [The archive as a pipeline](archive-pipeline.md)
+- [Commit latency beside the archive](archive-latency.md)
+- [S3 retries](s3-retries.md)
+- [Proofs that do not trust the store](proofs.md)
+- [Guards of the expiry](guarded-expiry.md)
+- [Commit times and restore points](commit-times.md)
+- [Times from a majority of clocks, and searches across runs](majority-time.md)
+
+## Recovery and branches
+
+- [`rwal recover`, and what the storage tests found](offline-recovery.md)
+- [Ending the old log, the loss bound, and copied directories](one-history.md)
+- [Positions belong to a branch](branch-positions.md)
+- [A copy owns its history](history-ownership.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [Measurements of 0.2](measurements-0.2.md)
+- [Measurements of release 0.3](measurements-0.3.md)
+- [The cost of the correctness fixes](cost-of-fixes.md)
+- [Targets of the fault benchmarks](fault-targets.md)
+- [Scale-out on separate machines](scale-out.md)
+- [What limits a log on separate machines](separate-machines.md)
+- [Load generator](load-generator.md)
+
+## Tests
+
+- [The deterministic simulator](simulator.md)
+- [Unequal disks, lasting faults and unhelpful consumers in random seeds](simulator-lasting-faults.md)
+- [The three open seeds of 0.2, and the weakened checks](open-seeds.md)
+- [Fault tests](fault-tests.md)
+- [One test harness and one benchmark front end](one-harness.md)
+- [CI time](ci-time.md)
+- [Independent check of changed tests](changed-tests.md)
+- [The test of each wrong answer of 0.2](wrong-answer-tests.md)
+- [The promise check of release 0.1](promise-check-0.1.md)
+- [The promise check of release 0.2](promise-check-0.2.md)
+- [The promise check of release 0.3](promise-check.md)
+- [Design review](design-review.md)
+- [The test of a full link failed on a quarter of all seeds](full-link-test.md)
+- [An expiry test failed now and then, because the S3 server stalled uploads after its start](s3-server-warm-up.md)
+- [The test of both verifiers sometimes had no gap](verifier-gap-test.md)
