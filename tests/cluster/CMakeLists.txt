@@ -2,7 +2,7 @@
 # edited definition. Their objects precede the libraries, so the linker omits those of the current release.
 set(overlay_directory ${CMAKE_CURRENT_BINARY_DIR}/next_release)
 set(edited_files format/format_version.h format/tagged_codec.h format/control_record.h format/record_schema.h
-                 node/service/sequencer.cpp)
+                 replica/service/sequencer.cpp)
 list(TRANSFORM edited_files PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE original_files)
 list(TRANSFORM edited_files PREPEND ${overlay_directory}/)
 add_custom_command(

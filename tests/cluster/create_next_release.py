@@ -32,7 +32,7 @@ EDITS = {
                                 rf"{NEXT_RECORD}\1, NextCheckpointRecord>;"),
     "format/record_schema.h": (r"RWAL_DEFINE_TYPES\(ControlRecord,",
                                rf"{NEXT_RECORD_SCHEMA}\g<0> (2047, NextCheckpointRecord),"),
-    "node/service/sequencer.cpp": (r"builder_\.add_control_record\(record\);(?=\s+\+\+record_count_)",
+    "replica/service/sequencer.cpp": (r"builder_\.add_control_record\(record\);(?=\s+\+\+record_count_)",
                                    NEXT_RECORD_SELECTION),
 }
 

@@ -1,4 +1,4 @@
-"""Runs the script of each bug in cases.toml. A script exits with 0 if the promise holds, and 1 if the bug shows."""
+"""Runs the scripts of cases.toml. A script exits with 0 if the promise holds, and 1 if the bug shows."""
 
 import os
 import subprocess
