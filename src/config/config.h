@@ -34,7 +34,8 @@ struct DiskModelConfig {
 
 /// The contents of cluster.toml. Relative paths are resolved against the file's directory.
 struct ClusterConfig {
-  std::string log_name = "default";  ///< Selects the etcd key.
+  std::string log_name = "default";  ///< Of the initial log. Selects its etcd key.
+  std::string cluster_name;          ///< Empty selects `log_name`. Use `get_cluster_name`.
   uint64_t log_budget = 4'000'000'000;
   uint64_t node_budget = 0;  ///< The space of a node's volume. 0 selects what one log of `log_budget` needs.
   uint64_t max_commit_bytes = kMiB;
@@ -56,6 +57,11 @@ struct ClusterConfig {
   /// The certificate names that may open a writer name, by writer name.
   std::map<std::string, std::vector<std::string>> writer_certificates;
   std::vector<NodeConfig> nodes;
+
+  /// Returns the name that certificates carry, and that selects the catalog in etcd.
+  [[nodiscard]] const std::string& get_cluster_name() const {
+    return cluster_name.empty() ? log_name : cluster_name;
+  }
 };
 
 /// Parses and validates a file. Each of `overrides` is KEY=VALUE. Fails with kInvalidArgument.

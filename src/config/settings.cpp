@@ -110,6 +110,7 @@ void bind_tls(const std::string& table, std::optional<TlsOptions>& tls, const pa
 std::vector<Setting> bind_cluster_settings(ClusterConfig& config, const path& base_directory) {
   std::vector<Setting> settings = {
       bind_string("log_name", config.log_name, validate_identifier),
+      bind_string("cluster_name", config.cluster_name, validate_identifier),
       bind_size("log_budget", config.log_budget, 256 * kMiB, 1024 * kGiB),
       bind_size("node_budget", config.node_budget, 256 * kMiB, 65536 * kGiB),
       bind_size("max_commit_bytes", config.max_commit_bytes, 1, kMaxCommitBytesLimit),

@@ -40,9 +40,16 @@ struct CatalogLog {
 
 /// Omits the cluster's *initial log*, which `rwal init` creates as `log_name` on all configured nodes.
 struct Catalog {
+  std::string cluster_name;
   uint64_t generation = 0;  ///< Increases with each change. Zero before the first one.
   std::map<std::string, CatalogNode> nodes;
   std::map<std::string, CatalogLog> logs;  ///< By `log_name`.
 };
+
+/// Returns the name of a catalog log in etcd and in its archive marker. No `log_name` has a slash, so it is
+/// not that of an initial log, or of a log of another cluster.
+inline std::string format_record_name(std::string_view cluster_name, std::string_view log_name) {
+  return fmt::format("{}/records/{}", cluster_name, log_name);
+}
 
 }  // namespace rwal

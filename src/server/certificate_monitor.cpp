@@ -33,11 +33,11 @@ void report_etcd_member_expiry(const std::map<std::string, int64_t>& expiry_time
 Result<CertificateMonitor> CertificateMonitor::open(const ClusterConfig& config, const NodeConfig& node) {
   CertificateMonitor monitor;
   if (node.tls) {
-    RWAL_ASSIGN_OR_RETURN(
-        monitor.node_certificates_,
-        CertificateStore::open({.files = *node.tls,
-                                .expected_identity = Identity{config.log_name, AccessRole::kNode, node.name},
-                                .reloads_on_demand = false}));
+    RWAL_ASSIGN_OR_RETURN(monitor.node_certificates_,
+                          CertificateStore::open({.files = *node.tls,
+                                                  .expected_identity = Identity{config.get_cluster_name(),
+                                                                                AccessRole::kNode, node.name},
+                                                  .reloads_on_demand = false}));
   } else if (!config.deny_list_file.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "deny_list_file requires nodes.{}.tls", node.name);
   }

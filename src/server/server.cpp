@@ -86,6 +86,7 @@ ReplicaOptions create_replica_options(const ClusterConfig& config, const NodeCon
                          .log_budget = config.log_budget,
                          .max_commit_bytes = config.max_commit_bytes,
                          .log_name = config.log_name,
+                         .record_name = config.log_name,
                          .allows_benchmark = config.allow_benchmark,
                          .max_cache_bytes = get_cache_bytes(config)};
   options.max_connections = max_connections;

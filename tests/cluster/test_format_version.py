@@ -9,14 +9,14 @@ from etcd_control import read_record, write_record
 def test_new_log_has_newest_format_before_its_first_commit(deployment):
     deployment.start_cluster()
     status = deployment.wait_for_status(lambda status: status["writable"])
-    assert (status["format_version"], status["commit_lsn"]) == (3, 0)
+    assert (status["format_version"], status["commit_lsn"]) == (4, 0)
 
 
 def test_dev_creates_log_of_earlier_format(deployment):
     result = deployment.run_executable("dev", "--directory=cluster", "--format-version=1", expected_status=2)
-    assert "--format-version=1, expected 2 to 3" in result.stderr
+    assert "--format-version=1, expected 2 to 4" in result.stderr
     deployment.start_cluster("--format-version=2")
-    assert deployment.run_command("upgrade", "--timeout=60s") == "raised format_version from 2 to 3\n"
+    assert deployment.run_command("upgrade", "--timeout=60s") == "raised format_version from 2 to 4\n"
 
 
 def test_empty_log_of_release_0_2_keeps_its_format(deployment):

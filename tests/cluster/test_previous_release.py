@@ -28,7 +28,7 @@ def get_previous_format_version():
 def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, file_url):
     build_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
     old_executable, new_executable = build_directory / "bin/rwal", BUILD_DIRECTORY / "bin/rwal"
-    old_release, new_release = (old_executable, get_previous_format_version()), (new_executable, 3)
+    old_release, new_release = (old_executable, get_previous_format_version()), (new_executable, 4)
     deployment.executable = old_executable
     deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
     bench = rolling_upgrade.start_bench(deployment)
@@ -86,7 +86,7 @@ def test_discovery_starts_once_primary_is_upgraded(deployment):
         with pytest.raises(rwal.Error, match="unsupported_version.*primary of release 0.3"):
             client.wait_for_instance_change("balances", None, TIMEOUT_SECONDS)
         node = deployment.wait_until_synchronized()["spare"]
-        rolling_upgrade.install_release(deployment, node, (deployment.executable, 3))
+        rolling_upgrade.install_release(deployment, node, (deployment.executable, 4))
         rolling_upgrade.run_as_primary(deployment, node)
         assert client.wait_for_instance_change("balances", None, TIMEOUT_SECONDS).address == "a.example:7000"
         assert client.wait_for_instance_change("wallet", None, TIMEOUT_SECONDS).instance == ""
@@ -109,7 +109,7 @@ def test_each_release_verifies_the_objects_of_the_other(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}")
     nodes = deployment.wait_until_synchronized()
     new_node = nodes["spare"]
-    rolling_upgrade.install_release(deployment, new_node, (new_executable, 3))
+    rolling_upgrade.install_release(deployment, new_node, (new_executable, 4))
     archive_objects("spare")
     rolling_upgrade.install_release(deployment, nodes["standby"],
                                     (old_executable, get_previous_format_version()))

@@ -106,7 +106,7 @@ def test_reads_writes_and_recycles_a_log_of_an_earlier_release(deployment, relea
         deployment.start_node(node)
     assert_log_content(deployment, expected)
     assert deployment.run_command("upgrade", "--timeout=60s") == (
-        "format_version is already 3\n" if release == "0.3" else "raised format_version from 2 to 3\n")
+        f"raised format_version from {3 if release == '0.3' else 2} to 4\n")
 
     expected["digests"] += append_until_recycled(deployment, get_last_lsn(expected))
     restart_all_nodes(deployment)

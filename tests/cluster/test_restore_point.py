@@ -72,5 +72,5 @@ def test_restore_shortly_after_an_expiry_keeps_the_metadata(deployment, file_url
     assert "not restored: consumers" not in replace_log(deployment, "--to-lsn=2")
     assert read_commits(deployment) == commits[1:2]
     status = deployment.get_status()
-    assert status["format_version"] == 3
+    assert status["format_version"] == 4
     assert [(consumer["consumer"], consumer["lsn"]) for consumer in status["consumers"]] == [("engine", 1)]

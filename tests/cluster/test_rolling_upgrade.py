@@ -8,7 +8,7 @@ import rolling_upgrade
 from deployment import BUILD_DIRECTORY, NODES
 from rolling_upgrade import install_release
 
-VERSION = 3
+VERSION = 4
 NEXT_EXECUTABLE = BUILD_DIRECTORY / "bin/rwal-next"
 CURRENT_RELEASE = BUILD_DIRECTORY / "bin/rwal", VERSION
 NEXT_RELEASE = NEXT_EXECUTABLE, VERSION + 1

@@ -41,12 +41,13 @@ std::vector<std::string> list_etcd_tls_arguments(const std::filesystem::path& di
 Result<void> create_dev_certificates(const std::filesystem::path& directory, const ClusterConfig& config) {
   if (std::filesystem::exists(directory / kLogAuthority)) return {};
   const auto issue = [&](const char* authority, const char* role, const std::string& name) {
-    return issue_certificate(directory / authority, {config.log_name, role, name, {"127.0.0.1"}});
+    return issue_certificate(directory / authority, {config.get_cluster_name(), role, name, {"127.0.0.1"}});
   };
   RWAL_RETURN_IF_ERROR(create_authority(directory / kLogAuthority));
   RWAL_RETURN_IF_ERROR(create_authority(directory / kEtcdAuthority));
   RWAL_RETURN_IF_ERROR(issue(kEtcdAuthority, "etcd", "member"));
-  RWAL_RETURN_IF_ERROR(issue_certificate(directory / kEtcdAuthority, {config.log_name, "etcd", "client"}));
+  RWAL_RETURN_IF_ERROR(
+      issue_certificate(directory / kEtcdAuthority, {config.get_cluster_name(), "etcd", "client"}));
   RWAL_RETURN_IF_ERROR(issue(kLogAuthority, "admin", "admin"));
   for (const NodeConfig& node : config.nodes) RWAL_RETURN_IF_ERROR(issue(kLogAuthority, "node", node.name));
   return {};

@@ -22,6 +22,8 @@ struct ReplicaOptions {
   uint64_t log_budget = 0;
   uint64_t max_commit_bytes = kMiB;
   std::string log_name;
+  /// Selects the etcd key: `log_name` for the initial log, and `format_record_name` for a catalog log.
+  std::string record_name;
   bool allows_benchmark = false;
   bool has_archive = false;  ///< `Replica` sets it from its environment.
 
