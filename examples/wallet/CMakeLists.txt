@@ -10,7 +10,7 @@ find_package(fmt REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(SQLite3 REQUIRED)
 
-add_library(rwal_wallet STATIC audit.cpp database.cpp database_files.cpp engine.cpp id_admission.cpp ledger.cpp
+add_library(rwal_wallet STATIC audit.cpp database.cpp database_files.cpp engine.cpp id_set.cpp ledger.cpp
                                log_entries.cpp protocol.cpp)
 target_link_libraries(rwal_wallet PUBLIC ${rwal_libraries} fmt::fmt PRIVATE SQLite::SQLite3)
 

@@ -66,7 +66,7 @@ Result<AcknowledgmentCounts> check_acknowledgments(const Ledger& ledger, std::is
       return format_failure(ErrorCode::kInvalidArgument, "line {} is {:?}, expected ID BALANCE{}",
                             line_number, line, hint);
     }
-    if (receipt.id < ledger.get_window_start_id()) {
+    if (ledger.is_expired(receipt.id)) {
       counts.expired_receipts.push_back(receipt);
     } else if (ledger.find_receipt(receipt.id) == receipt) {
       ++counts.found_count;
@@ -99,7 +99,7 @@ Result<void> find_receipts_in_log(const Client& client, std::vector<Receipt> rec
     return {};
   };
   if (const auto end = replay_entries(client, {}, timeout, match_entry); !end) {
-    return format_failure(end.error().code, "cannot confirm {} payouts below the id window: {}",
+    return format_failure(end.error().code, "cannot confirm {} payouts whose receipts have expired: {}",
                           receipts.size(), end.error().message);
   }
   const size_t index = std::find(is_found.begin(), is_found.end(), false) - is_found.begin();

@@ -32,7 +32,7 @@ class AcknowledgmentSnapshot {
 
 struct AcknowledgmentCounts {
   uint64_t found_count = 0;
-  std::vector<Receipt> expired_receipts;  ///< Below the id window, so only the log can confirm them.
+  std::vector<Receipt> expired_receipts;  ///< Only the log can confirm them.
 };
 
 /// Fails with kCorruption unless `ledger` has the receipt of each line of `input` that is in its window.

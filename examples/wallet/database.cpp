@@ -18,15 +18,17 @@ constexpr int kBusyTimeoutMs = 10'000;
 // A row of `receipts` holds many receipts of one checkpoint, so that a transaction needs no statement of its
 // own.
 constexpr std::array kSetupStatements = {
-    "PRAGMA journal_mode = WAL",
-    "PRAGMA synchronous = FULL",
-    "PRAGMA cache_size = -131072",
-    "BEGIN",
+    "PRAGMA journal_mode = WAL", "PRAGMA synchronous = FULL", "PRAGMA cache_size = -131072", "BEGIN",
     "CREATE TABLE IF NOT EXISTS checkpoint (id INTEGER PRIMARY KEY, lsn, total_balance)",
     "CREATE TABLE IF NOT EXISTS accounts (player INTEGER PRIMARY KEY, balance, credits, debits)",
     "CREATE TABLE IF NOT EXISTS receipts (highest_id INTEGER PRIMARY KEY, array BLOB)",
-    "INSERT OR IGNORE INTO checkpoint (id, lsn, total_balance) VALUES (1, 0, 0)",
-    "COMMIT"};
+    // `end_count` is the number of receipts that were written through that row of `receipts`.
+    "CREATE TABLE IF NOT EXISTS receipt_order (end_count INTEGER PRIMARY KEY, highest_id)",
+    ("INSERT INTO receipt_order SELECT (SELECT coalesce(max(end_count), 0) FROM receipt_order) + "
+     "sum(max(coalesce(length(array), 0) / 16, 1)) OVER (ORDER BY highest_id), highest_id FROM receipts "
+     "WHERE highest_id NOT IN (SELECT highest_id FROM receipt_order)"),
+    "CREATE TABLE IF NOT EXISTS expired_ids (id INTEGER PRIMARY KEY, array BLOB, checksum)",
+    "INSERT OR IGNORE INTO checkpoint (id, lsn, total_balance) VALUES (1, 0, 0)", "COMMIT"};
 
 // After a rollback, release 0.3 writes the upgraded file. It requires that `accounts` and `receipts` keep
 // their columns. It does not maintain the checksum, so a trigger replaces that with kOutdatedChecksum.
@@ -80,6 +82,11 @@ ReceiptRow read_receipt_row(sqlite3_stmt* statement) {
                  read_array<uint32_t>(statement, 2)};
   row.fingerprints.resize(row.receipts.size());
   return row;
+}
+
+uint64_t hash_ranges(uint64_t hash, std::span<const IdRange> ranges) {
+  for (const IdRange& range : ranges) hash = hash_values({hash, range.start_id, range.end_id});
+  return hash;
 }
 
 /// Linear in the amounts, so the hash of an account is the sum of the hashes of its changes.
@@ -140,19 +147,23 @@ Result<Position> Database::load_checkpoint(Ledger& ledger) {
 }
 
 Result<void> Database::write_checkpoint(std::span<const LedgerEntry> entries, const Position& position,
-                                        uint64_t window_start_id) {
+                                        uint64_t window_size) {
   if (read_modification_times(path_) != modification_times_) return report_replacement();
   RWAL_RETURN_IF_ERROR(execute_sql("BEGIN IMMEDIATE"));
   RWAL_ASSIGN_OR_RETURN(CheckpointRow row, read_checkpoint_row());
   // `entries` continue only that position.
   if (row.position != stored_position_) return report_replacement();
   uint64_t content_hash = row.checksum.value_or(0) - row.compute_hash();
+  RWAL_ASSIGN_OR_RETURN(IdSet expired_ids, read_expired_ids(row));
   row.position = position;
-  row.window_start_id = std::max(row.window_start_id, window_start_id);
   for (const LedgerEntry& entry : entries) row.total_balance += entry.get_balance_change();
   RWAL_RETURN_IF_ERROR(write_accounts(entries, content_hash));
-  RWAL_RETURN_IF_ERROR(delete_receipts(row.window_start_id, content_hash));
   RWAL_RETURN_IF_ERROR(write_receipts(entries, content_hash));
+  RWAL_RETURN_IF_ERROR(delete_receipts(window_size, expired_ids, content_hash));
+  if (const auto ranges = expired_ids.list_ranges(); !ranges.empty())
+    row.window_start_id = ranges.back().end_id;
+  row.checksum = row.compute_hash() + content_hash;
+  RWAL_RETURN_IF_ERROR(write_expired_ids(row, expired_ids));
   RWAL_RETURN_IF_ERROR(write_checkpoint_row(row, content_hash));
   RWAL_RETURN_IF_ERROR(execute_sql("COMMIT"));
   stored_position_ = position;
@@ -189,7 +200,7 @@ Result<void> Database::upgrade_schema() {
   if (row.checksum) return {};
   Ledger ledger;
   RWAL_ASSIGN_OR_RETURN(const uint64_t content_hash, load_content(row, ledger));
-  row.window_start_id = ledger.get_window_start_id();
+  RWAL_ASSIGN_OR_RETURN(row.window_start_id, read_window_start_id(row));
   RWAL_RETURN_IF_ERROR(execute_sql("BEGIN IMMEDIATE"));
   // kSetupStatements give the schema of release 0.1.
   if (!execute_sql("SELECT log_id FROM checkpoint"))
@@ -231,20 +242,60 @@ Result<void> Database::write_checkpoint_row(const CheckpointRow& row, uint64_t c
                      {static_cast<int64_t>(row.compute_hash() + content_hash)});
 }
 
-Result<uint64_t> Database::load_content(const CheckpointRow& row, Ledger& ledger) {
-  ledger.restore_window(row.window_start_id);
-  if (!row.checksum) {
-    // Until release 0.3, a checkpoint deletes the receipts that are over kIdWindowSize below its own highest
-    // id. The rows of those checkpoints have no fingerprints.
-    const char* const sql = row.has_current_schema ? "SELECT max(highest_id) FROM receipts WHERE highest_id "
-                                                     "NOT IN (SELECT highest_id FROM fingerprints)"
-                                                   : "SELECT max(highest_id) FROM receipts";
-    RWAL_RETURN_IF_ERROR(execute_sql(sql, {}, [&](sqlite3_stmt* statement) {
-      const uint64_t highest_id = sqlite3_column_int64(statement, 0);
-      ledger.restore_window(std::max(row.window_start_id, highest_id - std::min(highest_id, kIdWindowSize)));
-      return Result<void>();
-    }));
+Result<bool> Database::has_table(std::string_view name) {
+  bool is_found = false;
+  RWAL_RETURN_IF_ERROR(execute_sql("SELECT 1 FROM sqlite_schema WHERE name = ?", {name}, [&](sqlite3_stmt*) {
+    is_found = true;
+    return Result<void>();
+  }));
+  return is_found;
+}
+
+Result<uint64_t> Database::read_window_start_id(const CheckpointRow& row) {
+  uint64_t start_id = row.window_start_id;
+  if (row.checksum) return start_id;
+  // Until release 0.3, a checkpoint deletes the receipts that are over kIdWindowSize below its own highest
+  // id. The rows of those checkpoints have no fingerprints.
+  const char* const sql = row.has_current_schema ? "SELECT max(highest_id) FROM receipts WHERE highest_id "
+                                                   "NOT IN (SELECT highest_id FROM fingerprints)"
+                                                 : "SELECT max(highest_id) FROM receipts";
+  RWAL_RETURN_IF_ERROR(execute_sql(sql, {}, [&](sqlite3_stmt* statement) {
+    const uint64_t highest_id = sqlite3_column_int64(statement, 0);
+    start_id = std::max(start_id, highest_id - std::min(highest_id, kIdWindowSize));
+    return Result<void>();
+  }));
+  return start_id;
+}
+
+Result<IdSet> Database::read_expired_ids(const CheckpointRow& row) {
+  RWAL_ASSIGN_OR_RETURN(const uint64_t window_start_id, read_window_start_id(row));
+  std::vector<IdRange> ranges = {{0, window_start_id}};
+  RWAL_ASSIGN_OR_RETURN(const bool has_ranges, has_table("expired_ids"));
+  if (has_ranges && row.checksum) {
+    RWAL_RETURN_IF_ERROR(
+        execute_sql("SELECT array, checksum FROM expired_ids", {}, [&](sqlite3_stmt* statement) {
+          // The checksum differs after damage, and after a checkpoint of release 0.4.
+          auto stored = read_array<IdRange>(statement, 0);
+          if (static_cast<int64_t>(hash_ranges(*row.checksum, stored)) == sqlite3_column_int64(statement, 1))
+            ranges = std::move(stored);
+          return Result<void>();
+        }));
   }
+  IdSet ids;
+  for (const IdRange& range : ranges) ids.add_range(range);
+  return ids;
+}
+
+Result<void> Database::write_expired_ids(const CheckpointRow& row, const IdSet& ids) {
+  const std::vector<IdRange> ranges = ids.list_ranges();
+  return execute_sql(
+      "REPLACE INTO expired_ids VALUES (1, ?, ?)",
+      {std::as_bytes(std::span(ranges)), static_cast<int64_t>(hash_ranges(*row.checksum, ranges))});
+}
+
+Result<uint64_t> Database::load_content(const CheckpointRow& row, Ledger& ledger) {
+  RWAL_ASSIGN_OR_RETURN(IdSet expired_ids, read_expired_ids(row));
+  ledger.restore_expired_ids(std::move(expired_ids));
   uint64_t hash = 0;
   RWAL_ASSIGN_OR_RETURN(const int64_t total_balance, load_balances(ledger, hash));
   if (total_balance != row.total_balance) {
@@ -277,16 +328,26 @@ Result<int64_t> Database::load_balances(Ledger& ledger, uint64_t& hash) {
 }
 
 Result<void> Database::load_receipts(bool has_fingerprints, Ledger& ledger, uint64_t& hash) {
-  const char* const sql = has_fingerprints
-                              ? "SELECT * FROM receipts LEFT JOIN fingerprints USING (highest_id)"
-                              : "SELECT * FROM receipts";
-  return execute_sql(sql, {}, [&](sqlite3_stmt* statement) -> Result<void> {
+  const auto load_row = [&](sqlite3_stmt* statement) -> Result<void> {
     const ReceiptRow row = read_receipt_row(statement);
     hash += row.compute_hash();
     for (size_t index = 0; index < row.receipts.size(); ++index)
       RWAL_RETURN_IF_ERROR(ledger.restore_receipt(row.receipts[index], row.fingerprints[index]));
     return {};
-  });
+  };
+  if (!has_fingerprints) return execute_sql("SELECT * FROM receipts", {}, load_row);
+  RWAL_ASSIGN_OR_RETURN(const bool has_order, has_table("receipt_order"));
+  if (!has_order)
+    return execute_sql("SELECT * FROM receipts LEFT JOIN fingerprints USING (highest_id)", {}, load_row);
+  // The ledger keeps the receipts that it gets last. Release 0.4 adds rows without an order.
+  RWAL_RETURN_IF_ERROR(execute_sql(
+      "SELECT highest_id, receipts.array, fingerprints.array FROM receipt_order "
+      "CROSS JOIN receipts USING (highest_id) LEFT JOIN fingerprints USING (highest_id) ORDER BY end_count",
+      {}, load_row));
+  return execute_sql(
+      "SELECT * FROM receipts LEFT JOIN fingerprints USING (highest_id) "
+      "WHERE highest_id NOT IN (SELECT highest_id FROM receipt_order)",
+      {}, load_row);
 }
 
 Result<void> Database::write_accounts(std::span<const LedgerEntry> entries, uint64_t& hash) {
@@ -311,37 +372,49 @@ Result<void> Database::write_accounts(std::span<const LedgerEntry> entries, uint
 }
 
 Result<void> Database::write_receipts(std::span<const LedgerEntry> entries, uint64_t& hash) {
-  // A row expires with its highest id, so distant ids get separate rows.
-  std::map<uint64_t, ReceiptRow> rows;
+  if (entries.empty()) return {};
+  ReceiptRow row;
   for (const LedgerEntry& entry : entries) {
-    ReceiptRow& row = rows[entry.transaction.id / kIdWindowSize];
     row.highest_id = std::max(row.highest_id, entry.transaction.id);
     row.receipts.push_back(entry.get_receipt());
     row.fingerprints.push_back(entry.transaction.compute_fingerprint());
   }
-  for (const auto& [index, row] : rows) {
-    hash += row.compute_hash();
-    const auto highest_id = static_cast<int64_t>(row.highest_id);
-    RWAL_RETURN_IF_ERROR(execute_sql("INSERT INTO receipts VALUES (?, ?)",
-                                     {highest_id, std::as_bytes(std::span(row.receipts))}));
-    RWAL_RETURN_IF_ERROR(execute_sql("INSERT INTO fingerprints VALUES (?, ?)",
-                                     {highest_id, std::as_bytes(std::span(row.fingerprints))}));
-  }
-  return {};
+  hash += row.compute_hash();
+  const auto highest_id = static_cast<int64_t>(row.highest_id);
+  RWAL_RETURN_IF_ERROR(execute_sql("INSERT INTO receipts VALUES (?, ?)",
+                                   {highest_id, std::as_bytes(std::span(row.receipts))}));
+  RWAL_RETURN_IF_ERROR(execute_sql("INSERT INTO fingerprints VALUES (?, ?)",
+                                   {highest_id, std::as_bytes(std::span(row.fingerprints))}));
+  return execute_sql("INSERT INTO receipt_order SELECT coalesce(max(end_count), 0) + ?, ? FROM receipt_order",
+                     {std::ssize(entries), highest_id});
 }
 
-Result<void> Database::delete_receipts(uint64_t window_start_id, uint64_t& hash) {
-  const auto start_id = static_cast<int64_t>(window_start_id);
+Result<void> Database::delete_receipts(uint64_t window_size, IdSet& expired_ids, uint64_t& hash) {
+  std::vector<int64_t> highest_ids;
   RWAL_RETURN_IF_ERROR(
-      execute_sql("SELECT * FROM receipts LEFT JOIN fingerprints USING (highest_id) WHERE highest_id < ?",
-                  {start_id}, [&](sqlite3_stmt* statement) {
-                    const ReceiptRow row = read_receipt_row(statement);
-                    // A damaged index can select a row within the window, whose loss must remain detectable.
-                    if (row.highest_id < window_start_id) hash -= row.compute_hash();
+      execute_sql("DELETE FROM receipt_order WHERE end_count <= (SELECT max(end_count) FROM receipt_order) - "
+                  "? RETURNING highest_id",
+                  {static_cast<int64_t>(window_size)}, [&](sqlite3_stmt* statement) {
+                    highest_ids.push_back(sqlite3_column_int64(statement, 0));
                     return Result<void>();
                   }));
-  RWAL_RETURN_IF_ERROR(execute_sql("DELETE FROM fingerprints WHERE highest_id < ?", {start_id}));
-  return execute_sql("DELETE FROM receipts WHERE highest_id < ?", {start_id});
+  for (const int64_t highest_id : highest_ids) {
+    RWAL_RETURN_IF_ERROR(
+        execute_sql("SELECT * FROM receipts LEFT JOIN fingerprints USING (highest_id) WHERE highest_id = ?",
+                    {highest_id}, [&](sqlite3_stmt* statement) {
+                      ReceiptRow row = read_receipt_row(statement);
+                      // The checksum remains wrong if the row is damaged.
+                      hash -= row.compute_hash();
+                      // In the order of arrival, consecutive ids could leave too many gaps for `expired_ids`.
+                      std::ranges::sort(row.receipts, {}, &Receipt::id);
+                      for (const Receipt& receipt : row.receipts)
+                        expired_ids.add_range({receipt.id, receipt.id + 1});
+                      return Result<void>();
+                    }));
+    RWAL_RETURN_IF_ERROR(execute_sql("DELETE FROM fingerprints WHERE highest_id = ?", {highest_id}));
+    RWAL_RETURN_IF_ERROR(execute_sql("DELETE FROM receipts WHERE highest_id = ?", {highest_id}));
+  }
+  return {};
 }
 
 Result<void> Database::connect(const std::string& path, int flags) {

@@ -31,9 +31,9 @@ class Database {
   /// checksum. A file that release 0.3 or earlier wrote last has no checksum until it is opened for writing.
   Result<Position> load_checkpoint(Ledger& ledger);
   /// Atomically adds `entries`, which are all entries after the stored position through `position`, and syncs
-  /// the file. The receipts below `window_start_id` expire.
+  /// the file. The receipts of all but about the last `window_size` transactions expire.
   Result<void> write_checkpoint(std::span<const LedgerEntry> entries, const Position& position,
-                                uint64_t window_start_id = 0);
+                                uint64_t window_size = kIdWindowSize);
   /// Writes a consistent, durable copy to `path`, which must not exist. Fails like `load_checkpoint`, and
   /// with kNotFound if no checkpoint has been written.
   Result<void> copy_checkpoint(const std::string& path);
@@ -47,7 +47,7 @@ class Database {
   struct CheckpointRow {
     Position position;
     int64_t total_balance = 0;
-    uint64_t window_start_id = 0;
+    uint64_t window_start_id = 0;  ///< Above each id whose receipt was deleted.
     /// The sum of the hashes of all rows of the file. A checkpoint adds only the hashes of its changes.
     std::optional<uint64_t> checksum;
     bool has_current_schema = false;
@@ -61,6 +61,11 @@ class Database {
   Result<CheckpointRow> read_checkpoint_row();
   /// `content_hash` is the sum of the hashes of all other rows.
   Result<void> write_checkpoint_row(const CheckpointRow& row, uint64_t content_hash);
+  Result<bool> has_table(std::string_view name);
+  Result<uint64_t> read_window_start_id(const CheckpointRow& row);
+  /// Returns all ids below the window, unless the file has a more exact set for this very `row`.
+  Result<IdSet> read_expired_ids(const CheckpointRow& row);
+  Result<void> write_expired_ids(const CheckpointRow& row, const IdSet& ids);
   /// Fills `ledger`, and returns the sum of the hashes of the accounts and receipts.
   Result<uint64_t> load_content(const CheckpointRow& row, Ledger& ledger);
   Result<void> connect(const std::string& path, int flags);
@@ -73,7 +78,7 @@ class Database {
   Result<void> load_receipts(bool has_fingerprints, Ledger& ledger, uint64_t& hash);
   Result<void> write_accounts(std::span<const LedgerEntry> entries, uint64_t& hash);
   Result<void> write_receipts(std::span<const LedgerEntry> entries, uint64_t& hash);
-  Result<void> delete_receipts(uint64_t window_start_id, uint64_t& hash);
+  Result<void> delete_receipts(uint64_t window_size, IdSet& expired_ids, uint64_t& hash);
 
   std::string path_;
   std::array<uint64_t, 2> inode_numbers_{};  ///< Of the files that `connection_` writes.

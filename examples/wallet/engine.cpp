@@ -47,7 +47,6 @@ Result<void> WalletEngine::apply_commit(const Position& position, std::span<cons
   if (const std::optional<LedgerEntry> entry = decode_entry(records)) {
     RWAL_RETURN_IF_ERROR(ledger_.replay_entry(*entry));
     add_unsaved_entry(*entry, position.lsn);
-    window_start_id_.store(ledger_.get_window_start_id(), std::memory_order_relaxed);
   }
   return {};
 }
@@ -57,8 +56,7 @@ Result<void> WalletEngine::save_checkpoint(const Position& position) {
   const std::deque<LedgerEntry> entries = std::exchange(unsaved_entries_, {});
   const Lsn lsn = std::max(position.lsn, last_entry_lsn_);
   lock.unlock();
-  return database_.write_checkpoint(std::vector(entries.begin(), entries.end()), {position.log_id, lsn},
-                                    window_start_id_);
+  return database_.write_checkpoint(std::vector(entries.begin(), entries.end()), {position.log_id, lsn});
 }
 
 void WalletEngine::discard_unconfirmed() {
@@ -90,7 +88,6 @@ void WalletEngine::remove_confirmed_requests() {
       ledger_.confirm_transaction(request.entry.transaction.id);
     pending_requests_.pop_front();
   }
-  window_start_id_.store(ledger_.get_window_start_id(), std::memory_order_relaxed);
 }
 
 void WalletEngine::add_unsaved_entry(const LedgerEntry& entry, Lsn lsn) {

@@ -18,7 +18,7 @@ class WalletEngine final : public PipelinedEngine {
 
   /// Commits the transaction's entry together with `documents`, which are opaque records for auditors.
   /// A repeated id changes nothing and gets its first receipt, or kInvalidArgument if another field differs.
-  /// An id below the window fails with kExpired.
+  /// An id whose receipt has expired fails with kExpired.
   /// After any other error, kOutcomeUnknown included, it is safe to submit the id again, to any instance.
   void submit_transaction(EngineHost& host, const Transaction& transaction, std::span<const Record> documents,
                           ReceiptCallback callback);
@@ -55,7 +55,6 @@ class WalletEngine final : public PipelinedEngine {
   SpinningMutex unsaved_mutex_;
   std::deque<LedgerEntry> unsaved_entries_;  ///< A growing vector would delay confirmations while it copies.
   Lsn last_entry_lsn_;
-  std::atomic<uint64_t> window_start_id_ = 0;
 };
 
 }  // namespace rwal::wallet

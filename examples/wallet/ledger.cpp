@@ -9,8 +9,6 @@
 namespace rwal::wallet {
 namespace {
 
-/// The last page is partly used.
-constexpr uint64_t kMaxPageCount = kIdWindowSize / kIdsPerPage + 1;
 constexpr uint64_t kMaxId = std::numeric_limits<int64_t>::max();
 
 Result<void> validate_transaction(const Transaction& transaction) {
@@ -43,29 +41,18 @@ int64_t LedgerEntry::get_balance_change() const {
   return transaction.kind == TransactionKind::kBet ? -transaction.amount : transaction.amount;
 }
 
-Result<LedgerEntry> Ledger::execute_transaction(const Transaction& transaction) {
-  if (transaction.id < get_window_start_id()) {
-    return format_failure(ErrorCode::kExpired, "id={} is below the oldest remembered id={}", transaction.id,
-                          get_window_start_id());
-  }
-  if (!receipt_pages_.empty() && transaction.id > highest_id_ + kMaxIdIncrease) {
-    return format_failure(ErrorCode::kInvalidArgument, "id={} is more than {} above highest_id={}",
-                          transaction.id, kMaxIdIncrease, highest_id_);
-  }
-  const uint64_t page_index = transaction.id / kIdsPerPage;
-  const size_t receipt_count = get_receipt_count(page_index);
-  RWAL_RETURN_IF_ERROR(admission_.admit_request(
-      {.id = transaction.id,
-       .highest_id = highest_id_,
-       .needs_page = receipt_count == 0,
-       .continues_dense_page =
-           receipt_count >= kDenseReceiptCount || get_receipt_count(page_index - 1) >= kDenseReceiptCount}));
-  return apply_transaction(transaction);
+// The last page is partly used.
+Ledger::Ledger(uint64_t window_size) : max_page_count_(window_size / kIdsPerPage + 1) {
+  // Rehashing would pause all transactions.
+  receipt_pages_.reserve(2 * max_page_count_);
 }
 
-size_t Ledger::get_receipt_count(uint64_t page_index) const {
-  const auto page = receipt_pages_.find(page_index);
-  return page == receipt_pages_.end() ? 0 : page->second.receipt_count;
+Result<LedgerEntry> Ledger::execute_transaction(const Transaction& transaction) {
+  if (is_expired(transaction.id)) {
+    return format_failure(ErrorCode::kExpired, "id={} may have been executed, and its receipt has expired",
+                          transaction.id);
+  }
+  return apply_transaction(transaction);
 }
 
 Result<LedgerEntry> Ledger::apply_transaction(const Transaction& transaction) {
@@ -84,29 +71,34 @@ Result<LedgerEntry> Ledger::apply_transaction(const Transaction& transaction) {
 
 void Ledger::confirm_transaction(uint64_t id) {
   highest_confirmed_id_ = std::max(highest_confirmed_id_, id);
-  const auto page = receipt_pages_.find(id / kIdsPerPage);
-  if (page == receipt_pages_.end() || std::exchange(page->second.has_confirmed_receipt, true)) return;
-  for (++confirmed_page_count_; confirmed_page_count_ > kMaxPageCount;) {
-    const auto lowest = receipt_pages_.extract(receipt_pages_.begin());
-    window_start_id_ = (lowest.key() + 1) * kIdsPerPage;
-    admission_.update_page(lowest.key(), /*is_sparse=*/false);
-    if (lowest.mapped().has_confirmed_receipt) --confirmed_page_count_;
+  ReceiptPage& page = receipt_pages_.at(id / kIdsPerPage);
+  if (page.confirmed_ids.none()) confirmed_page_indexes_.push_back(id / kIdsPerPage);
+  page.confirmed_ids.set(id % kIdsPerPage);
+  if (confirmed_page_indexes_.size() > max_page_count_) expire_oldest_page();
+}
+
+void Ledger::expire_oldest_page() {
+  const auto entry = receipt_pages_.find(confirmed_page_indexes_.front());
+  confirmed_page_indexes_.pop_front();
+  auto& [page_index, page] = *entry;
+  for (uint64_t offset = 0; offset < kIdsPerPage; ++offset) {
+    const uint64_t id = page_index * kIdsPerPage + offset;
+    if (page.confirmed_ids[offset]) expired_ids_.add_range({id, id + 1});
   }
+  page.executed_ids &= ~std::exchange(page.confirmed_ids, {});
+  if (page.executed_ids.none()) receipt_pages_.erase(entry);
 }
 
 void Ledger::revert_entry(const LedgerEntry& entry) {
+  const uint64_t id = entry.transaction.id;
   balances_[entry.transaction.player] -= entry.get_balance_change();
   highest_id_ = highest_confirmed_id_;
-  const auto page = receipt_pages_.find(entry.transaction.id / kIdsPerPage);
-  if (page == receipt_pages_.end()) return;
-  page->second.balances[entry.transaction.id % kIdsPerPage] = kNoReceipt;
-  const size_t receipt_count = --page->second.receipt_count;
-  admission_.update_page(page->first, /*is_sparse=*/receipt_count != 0 && receipt_count < kDenseReceiptCount);
-  if (receipt_count == 0) receipt_pages_.erase(page);
+  if (receipt_pages_.at(id / kIdsPerPage).executed_ids.reset(id % kIdsPerPage).none())
+    receipt_pages_.erase(id / kIdsPerPage);
 }
 
 Result<void> Ledger::replay_entry(const LedgerEntry& entry) {
-  // The window is not checked, because it may have moved between the execution and the confirmation.
+  // `expired_ids_` is not checked, because it can include an unused id that another instance has accepted.
   const auto computed = apply_transaction(entry.transaction);
   if (!computed)
     return format_failure(ErrorCode::kCorruption, "invalid log entry: {}", computed.error().message);
@@ -127,8 +119,7 @@ Result<void> Ledger::restore_receipt(const Receipt& receipt, uint32_t fingerprin
 
 std::optional<Receipt> Ledger::find_receipt(uint64_t id) const {
   const auto page = receipt_pages_.find(id / kIdsPerPage);
-  if (page == receipt_pages_.end() || page->second.balances[id % kIdsPerPage] == kNoReceipt)
-    return std::nullopt;
+  if (page == receipt_pages_.end() || !page->second.executed_ids[id % kIdsPerPage]) return std::nullopt;
   return Receipt{id, page->second.balances[id % kIdsPerPage]};
 }
 
@@ -140,13 +131,10 @@ bool Ledger::has_id_conflict(const Transaction& transaction) const {
 }
 
 void Ledger::store_receipt(const Receipt& receipt, uint32_t fingerprint) {
-  if (receipt.id < window_start_id_) return;
   ReceiptPage& page = receipt_pages_[receipt.id / kIdsPerPage];
   page.balances[receipt.id % kIdsPerPage] = receipt.balance;
   page.fingerprints[receipt.id % kIdsPerPage] = fingerprint;
-  ++page.receipt_count;
-  if (page.receipt_count == 1 || page.receipt_count == kDenseReceiptCount)
-    admission_.update_page(receipt.id / kIdsPerPage, /*is_sparse=*/page.receipt_count == 1);
+  page.executed_ids.set(receipt.id % kIdsPerPage);
   highest_id_ = std::max(highest_id_, receipt.id);
 }
 

@@ -14,8 +14,8 @@ from test_wallet_server import EXPIRED, INVALID_ARGUMENT, send_requests
 from wallet_protocol import PAYOUT, READ_BALANCE, TRANSACTION
 from wallet_servers import WalletServer
 
-IDS_PER_PAGE = 4096
-WINDOW_PAGE_COUNT = 8193
+IDS_PER_PAGE = 256
+WINDOW_PAGE_COUNT = 131_073
 
 
 @pytest.fixture
@@ -27,22 +27,22 @@ def server(deployment):
 def test_reused_and_distant_ids_affect_no_other_transaction(server):
     payout = TRANSACTION, 7, 1, PAYOUT, 500
     for _ in range(2):
-        first, reused, distant, too_distant, repeated, next_payout, balance = send_requests(
+        first, reused, distant, most_distant, repeated, next_payout, balance = send_requests(
             server.wait_for_state("active"), payout, (TRANSACTION, 8, 1, PAYOUT, 90_000),
-            (TRANSACTION, 9, 1_800_000_000, PAYOUT, 1), (TRANSACTION, 8, 1_800_000_000_000, PAYOUT, 1),
+            (TRANSACTION, 9, 1_800_000_000, PAYOUT, 1), (TRANSACTION, 6, 1_800_000_000_000, PAYOUT, 1),
             payout, (TRANSACTION, 7, 2, PAYOUT, 100), (READ_BALANCE, 8))
-        assert (first, distant, repeated, next_payout, balance) == (500, 1, 500, 600, 0)
-        assert reused[0] == too_distant[0] == INVALID_ARGUMENT
+        assert (first, distant, most_distant, repeated, next_payout, balance) == (500, 1, 1, 500, 600, 0)
+        assert reused[0] == INVALID_ARGUMENT
         server.stop_process()
         server.start_process()
 
 
-def test_audit_checks_payouts_below_id_window(deployment, server):
+def test_audit_checks_payouts_whose_receipts_have_expired(deployment, server):
     payouts = [(TRANSACTION, 7, 1 + page * IDS_PER_PAGE, PAYOUT, 1)
                for page in range(WINDOW_PAGE_COUNT + 500)]
     address = server.wait_for_state("active")
-    for start in range(0, len(payouts), 256):
-        send_requests(address, *payouts[start:start + 256])
+    for start in range(0, len(payouts), 1024):
+        send_requests(address, *payouts[start:start + 1024])
     assert send_requests(address, payouts[0])[0][0] == EXPIRED
     server.stop_process()
     server.start_process()

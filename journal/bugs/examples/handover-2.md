@@ -13,3 +13,5 @@ sparse pages then count as ids above a counter that is in use.
 earlier fix stays, because that bug expired the counter's ids permanently.
 
 **Test.** `handover-wallet-old-stray-ids-block-counter-with-gaps` in `tests/reproductions`, as an expected failure.
+
+**Fixed** by [the rule that replaced the heuristics](../../wallet-ids.md).

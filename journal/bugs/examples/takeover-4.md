@@ -12,3 +12,5 @@ threshold was tried. The fix of owner-5 stays, because that bug expired the coun
 takeover.
 
 **Test.** `takeover-wallet-late-ids-block-counter-with-gaps` in `tests/reproductions`, as an expected failure.
+
+**Fixed** by [the rule that replaced the heuristics](../../wallet-ids.md).

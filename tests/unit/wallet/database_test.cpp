@@ -28,14 +28,14 @@ class DatabaseTest : public testing::Test {
   void TearDown() override { std::filesystem::remove_all(directory_); }
 
   void write_transactions(const std::vector<Transaction>& transactions, Lsn lsn,
-                          uint64_t window_start_id = 0) {
+                          uint64_t window_size = kIdWindowSize) {
     std::vector<LedgerEntry> entries;
     entries.reserve(transactions.size());
     for (const Transaction& transaction : transactions) {
       entries.push_back(source_.execute_transaction(transaction).value());
     }
     ASSERT_TRUE(
-        Database::open_for_writing(path_).value().write_checkpoint(entries, {kLogId, lsn}, window_start_id));
+        Database::open_for_writing(path_).value().write_checkpoint(entries, {kLogId, lsn}, window_size));
   }
 
   void modify_database(const char* sql) {
@@ -47,7 +47,8 @@ class DatabaseTest : public testing::Test {
 
   void remove_columns_after_release_0_3() {
     modify_database(
-        "DROP TRIGGER invalidate_checksum; DROP TABLE fingerprints; "
+        "DROP TRIGGER invalidate_checksum; DROP TABLE fingerprints; DROP TABLE receipt_order; DROP TABLE "
+        "expired_ids; "
         "ALTER TABLE checkpoint DROP COLUMN checksum; ALTER TABLE checkpoint DROP COLUMN window_start_id");
   }
 
@@ -79,11 +80,12 @@ TEST_F(DatabaseTest, ReadsAndUpgradesFileWithoutLogId) {
 }
 
 TEST_F(DatabaseTest, UpgradeKeepsWindowAndReceiptsOfFileWithoutChecksum) {
-  write_transactions({{kIdWindowSize + 4, 7, TransactionKind::kPayout, 1}}, Lsn{6}, 4);
+  write_transactions({{kIdWindowSize + 4, 7, TransactionKind::kPayout, 1}}, Lsn{6}, 3);
   remove_columns_after_release_0_3();
   write_transactions({}, Lsn{7});
   ASSERT_TRUE(load_ledger(path_));
-  EXPECT_EQ(loaded_.get_window_start_id(), 4U);
+  EXPECT_TRUE(loaded_.is_expired(0) && loaded_.is_expired(2));
+  EXPECT_FALSE(loaded_.is_expired(5));
   EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));
   EXPECT_FALSE(loaded_.has_id_conflict({4, 7, TransactionKind::kBet, 30}));
 }
@@ -107,26 +109,27 @@ TEST_F(DatabaseTest, KeepsCheckpointThatPreviousReleaseWritesAfterRollback) {
 }
 
 TEST_F(DatabaseTest, RollbackMovesWindowOnlyPastReceiptsThatPreviousReleaseMayHaveDeleted) {
-  const auto load_window_start_id = [&] {
+  const auto has_window_moved = [&] {
     write_transactions({}, Lsn{9});
     loaded_ = {};
     EXPECT_TRUE(load_ledger(path_));
-    return loaded_.get_window_start_id();
+    return loaded_.is_expired(kIdWindowSize - 1) && !loaded_.is_expired(kIdWindowSize);
   };
-  write_transactions({{100 * kIdWindowSize, 7, TransactionKind::kPayout, 1}}, Lsn{6}, 2);
+  write_transactions({{100 * kIdWindowSize, 7, TransactionKind::kPayout, 1}}, Lsn{6});
   // The statements of release 0.3 for no transaction, and then for declined bets with id=5 and id=2^26.
   const std::string update = "UPDATE checkpoint SET total_balance = total_balance";
   modify_database(update.c_str());
-  EXPECT_EQ(load_window_start_id(), 2U);
+  EXPECT_FALSE(has_window_moved());
   modify_database(
       ("INSERT INTO receipts VALUES (5, x'0500000000000000ffffffffffffffff'); " + update).c_str());
-  EXPECT_EQ(load_window_start_id(), 2U);
+  EXPECT_FALSE(has_window_moved());
+  EXPECT_FALSE(loaded_.is_expired(0));
   EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));
   modify_database(("DELETE FROM receipts WHERE highest_id < 33554432; "
                    "INSERT INTO receipts VALUES (67108864, x'0000000400000000ffffffffffffffff'); " +
                    update)
                       .c_str());
-  EXPECT_EQ(load_window_start_id(), kIdWindowSize);
+  EXPECT_TRUE(has_window_moved());
 }
 
 TEST_F(DatabaseTest, CheckpointFailsAfterItsFileIsOverwritten) {
@@ -189,13 +192,36 @@ TEST_F(DatabaseTest, CheckpointFailsAfterItsWriteAheadLogIsOverwritten) {
   }
 }
 
-TEST_F(DatabaseTest, DistantIdKeepsNoOtherReceiptOfItsCheckpointInFile) {
-  write_transactions(
-      {{5, 7, TransactionKind::kPayout, 1}, {100 * kIdWindowSize, 7, TransactionKind::kPayout, 1}}, Lsn{6});
-  write_transactions({}, Lsn{7}, /*window_start_id=*/6);
+TEST_F(DatabaseTest, ExpiresOldestReceiptsWhateverTheirIds) {
+  write_transactions({{100 * kIdWindowSize, 7, TransactionKind::kPayout, 1}}, Lsn{6});
+  write_transactions({{5, 7, TransactionKind::kPayout, 1}}, Lsn{7}, /*window_size=*/1);
   modify_database(
       "CREATE TEMP TABLE remaining (receipt_count CHECK (receipt_count = 1)); "
       "INSERT INTO remaining SELECT sum(length(array)) / 16 FROM receipts");
+  write_transactions({}, Lsn{8});
+  ASSERT_TRUE(load_ledger(path_));
+  EXPECT_TRUE(loaded_.is_expired(1) && loaded_.is_expired(4) && loaded_.is_expired(100 * kIdWindowSize));
+  EXPECT_EQ(loaded_.find_receipt(5), (Receipt{5, 72}));
+  EXPECT_TRUE(loaded_.execute_transaction({6, 7, TransactionKind::kPayout, 1}));
+}
+
+TEST_F(DatabaseTest, ExpiresAllIdsBelowWindowIfSetOfExpiredIdsIsDamaged) {
+  write_transactions({{10, 7, TransactionKind::kPayout, 1}}, Lsn{6});
+  write_transactions({{20, 7, TransactionKind::kPayout, 1}}, Lsn{7}, /*window_size=*/1);
+  modify_database("UPDATE expired_ids SET array = substr(array, 1, 16)");
+  ASSERT_TRUE(load_ledger(path_));
+  EXPECT_TRUE(loaded_.is_expired(9) && loaded_.is_expired(10));
+  EXPECT_FALSE(loaded_.is_expired(11));
+}
+
+TEST_F(DatabaseTest, ExpiresReceiptsOfFileWithoutTheirOrder) {
+  modify_database("DROP TABLE receipt_order; DROP TABLE expired_ids");
+  ASSERT_TRUE(load_ledger(path_));
+  write_transactions({{5, 7, TransactionKind::kPayout, 1}}, Lsn{6}, /*window_size=*/3);
+  loaded_ = {};
+  ASSERT_TRUE(load_ledger(path_));
+  EXPECT_TRUE(loaded_.is_expired(2));
+  EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));
 }
 
 TEST_F(DatabaseTest, RefusesSecondWriterAfterItsFileIsReplaced) {
@@ -256,7 +282,7 @@ TEST_F(DatabaseTest, CreatesFilesForOwnerOnly) {
 }
 
 TEST_F(DatabaseTest, DeletesOnlyReceiptsBelowWindow) {
-  write_transactions({{kIdWindowSize + 4, 7, TransactionKind::kPayout, 1}}, Lsn{6}, 4);
+  write_transactions({{kIdWindowSize + 4, 7, TransactionKind::kPayout, 1}}, Lsn{6}, 3);
   ASSERT_TRUE(load_ledger(path_));
   EXPECT_EQ(loaded_.find_receipt(2), std::nullopt);
   EXPECT_EQ(loaded_.find_receipt(4), (Receipt{4, 70}));

@@ -59,18 +59,20 @@ TEST_F(LedgerTest, ExecutesEachIdOnce) {
   EXPECT_EQ(ledger_.get_balance(kPlayer), 100);
 }
 
-TEST_F(LedgerTest, RejectsIdBelowWindow) {
+TEST_F(LedgerTest, ExpiresOnlyUsedIdsOfOldestPage) {
   fill_window();
   EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
-  EXPECT_TRUE(execute_payout(2, 1));
+  const LedgerEntry unconfirmed = execute_payout(2, 1).value();
   confirm_payout(kIdWindowSize + kIdsPerPage);
   EXPECT_EQ(ledger_.find_receipt(1), std::nullopt);
   EXPECT_EQ(get_error_code(execute_payout(1, 100)), ErrorCode::kExpired);
+  EXPECT_EQ(get_error_code(execute_payout(2, 1)), ErrorCode::kAlreadyExists);
+  ledger_.revert_entry(unconfirmed);
+  EXPECT_TRUE(execute_payout(2, 1));
 }
 
 TEST_F(LedgerTest, DistantIdExpiresNoOtherId) {
-  confirm_payout(1'800'000'000);
-  EXPECT_EQ(get_error_code(execute_payout(1'800'000'000'000, 1)), ErrorCode::kInvalidArgument);
+  confirm_payout(1'800'000'000'000);
   EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
   EXPECT_TRUE(execute_payout(2, 1));
 }
@@ -79,73 +81,18 @@ TEST_F(LedgerTest, ScatteredIdsExpireNoIdOfCounter) {
   for (const unsigned bit_count : {28, 32, 38}) {
     ledger_ = {};
     confirm_payout(1);
-    submit_scattered_ids(200'000, bit_count);
+    submit_scattered_ids(100'000, bit_count);
     EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 1})) << bit_count;
     EXPECT_TRUE(execute_payout(2, 1)) << bit_count;
   }
 }
 
 TEST_F(LedgerTest, CounterAdvancesAmongScatteredIds) {
-  for (uint64_t id = 2; id < 3 * kIdsPerPage; ++id) {
+  for (uint64_t id = 2; id < 20 * kIdsPerPage; ++id) {
     ASSERT_NO_FATAL_FAILURE(confirm_payout(id)) << id;
     submit_scattered_ids(20, 38);
   }
   EXPECT_EQ(ledger_.find_receipt(1), (Receipt{1, 100}));
-}
-
-TEST_F(LedgerTest, CounterResumesAfterGapBelowScatteredIds) {
-  submit_scattered_ids(10'000, 38);
-  constexpr uint64_t kFirstId = kIdWindowSize / 2;
-  for (int attempt = 0; attempt < 100; ++attempt)
-    ASSERT_EQ(get_error_code(execute_payout(kFirstId, 1)), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(ledger_.find_receipt(kFirstId), std::nullopt);
-  for (uint64_t id = kFirstId + 1; id < kFirstId + 8; ++id) std::ignore = execute_payout(id, 1);
-  EXPECT_TRUE(execute_payout(kFirstId + 8, 1));
-  EXPECT_TRUE(execute_payout(kFirstId, 1));
-}
-
-TEST_F(LedgerTest, AcceptsEveryIdOfSparseCounterOutOfOrder) {
-  constexpr uint64_t kStride = kIdWindowSize / 4;
-  for (uint64_t id = 2 * kStride; id < 1000 * kStride; id += 2 * kStride) {
-    confirm_payout(id);
-    confirm_payout(id - kStride);
-  }
-}
-
-TEST_F(LedgerTest, LateIdsCauseNoRefusalOfSparseCounter) {
-  constexpr uint64_t kGap = 100'000;
-  for (uint64_t index = 1; index < 6000; ++index) {
-    if (index < 100 || index >= 200) confirm_payout(index * kGap);
-  }
-  for (uint64_t index = 100; index < 200; ++index) std::ignore = execute_payout(index * kGap, 1);
-  for (uint64_t index = 6000; index < 7000; ++index) ASSERT_TRUE(execute_payout(index * kGap, 1)) << index;
-}
-
-TEST_F(LedgerTest, SparseCounterContinuesBelowScatteredIds) {
-  submit_scattered_ids(10'000, 38);
-  constexpr uint64_t kGap = 100'000;
-  for (uint64_t index = 1; index <= 8; ++index) std::ignore = execute_payout(index * kGap, 1);
-  for (uint64_t index = 9; index < 3000; ++index) ASSERT_TRUE(execute_payout(index * kGap, 1)) << index;
-}
-
-TEST_F(LedgerTest, RefusesAscendingIdAfterLongRunOfCounterAlone) {
-  uint64_t stray_id = 100 * kIdWindowSize;
-  for (int count = 0; count < IdAdmission::kMaxSparsePageCount + 1; ++count)
-    confirm_payout(stray_id += kIdsPerPage);
-  for (uint64_t id = 2; id < 100'000; ++id) confirm_payout(id);
-  EXPECT_EQ(get_error_code(execute_payout(stray_id + kIdsPerPage, 1)), ErrorCode::kInvalidArgument);
-}
-
-TEST_F(LedgerTest, AcceptsSparseCounterAfterDenseCounterHasStopped) {
-  uint64_t sparse_id = 100 * kIdWindowSize;
-  for (uint64_t id = 2; id < kIdsPerPage; ++id) {
-    confirm_payout(id);
-    sparse_id += kIdsPerPage;
-    if (execute_payout(sparse_id, 1)) ledger_.confirm_transaction(sparse_id);
-  }
-  confirm_payout(kIdsPerPage);
-  for (int count = 1; count < 65'536; ++count) ASSERT_FALSE(execute_payout(sparse_id += kIdsPerPage, 1));
-  EXPECT_TRUE(execute_payout(sparse_id + kIdsPerPage, 1));
 }
 
 TEST_F(LedgerTest, RevertedTransactionMovesNeitherFullWindowNorHighestId) {
