@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
+from certificates import remove_certificate
 from deployment import NODES, PORT_COUNT, Deployment
 from measurements import (BENCH_GLOBALS, NORMAL_RATE, REPORT_TIMEOUT_SECONDS, TOURNAMENT_SECONDS, Case,
                           MeasurementOptions, Metrics, create_deployment, run_program,
@@ -63,6 +64,7 @@ def start_additional_log(first_log: Deployment, index: int) -> Iterator[Deployme
         if (certificate_directory := first_log.config_path.with_name("certs")).exists():
             shutil.copytree(certificate_directory, deployment.config_path.with_name("certs"))
             for name, role in {"admin": "admin", **dict.fromkeys(NODES, "node")}.items():
+                remove_certificate(deployment, name)
                 deployment.run_executable("certs", "issue", "--directory=cluster/certs", f"--role={role}",
                                           f"--name={name}", f"--log-name=log{index}", "--host=127.0.0.1")
         deployment.run_command("init")

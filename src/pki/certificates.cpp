@@ -1,7 +1,9 @@
 #include "pki/certificates.h"
 
+#include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +11,7 @@
 #include <random>
 
 #include "pki/openssl.h"
+#include "platform/file_descriptor.h"
 
 namespace rwal {
 namespace {
@@ -134,6 +137,48 @@ Result<void> write_credentials(const Credentials& credentials, const TlsOptions&
                           [&](BIO* file) { return PEM_write_bio_X509(file, credentials.certificate.get()); });
 }
 
+/// Serializes the commands that check and then write the files of `directory`, until the result is destroyed.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
+  const FileDescriptor descriptor(open((directory / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open()) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot open directory={}: {}", directory.string(),
+                      std::generic_category().message(errno));
+  }
+  // NFS cannot lock a directory exclusively. Commands that run one after another need no lock.
+  std::ignore = flock(descriptor.get(), LOCK_EX);
+  return descriptor;
+}
+
+/// Also true for a dangling symbolic link, and if the status of `path` cannot be read.
+bool may_exist(const std::string& path) {
+  std::error_code ignored_error;
+  return std::filesystem::symlink_status(path, ignored_error).type() != std::filesystem::file_type::not_found;
+}
+
+/// `X509_NAME_cmp` ignores letter case, which distinguishes logs and clients.
+std::string format_subject(const Certificate& certificate) {
+  const Bio text(BIO_new(BIO_s_mem()));
+  X509_NAME_print_ex(text.get(), X509_get_subject_name(certificate.get()), 0,
+                     ASN1_STRFLGS_RFC2253 | XN_FLAG_SEP_CPLUS_SPC);
+  char* bytes = nullptr;
+  const auto size = BIO_get_mem_data(text.get(), &bytes);
+  return {bytes, bytes + size};
+}
+
+/// Fails with kAlreadyExists unless `paths` are unused, or hold a certificate with the subject of `renewed`.
+Result<void> check_replaceable(const TlsOptions& paths, const Certificate& renewed) {
+  if (!may_exist(paths.key_file) && !may_exist(paths.certificate_file)) return {};
+  const Bio file(BIO_new_file(paths.certificate_file.c_str(), "r"));
+  const Certificate previous(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  if (previous && format_subject(previous) == format_subject(renewed)) return {};
+  const std::string owner = previous ? fmt::format("subject={:?}", format_subject(previous))
+                                     : fmt::format("an unknown subject ({})", take_openssl_error());
+  return make_error(ErrorCode::kAlreadyExists,
+                    "{} and {} belong to {}, not to subject={:?}; renew them with their original options, "
+                    "use another name or directory, or move both files away",
+                    paths.certificate_file, paths.key_file, owner, format_subject(renewed));
+}
+
 }  // namespace
 
 TlsOptions get_certificate_paths(const std::filesystem::path& directory, const std::string& name) {
@@ -143,14 +188,15 @@ TlsOptions get_certificate_paths(const std::filesystem::path& directory, const s
 
 Result<void> create_authority(const std::filesystem::path& directory) {
   const TlsOptions paths = get_certificate_paths(directory, kAuthorityName);
-  if (std::filesystem::exists(paths.key_file) || std::filesystem::exists(paths.certificate_file)) {
-    return make_error(ErrorCode::kAlreadyExists, "directory={} already has a certificate authority",
-                      directory.string());
-  }
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error)
     return make_error(ErrorCode::kIoError, "cannot create {}: {}", directory.string(), error.message());
+  RWAL_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(directory));
+  if (may_exist(paths.key_file) || may_exist(paths.certificate_file)) {
+    return make_error(ErrorCode::kAlreadyExists, "directory={} already has a certificate authority",
+                      directory.string());
+  }
   const Fields subject = {{NID_commonName, fmt::format("rwal authority {:016x}", generate_serial_number())}};
   const Fields extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                              {NID_key_usage, "critical,keyCertSign"},
@@ -180,6 +226,8 @@ Result<TlsOptions> issue_certificate(const std::filesystem::path& directory,
   RWAL_ASSIGN_OR_RETURN(const auto credentials,
                         generate_credentials(subject, extensions, request.validity, &authority));
   TlsOptions paths = get_certificate_paths(directory, request.name);
+  RWAL_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_directory(directory));
+  RWAL_RETURN_IF_ERROR(check_replaceable(paths, credentials.certificate));
   RWAL_RETURN_IF_ERROR(write_credentials(credentials, paths));
   return paths;
 }

@@ -24,7 +24,8 @@ TlsOptions get_certificate_paths(const std::filesystem::path& directory, const s
 /// Creates `directory`/{ca.crt, ca.key}. Fails with kAlreadyExists if either exists.
 Result<void> create_authority(const std::filesystem::path& directory);
 
-/// Creates a key, and a certificate that the authority in `directory` signs. Replaces those of the same name.
+/// Creates a key, and a certificate that the authority in `directory` signs. Replaces the files of the same
+/// name only if their certificate has the same subject, and otherwise fails with kAlreadyExists.
 Result<TlsOptions> issue_certificate(const std::filesystem::path& directory,
                                      const CertificateRequest& request);
 

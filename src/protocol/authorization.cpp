@@ -6,7 +6,7 @@
 namespace rwal {
 namespace {
 
-constexpr auto kRoleNames = std::to_array<std::string_view>({"read", "write", "admin", "node"});
+constexpr auto kRoleNames = std::to_array<std::string_view>({"read", "consume", "write", "admin", "node"});
 
 template <typename Type, typename... Candidates>
 concept OneOf = (std::same_as<Type, Candidates> || ...);
@@ -19,7 +19,7 @@ AccessRole get_required_role(const Type& /*message*/) {
             GetEngineInfo, WatchEngine, LocateLogs, ListLogs>) {
     return AccessRole::kRead;
   }
-  if (OneOf<Type, OpenWriter, SubmitCommits, LeaseRequest, ReleaseWriter, ResolveCommit, AdvanceCheckpoint>) {
+  if (OneOf<Type, OpenWriter, SubmitCommits, LeaseRequest, ReleaseWriter, ResolveCommit>) {
     return AccessRole::kWrite;
   }
   if (OneOf<Type, StartSwitchover, UpgradeFormat, TimeResetRecord, ConsumerRemovalRecord, ConsumerOwnerRecord,
@@ -28,6 +28,13 @@ AccessRole get_required_role(const Type& /*message*/) {
     return AccessRole::kAdmin;
   }
   return AccessRole::kNode;
+}
+
+/// A `writer_id` is public, so a checkpoint in the name of a writer or an engine needs the role of a writer.
+AccessRole get_required_role(const AdvanceCheckpoint& request) {
+  const bool is_from_writer =
+      !request.writer_name.empty() || !request.engine.empty() || request.checkpoint.skipped_range;
+  return is_from_writer ? AccessRole::kWrite : AccessRole::kConsume;
 }
 
 AccessRole get_required_role(const Request& request) {

@@ -218,8 +218,8 @@ struct AdminHistory {
 
 /// The connections of one client to one node.
 struct ClientStatus {
-  std::string address;  ///< Of its oldest connection.
-  std::optional<Identity> identity;
+  std::string address;               ///< Of its oldest connection.
+  std::optional<Identity> identity;  ///< Its `role` is not sent.
   uint64_t process_id = 0;
   uint64_t client_index = 0;
   uint64_t connection_count = 0;

@@ -7,8 +7,8 @@
 
 namespace rwal {
 
-/// Each role includes the permissions of those before it.
-enum class AccessRole : uint8_t { kRead, kWrite, kAdmin, kNode };
+/// Each role includes the permissions of those before it. No message or file has the numeric values.
+enum class AccessRole : uint8_t { kRead, kConsume, kWrite, kAdmin, kNode };
 
 std::string_view get_access_role_name(AccessRole role);
 Result<AccessRole> parse_access_role(std::string_view name);

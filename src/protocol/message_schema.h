@@ -116,7 +116,8 @@ RWAL_DEFINE_FIELDS(ResolveCommit, (1, commit_id), (2, position_log_id));
 RWAL_DEFINE_FIELDS(AdvanceCheckpoint, (1, checkpoint), (2, writer_name), (3, writer_id), (4, position_log_id),
                    (5, engine), (40, may_rewind));
 RWAL_DEFINE_FIELDS(AdminHistory, (1, expired_change_count), (2, changes));
-RWAL_DEFINE_FIELDS(Identity, (1, log_name), (2, role), (3, name), (4, serial_number), (5, expiry_time));
+// Releases through 0.4 send the numeric value of `role` as field 2, which no receiver uses.
+RWAL_DEFINE_FIELDS(Identity, (1, log_name), (0, role), (3, name), (4, serial_number), (5, expiry_time));
 RWAL_DEFINE_FIELDS(ClientStatus, (1, address), (2, identity), (3, process_id), (4, client_index),
                    (5, connection_count), (6, writer_count), (7, reader_count), (8, writer_names),
                    (9, commits_per_second), (10, write_bytes_per_second), (11, read_bytes_per_second));

@@ -10,6 +10,7 @@ from urllib.parse import urlencode
 import pytest
 
 from balance_engine import BalanceInstance
+from certificates import remove_certificate
 from deployment import BASE_PORT, NODES, SERVICE_PORT, SOURCE_DIRECTORY, wait_until
 
 MONITORING_DIRECTORY = SOURCE_DIRECTORY / "packaging/monitoring"
@@ -32,6 +33,7 @@ def query_values(expression):
 
 def issue_read_certificate(deployment, log_name):
     directory = deployment.directory / "cluster/certs"
+    remove_certificate(deployment, "monitor")
     subprocess.check_call([deployment.executable, "certs", "issue", f"--directory={directory}",
                            "--role=read", "--name=monitor", f"--log-name={log_name}"])
     return {"ca_file": f"{directory}/ca.crt", "cert_file": f"{directory}/monitor.crt",

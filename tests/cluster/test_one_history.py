@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 
+from certificates import remove_certificate
 from deployment import (NODES, TIMEOUT_SECONDS, format_commit_line, get_node_status, has_problem,
                         list_members, parse_json_lines)
 from etcd_control import read_record, write_record
@@ -120,6 +121,7 @@ def test_recovery_is_refused_while_the_pair_rejects_the_certificate(deployment):
     deployment.append_records(["first"])
     wait_until_durable(deployment, 1)
     deployment.kill_node("n3")
+    remove_certificate(deployment, "n3")
     deployment.run_executable("certs", "issue", "--directory=cluster/certs", "--log-name=other",
                               "--role=node", "--name=n3")
     assert "--assume-stopped" in deployment.run_command("recover", "--node=n3", "--accept-loss-after=1",

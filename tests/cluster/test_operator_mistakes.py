@@ -93,6 +93,33 @@ def test_authority_of_etcd_signs_no_certificate_of_a_log(deployment):
     assert not list(deployment.directory.rglob("engine.*"))
 
 
+def test_certs_issue_replaces_only_the_files_of_the_same_identity(deployment):
+    def read_files():
+        return {path.name: path.read_bytes() for path in directory.glob("engine.*")}
+
+    def assert_refused(options, expected_message):
+        previous_files = read_files()
+        result = deployment.run_executable("certs", "issue", f"--directory={directory}", "--name=engine",
+                                           *options.split(), expected_status=1)
+        assert expected_message in result.stderr and read_files() == previous_files
+
+    directory = deployment.directory / CERTIFICATES
+    deployment.run_executable("certs", "init", f"--directory={directory}")
+    issue_certificate(deployment, "write", "engine", "--log-name=wallet")
+    for options in ("--role=write --log-name=bonus", "--role=write --log-name=Wallet", "--role=write",
+                    "--role=admin --log-name=wallet"):
+        assert_refused(options, 'belong to subject="O=wallet, OU=write, CN=engine"')
+
+    original_files = read_files()
+    issue_certificate(deployment, "write", "engine", "--log-name=wallet", "--days=30")
+    assert all(read_files()[name] != content for name, content in original_files.items())
+
+    (directory / "engine.crt").write_text("invalid")
+    assert_refused("--role=write --log-name=wallet", "an unknown subject")
+    (directory / "engine.crt").unlink()
+    assert_refused("--role=write --log-name=wallet", "an unknown subject")
+
+
 def test_error_for_a_wrong_pem_file_names_the_expected_content(deployment):
     deployment.run_executable("certs", "init", f"--directory={CERTIFICATES}")
     issue_certificate(deployment, "read", "a")

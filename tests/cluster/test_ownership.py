@@ -53,6 +53,26 @@ def test_consumer_belongs_to_the_first_write_certificate(deployment):
     assert changes[-1]["change"] in deployment.run_command("history")
 
 
+def test_consume_role_advances_only_its_own_consumers_and_cannot_commit(deployment):
+    analytics = issue_certificate(deployment, "consume", "analytics")
+    admin = list_tls_options("admin")
+    engine = issue_certificate(deployment, "write", "a")
+    run_client(deployment, "checkpoint --consumer=wallet --lsn=1", engine)
+    run_client(deployment, "checkpoint --consumer=unowned --lsn=1", admin)
+    assert "confidential" in run_client(deployment, "read", analytics)
+    for lsn in 2, 3:
+        run_client(deployment, f"checkpoint --consumer=reports --lsn={lsn}", analytics)
+    assert_denied(deployment, "append", analytics, "requires role=write")
+    assert_denied(deployment, "checkpoint --consumer=wallet --lsn=5", analytics, 'certificate_name="a"')
+    assert_denied(deployment, "checkpoint --consumer=unowned --lsn=5", analytics, "has no owner")
+    run_client(deployment, "consumer assign --consumer=unowned --certificate-name=analytics", admin)
+    run_client(deployment, "checkpoint --consumer=unowned --lsn=4", analytics)
+    status = deployment.get_status()
+    assert status["commit_lsn"] == 5
+    assert {row["consumer"]: row["lsn"] for row in status["consumers"]} == {
+        "reports": 3, "unowned": 4, "wallet": 1}
+
+
 def test_consumer_follows_its_writer_name_to_another_certificate(deployment):
     with connect_engine(deployment, "first") as first, connect_engine(deployment, "second") as second:
         def advance_as_writer(client, name, lsn):

@@ -10,7 +10,7 @@ from http.client import HTTPSConnection
 import pytest
 
 from certificates import (CERTIFICATES, assert_denied, expire_certificate, issue_certificate,
-                          list_tls_options, run_client)
+                          list_tls_options, remove_certificate, run_client)
 from deployment import BASE_PORT, NODES, TIMEOUT_SECONDS, wait_until
 
 ETCD_PORT = BASE_PORT + 40
@@ -18,7 +18,8 @@ ETCD_PORT = BASE_PORT + 40
 COMMANDS_BY_ROLE = {
     "read": ["status", "read", "history", "consumer list", "writer list", "client list", "node list",
              "engine list"],
-    "write": ["append", "append --writer=engine", "checkpoint --consumer=engine --lsn=1"],
+    "consume": ["checkpoint --consumer=engine --lsn=1"],
+    "write": ["append", "append --writer=engine"],
     "admin": ["consumer assign --consumer=engine", "writer remove --writer=engine",
               "consumer remove --consumer=engine", "inject --node=n1 --flush-delay=0s", "switchover",
               f"node add --node=n4 --address=127.0.0.1:{BASE_PORT + 6}", "archive override --end"],
@@ -51,6 +52,7 @@ def test_client_without_a_valid_certificate_can_do_nothing(deployment):
 
 def test_each_role_permits_exactly_its_commands(deployment):
     for role_index, role in enumerate(COMMANDS_BY_ROLE):
+        remove_certificate(deployment, "client")
         tls_options = issue_certificate(deployment, role, "client")
         for required_index, (required_role, commands) in enumerate(COMMANDS_BY_ROLE.items()):
             for command in commands:
@@ -58,7 +60,7 @@ def test_each_role_permits_exactly_its_commands(deployment):
                     run_client(deployment, command, tls_options)
                 else:
                     assert_denied(deployment, command, tls_options, f"requires role={required_role}")
-        assert deployment.read_records() == ["confidential"] + ["new"] * 2 * role_index
+        assert deployment.read_records() == ["confidential"] + ["new"] * 2 * max(role_index - 1, 0)
 
 
 def test_etcd_accepts_only_certificates_of_its_own_authority(deployment):

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import rwal
-from certificates import CERTIFICATES, issue_certificate, run_openssl
+from certificates import CERTIFICATES, issue_certificate, remove_certificate, run_openssl
 from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from engine_instances import WALLET, check_wallet, run_engine_command
 from wallet_protocol import (BET, DEPOSIT, PAYOUT, READ_BALANCE, RESPONSE_HEADER, TRANSACTION,
@@ -237,6 +237,7 @@ def test_revocation_outlasts_a_rewrite_of_the_deny_list(deployment):
     deny_list_path.write_text("")
     # Each iteration reloads the certificates and then the deny list, so two reports enclose a reload.
     for log_name in ("bonus", "lottery"):
+        remove_certificate(deployment, "engine")
         issue_certificate(deployment, "write", "engine", f"--log-name={log_name}")
         wait_until(lambda: f'log_name="{log_name}"' in server.read_log())
     assert not is_served(deployment, address, "poker") and is_served(deployment, address, "admin")
@@ -262,6 +263,7 @@ def test_server_keeps_its_certificate_if_renewal_names_another_log(deployment):
     deployment.start_cluster("--tls")
     server = WalletServer(deployment, "a", "--timeout=30s", *issue_certificate(deployment, "write", "engine"))
     address = server.wait_for_state("active")
+    remove_certificate(deployment, "engine")
     issue_certificate(deployment, "write", "engine", "--log-name=bonus")
     wait_until(lambda: re.search('previous contents stay in use: .* log_name="bonus"', server.read_log()))
     assert is_served(deployment, address, "admin")

@@ -1,6 +1,7 @@
 """Certificates for a cluster from `rwal dev --tls`, and commands that use them."""
 
 import subprocess
+from pathlib import Path
 
 from deployment import Deployment, format_commit_line
 
@@ -18,6 +19,12 @@ def issue_certificate(
     deployment.run_executable("certs", "issue", f"--directory={directory}", f"--role={role}",
                               f"--name={name}", *options)
     return list_tls_options(name, directory)
+
+
+def remove_certificate(deployment: Deployment, name: str, directory: str | Path = CERTIFICATES) -> None:
+    """Frees `name` for a certificate with another log or role."""
+    for extension in "crt", "key":
+        (deployment.directory / directory / f"{name}.{extension}").unlink(missing_ok=True)
 
 
 def run_openssl(deployment: Deployment, *commands: str, directory: str = CERTIFICATES) -> str:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 
 import node_faults
+from certificates import remove_certificate
 from deployment import NODES, TIMEOUT_SECONDS, Deployment, wait_until
 from engine_instances import Instance, check_rocksdb, check_wallet, start_rocksdb, start_wallet
 
@@ -119,6 +120,7 @@ def check_restore(deployment: Deployment, pairs: list[EnginePair]) -> None:
     deployment.config_path.write_text(f'log_name = "restored"\n{deployment.config_path.read_text()}')
     if deployment.config_path.with_name("certs").exists():
         for name, role in {"admin": "admin", **dict.fromkeys(NODES, "node")}.items():
+            remove_certificate(deployment, name)
             deployment.run_executable("certs", "issue", "--directory=cluster/certs", f"--role={role}",
                                       f"--name={name}", "--log-name=restored", "--host=127.0.0.1")
     deployment.run_command("restore", "--node=n1", f"--to-lsn={fork_lsn}")

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import node_faults
 from answer_history import AnswerHistory
-from certificates import issue_certificate, run_openssl
+from certificates import issue_certificate, remove_certificate, run_openssl
 from deployment import JsonObject, parse_json_lines
 from fake_clocks import FAKETIME_LIBRARY
 from isolated_deployment import ETCD_MEMBERS, RULE_PRIORITIES, build_launcher
@@ -174,6 +174,7 @@ class OperatorActions(FaultInjector):
 
     def inject_revoked_certificate(self, _node: str) -> Fault:
         def revoke_and_use_certificate() -> None:
+            remove_certificate(self.deployment, "auditor")
             options = issue_certificate(self.deployment, "read", "auditor",
                                         f"--log-name={self.deployment.log_name}")
             self.deployment.retry_until(lambda: self.run_command("consumer list", *options).returncode == 0)

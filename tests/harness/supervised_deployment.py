@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Self
 
+from certificates import remove_certificate
 from deployment import JsonObject, parse_json_lines, wait_until
 from isolated_deployment import ETCD_MEMBERS, NODE_PORT, IsolatedDeployment
 
@@ -118,6 +119,8 @@ class SupervisedDeployment(IsolatedDeployment):
     def rename_log(self, log_name: str) -> None:
         self.log_name = log_name
         if self.uses_tls:
+            for name in "admin", *self.nodes:
+                remove_certificate(self, name, self.config_path.with_name("certs"))
             self.issue_log_certificates()
         self.write_config()
 

@@ -48,10 +48,12 @@ class IssueCertificateCommand : public Command {
         .set_required();
     options
         .add_option("--role", request_.role,
-                    "read, write, admin, node, or etcd for etcd's members and clients")
+                    "read, consume, write, admin, node, or etcd for etcd's members and clients")
         .set_value_name("ROLE")
         .set_required();
-    options.add_option("--name", request_.name, "Name of the node or client; replaces NAME.crt and NAME.key")
+    options
+        .add_option("--name", request_.name,
+                    "Name of the node or client; creates or renews NAME.crt and NAME.key")
         .set_value_name("NAME")
         .set_required();
     options.add_option("--log-name", request_.log_name, "The log that accepts the certificate")

@@ -26,7 +26,6 @@ bool matches_recorded_name(const std::string& name, const std::string& recorded_
 
 /// Two writer names decide by themselves, so that the engine that takes a name over keeps its consumer.
 bool is_permitted(const ConsumerOwner& owner, const ConsumerOwner& sender) {
-  if (owner == ConsumerOwner{}) return true;
   if (!owner.writer_name.empty() && !sender.writer_name.empty())
     return owner.writer_name == sender.writer_name;
   return matches_recorded_name(sender.certificate_name, owner.certificate_name);
@@ -49,11 +48,16 @@ Result<void> ConsumerOwnership::authorize_checkpoint(const AdvanceCheckpoint& re
   const ConsumerOwner owner = get_owner(consumer);
   const bool is_holder = matches_name_holder(sequencer_.get_tail_state(), request.writer_name, client);
   const ConsumerOwner requester{sender.get_certificate_name(), is_holder ? request.writer_name : ""};
-  if (sender.has_role(AccessRole::kAdmin) || is_permitted(owner, requester)) return {};
+  if (sender.has_role(AccessRole::kAdmin)) return {};
+  // An existing consumer without an owner may be that of an engine that has an `admin` certificate.
+  const bool may_claim =
+      sender.has_role(AccessRole::kWrite) || !sequencer_.get_tail_state().consumers.contains(consumer);
+  if (owner == ConsumerOwner{} ? may_claim : is_permitted(owner, requester)) return {};
   Error error = format_error(
-      ErrorCode::kPermissionDenied,
-      "consumer={:?} belongs to {}, but the checkpoint at lsn={} is from {} at address={}", consumer,
-      format_owner(owner), request.checkpoint.lsn, format_owner(requester), sender.address);
+      ErrorCode::kPermissionDenied, "consumer={:?} {}, but the checkpoint at lsn={} is from {} at address={}",
+      consumer,
+      owner == ConsumerOwner{} ? "has no owner and requires role=write" : "belongs to " + format_owner(owner),
+      request.checkpoint.lsn, format_owner(requester), sender.address);
   Denials& denials = denials_[consumer];
   denials = {denials.count + 1, now_, error.message};
   return make_error(std::move(error));

@@ -9,7 +9,8 @@ class ConsumerOwnership {
  public:
   ConsumerOwnership(const TimePoint& now, Sequencer& sequencer) : now_(now), sequencer_(sequencer) {}
 
-  /// Fails with kPermissionDenied if the consumer belongs to another certificate name or writer name.
+  /// Fails with kPermissionDenied if the consumer belongs to another certificate name or writer name. The
+  /// role `consume` may create a consumer, but not claim an existing one that has no owner.
   Result<void> authorize_checkpoint(const AdvanceCheckpoint& request, const ClientHello& client);
   /// Call directly after the checkpoint record of `request` is appended.
   void record_owner(const AdvanceCheckpoint& request, const ClientOrigin& sender);

@@ -27,7 +27,9 @@ class TlsTest : public testing::Test {
     return fs::temp_directory_path() / fmt::format("rwal-tls-test-{}", getpid());
   }
 
+  /// Replaces the files of `name`, whichever role they have.
   static TlsOptions issue(const std::string& role, const std::string& name = "client") {
+    for (const char* extension : {".crt", ".key"}) fs::remove(get_directory() / (name + extension));
     return issue_certificate(get_directory(), {"wallet", role, name}).value();
   }
 
@@ -294,9 +296,11 @@ TEST(AuthorizationTest, EachMessageNeedsItsRole) {
       {AccessRole::kRead,
        {WatchTopology{}, Subscribe{}, GrantReadCredit{}, request(GetStatus{}), request(GetHistory{}),
         request(GetCommitLsn{}), request(ListConsumers{})}},
+      {AccessRole::kConsume, {request(AdvanceCheckpoint{})}},
       {AccessRole::kWrite,
-       {OpenWriter{}, SubmitCommits{}, ReleaseWriter{}, request(ResolveCommit{}),
-        request(AdvanceCheckpoint{})}},
+       {OpenWriter{}, SubmitCommits{}, ReleaseWriter{}, LeaseRequest{}, request(ResolveCommit{}),
+        request(AdvanceCheckpoint{.writer_name = "wallet"}), request(AdvanceCheckpoint{.engine = "wallet"}),
+        request(AdvanceCheckpoint{.checkpoint = {.skipped_range = SkippedRange{}}})}},
       {AccessRole::kAdmin,
        {request(StartSwitchover{}), request(ConsumerRemovalRecord{}), request(ArchiveOverrideRecord{}),
         request(NodeRecord{}), request(InjectFault{})}},

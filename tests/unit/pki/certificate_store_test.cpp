@@ -21,6 +21,11 @@ class CertificateStoreTest : public testing::Test {
         .value();
   }
 
+  void remove_files() {
+    const TlsOptions paths = get_certificate_paths(directory_.get_path(), "engine");
+    for (const std::string& path : {paths.certificate_file, paths.key_file}) std::filesystem::remove(path);
+  }
+
   TemporaryDirectory directory_;
 };
 
@@ -37,11 +42,13 @@ TEST_F(CertificateStoreTest, ReloadRejectsExpiredCertificate) {
 
 TEST_F(CertificateStoreTest, ReloadRejectsCertificateOfAnotherLog) {
   const auto store = CertificateStore::open({.files = issue_files(1), .reloads_on_demand = false}).value();
+  remove_files();
   ASSERT_TRUE(
       issue_certificate(directory_.get_path(), {"default", "write", "engine", {}, std::chrono::days(1)}));
   const Result<bool> result = store->reload_files();
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, HasSubstr("has log_name=default, expected wallet"));
+  remove_files();
   issue_files(1);
   EXPECT_TRUE(store->reload_files().value());
 }
