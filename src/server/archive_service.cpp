@@ -24,7 +24,7 @@ void ArchiveService::submit_job(uint64_t job_id, ArchiveJob job) {
             runner_.run_job(job, [&](uint64_t byte_count) { transferred_bytes = byte_count; });
         if (auto* object = std::get_if<Result<PreparedObject>>(&result); object != nullptr && *object)
           (*object)->core_wait_time = read_core_wait_time() - initial_wait_time;
-        driver_.post_event([=, this](Replica& node) {
+        driver_.post_event(kInitialReplicaId, [=, this](Replica& node) {
           transferred_bytes_.erase(job_id);
           node.handle_archive_result(job_id, result);
         });
@@ -42,10 +42,11 @@ void ArchiveService::read_batches(uint64_t read_id, const ReadRequest& request, 
     // Each of many readers would otherwise keep a whole chunk in memory.
     if (batches && request.max_bytes < runner_.options.object_bytes / kChunksPerObject / 2)
       batches = compact_batches(*batches);
-    driver_.post_event([this, reader, read_id, batches = std::move(batches)](Replica& node) mutable {
-      idle_readers_.push_back(reader);
-      node.handle_read_result(read_id, std::move(batches));
-    });
+    driver_.post_event(kInitialReplicaId,
+                       [this, reader, read_id, batches = std::move(batches)](Replica& node) mutable {
+                         idle_readers_.push_back(reader);
+                         node.handle_read_result(read_id, std::move(batches));
+                       });
   });
 }
 

@@ -42,14 +42,15 @@ class MetadataService final : public MetadataPort {
     }
     check_thread_.submit_task([=, this] {
       const auto reply = probes_write ? check_etcd_.probe_write() : check_etcd_.read_record();
-      driver_.post_event([reply](Replica& node) { node.handle_record_check_result(reply); });
+      driver_.post_event(kInitialReplicaId,
+                         [reply](Replica& node) { node.handle_record_check_result(reply); });
     });
   }
 
   void read_archive_mark() override {
     mark_thread_.submit_task([this] {
       const auto mark = read_mark_from_own_store();
-      driver_.post_event([mark](Replica& node) { node.handle_archive_mark_result(mark); });
+      driver_.post_event(kInitialReplicaId, [mark](Replica& node) { node.handle_archive_mark_result(mark); });
     });
   }
 
@@ -76,7 +77,8 @@ class MetadataService final : public MetadataPort {
   }
 
   void deliver_reply(uint64_t request_id, const Result<MetadataReply>& reply) {
-    driver_.post_event([=](Replica& node) { node.handle_metadata_result(request_id, reply); });
+    driver_.post_event(kInitialReplicaId,
+                       [=](Replica& node) { node.handle_metadata_result(request_id, reply); });
   }
 
   EtcdStore etcd_;

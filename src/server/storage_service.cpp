@@ -15,8 +15,9 @@ Result<void> StorageService::recover_log(FileSystem& files, const LogStoreOption
 }
 
 void StorageService::start_node() {
-  driver_.post_event(
-      [this](Replica& node) { node.start(Clock::now(), store_->get_state(), store_->get_tail_damage()); });
+  driver_.post_event([this](Node& node) {
+    node.handle_store_opened(kInitialReplicaId, OpenedStore{store_->get_state(), store_->get_tail_damage()});
+  });
 }
 
 Result<std::vector<Batch>> StorageService::read_store(const ReadRequest& request) {
@@ -34,7 +35,7 @@ void StorageService::submit_command(StorageCommand command) {
 void StorageService::read_batches(uint64_t read_id, const ReadRequest& request) {
   read_threads_.submit_task([=, this] {
     auto batches = read_store(request);
-    driver_.post_event([read_id, batches = std::move(batches)](Replica& node) mutable {
+    driver_.post_event(kInitialReplicaId, [read_id, batches = std::move(batches)](Replica& node) mutable {
       node.handle_read_result(read_id, std::move(batches));
     });
   });
@@ -44,7 +45,7 @@ void StorageService::repair_range(const DamagedRange& range, std::vector<Batch> 
   maintenance_thread_.submit_task([this, range, batches = std::move(batches)] {
     const Result<void> result = store_->repair_range(range, batches);
     report_progress(0);
-    driver_.post_event([=](Replica& node) { node.handle_repair_result(result); });
+    driver_.post_event(kInitialReplicaId, [=](Replica& node) { node.handle_repair_result(result); });
   });
 }
 
@@ -71,7 +72,8 @@ void StorageService::report_maintenance_result(bool has_prewritten) {
     maintenance_state_ = std::move(state);
     report_progress(0);
   }
-  driver_.post_event([=](Replica& node) { node.handle_maintenance_result(has_prewritten); });
+  driver_.post_event(kInitialReplicaId,
+                     [=](Replica& node) { node.handle_maintenance_result(has_prewritten); });
 }
 
 size_t StorageService::execute_commands(std::span<StorageCommand> commands) {
@@ -94,7 +96,7 @@ size_t StorageService::execute_commands(std::span<StorageCommand> commands) {
     record_trace_event(TracePoint::kFlushStarted, start_time, durable_lsn);
     record_trace_event(TracePoint::kFlushEnded, end_time, durable_lsn);
   }
-  driver_.post_event([=, this, count = *command_count](Replica& node) {
+  driver_.post_event(kInitialReplicaId, [=, this, count = *command_count](Replica& node) {
     record_flush(count, start_time, end_time);
     predictor_.record_completion(count, end_time - start_time, end_time);
     node.handle_storage_progress(count, store_->get_state(), end_time - start_time);
@@ -111,7 +113,7 @@ void StorageService::record_flush(size_t command_count, TimePoint start_time, Ti
 
 void StorageService::report_progress(uint64_t command_count) {
   // Taking the state on the node's loop keeps the states of different threads in order.
-  driver_.post_event([this, command_count](Replica& node) {
+  driver_.post_event(kInitialReplicaId, [this, command_count](Replica& node) {
     node.handle_storage_progress(command_count, store_->get_state());
   });
 }

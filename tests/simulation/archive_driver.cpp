@@ -20,7 +20,7 @@ void ArchiveDriver::submit_job(uint64_t job_id, ArchiveJob job) {
     const ArchiveJobResult result = run_job(job);
     transfer_bytes(job_id, store.get_transferred_bytes() - initial_bytes, [=, this] {
       transferred_bytes_.erase(job_id);
-      owner_.node.handle_archive_result(job_id, result);
+      owner_.wake_replica().handle_archive_result(job_id, result);
     });
   });
 }
@@ -66,7 +66,7 @@ void ArchiveDriver::read_batches(uint64_t read_id, const ReadRequest& request, c
   post_call([this, read_id, request, view] {
     reader_.set_view(view);
     owner_.world.count_event("archive.read");
-    owner_.node.handle_read_result(read_id, reader_.read_batches(request));
+    owner_.wake_replica().handle_read_result(read_id, reader_.read_batches(request));
   });
 }
 

@@ -12,14 +12,19 @@ NodeProcess::NodeProcess(World& world, size_t host_index, const ReplicaOptions& 
       handle_exit_(handle_exit),
       storage_({world, *this, node_}, name_, disk, handle_exit),
       archive_({world, *this, node_}, storage_),
-      node_(options,
-            {*this, storage_, *this, *this,
-             world.has_archive_url && name_ != world.scenario.node_without_archive ? &archive_ : nullptr}) {}
+      node_(options, {.network = *this,
+                      .observer = *this,
+                      .read_unix_time_offset = [this] { return world_.clocks.draw_offset(name_); },
+                      .initial_storage = storage_,
+                      .initial_metadata = *this,
+                      .initial_archive = world.has_archive_url && name_ != world.scenario.node_without_archive
+                                             ? &archive_
+                                             : nullptr}) {}
 
 void NodeProcess::start() {
   storage_.start_node();
   world_.network.listen(*this);
-  schedule_tick(world_.scenario.node_options.get_tick_interval());
+  schedule_wakeup();
 }
 
 void NodeProcess::kill() {
@@ -35,7 +40,8 @@ void NodeProcess::send_with_priority(ConnectionId connection, const Message& mes
   world_.log_checker.record_sent_message(name_, message);
   if (const auto* stream = std::get_if<StreamBatches>(&message);
       stream != nullptr && !stream->batches.empty() && priority == SendPriority::kBackground) {
-    world_.count_event(node_.get_role() == Role::kStandby ? "feed.relayed" : "feed.direct");
+    world_.count_event(node_.get_initial_replica().get_role() == Role::kStandby ? "feed.relayed"
+                                                                                : "feed.direct");
   }
   // Only the announcement of a parallel connection has no `send_time`.
   if (const auto* stream = std::get_if<StreamBatches>(&message);
@@ -50,7 +56,7 @@ void NodeProcess::handle_message(ConnectionId connection, Message message) {
 
 void NodeProcess::finish_events() {
   node_.finish_events();
-  if (node_.get_next_deadline() <= world_.get_time()) post_event([] {});
+  schedule_wakeup();
   if (node_.can_exit()) handle_exit_();
 }
 
@@ -61,15 +67,15 @@ void NodeProcess::swap_record(uint64_t request_id, int64_t expected_revision, co
 void NodeProcess::check_record(bool probes_write) {
   world_.etcd.submit_request(
       *this, probes_write ? std::optional(SimulatedEtcd::Swap{-1}) : std::nullopt,
-      [this](const Result<MetadataReply>& reply) { node_.handle_record_check_result(reply); });
+      [this](const Result<MetadataReply>& reply) { wake_replica().handle_record_check_result(reply); });
 }
 
 void NodeProcess::read_archive_mark() {
   post_event_after(world_.object_store.draw_latency(), [this] {
     const auto mark = read_supersession(world_.object_store, world_.scenario.node_options.log_id);
     if (mark && !std::exchange(has_read_mark_, true))
-      has_started_before_mark_read_ = node_.get_role() != Role::kStarting;
-    node_.handle_archive_mark_result(mark);
+      has_started_before_mark_read_ = node_.get_initial_replica().get_role() != Role::kStarting;
+    wake_replica().handle_archive_mark_result(mark);
   });
 }
 
@@ -81,16 +87,16 @@ void NodeProcess::log_event(Severity /*severity*/, std::string_view message) {
 
 void NodeProcess::submit_metadata_request(uint64_t request_id, std::optional<SimulatedEtcd::Swap> swap) {
   world_.etcd.submit_request(*this, std::move(swap), [this, request_id](const Result<MetadataReply>& reply) {
-    node_.handle_metadata_result(request_id, reply);
+    wake_replica().handle_metadata_result(request_id, reply);
   });
 }
 
-void NodeProcess::schedule_tick(Duration delay) {
-  post_event_after(delay, [this] {
-    node_.set_unix_time_offset(world_.clocks.draw_offset(name_));
-    node_.handle_tick();
-    schedule_tick(node_.get_tick_delay());
-  });
+void NodeProcess::schedule_wakeup() {
+  const TimePoint deadline = node_.get_next_deadline();
+  if (deadline <= world_.get_time()) return post_event([] {});
+  if (wakeup_time_ > world_.get_time() && wakeup_time_ <= deadline) return;
+  wakeup_time_ = deadline;
+  if (deadline != TimePoint::max()) post_event_after(deadline - world_.get_time(), [] {});
 }
 
 }  // namespace rwal::simulation

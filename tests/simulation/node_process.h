@@ -5,7 +5,7 @@
 
 namespace rwal::simulation {
 
-/// One incarnation of a node: the production `Replica`, wired to the simulated ports.
+/// One incarnation of a node: the production `Node`, wired to the simulated ports.
 class NodeProcess final : public Process, private MetadataPort, private ReplicaObserver {
  public:
   /// `handle_exit` runs when the process ends by itself, and must call `kill`.
@@ -15,7 +15,7 @@ class NodeProcess final : public Process, private MetadataPort, private ReplicaO
   void start();
   void kill();
   void request_shutdown();
-  [[nodiscard]] NodeStatus get_status() const { return node_.get_status(); }
+  [[nodiscard]] NodeStatus get_status() const { return node_.get_initial_replica().get_status(); }
   /// Returns true if the node had completed its start when its first read of the archive's mark succeeded.
   [[nodiscard]] bool has_started_before_mark_read() const { return has_started_before_mark_read_; }
 
@@ -37,7 +37,8 @@ class NodeProcess final : public Process, private MetadataPort, private ReplicaO
                               Duration /*latency*/) override {}
 
   void submit_metadata_request(uint64_t request_id, std::optional<SimulatedEtcd::Swap> swap);
-  void schedule_tick(Duration delay);
+  void schedule_wakeup();
+  Replica& wake_replica() { return *node_.wake_replica(kInitialReplicaId); }
 
   World& world_;
   std::string name_;
@@ -46,7 +47,8 @@ class NodeProcess final : public Process, private MetadataPort, private ReplicaO
   bool has_started_before_mark_read_ = false;
   StorageDriver storage_;
   ArchiveDriver archive_;
-  Replica node_;
+  Node node_;
+  TimePoint wakeup_time_ = TimePoint::max();  ///< Of the earliest scheduled round.
 };
 
 }  // namespace rwal::simulation

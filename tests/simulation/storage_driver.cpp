@@ -23,7 +23,9 @@ void StorageDriver::start_node() {
   disk_.check_budget(node_, /*is_reserve_exhausted=*/state.extra_free_bytes > 0);
   world.log_checker.record_recovery(node_, state.durable_end, !disk_.is_damaged());
   if (store_->get_tail_damage()) world.count_event("store.tail_damage");
-  owner_.node.start(world.get_time(), state, store_->get_tail_damage());
+  owner_.node.begin_events(world.get_time());
+  owner_.node.handle_store_opened(kInitialReplicaId, OpenedStore{state, store_->get_tail_damage()});
+  owner_.node.finish_events();
 }
 
 void StorageDriver::interrupt_commands() {
@@ -60,7 +62,7 @@ void StorageDriver::submit_command(StorageCommand command) {
 void StorageDriver::read_batches(uint64_t read_id, const ReadRequest& request) {
   owner_.process.post_event_after(disk_.draw_latency(), [this, read_id, request] {
     owner_.process.post_event_after(disk_.draw_latency(), [this, read_id, batches = read_store(request)] {
-      owner_.node.handle_read_result(read_id, batches);
+      owner_.wake_replica().handle_read_result(read_id, batches);
     });
   });
 }
@@ -70,7 +72,7 @@ void StorageDriver::repair_range(const DamagedRange& range, std::vector<Batch> b
     const Result<void> result = store_->repair_range(range, batches);
     if (result && batches.back().get_end() == range.end) owner_.world.count_event("store.repair");
     report_state(0);
-    owner_.process.post_event([this, result] { owner_.node.handle_repair_result(result); });
+    owner_.process.post_event([this, result] { owner_.wake_replica().handle_repair_result(result); });
   });
 }
 
@@ -143,7 +145,7 @@ void StorageDriver::schedule_maintenance(std::function<Result<bool>()> run_step)
     if (!has_prewritten) return fail_process(has_prewritten.error());
     report_state(0);
     owner_.process.post_event(
-        [this, has_prewritten] { owner_.node.handle_maintenance_result(*has_prewritten); });
+        [this, has_prewritten] { owner_.wake_replica().handle_maintenance_result(*has_prewritten); });
   });
 }
 
@@ -154,7 +156,7 @@ void StorageDriver::report_state(uint64_t command_count, Duration flush_duration
           "storage: node={} reports damage on an intact disk", node_);
   owner_.world.log_checker.record_durable_end(node_, state.durable_end);
   owner_.process.post_event([this, command_count, flush_duration, state = std::move(state)]() mutable {
-    owner_.node.handle_storage_progress(command_count, std::move(state), flush_duration);
+    owner_.wake_replica().handle_storage_progress(command_count, std::move(state), flush_duration);
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replica/replica.h"
+#include "node/node.h"
 #include "simulation/simulated_disk.h"
 #include "storage/log/log_store.h"
 
@@ -10,7 +10,10 @@ namespace rwal::simulation {
 struct PortOwner {
   World& world;
   Process& process;
-  Replica& node;
+  Node& node;
+
+  /// Only in an event of `process`.
+  [[nodiscard]] Replica& wake_replica() const { return *node.wake_replica(kInitialReplicaId); }
 };
 
 LogStoreOptions draw_store_options(World& world);

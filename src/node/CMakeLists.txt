@@ -1,0 +1,1 @@
+rwal_add_library(node PUBLIC rwal_replica)

@@ -1,0 +1,33 @@
+#include "node/hosted_replica.h"
+
+#include "node/replica_table.h"
+
+namespace rwal {
+
+HostedReplica::HostedReplica(ReplicaId id, ReplicaOptions options, ReplicaPorts ports, ReplicaTable& table,
+                             ConnectionTable& connections, ReplicaObserver& observer)
+    : id_(id),
+      log_name_(options.log_name),
+      log_id_(options.log_id),
+      table_(table),
+      observer_(observer),
+      ports_(std::move(ports)),
+      network_(connections, *this, /*sets_preferred_sources=*/id == kInitialReplicaId),
+      replica_(std::move(options), {network_, *ports_.storage, *ports_.metadata, *this, ports_.archive}) {}
+
+void HostedReplica::handle_message(ConnectionId connection, Message message) {
+  table_.wake_replica(*this).handle_message(connection, std::move(message));
+}
+
+void HostedReplica::handle_disconnect(ConnectionId connection) {
+  table_.wake_replica(*this).handle_disconnect(connection);
+}
+
+void HostedReplica::handle_output_space() { table_.wake_replica(*this); }
+
+void HostedReplica::log_event(Severity severity, std::string_view message) {
+  if (id_ == kInitialReplicaId) return observer_.log_event(severity, message);
+  observer_.log(severity, "log_name={}: {}", log_name_, message);
+}
+
+}  // namespace rwal

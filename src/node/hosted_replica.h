@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+
+#include "node/connection_table.h"
+#include "node/node_environment.h"
+#include "replica/replica.h"
+
+namespace rwal {
+
+class ReplicaTable;
+
+/// The ports of one replica, apart from the network and the observer.
+struct ReplicaPorts {
+  DiskPort* storage = nullptr;
+  MetadataPort* metadata = nullptr;
+  ArchivePort* archive = nullptr;
+  /// What the pointers above refer to, if the replica owns it.
+  std::unique_ptr<MetadataPort> owned_metadata;
+  std::unique_ptr<ArchivePort> owned_archive;
+};
+
+/// A `Replica`, with the adapters that attach it to its node.
+class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
+ public:
+  HostedReplica(ReplicaId id, ReplicaOptions options, ReplicaPorts ports, ReplicaTable& table,
+                ConnectionTable& connections, ReplicaObserver& observer);
+
+  [[nodiscard]] ReplicaId get_id() const { return id_; }
+  [[nodiscard]] const std::string& get_log_name() const { return log_name_; }
+  [[nodiscard]] LogId get_log_id() const { return log_id_; }
+  /// False while the store is being opened. Another thread may then use the replica.
+  [[nodiscard]] bool is_started() const { return is_started_; }
+  /// For queries. Events go through `ReplicaTable::wake_replica`.
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  [[nodiscard]] RecoveryHandler& get_recovery_handler() { return replica_.get_recovery_handler(); }
+
+  void handle_message(ConnectionId connection, Message message) override;
+  void handle_disconnect(ConnectionId connection) override;
+  void handle_output_space() override;
+  [[nodiscard]] bool is_client(ConnectionId connection) const override {
+    return replica_.is_client(connection);
+  }
+
+ private:
+  friend class ReplicaTable;
+
+  void log_event(Severity severity, std::string_view message) override;
+  void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) override {
+    observer_.record_committed_batch(byte_count, commit_count, latency);
+  }
+  void record_stage(CommitStage stage, Duration latency) override { observer_.record_stage(stage, latency); }
+
+  const ReplicaId id_;
+  const std::string log_name_;
+  const LogId log_id_;
+  ReplicaTable& table_;
+  ReplicaObserver& observer_;
+  const ReplicaPorts ports_;
+  OwnerNetwork network_;
+  Replica replica_;
+
+  // The state of `ReplicaTable`.
+  bool is_started_ = false;
+  bool is_ready_ = false;                     ///< Its group of events has begun.
+  TimePoint tick_time_ = TimePoint::max();    ///< Of the next tick.
+  TimePoint wakeup_time_ = TimePoint::max();  ///< Of the next group, unless an event comes first.
+  TimePoint timer_time_ = TimePoint::max();   ///< Of its valid entry in the heap. At most `wakeup_time_`.
+};
+
+}  // namespace rwal

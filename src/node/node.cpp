@@ -1,0 +1,98 @@
+#include "node/node.h"
+
+#include <algorithm>
+
+namespace rwal {
+
+Node::Node(ReplicaOptions options, NodeEnvironment environment)
+    : options_(std::move(options)),
+      environment_(std::move(environment)),
+      initial_replica_(replicas_.add_replica(
+          replicas_.allocate_id(), options_,
+          {&environment_.initial_storage, &environment_.initial_metadata, environment_.initial_archive})) {}
+
+Node::~Node() = default;
+
+void Node::finish_events() {
+  connections_.notify_output_space();
+  launcher_.advance();
+  hello_router_.advance();
+  for (NodeService* service : services_) service->advance();
+  replicas_.finish_events();
+  if (environment_.volume != nullptr) environment_.volume->dispatch_commands();
+  if (environment_.metadata != nullptr) environment_.metadata->dispatch_requests();
+  for (NodeService* service : services_) service->finish_events();
+}
+
+Replica* Node::wake_replica(ReplicaId id) {
+  HostedReplica* hosted = replicas_.find_replica(id);
+  return hosted != nullptr && hosted->is_started() ? &replicas_.wake_replica(*hosted) : nullptr;
+}
+
+void Node::handle_message(ConnectionId connection, Message message) {
+  if (ConnectionOwner* owner = connections_.find_owner(connection))
+    return owner->handle_message(connection, std::move(message));
+  hello_router_.route_hello(connection, std::move(message));
+}
+
+void Node::handle_store_opened(ReplicaId id, const Result<OpenedStore>& store) {
+  RWAL_ASSERT(store || id != kInitialReplicaId, "the initial log cannot be opened: {}",
+              store.error().message);
+  HostedReplica* hosted = launcher_.handle_store_opened(id, store);
+  if (hosted == nullptr) return;
+  Replica& replica = replicas_.wake_replica(*hosted);
+  if (id == kInitialReplicaId) {
+    replica.add_problem_source(std::bind_front(&ReplicaLauncher::add_problems, &launcher_));
+  } else {
+    replica.handle_certificate_state({.deny_list = certificates_.deny_list});
+  }
+  if (is_shutting_down_) replica.handle_shutdown_request();
+  hello_router_.request_retry();
+}
+
+void Node::handle_catalog(std::shared_ptr<const Catalog> catalog) {
+  catalog_ = std::move(catalog);
+  if (!is_shutting_down_) launcher_.create_missing_replicas();
+  for (NodeService* service : services_) service->handle_catalog();
+  hello_router_.request_retry();
+}
+
+void Node::handle_certificate_state(CertificateState state) {
+  // The initial log reports the node's certificates. The other replicas need only the deny list.
+  if (state.deny_list != certificates_.deny_list) {
+    for (const auto& [id, hosted] : replicas_.get_replicas()) {
+      if (id != kInitialReplicaId && hosted->is_started())
+        replicas_.request_tick(*hosted).handle_certificate_state({.deny_list = state.deny_list});
+    }
+  }
+  certificates_ = std::move(state);
+  if (Replica* replica = wake_replica(kInitialReplicaId)) replica->handle_certificate_state(certificates_);
+  for (NodeService* service : services_) service->handle_certificate_state();
+}
+
+void Node::handle_shutdown_request() {
+  is_shutting_down_ = true;
+  for (const auto& [id, hosted] : replicas_.get_replicas()) {
+    if (hosted->is_started()) replicas_.wake_replica(*hosted).handle_shutdown_request();
+  }
+}
+
+TimePoint Node::get_next_deadline() const {
+  TimePoint deadline = std::min(
+      {replicas_.get_next_deadline(), launcher_.get_next_deadline(), hello_router_.get_next_deadline()});
+  for (const NodeService* service : services_) deadline = std::min(deadline, service->get_next_deadline());
+  return deadline;
+}
+
+bool Node::is_client(ConnectionId connection) const {
+  const ConnectionOwner* owner = connections_.find_owner(connection);
+  return owner != nullptr && owner->is_client(connection);
+}
+
+bool Node::can_exit() const {
+  return is_shutting_down_ && std::ranges::all_of(replicas_.get_replicas(), [](const auto& entry) {
+           return !entry.second->is_started() || entry.second->get_replica().can_exit();
+         });
+}
+
+}  // namespace rwal

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "node/hello_router.h"
+#include "node/replica_launcher.h"
+
+namespace rwal {
+
+/// The replicas of one process and all that they share, as a deterministic state machine: no I/O, no clock,
+/// no threads. Not thread-safe.
+///
+/// The owner delivers events in *rounds*: `begin_events`, any number of `handle_` calls, `finish_events`.
+/// It first recovers the initial log into `get_recovery_handler()`, and reports that in a round, with
+/// `handle_store_opened`.
+class Node {
+ public:
+  /// `options` are those of the initial log. The options of catalog logs derive from them.
+  Node(ReplicaOptions options, NodeEnvironment environment);
+  ~Node();
+
+  RecoveryHandler& get_recovery_handler() { return initial_replica_.get_recovery_handler(); }
+
+  /// `now` never decreases.
+  void begin_events(TimePoint now) { now_ = now; }
+  /// Runs the due timers, finishes the group of each replica that had an event, and dispatches their I/O.
+  void finish_events();
+
+  /// Returns the replica, ready for its `handle_` calls in this round. Null unless it exists and has started.
+  Replica* wake_replica(ReplicaId id);
+  void handle_message(ConnectionId connection, Message message);
+  void handle_disconnect(ConnectionId connection) { connections_.handle_disconnect(connection); }
+  /// Starts the replica. The store of the initial log must not fail.
+  void handle_store_opened(ReplicaId id, const Result<OpenedStore>& store);
+  /// Creates the replicas that `catalog` places on this node. A missing entry stops nothing.
+  void handle_catalog(std::shared_ptr<const Catalog> catalog);
+  void handle_certificate_state(CertificateState state);
+  /// Starts to hand over the roles of all replicas. The process may exit once `can_exit` is true.
+  void handle_shutdown_request();
+
+  /// The owner should run a round, possibly empty, by this time.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  /// Returns true if a replica or a service has admitted `connection` as a client.
+  [[nodiscard]] bool is_client(ConnectionId connection) const;
+  [[nodiscard]] bool can_exit() const;
+  [[nodiscard]] const ReplicaTable& get_replica_table() const { return replicas_; }
+  [[nodiscard]] const Replica& get_initial_replica() const { return initial_replica_.get_replica(); }
+
+ private:
+  const ReplicaOptions options_;
+  const NodeEnvironment environment_;
+  TimePoint now_;
+  std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
+  CertificateState certificates_;
+  bool is_shutting_down_ = false;
+  ConnectionTable connections_{environment_.network};
+  ReplicaTable replicas_{now_, connections_, environment_};
+  const NodeContext context_{options_, now_, environment_, connections_, replicas_, catalog_, certificates_};
+  ReplicaLauncher launcher_{context_};
+  /// Each service is a member above this line, and an element here.
+  const std::vector<NodeService*> services_{};
+  HelloRouter hello_router_{context_, services_};
+  HostedReplica& initial_replica_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,94 @@
+#include "node/replica_table.h"
+
+namespace rwal {
+
+HostedReplica& ReplicaTable::add_replica(ReplicaId id, ReplicaOptions options, ReplicaPorts ports) {
+  HostedReplica& hosted =
+      *(replicas_[id] = std::make_unique<HostedReplica>(id, std::move(options), std::move(ports), *this,
+                                                        connections_, environment_.observer));
+  id_index_[id] = &hosted;
+  name_index_[hosted.get_log_name()] = &hosted;
+  return hosted;
+}
+
+void ReplicaTable::start_replica(HostedReplica& hosted, const OpenedStore& store) {
+  hosted.is_started_ = true;
+  hosted.replica_.start(now_, store.state, store.tail_damage);
+  wake_replica(hosted);
+}
+
+void ReplicaTable::remove_replica(ReplicaId id) {
+  const auto entry = replicas_.extract(id);
+  HostedReplica* hosted = entry.mapped().get();
+  connections_.close_connections(*hosted);
+  id_index_.erase(id);
+  if (find_by_name(hosted->get_log_name()) == hosted) name_index_.erase(hosted->get_log_name());
+  std::erase(ready_replicas_, hosted);
+}
+
+HostedReplica* ReplicaTable::find_replica(ReplicaId id) const {
+  const auto entry = id_index_.find(id);
+  return entry != id_index_.end() ? entry->second : nullptr;
+}
+
+HostedReplica* ReplicaTable::find_by_name(const std::string& log_name) const {
+  const auto entry = name_index_.find(log_name);
+  return entry != name_index_.end() ? entry->second : nullptr;
+}
+
+Replica& ReplicaTable::request_tick(HostedReplica& hosted) {
+  hosted.tick_time_ = now_;
+  return wake_replica(hosted);
+}
+
+void ReplicaTable::finish_events() {
+  wake_due_replicas();
+  // A replica can call a service that wakes another one.
+  for (size_t index = 0; index < ready_replicas_.size(); ++index)  // NOLINT(modernize-loop-convert)
+    finish_group(*ready_replicas_[index]);
+  ready_replicas_.clear();
+  unix_time_offset_.reset();
+}
+
+void ReplicaTable::wake_due_replicas() {
+  while (!timers_.empty() && timers_.top().first <= now_) {
+    const auto [time, id] = timers_.top();
+    timers_.pop();
+    HostedReplica* hosted = find_replica(id);
+    if (hosted == nullptr || hosted->timer_time_ != time) continue;
+    hosted->timer_time_ = TimePoint::max();
+    if (hosted->wakeup_time_ <= now_) {
+      wake_replica(*hosted);
+    } else {
+      update_timer(*hosted);
+    }
+  }
+}
+
+void ReplicaTable::finish_group(HostedReplica& hosted) {
+  Replica& replica = hosted.replica_;
+  if (hosted.tick_time_ <= now_) {
+    if (!unix_time_offset_) unix_time_offset_ = environment_.read_unix_time_offset();
+    replica.set_unix_time_offset(*unix_time_offset_);
+    replica.handle_tick();
+    hosted.tick_time_ = TimePoint::max();
+  }
+  replica.finish_events();
+  hosted.is_ready_ = false;
+  if (hosted.tick_time_ == TimePoint::max()) schedule_tick(hosted);
+  hosted.wakeup_time_ = std::min(hosted.tick_time_, replica.get_next_deadline());
+  update_timer(hosted);
+}
+
+void ReplicaTable::schedule_tick(HostedReplica& hosted) const {
+  const Duration delay = hosted.replica_.get_tick_delay();
+  if (delay != Duration::max()) hosted.tick_time_ = now_ + delay;
+}
+
+void ReplicaTable::update_timer(HostedReplica& hosted) {
+  if (hosted.wakeup_time_ >= hosted.timer_time_) return;
+  hosted.timer_time_ = hosted.wakeup_time_;
+  timers_.emplace(hosted.timer_time_, hosted.id_);
+}
+
+}  // namespace rwal

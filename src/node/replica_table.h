@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <queue>
+
+#include "node/hosted_replica.h"
+
+namespace rwal {
+
+/// Owns the replicas of a node, and runs their groups of events. A round visits only the replicas that have
+/// an event or a due timer.
+class ReplicaTable {
+ public:
+  ReplicaTable(const TimePoint& now, ConnectionTable& connections, const NodeEnvironment& environment)
+      : now_(now), connections_(connections), environment_(environment) {}
+
+  /// The first result is `kInitialReplicaId`.
+  ReplicaId allocate_id() { return ++last_id_; }
+  /// The new replica takes its name from any other. It gets no event before `start_replica`.
+  HostedReplica& add_replica(ReplicaId id, ReplicaOptions options, ReplicaPorts ports);
+  void start_replica(HostedReplica& hosted, const OpenedStore& store);
+  /// Closes the replica's connections, and destroys it. Not during `finish_events`.
+  void remove_replica(ReplicaId id);
+
+  [[nodiscard]] HostedReplica* find_replica(ReplicaId id) const;
+  [[nodiscard]] HostedReplica* find_by_name(const std::string& log_name) const;
+  /// In the order of their creation.
+  [[nodiscard]] const std::map<ReplicaId, std::unique_ptr<HostedReplica>>& get_replicas() const {
+    return replicas_;
+  }
+
+  /// Begins the group of events of a started replica, unless it has begun in this round.
+  Replica& wake_replica(HostedReplica& hosted) {
+    if (!std::exchange(hosted.is_ready_, true)) {
+      hosted.replica_.begin_events(now_);
+      ready_replicas_.push_back(&hosted);
+    }
+    return hosted.replica_;
+  }
+  /// Like `wake_replica`. The group also ends with a tick.
+  Replica& request_tick(HostedReplica& hosted);
+
+  /// Runs the due ticks, and finishes the group of each woken replica.
+  void finish_events();
+  /// Can be earlier than necessary.
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return timers_.empty() ? TimePoint::max() : timers_.top().first;
+  }
+
+ private:
+  using Timer = std::pair<TimePoint, ReplicaId>;
+
+  void wake_due_replicas();
+  void finish_group(HostedReplica& hosted);
+  void schedule_tick(HostedReplica& hosted) const;
+  void update_timer(HostedReplica& hosted);
+
+  const TimePoint& now_;
+  ConnectionTable& connections_;
+  const NodeEnvironment& environment_;
+  ReplicaId last_id_ = 0;
+  std::map<ReplicaId, std::unique_ptr<HostedReplica>> replicas_;
+  std::unordered_map<ReplicaId, HostedReplica*> id_index_;
+  std::unordered_map<std::string, HostedReplica*> name_index_;
+  std::vector<HostedReplica*> ready_replicas_;
+  /// An entry is valid if it has its replica's `timer_time_`. A later deadline leaves the entry unchanged, so
+  /// a busy replica rarely changes the heap.
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  std::optional<Duration> unix_time_offset_;  ///< Read at most once in each round.
+};
+
+}  // namespace rwal

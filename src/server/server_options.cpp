@@ -1,0 +1,70 @@
+#include "server/server_options.h"
+
+#include <random>
+
+#include "config/shared_settings.h"
+
+namespace rwal {
+namespace {
+
+/// Each flush can need a confirmation for each connection. For more, those take longer than a flush.
+constexpr size_t kHandlerConnectionCount = 64;
+constexpr uint64_t kMinThreadsForStreamLoop = 6;
+
+}  // namespace
+
+uint64_t generate_random_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+uint64_t get_cache_bytes(const ClusterConfig& config) {
+  return std::min(ReplicaOptions().max_cache_bytes, config.log_budget / 10);
+}
+
+Duration read_unix_time_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - TimePoint::clock::now().time_since_epoch();
+}
+
+ReplicaOptions create_replica_options(const ClusterConfig& config, const NodeConfig& node, LogId log_id,
+                                      uint64_t max_connections) {
+  ReplicaOptions options{.log_id = log_id,
+                         .node = node.name,
+                         .rack = node.rack,
+                         .random_seed = generate_random_seed(),
+                         .unix_time_offset = read_unix_time_offset(),
+                         .failure_timeout = config.failure_timeout,
+                         .log_budget = config.log_budget,
+                         .max_commit_bytes = config.max_commit_bytes,
+                         .log_name = config.log_name,
+                         .record_name = config.log_name,
+                         .allows_benchmark = config.allow_benchmark,
+                         .max_cache_bytes = get_cache_bytes(config)};
+  options.max_connections = max_connections;
+  options.network_thread_count = std::max<uint64_t>(config.network_threads, 1);
+  options.min_archive_retention = config.min_archive_retention;
+  options.allows_start_without_archive = config.allow_start_without_archive;
+  options.writer_certificates = config.writer_certificates;
+  options.shared_settings = list_shared_settings(config);
+  for (const NodeConfig& member : config.nodes) options.nodes.push_back({member.name, member.address});
+  return options;
+}
+
+TransportOptions create_transport_options(const ClusterConfig& config, const CertificateMonitor& certificates,
+                                          Logger& logger, uint64_t max_connections) {
+  const bool is_automatic = config.network_threads == 0;
+  // The node enforces max_connections, so it must also receive the hellos of excess connections.
+  TransportOptions options{
+      .socket_loop_count = is_automatic ? std::min(get_core_count() / 4, 7U) : config.network_threads - 1,
+      .handler_connection_count = is_automatic ? kHandlerConnectionCount : 0,
+      .has_stream_loop = config.network_threads >= kMinThreadsForStreamLoop,
+      .background_loop_count = std::clamp(get_core_count() / 4, 1U, 4U),
+      .certificates = certificates.get_node_certificates(),
+      .poll_duration = config.poll_duration,
+      .client_limits = {.max_connections = max_connections + 2 * kOperatorConnectionCount},
+      .log_warning = std::bind_front(&Logger::log_rate_limited_warning, &logger)};
+
+  return options;
+}
+
+}  // namespace rwal
