@@ -36,6 +36,23 @@ class RecyclingCheckTest : public testing::Test, protected ArchivingCluster {
     return actions;
   }
 
+  /// Runs for `duration`, and returns the actions of the problem `log_full` in its last 5 s. The problem must
+  /// be present for most of that time. It is absent for a moment whenever a node has compacted a segment.
+  std::set<std::string> observe_full_log(Duration duration) {
+    constexpr int kSampleCount = 100;
+    world_.scheduler.run_for(duration - 5s);
+    std::set<std::string> all_actions;
+    int full_count = 0;
+    for (int index = 0; index < kSampleCount; ++index) {
+      world_.scheduler.run_for(50ms);
+      std::set<std::string> actions = list_log_full_actions();
+      full_count += actions.empty() ? 0 : 1;
+      all_actions.merge(actions);
+    }
+    EXPECT_GE(full_count, kSampleCount * 3 / 4);
+    return all_actions;
+  }
+
   ObjectName object_;
 };
 
@@ -122,19 +139,15 @@ TEST_F(RecyclingCheckTest, RefusesCommitsWithLogFullWhileAllChecksHang) {
   store_.drops_job = [](size_t, const ArchiveJob& job) {
     return std::holds_alternative<RecyclingCheckJob>(job);
   };
-  world_.scheduler.run_for(25s);
+  EXPECT_THAT(observe_full_log(25s), testing::Not(testing::IsEmpty()));
   EXPECT_EQ(get_status().first_lsn, Lsn{1});
-  EXPECT_TRUE(std::ranges::any_of(cluster_.hosts, [](const NodeHost& host) {
-    return std::ranges::count(host.get_status().problems, "log_full", &Problem::kind) > 0;
-  }));
 }
 
 TEST_F(RecyclingCheckTest, DoesNotAdviseWaitingInAnOutageOfTheChecks) {
   store_.drops_job = [](size_t, const ArchiveJob& job) {
     return std::holds_alternative<RecyclingCheckJob>(job);
   };
-  world_.scheduler.run_for(25s);
-  EXPECT_THAT(list_log_full_actions(), testing::ElementsAre(testing::StartsWith("restore access")));
+  EXPECT_THAT(observe_full_log(25s), testing::ElementsAre(testing::StartsWith("restore access")));
 }
 
 TEST_F(RecyclingCheckTest, DoesNotAdviseWaitingInAnOutageOfTheStore) {
