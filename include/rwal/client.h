@@ -145,6 +145,9 @@ struct Commit {
   std::optional<UtcTime> time = std::nullopt;
 };
 
+/// Runs on a network thread, under the rules of an `OutcomeCallback`. It should wake the thread that reads.
+using ReadyCallback = std::function<void()>;
+
 /// Streams committed commits in lsn order, without gaps, and follows the tail. Not thread-safe.
 class Reader {
  public:
@@ -163,6 +166,13 @@ class Reader {
   ///   kOverloaded   Likewise, because the nodes are at their limit of readers or connections.
   ///   kPermissionDenied  The nodes reject the client's certificate.
   Result<std::span<const Commit>> read_commits(Timeout timeout = kDefaultTimeout);
+
+  /// Like `read_commits`, but never blocks, so that one thread can serve many readers. The result is also
+  /// empty while no node serves the reader, which keeps trying. Each error is final.
+  Result<std::span<const Commit>> poll_commits();
+  /// Calls `callback` whenever `poll_commits` gets a result, and at once if it has one. Call `poll_commits`
+  /// once after each call, or no further call follows. Replaces the previous callback.
+  void set_ready_callback(ReadyCallback callback);
 
   /// Returns `from_lsn`, or the lsn that `from_time` selects: the one after the log's end if no commit is
   /// that late yet, which only a primary can confirm. Fails like `read_commits`, and with kInvalidArgument if
@@ -186,6 +196,9 @@ struct ReleasedRange {
   Lsn last_lsn;
 };
 
+/// Runs on a network thread, under the rules of an `OutcomeCallback`, or at once for an invalid argument.
+using CheckpointCallback = std::function<void(const Result<ReleasedRange>&)>;
+
 /// A connection to one log. All methods are thread-safe. Writers and readers may outlive their client.
 /// In a child of `fork`, calls with inherited objects fail with kClosed, and their destructors do nothing.
 class Client {
@@ -193,7 +206,8 @@ class Client {
   class Impl;
   explicit Client(std::shared_ptr<Impl> impl);
 
-  /// Returns once one node has answered.
+  /// Returns once one node has answered. With `log_name`, any node of the cluster leads to the log, and the
+  /// error is kNotFound if the cluster has none of that name. For many logs, use one `Cluster` instead.
   static Result<Client> connect(const ClientOptions& options, Timeout timeout = kDefaultTimeout);
 
   /// An anonymous writer opens even if the log is not writable or has too many writers. Its commits say why.
@@ -236,6 +250,9 @@ class Client {
                                            Timeout timeout = kDefaultTimeout);
   Result<ReleasedRange> advance_checkpoint(const std::string& consumer, Lsn lsn, LogId log_id,
                                            Timeout timeout = kDefaultTimeout);
+  /// Like `advance_checkpoint`, but does not block. Calls `callback` exactly once.
+  void submit_checkpoint(const std::string& consumer, Lsn lsn, LogId log_id, Timeout timeout,
+                         CheckpointCallback callback);
   Result<void> remove_consumer(const std::string& consumer, Timeout timeout = kDefaultTimeout);
   Result<std::vector<Consumer>> list_consumers(Timeout timeout = kDefaultTimeout);
 

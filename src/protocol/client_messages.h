@@ -176,6 +176,8 @@ struct Subscribe {
   std::optional<Duration> from_unix_time;  ///< Replaces `from_lsn`.
   Lsn min_run_lsn;  ///< The search for `from_unix_time` omits the runs of times that end before this lsn.
   std::optional<Lsn> to_lsn;  ///< The node sends no batch after the one that holds it.
+  /// The client probes the node once for all logs, and needs no keepalive while the reader is at the tail.
+  bool omits_idle_keepalives = false;
 };
 
 /// Precedes the batches of a subscription. A node that lags may also send batches before `from_unix_time`.

@@ -75,7 +75,7 @@ RWAL_DEFINE_FIELDS(CommitsRefused, (1, generation), (2, first_sequence), (3, rea
 RWAL_DEFINE_FIELDS(WriterEnded, (1, reason), (2, open_token));
 RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_closed));
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
-                   (5, from_unix_time), (10, min_run_lsn), (11, to_lsn));
+                   (5, from_unix_time), (10, min_run_lsn), (11, to_lsn), (320, omits_idle_keepalives));
 RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn), (2, first_lsn), (3, is_open_ended));
 RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout), (5, report));
 RWAL_DEFINE_FIELDS(WatchEngine, (1, log_id), (2, engine));

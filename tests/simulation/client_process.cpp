@@ -3,7 +3,7 @@
 namespace rwal::simulation {
 namespace {
 
-ClientCoreOptions draw_options(World& world) {
+SingleLogClientOptions draw_options(World& world) {
   const std::vector<NodeAddress>& nodes = world.scenario.node_options.nodes;
   return {.servers = {nodes[world.random.draw_index(nodes.size())].address},
           .random_seed = world.random.draw_seed()};

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/core/client_core.h"
 #include "client/core/request_session.h"
+#include "simulation/single_log_client.h"
 #include "simulation/world.h"
 
 namespace rwal::simulation {
@@ -31,7 +31,7 @@ class ClientProcess : public Process {
   void schedule_step(Duration delay);
 
   World& world_;
-  ClientCore core_;
+  SingleLogClient core_;
   RequestSession requests_{core_};
   TimePoint wakeup_time_;
 };

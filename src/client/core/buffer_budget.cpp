@@ -14,44 +14,59 @@ constexpr size_t kMaxReservedBytes = kMaxCommitBytesLimit + kMaxCommitBytesLimit
 
 }  // namespace
 
+// In this order, a log's own writer never appears to belong to another log.
+void BufferBudget::add_writer() {
+  ++writer_count_;
+  ++pool_->writer_count;
+}
+
+void BufferBudget::remove_writer() {
+  --pool_->writer_count;
+  --writer_count_;
+}
+
 Result<void> BufferBudget::acquire_bytes(Share& share, size_t size, TimePoint deadline) {
   if (try_acquire(share, size)) return {};
-  if (size > max_bytes_) {
+  if (size > pool_->max_bytes) {
     return make_error(ErrorCode::kTooLarge, "encoded commit_bytes={} exceeds max_buffered_bytes={}", size,
-                      max_bytes_);
+                      pool_->max_bytes);
   }
   if (deadline != TimePoint{}) {
-    std::unique_lock lock(mutex_);
-    ++waiter_count_;
+    std::unique_lock lock(pool_->mutex);
+    ++pool_->waiter_count;
     const bool is_acquired =
-        space_released_.wait_until(lock, deadline, [&] { return try_acquire(share, size); });
-    --waiter_count_;
+        pool_->space_released.wait_until(lock, deadline, [&] { return try_acquire(share, size); });
+    --pool_->waiter_count;
     if (is_acquired) return {};
   }
   return make_error(
       ErrorCode::kOverloaded,
       "buffered_bytes={} plus commit_bytes={} exceeds the writer's share of max_buffered_bytes={}",
-      share.load(), size, max_bytes_);
+      share.load(), size, pool_->max_bytes);
 }
 
 void BufferBudget::release_bytes(Share& share, size_t size) {
   if (size == 0) return;
   share -= size;
-  free_bytes_ += size;
-  if (waiter_count_ == 0) return;
-  const std::scoped_lock lock(mutex_);
-  space_released_.notify_all();
+  log_bytes_ -= size;
+  pool_->free_bytes += size;
+  if (pool_->waiter_count == 0) return;
+  const std::scoped_lock lock(pool_->mutex);
+  pool_->space_released.notify_all();
 }
 
 bool BufferBudget::try_acquire(Share& share, size_t size) {
   const size_t held_bytes = share;
+  const size_t writer_count = pool_->writer_count;
   // A writer leaves as much as it holds, or another writer's larger commit would never fit.
-  const size_t reserved_bytes = writer_count_ > 1 ? std::min(held_bytes, kMaxReservedBytes) : 0;
-  const size_t min_free_bytes = std::max(held_bytes / kMaxShareToFreeRatio, reserved_bytes);
-  size_t free_bytes = free_bytes_;
+  const size_t reserved_bytes = writer_count > 1 ? std::min(held_bytes, kMaxReservedBytes) : 0;
+  const size_t log_bytes = writer_count > writer_count_ ? log_bytes_.load() : 0;
+  const size_t min_free_bytes = std::max({held_bytes / kMaxShareToFreeRatio, reserved_bytes, log_bytes});
+  size_t free_bytes = pool_->free_bytes;
   while (size <= free_bytes && min_free_bytes <= free_bytes - size) {
-    if (free_bytes_.compare_exchange_weak(free_bytes, free_bytes - size)) {
+    if (pool_->free_bytes.compare_exchange_weak(free_bytes, free_bytes - size)) {
       share += size;
+      log_bytes_ += size;
       return true;
     }
   }

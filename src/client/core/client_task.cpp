@@ -1,18 +1,16 @@
 #include "client/core/client_task.h"
 
-#include "client/core/client_core.h"
+#include "client/core/client_loop.h"
 
 namespace rwal {
 
-ClientTask::ClientTask(ClientCore& core) : core_(core), scheduler_(core.get_scheduler()) {
+ClientTask::ClientTask(ClientLoop& loop) : loop_(loop), scheduler_(loop.get_scheduler()) {
   schedule_advance();
 }
 
 ClientTask::~ClientTask() { scheduler_.remove_task(*this); }
 
 void ClientTask::schedule_advance() { scheduler_.schedule_task(*this); }
-
-BranchTracker& ClientTask::get_branch() const { return core_.get_branch(); }
 
 TimePoint ClientTask::get_time() const { return scheduler_.get_time(); }
 

@@ -8,17 +8,16 @@
 
 namespace rwal {
 
-class BranchTracker;
-class ClientCore;
+class ClientLoop;
 class TaskScheduler;
 
 inline constexpr TimePoint kNoDeadline = TimePoint::max();
 
-/// A state machine that a `ClientCore` runs. Its methods may be called only between `begin_events` and
-/// `finish_events`. It must be destroyed before the core, and not from a callback.
+/// A state machine that a `ClientLoop` runs. Its methods may be called only between `begin_events` and
+/// `finish_events`. It must be destroyed before the loop, and not from a callback.
 class ClientTask {
  public:
-  explicit ClientTask(ClientCore& core);
+  explicit ClientTask(ClientLoop& loop);
   ClientTask(const ClientTask&) = delete;
   ClientTask& operator=(const ClientTask&) = delete;
   virtual ~ClientTask();
@@ -36,9 +35,8 @@ class ClientTask {
   [[nodiscard]] virtual bool is_sender() const { return false; }
 
   [[nodiscard]] TimePoint get_time() const;
-  [[nodiscard]] BranchTracker& get_branch() const;
 
-  ClientCore& core_;
+  ClientLoop& loop_;
 
  private:
   friend class TaskScheduler;

@@ -12,6 +12,10 @@ constexpr uint32_t kMinConnectionCount = kFramesPerLatency / 16;
 constexpr uint32_t kMaxConnectionCount = kFramesPerLatency / 4;
 /// Half a commit latency, about one flush. A confirmation then wakes the owner before its timer does.
 constexpr uint32_t kPostponedIntervalCount = kFramesPerLatency / kMinConnectionCount / 2;
+/// A message costs both sides about 25 us, so this bounds that cost for all sockets together to about a core.
+constexpr Duration kIntervalPerBusySocket = std::chrono::microseconds(30);
+constexpr Duration kMaxSocketInterval = std::chrono::microseconds(400);
+constexpr Duration kBusyWindow = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -49,6 +53,10 @@ void Coalescer::record_confirmation(Duration latency, uint32_t connections_per_t
   update_moving_average(interval_, std::min(interval, options_.max_interval), 1.0 / 16);
 }
 
+void Coalescer::record_busy_socket(uint64_t& window_index) {
+  if (std::exchange(window_index, window_index_) != window_index_) ++busy_socket_count_;
+}
+
 void Coalescer::dispatch_if_due(TimePoint now) {
   if (!is_active_ || now < get_due_time()) return;
   is_postponed_ = false;
@@ -74,6 +82,14 @@ void Coalescer::dispatch_sources(TimePoint now) {
     is_active_ = !dispatched_sources_.empty();
   }
   if (dispatched_sources_.empty()) return;
+  if (const Duration elapsed = now - window_start_time_; elapsed >= kBusyWindow) {
+    const bool was_busy = busy_socket_count_ > 1 && elapsed < 2 * kBusyWindow;
+    socket_interval_ =
+        was_busy ? std::min(busy_socket_count_ * kIntervalPerBusySocket, kMaxSocketInterval) : Duration{};
+    window_start_time_ = now;
+    ++window_index_;
+    busy_socket_count_ = 0;
+  }
   dispatch_time_ = now + get_interval();
   for (Source* source : dispatched_sources_) source->dispatch_submissions();
   dispatched_sources_.clear();

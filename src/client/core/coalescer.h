@@ -42,17 +42,26 @@ class Coalescer {
   /// `latency` runs from the sending of a commit to its confirmation.
   void record_confirmation(Duration latency, uint32_t connections_per_thread);
 
+  /// Reports a send of commits on a shared socket, which keeps its own `window_index` for this call.
+  void record_busy_socket(uint64_t& window_index);
+
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const {
     return is_active_ ? std::max(now, get_due_time()) : TimePoint::max();
   }
 
  private:
-  [[nodiscard]] Duration get_interval() const { return std::max(options_.min_interval, interval_); }
+  [[nodiscard]] Duration get_interval() const {
+    return std::max({options_.min_interval, interval_, socket_interval_});
+  }
   [[nodiscard]] TimePoint get_due_time() const;
   void dispatch_sources(TimePoint now);
 
   const CoalescerOptions options_;
   Duration interval_{};
+  Duration socket_interval_{};  ///< For the shared sockets that were busy in the previous window.
+  TimePoint window_start_time_;
+  uint64_t window_index_ = 1;
+  int busy_socket_count_ = 0;  ///< In the current window.
   std::atomic<TimePoint> dispatch_time_;
   std::atomic<bool> is_postponed_ = false;
   std::atomic<bool> is_urgent_ = false;

@@ -27,7 +27,7 @@ void LeaseSession::start_renewal(uint64_t writer_id, LivenessCheck is_alive) {
 }
 
 void LeaseSession::publish_instance(InstanceReport report, ReportUpdate update_report) {
-  report.host_token = core_.generate_random();
+  report.host_token = loop_.generate_random();
   request_.report = std::move(report);
   is_admitted_ = false;
   stale_reply_count_ = pending_reply_count_;

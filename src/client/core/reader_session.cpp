@@ -5,7 +5,8 @@ namespace {
 
 constexpr RetryPolicy kReaderPolicy{.max_backoff = std::chrono::milliseconds(100),
                                     .receive_timeout = 3 * kReadKeepaliveInterval,
-                                    .purpose = ConnectionPurpose::kReads};
+                                    .purpose = ConnectionPurpose::kReads,
+                                    .relies_on_link = true};
 /// A reader avoids a node for this long after it has left it, which prevents flapping.
 constexpr Duration kFailurePenalty = std::chrono::seconds(5);
 /// Doubles at each expiry until the reader reaches the tail, so that a read that is slow on all nodes ends.
@@ -56,6 +57,8 @@ Error ReaderSession::get_unavailable_error() const {
 }
 
 bool ReaderSession::is_receiving_message() const {
+  // The bytes on a shared socket may be those of other logs. The receive timeout counts them as progress.
+  if (find_link() != nullptr && is_at_tail_) return false;
   if (!message_time_ || get_time() - *message_time_ < kMinTransferDuration) return false;
   const Duration idle_time = get_idle_time();
   const Duration transfer_duration = get_time() - *message_time_ - idle_time;
@@ -103,7 +106,7 @@ TimePoint ReaderSession::advance() {
     send(GrantReadCredit{static_cast<uint64_t>(grant_bytes)});
     credit_bytes_ += grant_bytes;
   }
-  set_message_expected(true);
+  set_message_expected(!is_at_tail_ || find_link() == nullptr);
   return std::min(get_connection_deadline(), first_answer_deadline_);
 }
 
@@ -233,7 +236,7 @@ void ReaderSession::subscribe_to_best_node() {
   connect({best->second->node, best->first});
   const uint64_t credit_bytes = kCreditBytes - std::min(buffered_bytes_, kCreditBytes);
   send(Subscribe{get_watcher().get_topology().log_id, from_unix_time_ ? Lsn{} : next_lsn_, credit_bytes,
-                 position_log_id_, from_unix_time_, min_run_lsn_, to_lsn_});
+                 position_log_id_, from_unix_time_, min_run_lsn_, to_lsn_, find_link() != nullptr});
   credit_bytes_ = static_cast<int64_t>(credit_bytes);
 }
 

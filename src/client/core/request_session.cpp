@@ -20,7 +20,7 @@ void select_position_log_id(const BranchTracker& branch, RequestBody& body) {
 }  // namespace
 
 RequestSession::RequestSession(ClientCore& core, std::string address)
-    : Session(core, kRequestPolicy), address_(std::move(address)), token_base_(core.generate_random()) {}
+    : Session(core, kRequestPolicy), address_(std::move(address)), token_base_(loop_.generate_random()) {}
 
 void RequestSession::send_request(RequestBody body, TimePoint deadline, ResponseCallback callback) {
   select_position_log_id(get_branch(), body);

@@ -7,8 +7,7 @@ namespace rwal {
 /// Sends requests over one connection. Callbacks may call `send_request`.
 class RequestSession final : public Session {
  public:
-  /// An `Error` response is a failed result.
-  using ResponseCallback = std::function<void(Result<ResponseBody>)>;
+  using ResponseCallback = rwal::ResponseCallback;
 
   /// Without `address`, each request goes to the primary and is repeated across failovers. With it, each
   /// request is sent to that node once.

@@ -15,16 +15,11 @@ constexpr Duration kHandshakeRetryDuration = std::chrono::seconds(2);
 
 }  // namespace
 
-bool is_permanent_error(const Error& error) {
-  return error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kLogMismatch ||
-         error.code == ErrorCode::kUnsupportedVersion || error.code == ErrorCode::kInvalidArgument ||
-         error.code == ErrorCode::kWriterFenced || error.code == ErrorCode::kTrimmed;
-}
-
 Session::Session(ClientCore& core, RetryPolicy policy)
-    : ClientTask(core),
+    : ClientTask(core.get_loop()),
+      core_(core),
       policy_(policy),
-      network_(core.get_network()),
+      network_(loop_.get_network()),
       registration_(core.add_session(*this)),
       receive_timeout_(policy.receive_timeout) {
   schedule_advance();
@@ -32,16 +27,31 @@ Session::Session(ClientCore& core, RetryPolicy policy)
 
 Session::~Session() {
   disconnect();
+  set_link(nullptr);
   core_.remove_session(registration_);
 }
 
 const TopologyWatcher& Session::get_watcher() const { return core_.get_watcher(); }
 
+BranchTracker& Session::get_branch() const { return core_.get_branch(); }
+
+void Session::set_link(std::shared_ptr<NodeLink> link) {
+  if (link_) link_->remove_listener(link_registration_);
+  link_ = std::move(link);
+  if (link_) link_registration_ = link_->add_listener(*this);
+}
+
+void Session::handle_link_timeout(const Error& cause) {
+  if (policy_.relies_on_link && is_connected()) fail_connection(cause);
+}
+
 void Session::connect(NodeAddress peer) {
   disconnect();
   peer_ = std::move(peer);
   is_probe_sent_ = false;
-  connection_ = core_.open_connection(*this, peer_.address, policy_.purpose);
+  const bool is_shared = get_watcher().is_catalog_log();
+  set_link(is_shared ? loop_.acquire_link(peer_.address, policy_.purpose) : nullptr);
+  connection_ = loop_.open_connection(*this, peer_.address, core_.create_hello(policy_.purpose), is_shared);
 }
 
 bool Session::connect_to_primary() {
@@ -60,7 +70,7 @@ bool Session::has_output_space() const { return is_connected() && network_.has_o
 
 void Session::disconnect() {
   if (!is_connected()) return;
-  core_.close_connection(std::exchange(connection_, 0));
+  loop_.close_connection(std::exchange(connection_, 0));
   receive_deadline_ = kNoDeadline;
 }
 
@@ -84,7 +94,7 @@ void Session::fail_connection(const Error& cause) {
   disconnect();
   core_.report_connection_failure(peer_);
   // The first retry has no backoff. Jitter spreads the later ones of many sessions.
-  delay_retry(apply_jitter(backoff_, core_.generate_random()));
+  delay_retry(apply_jitter(backoff_, loop_.generate_random()));
   backoff_ = std::clamp(2 * backoff_, kMinBackoff, policy_.max_backoff);
   last_failure_ = cause;
   schedule_advance();
@@ -148,9 +158,7 @@ void Session::handle_probe_answer(const Topology& topology) {
 }
 
 std::optional<Duration> Session::convert_to_peer_time(TimePoint time) const {
-  const auto offset = core_.get_clock_offsets().find(peer_.address);
-  if (offset == core_.get_clock_offsets().end() || time == kNoDeadline) return std::nullopt;
-  return time.time_since_epoch() + offset->second;
+  return loop_.convert_to_node_time(peer_.address, time);
 }
 
 bool Session::is_rejected_as_overloaded() const {
@@ -176,8 +184,7 @@ void Session::receive_message(Message& message) {
   auto* topology = std::get_if<Topology>(&message);
   if (topology != nullptr && topology->send_time) {
     // Without `send_time`, topologies differ only if the node's state does.
-    core_.get_clock_offsets()[peer_.address] =
-        *std::exchange(topology->send_time, std::nullopt) - get_time().time_since_epoch();
+    loop_.record_node_time(peer_.address, *std::exchange(topology->send_time, std::nullopt));
   }
   if (const auto* rejection = std::get_if<ConnectionRejected>(&message)) {
     handle_rejection(*rejection);

@@ -7,14 +7,13 @@
 #include <string>
 
 #include "client/core/client_task.h"
-#include "protocol/network.h"
+#include "client/core/node_link.h"
 
 namespace rwal {
 
+class BranchTracker;
+class ClientCore;
 class TopologyWatcher;
-
-/// Returns true for an error that another attempt cannot resolve.
-bool is_permanent_error(const Error& error);
 
 struct RetryPolicy {
   Duration max_backoff;
@@ -26,11 +25,13 @@ struct RetryPolicy {
   /// Sends `WatchTopology` after half of `receive_timeout`. The answer keeps the connection to a primary that
   /// only waits for its disks.
   bool probes_primary = false;
+  /// On a shared socket, the connection fails when the `NodeLink` times out, so it needs no probe of its own.
+  bool relies_on_link = false;
 };
 
 /// A task with at most one connection. It advances after each event of that connection and each change of the
 /// topology.
-class Session : public ClientTask {
+class Session : public ClientTask, private ConnectionHandler, private NodeLink::Listener {
  public:
   using Registration = std::list<Session*>::iterator;
 
@@ -38,10 +39,6 @@ class Session : public ClientTask {
   ~Session() override;
 
   [[nodiscard]] bool is_connected() const { return connection_ != 0; }
-  void receive_message(Message& message);
-  /// Like `fail_connection`, but a rejected TLS handshake is final only if every answering node keeps
-  /// rejecting.
-  void handle_disconnect(Error cause);
   /// Disconnects, starts a backoff and calls `handle_connection_failure`.
   void fail_connection(const Error& cause);
   void delay_retry(Duration delay) { retry_time_ = get_time() + delay; }
@@ -54,8 +51,13 @@ class Session : public ClientTask {
   virtual void handle_connection_failure(const Error& cause) = 0;
 
   [[nodiscard]] const TopologyWatcher& get_watcher() const;
+  [[nodiscard]] BranchTracker& get_branch() const;
 
   [[nodiscard]] const NodeAddress& get_peer() const { return peer_; }
+  /// Returns the link of the last connection if that was a channel on a shared socket, and otherwise null.
+  [[nodiscard]] NodeLink* find_link() const { return link_.get(); }
+  /// For a session that is not connected, and will not use its last peer again.
+  void release_link() { set_link(nullptr); }
   void connect(NodeAddress peer);
   /// Connects unless connected, in backoff, or the primary is unreachable or suspected.
   /// Returns `is_connected()`.
@@ -84,7 +86,17 @@ class Session : public ClientTask {
   /// Explains why the primary has not answered.
   [[nodiscard]] Error get_primary_error() const;
 
+  ClientCore& core_;
+
  private:
+  void receive_message(Message& message) final;
+  /// Like `fail_connection`, but a rejected TLS handshake is final only if every answering node keeps
+  /// rejecting.
+  void handle_disconnect(Error cause) final;
+  void handle_link_timeout(const Error& cause) final;
+  void handle_link_recovery() final { schedule_advance(); }
+
+  void set_link(std::shared_ptr<NodeLink> link);
   [[nodiscard]] TimePoint get_probe_time() const;
   void handle_probe_answer(const Topology& topology);
 
@@ -92,6 +104,8 @@ class Session : public ClientTask {
   Network& network_;
   Registration registration_;
 
+  std::shared_ptr<NodeLink> link_;
+  NodeLink::Registration link_registration_;
   ConnectionId connection_ = 0;
   NodeAddress peer_;
   std::optional<Error> last_failure_;

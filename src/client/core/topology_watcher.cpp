@@ -9,8 +9,9 @@ namespace {
 
 constexpr RetryPolicy kWatchPolicy{.max_backoff = std::chrono::milliseconds(100),
                                    .receive_timeout = std::chrono::seconds(1),
-                                   .is_address_fixed = true};
-/// Repeating `WatchTopology` detects a connection that failed without a reset.
+                                   .is_address_fixed = true,
+                                   .relies_on_link = true};
+/// Repeating `WatchTopology` detects a connection that failed without a reset. A channel has its `NodeLink`.
 constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -48,7 +49,7 @@ class TopologyWatcher::WatchSession final : public Session {
   void handle_message(Message& message) override {
     auto* topology = std::get_if<Topology>(&message);
     if (topology == nullptr) return fail_on_unexpected_message(message);
-    probe_time_ = get_time() + kProbeInterval;
+    probe_time_ = find_link() != nullptr ? kNoDeadline : get_time() + kProbeInterval;
     restore_consumer_list(*topology);
     watcher_.handle_answer(address_, *topology, get_time());
   }
@@ -79,7 +80,10 @@ class TopologyWatcher::WatchSession final : public Session {
 
   TimePoint advance() override {
     fail_on_receive_timeout();
-    if (!is_connected() && !is_in_backoff() && watcher_.is_address_listed(address_)) {
+    const bool awaits_link = find_link() != nullptr && find_link()->is_unreachable();
+    if (!is_connected() && !watcher_.is_address_listed(address_)) {
+      release_link();
+    } else if (!is_connected() && !is_in_backoff() && !awaits_link) {
       connect({.address = address_});
       probe_time_ = get_time();
     }
@@ -101,13 +105,20 @@ class TopologyWatcher::WatchSession final : public Session {
   std::vector<std::string> lagging_consumers_;
 };
 
-TopologyWatcher::TopologyWatcher(ClientCore& core, std::vector<std::string> servers, Topology expected,
+TopologyWatcher::TopologyWatcher(ClientCore& core, const ClientCoreOptions& options,
                                  std::function<void()> on_change)
     : core_(core),
-      servers_(std::move(servers)),
+      servers_(options.servers),
       on_change_(std::move(on_change)),
-      topology_(std::move(expected)),
-      selector_(servers_, core.get_branch().select_log_id(LogId{})) {
+      topology_{.log_id = core.get_branch().get_log_id(), .log_name = options.log_name},
+      selector_(servers_, core.get_branch().select_log_id(LogId{})),
+      is_catalog_log_(options.is_catalog_log),
+      is_absent_from_catalog_(!options.may_locate_log || options.log_name.empty()) {
+  if (!is_absent_from_catalog_) {
+    location_tracker_.emplace(core.get_loop(), options.log_name,
+                              std::bind_front(&TopologyWatcher::handle_location, this));
+  }
+  update_location_need();
   for (const std::string& address : servers_) watch_address(address);
 }
 
@@ -150,14 +161,17 @@ Error TopologyWatcher::make_unavailable_error(std::string_view summary) const {
     }
   }
   if (has_answer) error.code = ErrorCode::kUnavailable;
+  if (is_name_unknown()) return {ErrorCode::kNotFound, unknown_name_error_->message + ": " + error.message};
   return error;
 }
 
 bool TopologyWatcher::is_rejected_by_all() const {
-  if (selection_error_) return true;
-  return std::ranges::count_if(reports_, [](const auto& entry) {
-           return !entry.second && is_permanent_error(entry.second.error());
-         }) == std::ssize(sessions_);
+  if (selection_error_ || is_name_unknown()) return true;
+  return std::ranges::all_of(sessions_, [this](const auto& entry) {
+    const auto report = reports_.find(entry.first);
+    return !is_address_listed(entry.first) ||
+           (report != reports_.end() && !report->second && is_permanent_error(report->second.error()));
+  });
 }
 
 void TopologyWatcher::watch_address(const std::string& address) {
@@ -195,13 +209,62 @@ void TopologyWatcher::handle_failure(const std::string& address, Error cause, Ti
 void TopologyWatcher::record_log_name(const std::string& address, bool has_other_log_name) {
   if (has_other_log_name) {
     other_log_addresses_.insert(address);
+    core_.get_loop().get_cluster_session().add_address(address);
   } else {
     other_log_addresses_.erase(address);
   }
 }
 
+void TopologyWatcher::update_location_need() {
+  if (!location_tracker_) return;
+  const bool is_rejected = std::ranges::any_of(
+      other_log_addresses_, [this](const std::string& address) { return is_address_listed(address); });
+  using enum LocationTracker::Need;
+  const LocationTracker::Need outage_need = is_catalog_log_ && !find_primary() ? kAfterDelay : kNone;
+  location_tracker_->set_need(is_rejected ? kImmediate : outage_need);
+}
+
+void TopologyWatcher::handle_location(const Result<LogLocation>& location,
+                                      const std::vector<NodeAddress>& nodes) {
+  const LogId log_id = core_.get_branch().get_log_id();
+  const bool is_unknown = !location && location.error().code == ErrorCode::kNotFound;
+  const bool is_found = location && location->shares_connections && !location->replicas.empty() &&
+                        (log_id == LogId{} || log_id == location->log_id);
+  unknown_name_error_ = is_unknown ? std::optional(location.error()) : std::nullopt;
+  // A lookup that fails says nothing about a log that the catalog is known to have had.
+  if (location || is_unknown || !is_catalog_log_) is_absent_from_catalog_ = !is_found;
+  if (is_found) {
+    is_catalog_log_ = true;
+    for (const NodeAddress& node : nodes) core_.get_loop().get_cluster_session().add_address(node.address);
+    // An address that the cluster does not list may be another name of a replica, or belong to another log.
+    std::erase_if(servers_, [&](const std::string& address) {
+      const auto is_in = [&](const auto& list) {
+        return std::ranges::count(list, address, &NodeAddress::address) > 0;
+      };
+      const bool is_obsolete = !is_in(location->replicas) &&
+                               (is_in(nodes) || log_id != LogId{} || other_log_addresses_.contains(address));
+      if (is_obsolete) selector_.record_failure(address);
+      return is_obsolete;
+    });
+    for (const NodeAddress& replica : location->replicas) {
+      if (std::ranges::count(servers_, replica.address) == 0) servers_.push_back(replica.address);
+      watch_address(replica.address);
+    }
+    core_.schedule_disconnected_sessions();
+    apply_held_answers(core_.get_loop().get_scheduler().get_time());
+  }
+  update_location_need();
+  if (observer_) observer_();
+}
+
+bool TopologyWatcher::is_name_unknown() const {
+  return unknown_name_error_ && topology_.node.empty() &&
+         std::ranges::all_of(
+             servers_, [this](const std::string& address) { return other_log_addresses_.contains(address); });
+}
+
 bool TopologyWatcher::is_log_replaced() const {
-  return !other_log_addresses_.empty() &&
+  return is_absent_from_catalog_ && !other_log_addresses_.empty() &&
          std::ranges::all_of(own_addresses_, [this](const std::string& address) {
            return other_log_addresses_.contains(address) || !is_address_listed(address);
          });
@@ -271,6 +334,7 @@ void TopologyWatcher::record_report(const std::string& address, Result<Topology>
   Result<Topology>& stored = reports_.try_emplace(address, make_error(Error{})).first->second;
   const bool is_changed = stored && report ? *stored != *report : stored.has_value() != report.has_value();
   stored = std::move(report);
+  update_location_need();
   if (is_changed) on_change_();
   if (observer_) observer_();
 }

@@ -8,21 +8,23 @@
 #include <string>
 #include <vector>
 
+#include "client/core/location_tracker.h"
 #include "client/core/log_selector.h"
 #include "protocol/client_messages.h"
 
 namespace rwal {
 
 class ClientCore;
+struct ClientCoreOptions;
 
-/// Keeps one connection to each node, so that all sessions learn of a new epoch as soon as any node does.
+/// Keeps one connection to each replica of a log, so that all sessions learn of a new epoch as soon as any
+/// node does. Follows the replicas when they move.
 class TopologyWatcher {
  public:
   /// For each address that has answered or failed: its current topology, or the failure.
   using Reports = std::map<std::string, Result<Topology>>;
 
-  TopologyWatcher(ClientCore& core, std::vector<std::string> servers, Topology expected,
-                  std::function<void()> on_change);
+  TopologyWatcher(ClientCore& core, const ClientCoreOptions& options, std::function<void()> on_change);
   ~TopologyWatcher();
 
   /// `observer` runs after each change of `get_reports()`.
@@ -32,6 +34,8 @@ class TopologyWatcher {
   /// changes once it is nonzero.
   [[nodiscard]] const Topology& get_topology() const { return topology_; }
   [[nodiscard]] const Reports& get_reports() const { return reports_; }
+  /// Returns true once the catalog is known to have the log. Its connections are channels on shared sockets.
+  [[nodiscard]] bool is_catalog_log() const { return is_catalog_log_; }
 
   /// Returns the primary of the highest epoch, if it answers and has not given up its role.
   [[nodiscard]] std::optional<NodeAddress> find_primary() const;
@@ -53,6 +57,10 @@ class TopologyWatcher {
   void handle_answer(const std::string& address, const Topology& topology, TimePoint now);
   void handle_failure(const std::string& address, Error cause, TimePoint now);
   void record_log_name(const std::string& address, bool has_other_log_name);
+  void update_location_need();
+  void handle_location(const Result<LogLocation>& location, const std::vector<NodeAddress>& nodes);
+  /// Returns true if no server has ever had the client's `log_name`, and the catalog does not have it.
+  [[nodiscard]] bool is_name_unknown() const;
   /// Returns true if a log of another name answers at each current address of the client's log.
   [[nodiscard]] bool is_log_replaced() const;
   /// Binds the client if the answers so far select a log, and then accepts or rejects each of them.
@@ -82,6 +90,11 @@ class TopologyWatcher {
   /// The new addresses of accepted nodes, which a running node has listed instead of the accepted ones.
   std::set<std::string> moved_addresses_;
   std::set<std::string> other_log_addresses_;  ///< Their last answer had another `log_name`.
+  bool is_catalog_log_;
+  /// The last lookup found no catalog log with the client's `log_id`, or the client makes no lookups.
+  bool is_absent_from_catalog_;
+  std::optional<Error> unknown_name_error_;  ///< Of the last lookup.
+  std::optional<LocationTracker> location_tracker_;
   std::map<std::string, std::unique_ptr<WatchSession>> sessions_;
 };
 

@@ -84,7 +84,7 @@ void WriterChannel::handle_confirmed(const CommitsConfirmed& confirmed) {
     if (auto* writer = find_writer(writers_by_generation_, generation))
       max_latency = std::max(max_latency, writer->handle_confirmed(run, confirmed.window_bytes));
   }
-  core_.get_coalescer().record_confirmation(max_latency, confirmed.connections_per_thread);
+  loop_.get_coalescer().record_confirmation(max_latency, confirmed.connections_per_thread);
 }
 
 void WriterChannel::handle_connection_failure(const Error& cause) {
@@ -98,10 +98,22 @@ TimePoint WriterChannel::advance() {
     is_connection_requested_ = false;
     for (const auto& [open_token, writer] : writers_) writer->schedule_advance();
   }
+  if (get_watcher().is_catalog_log()) update_replica_links();
+  if (!sending_writers_.empty() && find_link() != nullptr) find_link()->record_commit_send();
   while (!sending_writers_.empty() && has_output_space()) send_runs();
-  if (!sending_writers_.empty() && is_connected()) core_.schedule_next_group(*this);
+  if (!sending_writers_.empty() && is_connected()) loop_.get_scheduler().defer_task(*this);
   set_message_expected(waiting_count_ > 0);
   return get_connection_deadline();
+}
+
+void WriterChannel::update_replica_links() {
+  const std::vector<NodeAddress>& replicas = get_watcher().get_topology().nodes;
+  if (std::ranges::equal(replica_links_, replicas, {}, &NodeLink::get_address, &NodeAddress::address)) return;
+  std::vector<std::shared_ptr<NodeLink>> links;
+  links.reserve(replicas.size());
+  for (const NodeAddress& replica : replicas)
+    links.push_back(loop_.acquire_link(replica.address, ConnectionPurpose::kCommits));
+  replica_links_ = std::move(links);
 }
 
 void WriterChannel::send_runs() {

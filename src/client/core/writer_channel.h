@@ -42,10 +42,13 @@ class WriterChannel final : public Session {
 
   void handle_confirmed(const CommitsConfirmed& confirmed);
   void send_runs();
+  /// Keeps a shared socket open to each replica, so that a failover needs no handshake.
+  void update_replica_links();
 
   std::map<uint64_t, WriterSession*> writers_;  ///< By open token.
   std::unordered_map<uint64_t, WriterSession*> writers_by_generation_;
   std::deque<WriterSession*> sending_writers_;
+  std::vector<std::shared_ptr<NodeLink>> replica_links_;
   int waiting_count_ = 0;
   bool is_connection_requested_ = false;
   Message frame_ = SubmitCommits{};  ///< Reused for its capacity.

@@ -18,13 +18,14 @@ constexpr Duration kMaxProgressTimeout = std::chrono::hours(24);
 
 WriterSession::WriterSession(ClientCore& core, WriterChannel& channel, BufferBudget& budget, std::string name,
                              Duration progress_timeout)
-    : ClientTask(core),
+    : ClientTask(core.get_loop()),
+      core_(core),
       channel_(channel),
       name_(std::move(name)),
       progress_timeout_(std::min(progress_timeout, kMaxProgressTimeout)),
-      open_token_(core.generate_random() | 1U),
-      buffer_(budget, core.get_coalescer(), *this),
-      queue_(!name_.empty(), core.get_outcomes()) {
+      open_token_(loop_.generate_random() | 1U),
+      buffer_(budget, loop_.get_coalescer(), *this),
+      queue_(!name_.empty(), loop_.get_outcomes()) {
   channel_.add_writer(open_token_, *this);
 }
 
@@ -94,8 +95,8 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
   schedule_advance();
   if (opened.previous) {
     if (queue_.has_unknown_outcome())
-      get_branch().get_generation_cache().add_generation(get_writer_id(), queue_.get_generation(),
-                                                         *opened.previous);
+      core_.get_branch().get_generation_cache().add_generation(get_writer_id(), queue_.get_generation(),
+                                                               *opened.previous);
     queue_.requeue_commits(opened.previous->last_sequence + 1);
     confirm_commits(opened.previous->runs);
   }
@@ -133,7 +134,7 @@ void WriterSession::handle_refused(const CommitsRefused& refused) {
   if (state_ == State::kOpen) state_ = State::kClosed;
   refusal_reason_ = refused.reason;
   if (refused.reason.code == ErrorCode::kOverloaded)
-    reopen_time_ = open_time_ + apply_jitter(channel_.get_reopen_interval(), core_.generate_random());
+    reopen_time_ = open_time_ + apply_jitter(channel_.get_reopen_interval(), loop_.generate_random());
   const uint64_t sent_end_index = queue_.get_first_unsent_index();
   queue_.sample_latency(get_time());
   queue_.requeue_commits(refused.first_sequence);
@@ -151,7 +152,7 @@ void WriterSession::handle_ended(const Error& reason) {
                                    ? std::max(kMaxOpenBackoff, channel_.get_reopen_interval())
                                    : kMinOpenBackoff;
   open_backoff_ = std::clamp(2 * open_backoff_, kMinOpenBackoff, max_backoff);
-  reopen_time_ = get_time() + apply_jitter(open_backoff_, core_.generate_random());
+  reopen_time_ = get_time() + apply_jitter(open_backoff_, loop_.generate_random());
   refusal_reason_ = reason;
   const bool is_at_limit = reason.code == ErrorCode::kLogFull || reason.code == ErrorCode::kTooLarge;
   // An unanswered copy can take the name until the call's deadline, so the call must not fail earlier.
@@ -180,7 +181,7 @@ void WriterSession::set_waiting(bool is_waiting) {
 void WriterSession::confirm_commits(std::span<const SequenceRun> runs) {
   const uint64_t finished_bytes = queue_.get_finished_bytes();
   for (const SequenceRun& run : runs)
-    get_branch().record_range(run.first_lsn, run.first_lsn + run.commit_count - 1);
+    core_.get_branch().record_range(run.first_lsn, run.first_lsn + run.commit_count - 1);
   // The callbacks may need the space of their commits.
   if (!runs.empty())
     release_bytes(queue_.count_sent_bytes(runs.back().first_sequence + runs.back().commit_count - 1));
@@ -208,7 +209,7 @@ TimePoint WriterSession::get_renewal_time() const {
 void WriterSession::report_refusals() {
   refusal_time_ = kNoDeadline;
   for (DeferredRefusal& refusal : std::exchange(refusals_, {}))
-    core_.get_outcomes().report_outcome(refusal.callback,
+    loop_.get_outcomes().report_outcome(refusal.callback,
                                         {.kind = OutcomeKind::kRefused, .reason = refusal.reason});
 }
 

@@ -82,6 +82,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   [[nodiscard]] bool are_all_outcomes_known() const;
   [[nodiscard]] Error get_timeout_cause() const;
 
+  ClientCore& core_;
   WriterChannel& channel_;
   std::string name_;
   Duration progress_timeout_;

@@ -8,42 +8,17 @@
 namespace rwal {
 namespace {
 
-constexpr size_t kMaxThreadCount = 256;
-constexpr Duration kMaxCoalescingInterval = std::chrono::milliseconds(50);
-
-Result<void> validate_options(const ClientOptions& options) {
-  if (options.servers.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "servers is empty, expected at least one HOST:PORT");
-  }
-  for (const std::string& address : options.servers) {
-    if (const auto valid = validate_address(address); !valid) {
-      return make_error(valid.error().code, "servers: {}", valid.error().message);
-    }
-  }
-  if (options.thread_count == 0 || options.thread_count > kMaxThreadCount) {
-    return make_error(ErrorCode::kInvalidArgument, "thread_count={} is invalid, expected 1 to {}",
-                      options.thread_count, kMaxThreadCount);
-  }
-  if (options.connections_per_thread == 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "connections_per_thread=0 is invalid, expected at least 1");
-  }
-  if (options.max_buffered_bytes == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "max_buffered_bytes=0 is invalid, expected at least 1");
-  }
-  if (options.coalescing_interval < Duration{} || options.coalescing_interval > kMaxCoalescingInterval) {
-    return make_error(ErrorCode::kInvalidArgument, "coalescing_interval={}s is invalid, expected 0s to {}s",
-                      to_seconds(options.coalescing_interval), to_seconds(kMaxCoalescingInterval));
-  }
-  return {};
-}
-
 template <typename Value>
 Result<Value> call_primary(Client::Impl& client, const RequestBody& request, Timeout timeout) {
   RWAL_ASSIGN_OR_RETURN(ResponseBody response, client.send_request({}, request, timeout));
   if (auto* value = std::get_if<Value>(&response)) return std::move(*value);
   return make_error(ErrorCode::kProtocolViolation, "request_type={} was answered with response_type={}",
                     request.index(), response.index());
+}
+
+Result<ReleasedRange> convert_to_released_range(Result<ResponseBody> response) {
+  RWAL_ASSIGN_OR_RETURN(const auto advanced, extract_response<CheckpointAdvanced>(std::move(response)));
+  return ReleasedRange{advanced.previous_released_lsn + 1, advanced.released_lsn};
 }
 
 }  // namespace
@@ -59,9 +34,10 @@ Result<ClientOptions> load_client_options(const std::string& config_path) {
 Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 Result<Client> Client::connect(const ClientOptions& options, Timeout timeout) {
-  RWAL_RETURN_IF_ERROR(validate_options(options));
-  auto impl = make_shared_impl<Impl>(options.max_buffered_bytes);
-  RWAL_RETURN_IF_ERROR(impl->connect(options, timeout));
+  const TimePoint deadline = make_deadline(timeout);
+  RWAL_ASSIGN_OR_RETURN(const auto cluster, Cluster::Impl::start(options));
+  RWAL_ASSIGN_OR_RETURN(auto impl, Impl::open_only_log(cluster));
+  RWAL_RETURN_IF_ERROR(impl->wait_for_topology(deadline, options.thread_count));
   return Client(std::move(impl));
 }
 
@@ -100,8 +76,19 @@ Result<ReleasedRange> Client::advance_checkpoint(const std::string& consumer, Ls
                                                  Timeout timeout) {
   RWAL_RETURN_IF_ERROR(validate_name_size("consumer", consumer));
   const AdvanceCheckpoint request{.checkpoint = {consumer, lsn}, .position_log_id = log_id};
-  RWAL_ASSIGN_OR_RETURN(const auto advanced, call_primary<CheckpointAdvanced>(*impl_, request, timeout));
-  return ReleasedRange{advanced.previous_released_lsn + 1, advanced.released_lsn};
+  return convert_to_released_range(impl_->send_request({}, request, timeout));
+}
+
+void Client::submit_checkpoint(const std::string& consumer, Lsn lsn, LogId log_id, Timeout timeout,
+                               CheckpointCallback callback) {
+  Result<void> validity = impl_->check_process();
+  if (validity) validity = validate_name_size("consumer", consumer);
+  if (!validity) return callback(make_error(validity.error()));
+  // The callback keeps the client open, so that it runs even if the application drops the client first.
+  impl_->post_request({}, AdvanceCheckpoint{.checkpoint = {consumer, lsn}, .position_log_id = log_id},
+                      timeout, [impl = impl_, callback = std::move(callback)](Result<ResponseBody> response) {
+                        callback(convert_to_released_range(std::move(response)));
+                      });
 }
 
 Result<void> Client::remove_consumer(const std::string& consumer, Timeout timeout) {

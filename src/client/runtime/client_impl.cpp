@@ -1,7 +1,5 @@
 #include "client/runtime/client_impl.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <set>
 
@@ -9,6 +7,9 @@
 
 namespace rwal {
 namespace {
+
+/// Each further thread of a log has its own watch of each replica.
+constexpr size_t kClusterSessionsPerThread = 8;
 
 Result<void> check_node_answered(const TopologyWatcher& watcher) {
   if (!watcher.get_topology().node.empty()) return {};
@@ -22,33 +23,63 @@ Result<void> check_log_id_known(const TopologyWatcher& watcher) {
 
 }  // namespace
 
-Client::Impl::~Impl() {
-  if (!threads_.empty()) threads_.front()->run_task([this](ClientCore&) { request_sessions_.clear(); });
+Client::Impl::Impl(std::shared_ptr<Cluster::Impl> cluster, ClientCoreOptions options,
+                   size_t sessions_per_thread)
+    : cluster_(std::move(cluster)),
+      options_(std::move(options)),
+      sessions_per_thread_(sessions_per_thread),
+      log_index_(cluster_->allocate_log_index()),
+      budget_(cluster_->get_buffer_pool()),
+      threads_(cluster_->get_options().thread_count) {
+  instance_cache_.emplace(start_thread(0));
 }
 
-Result<void> Client::Impl::connect(const ClientOptions& options, Timeout timeout) {
-  const TimePoint deadline = make_deadline(timeout);
+Client::Impl::~Impl() {
+  threads_.front()->run_task([this](ClientCore&) { request_sessions_.clear(); });
+}
+
+Result<std::shared_ptr<Client::Impl>> Client::Impl::open_only_log(
+    const std::shared_ptr<Cluster::Impl>& cluster) {
+  const ClientOptions& options = cluster->get_options();
   RWAL_ASSIGN_OR_RETURN(const LogId default_log_id, select_default_log_id(options.log_id));
-  branch_ = std::make_shared<BranchTracker>(default_log_id);
-  static std::atomic<uint64_t> client_count = 0;
-  static const uint64_t kProcessToken = std::random_device()();
-  const ClientHello hello{.process_id = static_cast<uint64_t>(getpid()),
-                          .client_index = client_count++,
-                          .is_operator = options.is_operator,
-                          .process_token = kProcessToken};
-  while (threads_.size() < options.thread_count) {
-    RWAL_ASSIGN_OR_RETURN(auto thread, ClientThread::start(options, hello, branch_));
-    RWAL_RETURN_IF_ERROR(wait_for_topology(*threads_.emplace_back(std::move(thread)), deadline));
+  return make_shared_impl<Impl>(
+      cluster,
+      ClientCoreOptions{options.servers, std::make_shared<BranchTracker>(default_log_id), options.log_name},
+      /*sessions_per_thread=*/1);
+}
+
+Result<std::shared_ptr<Client::Impl>> Client::Impl::open_located_log(
+    const std::shared_ptr<Cluster::Impl>& cluster, const LogLocation& location) {
+  LogId default_log_id;
+  if (location.log_name == cluster->get_options().log_name) {
+    RWAL_ASSIGN_OR_RETURN(default_log_id, select_default_log_id(cluster->get_options().log_id));
   }
-  instance_cache_.emplace(*threads_.front());
-  return {};
+  ClientCoreOptions options{.branch = std::make_shared<BranchTracker>(default_log_id),
+                            .log_name = location.log_name,
+                            .is_catalog_log = location.shares_connections};
+  for (const NodeAddress& replica : location.replicas) options.servers.push_back(replica.address);
+  if (options.is_catalog_log) options.branch->bind_log_id(location.log_id);
+  return make_shared_impl<Impl>(cluster, std::move(options), kClusterSessionsPerThread);
+}
+
+LogThread& Client::Impl::start_thread(size_t index) {
+  const std::scoped_lock lock(thread_mutex_);
+  std::unique_ptr<LogThread>& thread = threads_[index % threads_.size()];
+  if (thread) return *thread;
+  thread = std::make_unique<LogThread>(cluster_->get_thread(log_index_ + index), options_,
+                                       cluster_->get_options().connections_per_thread);
+  thread->post_task([this](ClientCore& core) {
+    core.get_watcher().set_observer([this, &core] { publish_topology(core.get_watcher()); });
+    publish_topology(core.get_watcher());
+  });
+  return *thread;
 }
 
 Result<LogId> Client::Impl::wait_for_log_id(Timeout timeout) {
   RWAL_RETURN_IF_ERROR(check_process());
-  if (branch_->get_log_id() == LogId{})
+  if (get_branch().get_log_id() == LogId{})
     RWAL_RETURN_IF_ERROR(wait_for_report(*threads_.front(), make_deadline(timeout), check_log_id_known));
-  return branch_->get_log_id();
+  return get_branch().get_log_id();
 }
 
 Topology Client::Impl::get_topology() {
@@ -75,27 +106,26 @@ void Client::Impl::post_request(const std::string& address, const RequestBody& r
 
 Result<void> Client::Impl::check_reader_positions(TimePoint deadline) {
   RWAL_RETURN_IF_ERROR(check_process());
-  for (const BranchTracker::Position& position : branch_->list_unchecked_positions()) {
+  for (const BranchTracker::Position& position : get_branch().list_unchecked_positions()) {
     Result<ResponseBody> response;
-    if (branch_->needs_check(position))
+    if (get_branch().needs_check(position))
       response =
           send_request({}, CheckPosition{position.lsn, position.log_id}, deadline - TimePoint::clock::now());
     if (response || response.error().code == ErrorCode::kLogMismatch)
-      branch_->remove_unchecked_position(position);
+      get_branch().remove_unchecked_position(position);
     RWAL_RETURN_IF_ERROR(response);
   }
   return {};
 }
 
-Result<void> Client::Impl::wait_for_topology(ClientThread& thread, TimePoint deadline) {
-  thread.run_task([this](ClientCore& core) {
-    core.get_watcher().set_observer([this, &core] { publish_topology(core.get_watcher()); });
-    publish_topology(core.get_watcher());
-  });
-  return wait_for_report(thread, deadline, check_node_answered);
+Result<void> Client::Impl::wait_for_topology(TimePoint deadline, size_t thread_count) {
+  // One at a time, so that a later thread expects the log that the first one has selected.
+  for (size_t index = 0; index < thread_count; ++index)
+    RWAL_RETURN_IF_ERROR(wait_for_report(start_thread(index), deadline, check_node_answered));
+  return {};
 }
 
-Result<void> Client::Impl::wait_for_report(ClientThread& thread, TimePoint deadline,
+Result<void> Client::Impl::wait_for_report(LogThread& thread, TimePoint deadline,
                                            Result<void> (*check)(const TopologyWatcher&)) {
   for (uint64_t checked_count = 0;;) {
     Result<void> result;
@@ -112,9 +142,11 @@ Result<void> Client::Impl::wait_for_report(ClientThread& thread, TimePoint deadl
 }
 
 void Client::Impl::publish_topology(const TopologyWatcher& watcher) {
-  is_checkpoint_requested_ = watcher.get_topology().is_checkpoint_requested;
   const std::scoped_lock lock(mutex_);
-  lagging_consumers_ = watcher.get_topology().lagging_consumers;
+  if (const Topology& topology = watcher.get_topology(); !topology.node.empty()) {
+    is_checkpoint_requested_ = topology.is_checkpoint_requested;
+    lagging_consumers_ = topology.lagging_consumers;
+  }
   ++report_count_;
   report_received_.notify_all();
 }

@@ -2,29 +2,32 @@
 
 #include "client/core/buffer_budget.h"
 #include "client/core/request_session.h"
-#include "client/runtime/client_thread.h"
+#include "client/runtime/cluster_impl.h"
 #include "client/runtime/instance_cache.h"
 #include "client/runtime/shared_impl.h"
 
 namespace rwal {
 
-/// What a client's writers and readers share. Thread-safe.
+/// What the writers and readers of one log share. Thread-safe.
 class Client::Impl {
  public:
-  explicit Impl(size_t max_buffered_bytes) : budget_(max_buffered_bytes) {}
+  /// `sessions_per_thread` writers and readers share a network thread before the next one is used.
+  Impl(std::shared_ptr<Cluster::Impl> cluster, ClientCoreOptions options, size_t sessions_per_thread);
   ~Impl();
 
-  /// Starts the network threads and waits until a node has answered each of them.
-  Result<void> connect(const ClientOptions& options, Timeout timeout);
+  /// Starts to connect to the log that the cluster's options select, without a lookup.
+  static Result<std::shared_ptr<Impl>> open_only_log(const std::shared_ptr<Cluster::Impl>& cluster);
+  /// Starts to connect to one of many logs. It uses further threads only if it gets many writers or readers.
+  static Result<std::shared_ptr<Impl>> open_located_log(const std::shared_ptr<Cluster::Impl>& cluster,
+                                                        const LogLocation& location);
+  /// Waits until a node has answered each of the log's first `thread_count` threads.
+  Result<void> wait_for_topology(TimePoint deadline, size_t thread_count = 1);
 
-  /// Fails in a child of `fork`. Each public call checks it before it uses a network thread or a mutex.
-  [[nodiscard]] Result<void> check_process() const { return fork_detector_.check_process(); }
+  [[nodiscard]] Result<void> check_process() const { return cluster_->check_process(); }
 
   /// Returns the threads in rotation.
-  ClientThread& select_thread() { return *threads_[next_thread_index_++ % threads_.size()]; }
-  void send_commits() {
-    for (const auto& thread : threads_) thread->send_commits();
-  }
+  LogThread& select_thread() { return start_thread(session_count_++ / sessions_per_thread_); }
+  void send_commits() { cluster_->send_commits(); }
   BufferBudget& get_budget() { return budget_; }
   InstanceCache& get_instance_cache() { return *instance_cache_; }
 
@@ -35,7 +38,7 @@ class Client::Impl {
     return lagging_consumers_;
   }
   Topology get_topology();
-  BranchTracker& get_branch() { return *branch_; }
+  BranchTracker& get_branch() { return *options_.branch; }
   Result<LogId> wait_for_log_id(Timeout timeout);
 
   /// An application whose stored lsn equals the log's end may never read from the reader that it opened
@@ -51,15 +54,18 @@ class Client::Impl {
                     RequestSession::ResponseCallback callback);
 
  private:
-  Result<void> wait_for_topology(ClientThread& thread, TimePoint deadline);
+  /// Returns the thread with `index`, modulo their count, and starts the log on it if necessary.
+  LogThread& start_thread(size_t index);
   /// Waits until `check` succeeds, all nodes have rejected the client, or `deadline`.
-  Result<void> wait_for_report(ClientThread& thread, TimePoint deadline,
+  Result<void> wait_for_report(LogThread& thread, TimePoint deadline,
                                Result<void> (*check)(const TopologyWatcher&));
   void publish_topology(const TopologyWatcher& watcher);
 
-  ForkDetector fork_detector_;
+  const std::shared_ptr<Cluster::Impl> cluster_;
+  const ClientCoreOptions options_;
+  const size_t sessions_per_thread_;
+  const size_t log_index_;
   BufferBudget budget_;
-  std::shared_ptr<BranchTracker> branch_;
   std::mutex mutex_;
   std::condition_variable report_received_;
   uint64_t report_count_ = 0;
@@ -67,10 +73,12 @@ class Client::Impl {
 
   std::atomic<bool> is_checkpoint_requested_ = false;
   std::atomic<bool> has_returned_end_ = false;
-  std::atomic<size_t> next_thread_index_ = 0;
+  std::atomic<size_t> session_count_ = 0;
   std::map<std::string, RequestSession> request_sessions_;  ///< By address. Used only on the first thread.
-  std::vector<std::unique_ptr<ClientThread>> threads_;
-  std::optional<InstanceCache> instance_cache_;  ///< Set by `connect`. Uses the first thread.
+  std::mutex thread_mutex_;
+  /// The first one always exists. `thread_mutex_` guards the others, which are null until their first use.
+  std::vector<std::unique_ptr<LogThread>> threads_;
+  std::optional<InstanceCache> instance_cache_;  ///< Uses the first thread.
 };
 
 }  // namespace rwal

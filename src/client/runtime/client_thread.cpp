@@ -38,10 +38,9 @@ void assert_blocking_allowed() {
 }
 
 Result<std::unique_ptr<ClientThread>> ClientThread::start(const ClientOptions& options,
-                                                          const ClientHello& hello,
-                                                          std::shared_ptr<BranchTracker> branch) {
+                                                          const ClientHello& hello) {
   const SignalBlocker signal_blocker;
-  std::unique_ptr<ClientThread> thread(new ClientThread(options.connections_per_thread));
+  std::unique_ptr<ClientThread> thread(new ClientThread);
   thread->can_caller_send_ =
       options.thread_count * options.connections_per_thread <= kMaxCallerConnectionCount;
   RWAL_ASSIGN_OR_RETURN(thread->transport_,
@@ -51,11 +50,10 @@ Result<std::unique_ptr<ClientThread>> ClientThread::start(const ClientOptions& o
                                           std::bind_front(&ClientThread::handle_events, thread.get())));
   std::random_device random_device;
   const uint64_t random_seed = std::uniform_int_distribution<uint64_t>()(random_device);
-  ClientCoreOptions core_options{options.servers, random_seed, std::move(branch), options.log_name};
-  core_options.hello = hello;
-  core_options.coalescer = {.min_interval = options.coalescing_interval,
-                            .wake_owner = [self = thread.get()] { self->post_task([](ClientCore&) {}); }};
-  thread->core_ = std::make_unique<ClientCore>(core_options, *thread->transport_, TimePoint::clock::now());
+  ClientLoopOptions loop_options{.servers = options.servers, .random_seed = random_seed, .hello = hello};
+  loop_options.coalescer = {.min_interval = options.coalescing_interval,
+                            .wake_owner = [self = thread.get()] { self->post_task([](ClientLoop&) {}); }};
+  thread->loop_ = std::make_unique<ClientLoop>(loop_options, *thread->transport_, TimePoint::clock::now());
   return thread;
 }
 
@@ -63,57 +61,51 @@ ClientThread::~ClientThread() {
   if (!transport_) return;
   wait_for_completion<std::monostate>([this](const auto& complete) {
     transport_->post_task([this, complete] {
-      channels_.clear();
-      core_.reset();
+      loop_.reset();
       complete({});
     });
   });
   transport_->stop();
 }
 
-void ClientThread::post_task(std::function<void(ClientCore&)> task) {
+void ClientThread::post_task(std::function<void(ClientLoop&)> task) {
   const CancellationBlocker cancellation_blocker;
   transport_->post_task([this, task = std::move(task)] {
     begin_events();
-    task(*core_);
+    task(*loop_);
     finish_events();
   });
 }
 
-void ClientThread::run_task(const std::function<void(ClientCore&)>& task) {
-  run_operation<std::monostate>([&](ClientCore& core, const auto& complete) {
-    task(core);
+void ClientThread::run_task(const std::function<void(ClientLoop&)>& task) {
+  run_operation<std::monostate>([&](ClientLoop& loop, const auto& complete) {
+    task(loop);
     complete({});
   });
 }
 
 void ClientThread::send_commits() noexcept {
-  if (!can_caller_send_ || !core_->get_coalescer().end_burst(TimePoint::clock::now())) return;
+  if (!can_caller_send_ || !loop_->get_coalescer().end_burst(TimePoint::clock::now())) return;
   const CancellationBlocker cancellation_blocker;
   const SignalBlocker signal_blocker;  // A reconnection can start a thread, also after the task returns.
   thread_local const ThreadExitDetector kExitDetector;
   if (is_network_thread || is_thread_exiting || !transport_->try_run_task([this] {
-        core_->send_submissions(TimePoint::clock::now());
+        loop_->send_submissions(TimePoint::clock::now());
         request_wakeup();
       })) {
-    post_task([this](ClientCore& core) { core.get_coalescer().dispatch_for_caller(now_); });
+    post_task([this](ClientLoop& loop) { loop.get_coalescer().dispatch_for_caller(now_); });
   }
-}
-
-WriterChannel& ClientThread::select_channel() {
-  const size_t index = writer_count_++ % connection_count_;
-  return index < channels_.size() ? channels_[index] : channels_.emplace_back(*core_);
 }
 
 void ClientThread::handle_events(EventGroup& group) {
   // The destructor has closed all connections, so only a wake-up can remain.
-  if (!core_) return;
+  if (!loop_) return;
   begin_events();
   while (auto event = group.take_event()) {
     if (event->message) {
-      core_->handle_message(event->connection, std::move(*event->message));
+      loop_->handle_message(event->connection, std::move(*event->message));
     } else {
-      core_->handle_disconnect(event->connection, event->message.error());
+      loop_->handle_disconnect(event->connection, event->message.error());
     }
   }
 
@@ -123,18 +115,18 @@ void ClientThread::handle_events(EventGroup& group) {
 void ClientThread::begin_events() {
   is_network_thread = true;
   now_ = TimePoint::clock::now();
-  core_->begin_events(now_);
+  loop_->begin_events(now_);
 }
 
 void ClientThread::finish_events() {
   run_deferred_tasks();
-  core_->finish_events();
+  loop_->finish_events();
   run_deferred_tasks();
   request_wakeup();
 }
 
 void ClientThread::request_wakeup() {
-  const TimePoint deadline = core_->get_next_deadline();
+  const TimePoint deadline = loop_->get_next_deadline();
   if (deadline != kNoDeadline) transport_->request_wakeup(deadline);
 }
 

@@ -3,8 +3,7 @@
 #include <future>
 #include <memory>
 
-#include "client/core/client_core.h"
-#include "client/core/writer_channel.h"
+#include "client/core/client_loop.h"
 #include "net/transport.h"
 #include "platform/adaptive_mutex.h"
 #include "rwal/client.h"
@@ -30,50 +29,43 @@ Value wait_for_completion(const Start& start) {
   return future.get();
 }
 
-/// Runs one `ClientCore` over real sockets. Thread-safe.
+/// Runs one `ClientLoop` over real sockets. Thread-safe.
 class ClientThread {
  public:
-  /// Requires that all sessions are destroyed.
+  /// Requires that its logs are destroyed.
   ~ClientThread();
 
-  static Result<std::unique_ptr<ClientThread>> start(const ClientOptions& options, const ClientHello& hello,
-                                                     std::shared_ptr<BranchTracker> branch);
+  static Result<std::unique_ptr<ClientThread>> start(const ClientOptions& options, const ClientHello& hello);
 
   /// Runs `task` on the thread, inside a group of events. Tasks run in order.
-  void post_task(std::function<void(ClientCore&)> task);
+  void post_task(std::function<void(ClientLoop&)> task);
   /// Like `post_task`, but returns after `task` has run.
-  void run_task(const std::function<void(ClientCore&)>& task);
-  /// Posts `start(core, complete)` and returns the value that `complete` receives.
+  void run_task(const std::function<void(ClientLoop&)>& task);
+  /// Posts `start(loop, complete)` and returns the value that `complete` receives.
   template <typename Value, typename Start>
   Value run_operation(const Start& start) {
     return wait_for_completion<Value>([&](const auto& complete) {
-      post_task([start, complete](ClientCore& core) { start(core, complete); });
+      post_task([start, complete](ClientLoop& loop) { start(loop, complete); });
     });
   }
 
   /// See `Client::send_commits`.
   void send_commits() noexcept;
 
-  /// Returns the connections for writers in rotation. Only for tasks.
-  WriterChannel& select_channel();
-
  private:
-  explicit ClientThread(size_t connection_count) : connection_count_(connection_count) {}
+  ClientThread() = default;
 
   void handle_events(EventGroup& group);
   void begin_events();
   void finish_events();
   void request_wakeup();
 
-  const size_t connection_count_;
   bool can_caller_send_ = false;
   std::unique_ptr<Transport> transport_;
 
   // Used only on the network thread.
-  std::unique_ptr<ClientCore> core_;
+  std::unique_ptr<ClientLoop> loop_;
   TimePoint now_;
-  std::deque<WriterChannel> channels_;
-  size_t writer_count_ = 0;
 };
 
 }  // namespace rwal

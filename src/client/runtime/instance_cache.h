@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "client/core/discovery_session.h"
-#include "client/runtime/client_thread.h"
+#include "client/runtime/log_thread.h"
 
 namespace rwal {
 
@@ -12,7 +12,7 @@ namespace rwal {
 /// same name. Thread-safe.
 class InstanceCache {
  public:
-  explicit InstanceCache(ClientThread& thread) : thread_(thread) {}
+  explicit InstanceCache(LogThread& thread) : thread_(thread) {}
   ~InstanceCache();
 
   Result<std::optional<ActiveInstance>> get_active_instance(const std::string& engine, TimePoint deadline);
@@ -27,7 +27,7 @@ class InstanceCache {
   /// Runs on the network thread.
   void publish_state();
 
-  ClientThread& thread_;
+  LogThread& thread_;
   std::optional<DiscoverySession> session_;  ///< Used only on the network thread.
 
   std::mutex mutex_;

@@ -127,7 +127,7 @@ class LeasedWriter::Impl {
   }
 
   std::shared_ptr<Client::Impl> client_;
-  ClientThread& thread_;
+  LogThread& thread_;
   std::unique_ptr<LeaseSession> session_;  ///< Used only on the network thread.
   std::atomic<bool> is_renewal_requested_ = false;
   std::atomic<bool> is_renewal_automatic_ = false;

@@ -48,11 +48,12 @@ class Reader::Impl {
     return result;
   }
 
-  Result<std::span<const Commit>> read_commits(Timeout timeout) {
+  /// Without `timeout`, it does not block.
+  Result<std::span<const Commit>> read_commits(std::optional<Timeout> timeout) {
     RWAL_RETURN_IF_ERROR(client_->check_process());
     if (!is_decoding_) {
       batches_.clear();
-      RWAL_ASSIGN_OR_RETURN(batches_, wait_for_batches(make_deadline(timeout)));
+      RWAL_ASSIGN_OR_RETURN(batches_, timeout ? wait_for_batches(make_deadline(*timeout)) : poll_batches());
     }
     is_decoding_ = true;
     std::span<const Commit> commits = decoder_.decode_batches(batches_, from_lsn_);
@@ -77,6 +78,17 @@ class Reader::Impl {
     if (published_) RWAL_RETURN_IF_ERROR(*published_);
     lock.unlock();
     return make_error(get_unavailable_error());
+  }
+
+  void set_ready_callback(ReadyCallback callback) {
+    if (!client_->check_process()) return;
+    thread_.run_task([&](ClientCore&) {
+      on_ready_ = std::move(callback);
+      std::unique_lock lock(mutex_);
+      if (!published_ || !on_ready_) return;
+      lock.unlock();
+      on_ready_();
+    });
   }
 
   bool is_receiving() {
@@ -124,6 +136,18 @@ class Reader::Impl {
     has_passed_to_lsn_ = session_->has_passed_to_lsn();
     lock.unlock();
     if (is_published || has_started || has_search_changed) result_published_.notify_one();
+    if (is_published && on_ready_) on_ready_();
+  }
+
+  /// Requires `mutex_` and `published_`.
+  Result<std::vector<Batch>> take_published_result() {
+    if (has_backlog_) thread_.post_task([this](ClientCore&) { publish_result(); });
+    return *std::exchange(published_, std::nullopt);
+  }
+
+  Result<std::vector<Batch>> poll_batches() {
+    const std::scoped_lock lock(mutex_);
+    return published_ ? take_published_result() : std::vector<Batch>{};
   }
 
   Result<std::vector<Batch>> wait_for_batches(TimePoint deadline) {
@@ -133,10 +157,7 @@ class Reader::Impl {
     result_published_.wait_until(lock, deadline, [this] { return published_.has_value(); });
     // A backlog is about to be published, and a short timeout must not report it as the tail.
     result_published_.wait(lock, [this] { return published_ || !has_backlog_; });
-    if (auto batches = std::exchange(published_, std::nullopt)) {
-      if (has_backlog_) thread_.post_task([this](ClientCore&) { publish_result(); });
-      return std::move(*batches);
-    }
+    if (published_) return take_published_result();
     // A reader that is just moving to another node knows no less than one between two keepalives.
     if (is_at_tail_ || tail_end_time_ > deadline - kReadKeepaliveInterval) return std::vector<Batch>{};
     lock.unlock();
@@ -150,11 +171,12 @@ class Reader::Impl {
   }
 
   std::shared_ptr<Client::Impl> client_;
-  ClientThread& thread_;
+  LogThread& thread_;
 
   // Used only on the network thread.
   std::unique_ptr<ReaderSession> session_;
   std::unique_ptr<RequestSession> end_request_;
+  ReadyCallback on_ready_;
 
   // Guarded by `mutex_`.
   std::mutex mutex_;
@@ -210,5 +232,13 @@ Result<Lsn> Reader::get_start_lsn(Timeout timeout) {
 Result<std::span<const Commit>> Reader::read_commits(Timeout timeout) {
   return impl_->report_result(impl_->read_commits(timeout));
 }
+
+Result<std::span<const Commit>> Reader::poll_commits() {
+  Result<std::span<const Commit>> commits = impl_->read_commits(std::nullopt);
+  // An empty result is no answer of a node about the reader's position.
+  return commits && commits->empty() ? commits : impl_->report_result(std::move(commits));
+}
+
+void Reader::set_ready_callback(ReadyCallback callback) { impl_->set_ready_callback(std::move(callback)); }
 
 }  // namespace rwal

@@ -78,7 +78,7 @@ class Writer::Impl {
   }
 
   std::shared_ptr<Client::Impl> client_;
-  ClientThread& thread_;
+  LogThread& thread_;
   WriterOptions options_;
   std::atomic<Lsn> start_lsn_;
 

@@ -46,6 +46,8 @@ Result<void> ReaderService::handle_subscribe(ConnectionId connection, const Subs
   const auto path = get_process_path(clients_.get_connections().at(connection).hello);
   subscription.process_hash = boost::hash_range(path.begin(), path.end());
   if (subscribe.to_lsn) subscription.to_lsn = *subscribe.to_lsn;
+  subscription.from_lsn = from_lsn;
+  subscription.omits_idle_keepalives = subscribe.omits_idle_keepalives;
   if (subscribe.from_unix_time) {
     RWAL_ASSIGN_OR_RETURN(const TimeRun run,
                           state.time_runs.select_run(*subscribe.from_unix_time, subscribe.min_run_lsn));
@@ -129,6 +131,15 @@ void ReaderService::send_batches(bool is_synchronized) {
   }
 }
 
+bool ReaderService::needs_keepalive(const Subscription& subscription, bool is_synchronized) const {
+  return !subscription.omits_idle_keepalives || !is_synchronized || subscription.idle_lsn != commit_lsn_;
+}
+
+bool ReaderService::has_due_keepalives(bool is_synchronized) const {
+  return std::ranges::any_of(
+      subscriptions_, [&](const auto& entry) { return needs_keepalive(entry.second, is_synchronized); });
+}
+
 Result<void> ReaderService::check_not_removed() const {
   if (!log_.get_state().is_node_removed(options_.node)) return {};
   return make_error(ErrorCode::kUnavailable, "node={} was removed, and no longer follows the log",
@@ -140,6 +151,8 @@ Result<void> ReaderService::advance_search(ConnectionId connection, Subscription
   if (!lsn) return {};
   subscription.search.reset();
   subscription.cursor = BatchCursor(log_, loader_, *lsn);
+  subscription.from_lsn = *lsn;
+  subscription.idle_lsn.reset();
   subscription.keepalive_time = now_;
   network_.send(connection,
                 SubscriptionStarted{.from_lsn = *lsn, .is_open_ended = *lsn > subscription.search_end_lsn});
@@ -176,7 +189,12 @@ Result<uint64_t> ReaderService::serve_subscription(Subscription& subscription, b
     }
   }
   assign_pending_read(subscription);
-  if (batches.empty() && now_ < subscription.keepalive_time) return kLookupWorkBytes;
+  if (batches.empty() &&
+      (now_ < subscription.keepalive_time || !needs_keepalive(subscription, is_synchronized)))
+    return kLookupWorkBytes;
+  const Lsn awaited_lsn = std::max(subscription.from_lsn, subscription.sent_lsn + 1);
+  const bool is_at_tail = is_synchronized && !subscription.search && commit_lsn_ < awaited_lsn;
+  subscription.idle_lsn = is_at_tail ? std::optional(commit_lsn_) : std::nullopt;
   uint64_t byte_count = 0;
   for (const Batch& batch : batches) byte_count += batch.size();
   const uint64_t work_bytes = kMessageWorkBytes + batches.size() * kLookupWorkBytes + byte_count;

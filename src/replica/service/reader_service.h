@@ -37,6 +37,8 @@ class ReaderService {
 
   /// Returns true if the last round has left work for the next.
   [[nodiscard]] bool has_ready_reader() const { return !ready_.empty(); }
+  /// Returns false if `handle_tick` would send nothing, because every reader knows that it is at the tail.
+  [[nodiscard]] bool has_due_keepalives(bool is_synchronized) const;
   [[nodiscard]] bool has_subscription(ConnectionId connection) const {
     return subscriptions_.contains(connection);
   }
@@ -58,9 +60,14 @@ class ReaderService {
     Lsn to_lsn{UINT64_MAX};
     size_t process_hash = 0;
     Lsn sent_lsn;  ///< Of the last commit that `cursor` has returned.
+    Lsn from_lsn;
+    bool omits_idle_keepalives = false;
+    /// The last message has shown the reader that it is at the tail, which was at this lsn.
+    std::optional<Lsn> idle_lsn;
   };
   using Queue = boost::intrusive::list<Subscription, boost::intrusive::constant_time_size<false>>;
 
+  [[nodiscard]] bool needs_keepalive(const Subscription& subscription, bool is_synchronized) const;
   [[nodiscard]] Result<void> check_not_removed() const;
   Result<void> advance_search(ConnectionId connection, Subscription& subscription);
   [[nodiscard]] SendPriority select_priority() const;

@@ -20,6 +20,20 @@ TEST(BufferBudgetTest, AdmitsLightWriterBesideHeavyOnes) {
   EXPECT_TRUE(budget.acquire_bytes(light_share, kKiB, {}));
 }
 
+TEST(BufferBudgetTest, StalledLogWithManyWritersLeavesHalfOfThePoolToOtherLogs) {
+  const auto pool = std::make_shared<BufferPool>(kMiB);
+  BufferBudget stalled_log(pool);
+  BufferBudget other_log(pool);
+  other_log.add_writer();
+  std::array<BufferBudget::Share, 64> shares{};
+  for (auto& share : shares) {
+    stalled_log.add_writer();
+    while (stalled_log.acquire_bytes(share, kKiB, {})) continue;
+  }
+  BufferBudget::Share other_share = 0;
+  EXPECT_TRUE(other_log.acquire_bytes(other_share, kMiB / 2, {}));
+}
+
 TEST(BufferBudgetTest, ReleaseAdmitsWaitingWriter) {
   BufferBudget budget(kKiB);
   BufferBudget::Share share = 0;

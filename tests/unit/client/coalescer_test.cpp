@@ -39,6 +39,24 @@ TEST_F(CoalescerTest, DispatchesAtOnceOnlyIfACommitCouldExpireFirst) {
   EXPECT_EQ(coalescer.get_deadline(now), now);
 }
 
+TEST_F(CoalescerTest, LengthensIntervalOnlyWhileManySharedSocketsAreBusy) {
+  TimePoint time = now + std::chrono::milliseconds(1);
+  std::vector<uint64_t> window_indexes(12);
+  const auto measure_interval = [&](size_t socket_count) {
+    Duration interval{};
+    for (int count = 0; count < 100; ++count, time += interval) {
+      coalescer.request_dispatch(*this);
+      coalescer.dispatch_if_due(time);
+      for (size_t index = 0; index < socket_count; ++index)
+        coalescer.record_busy_socket(window_indexes[index]);
+      interval = coalescer.get_deadline(time) - time;
+    }
+    return interval;
+  };
+  EXPECT_EQ(measure_interval(12), std::chrono::microseconds(360));
+  EXPECT_EQ(measure_interval(1), kTestInterval);
+}
+
 TEST_F(CoalescerTest, EarlyEndOfBurstWaitsOnlyForTheInterval) {
   EXPECT_TRUE(coalescer.end_burst(now + kTestInterval));
   EXPECT_EQ(wakeup_count, 1);

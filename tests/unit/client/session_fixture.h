@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/core/client_core.h"
+#include "simulation/single_log_client.h"
 
 namespace rwal {
 
@@ -110,7 +110,7 @@ class SessionFixture : public testing::Test, public Network {
   ConnectionId session_connection = 0;
   uint64_t probe_count = 0;  ///< Of `WatchTopology` on `session_connection`, which is not answered.
   std::deque<Message> messages;
-  ClientCore core{{.servers = {"n1"}, .random_seed = 1, .coalescer = {.max_interval = {}}}, *this, now};
+  SingleLogClient core{{.servers = {"n1"}, .random_seed = 1, .coalescer = {.max_interval = {}}}, *this, now};
 };
 
 }  // namespace rwal

@@ -18,7 +18,7 @@ TEST_F(TopologyWatcherTest, IgnoresNodesOfAnotherLog) {
 }
 
 TEST_F(TopologyWatcherTest, OutageIsUnavailableAlthoughAStaleAddressServesAnotherLog) {
-  ClientCore client({.servers = {"n1", "stale"}}, *this, now);
+  SingleLogClient client({.servers = {"n1", "stale"}}, *this, now);
   client.finish_events();
   client.handle_disconnect(watch_connections.at("stale"));
   client.handle_message(watch_connections.at("n1"), topologies.at("n1"));
@@ -35,7 +35,7 @@ TEST_F(TopologyWatcherTest, DoesNotFollowAnAddressThatACopyListsToTheOriginal) {
   copy.nodes = {{"n1", "copy1"}, {"n2", "copy2"}, {"n3", "n3"}};
   Topology original = topologies.at("n3");
   original.epoch = Epoch{2};
-  ClientCore client({.servers = {"copy1"}}, *this, now);
+  SingleLogClient client({.servers = {"copy1"}}, *this, now);
   client.finish_events();
   client.handle_message(watch_connections.at("copy1"), copy);
   client.finish_events();
@@ -82,7 +82,7 @@ TEST_F(TopologyWatcherTest, DoesNotFollowACopyWhoseNodesListOnlySomeAddressesOfT
   first.nodes = {{"n1", "copy1"}, {"n2", "copy2"}, {"n3", "n3"}};
   Topology second = topologies.at("n2");
   second.nodes = {{"n1", "n1"}, {"n2", "copy2"}, {"n3", "n3"}};
-  ClientCore client({.servers = {"copy1", "copy2"}}, *this, now);
+  SingleLogClient client({.servers = {"copy1", "copy2"}}, *this, now);
   client.finish_events();
   client.handle_message(watch_connections.at("copy1"), first);
   client.handle_message(watch_connections.at("copy2"), second);
