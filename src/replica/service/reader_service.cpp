@@ -84,6 +84,7 @@ void ReaderService::end_subscription(ConnectionId connection, const Error& reaso
 void ReaderService::handle_disconnect(ConnectionId connection) {
   if (const auto entry = subscriptions_.extract(connection)) {
     read_waiters_.erase(entry.mapped().awaited_read);
+    set_idle(entry.mapped(), false);
     if (entry.mapped().is_replaying) --replaying_count_;
   }
   limit_.remove_connection(connection);
@@ -113,8 +114,10 @@ void ReaderService::mark_ready(Subscription& subscription) {
 
 void ReaderService::send_batches(bool is_synchronized) {
   if (const Lsn commit_lsn = log_.get_committed_end().lsn;
-      std::exchange(commit_lsn_, commit_lsn) != commit_lsn)
+      std::exchange(commit_lsn_, commit_lsn) != commit_lsn) {
     ready_.splice(ready_.end(), commit_waiters_);
+    idle_count_ = 0;
+  }
   Queue blocked;
   for (size_t count = 0; count < kOutputChecksPerRound && !output_waiters_.empty(); ++count) {
     Queue& queue = network_.has_output_space(output_waiters_.front().connection) ? ready_ : blocked;
@@ -131,13 +134,11 @@ void ReaderService::send_batches(bool is_synchronized) {
   }
 }
 
-bool ReaderService::needs_keepalive(const Subscription& subscription, bool is_synchronized) const {
-  return !subscription.omits_idle_keepalives || !is_synchronized || subscription.idle_lsn != commit_lsn_;
-}
-
-bool ReaderService::has_due_keepalives(bool is_synchronized) const {
-  return std::ranges::any_of(
-      subscriptions_, [&](const auto& entry) { return needs_keepalive(entry.second, is_synchronized); });
+void ReaderService::set_idle(Subscription& subscription, bool is_idle) {
+  if (std::exchange(subscription.idle_lsn, std::nullopt) == commit_lsn_) --idle_count_;
+  if (!is_idle || !subscription.omits_idle_keepalives) return;
+  subscription.idle_lsn = commit_lsn_;
+  ++idle_count_;
 }
 
 Result<void> ReaderService::check_not_removed() const {
@@ -152,7 +153,6 @@ Result<void> ReaderService::advance_search(ConnectionId connection, Subscription
   subscription.search.reset();
   subscription.cursor = BatchCursor(log_, loader_, *lsn);
   subscription.from_lsn = *lsn;
-  subscription.idle_lsn.reset();
   subscription.keepalive_time = now_;
   network_.send(connection,
                 SubscriptionStarted{.from_lsn = *lsn, .is_open_ended = *lsn > subscription.search_end_lsn});
@@ -189,12 +189,10 @@ Result<uint64_t> ReaderService::serve_subscription(Subscription& subscription, b
     }
   }
   assign_pending_read(subscription);
-  if (batches.empty() &&
-      (now_ < subscription.keepalive_time || !needs_keepalive(subscription, is_synchronized)))
-    return kLookupWorkBytes;
+  const bool knows_tail = is_synchronized && subscription.idle_lsn == commit_lsn_;
+  if (batches.empty() && (knows_tail || now_ < subscription.keepalive_time)) return kLookupWorkBytes;
   const Lsn awaited_lsn = std::max(subscription.from_lsn, subscription.sent_lsn + 1);
-  const bool is_at_tail = is_synchronized && !subscription.search && commit_lsn_ < awaited_lsn;
-  subscription.idle_lsn = is_at_tail ? std::optional(commit_lsn_) : std::nullopt;
+  set_idle(subscription, is_synchronized && !subscription.search && commit_lsn_ < awaited_lsn);
   uint64_t byte_count = 0;
   for (const Batch& batch : batches) byte_count += batch.size();
   const uint64_t work_bytes = kMessageWorkBytes + batches.size() * kLookupWorkBytes + byte_count;

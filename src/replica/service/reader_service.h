@@ -38,7 +38,9 @@ class ReaderService {
   /// Returns true if the last round has left work for the next.
   [[nodiscard]] bool has_ready_reader() const { return !ready_.empty(); }
   /// Returns false if `handle_tick` would send nothing, because every reader knows that it is at the tail.
-  [[nodiscard]] bool has_due_keepalives(bool is_synchronized) const;
+  [[nodiscard]] bool has_due_keepalives(bool is_synchronized) const {
+    return subscriptions_.size() > (is_synchronized ? idle_count_ : 0);
+  }
   [[nodiscard]] bool has_subscription(ConnectionId connection) const {
     return subscriptions_.contains(connection);
   }
@@ -62,12 +64,12 @@ class ReaderService {
     Lsn sent_lsn;  ///< Of the last commit that `cursor` has returned.
     Lsn from_lsn;
     bool omits_idle_keepalives = false;
-    /// The last message has shown the reader that it is at the tail, which was at this lsn.
+    /// With `omits_idle_keepalives`: the last message has shown the reader that this lsn is the tail.
     std::optional<Lsn> idle_lsn;
   };
   using Queue = boost::intrusive::list<Subscription, boost::intrusive::constant_time_size<false>>;
 
-  [[nodiscard]] bool needs_keepalive(const Subscription& subscription, bool is_synchronized) const;
+  void set_idle(Subscription& subscription, bool is_idle);
   [[nodiscard]] Result<void> check_not_removed() const;
   Result<void> advance_search(ConnectionId connection, Subscription& subscription);
   [[nodiscard]] SendPriority select_priority() const;
@@ -96,7 +98,8 @@ class ReaderService {
   Queue output_waiters_;
   std::unordered_map<BatchLoader::PendingRead, Subscription*> read_waiters_;
   size_t replaying_count_ = 0;
-  Lsn commit_lsn_;  ///< At the last round.
+  size_t idle_count_ = 0;  ///< Of the subscriptions whose `idle_lsn` is `commit_lsn_`.
+  Lsn commit_lsn_;         ///< At the last round.
 };
 
 }  // namespace rwal
