@@ -48,13 +48,13 @@ EtcdSession EtcdSession::clone_for_member(const std::string& endpoint) const {
 }
 
 Result<std::string> EtcdSession::post_request(std::string_view path, const std::string& body,
-                                              Duration timeout, bool expects_key) {
+                                              Duration timeout, EtcdRequestOptions options) {
   const TimePoint deadline = Clock::now() + timeout;
   // A simple token holds a Raft index, and etcd waits until it has applied that index. After a restore it may
   // never do so. Without the token, the request is denied at once.
   std::string token = get_token();
   if (token == std::exchange(unanswered_token_, {})) token.clear();
-  EtcdRequestOptions options{.token = token, .expects_key = expects_key};
+  options.token = token;
   if (is_for_checks_) options.min_attempt_interval = timeout / (std::ssize(config_.endpoints) + 1);
   Result<std::string> response = transport_.post_request(path, body, timeout, options);
   if (!response && Clock::now() >= deadline) unanswered_token_ = token;

@@ -24,7 +24,11 @@ class EtcdSession {
 
   /// See `EtcdTransport::post_request`.
   Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout,
-                                   bool expects_key = false);
+                                   EtcdRequestOptions options);
+  Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout,
+                                   bool expects_key = false) {
+    return post_request(path, body, timeout, EtcdRequestOptions{.expects_key = expects_key});
+  }
 
   [[nodiscard]] const EtcdConfig& get_config() const { return config_; }
   [[nodiscard]] const std::shared_ptr<EtcdClusterSelector>& get_selector() const {

@@ -2,10 +2,11 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "config/config.h"
-#include "format/epoch_record.h"
+#include "format/record_requests.h"
 
 namespace rwal {
 
@@ -53,6 +54,11 @@ class EtcdStore {
   Result<MetadataReply> create_record(const EpochRecord& record, Duration timeout = kEtcdTimeout);
   /// Like `read_record`, but also fails if a swap would. Does not change etcd's revision.
   Result<MetadataReply> probe_write(Duration timeout = kEtcdTimeout);
+  /// Acts on the records of any logs. See `execute_record_operations`.
+  RecordResults execute_operations(std::span<const RecordOperation> operations,
+                                   Duration timeout = kEtcdTimeout);
+  /// `timeout` applies to each of its requests. See `execute_record_poll`.
+  Result<RecordChanges> poll_records(const RecordPoll& poll, Duration timeout = kEtcdTimeout);
   /// Searches etcd's uncompacted revisions for the last record of this key that had an active epoch. It can
   /// miss one that existed for less than 1/16 of the revisions since. `timeout` applies to each request.
   Result<std::optional<LogId>> find_previous_log_id(Duration timeout = kEtcdTimeout);
@@ -61,6 +67,7 @@ class EtcdStore {
 
  private:
   EtcdStore(const std::string& log_name, EtcdSession session);
+  [[nodiscard]] std::string get_record_name() const;
 
   std::string key_;
   std::unique_ptr<EtcdSession> session_;

@@ -18,7 +18,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kMaxResponseBytes = kMiB;
+constexpr size_t kMaxResponseBytes = 4 * kMiB;
+constexpr std::string_view kMemberListPath = "/v3/cluster/member/list";
 constexpr long kInspectionIntervalSeconds = 30;
 
 /// The result of the most recently completed attempt at one endpoint.
@@ -78,6 +79,15 @@ std::string append_setting_hint(std::string_view error) {
   return std::string(error);
 }
 
+std::string describe_member_list_failure(std::string_view error) {
+  return fmt::format(
+      "{} failed with {} (that request detects a member that was forced to be a cluster of its own; permit "
+      "it in "
+      "any proxy; etcd 3.5.28 and 3.6.9 deny it without the root role, so use a later release or grant "
+      "etcd.user that role)",
+      kMemberListPath, error);
+}
+
 /// Returns all of `response` unless it is an error object of the gateway.
 std::string extract_error_message(const std::string& response) {
   const auto document = nlohmann::json::parse(response, nullptr, /*allow_exceptions=*/false);
@@ -92,12 +102,20 @@ std::string extract_value(const std::string& response, const std::string& path) 
   return document.contains(pointer) ? document.at(pointer).dump() : "";
 }
 
-/// A member keeps its cluster_id if it is forced to be a cluster of its own. If a proxy or etcd denies the
-/// list, the cluster_id must suffice.
+/// Returns the first object of `response` that is named "header", without parsing the rest. Its fields have
+/// no nested objects, and those of nested responses follow it.
+std::string extract_header(const std::string& response) {
+  const size_t start = response.find('{', response.find(R"("header")"));
+  return start == std::string::npos ? "" : response.substr(start, response.find('}', start) + 1 - start);
+}
+
+/// A member keeps its cluster_id if it is forced to be a cluster of its own. `state` counts only with a list
+/// that shows whether that has happened.
 EndpointState apply_member_list(EndpointState state, const std::string& member_list) {
   const std::string member_id = extract_value(member_list, "/members/0/ID");
+  if (member_id.empty()) return {fmt::format("the response to {} has no member", kMemberListPath), true};
   state.has_peers = !extract_value(member_list, "/members/1/ID").empty();
-  if (member_id.empty() || state.has_peers) return state;
+  if (state.has_peers) return state;
   state.cluster_id += "/" + member_id;
   state.error += " (its cluster has one member)";
   return state;
@@ -208,12 +226,15 @@ class Attempt {
     if (code != CURLE_OK)
       return {append_setting_hint(error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code)),
               true};
-    if (pending_state_) return apply_member_list(*pending_state_, response_);
     long status = 0;
     curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
     if (status == 200) {
-      const bool lacks_key = expects_key && response_.find(R"("kvs")") == std::string::npos;
-      const std::string cluster_id = extract_value(response_, "/header/cluster_id");
+      if (pending_state_) return apply_member_list(*pending_state_, response_);
+      const bool lacks_key = expects_key && response_.find(R"("kvs")") == std::string::npos &&
+                             response_.find(R"("response_put")") == std::string::npos;
+      const std::string header = extract_header(response_);
+      const std::string cluster_id = extract_value(header, "/cluster_id");
+      if (cluster_id.empty()) return {"the response has no cluster_id", true};
       return {
           .error = fmt::format("it {}, but no majority of etcd.endpoints does so with cluster_id={}; add the "
                                "other members, or correct etcd.endpoints while a primary runs",
@@ -222,12 +243,14 @@ class Attempt {
           .lacks_key = lacks_key,
           .response = response_,
           .cluster_id = cluster_id,
-          .term = cluster_id + "/" + extract_value(response_, "/header/raft_term")};
+          .term = cluster_id + "/" + extract_value(header, "/raft_term")};
     }
     const std::string message = extract_error_message(response_).substr(0, 200);
     const bool is_transient = status >= 500 || status == 408 || status == 429;
-    return {append_setting_hint(fmt::format("HTTP status {} {:?}", status, message)), !is_transient,
-            classify_response(status, response_)};
+    const std::string error = fmt::format("HTTP status {} {:?}", status, message);
+    return {
+        pending_state_ && !is_transient ? describe_member_list_failure(error) : append_setting_hint(error),
+        !is_transient, classify_response(status, response_)};
   }
 
  private:
@@ -394,7 +417,7 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
       attempts.erase(attempt);
       if (needs_member_list) {
         attempts
-            .emplace_back(multi_handle, config_, files.get(), index, "/v3/cluster/member/list", empty_body,
+            .emplace_back(multi_handle, config_, files.get(), index, kMemberListPath, empty_body,
                           options.token)
             .set_pending_state(state);
         continue;

@@ -9,9 +9,13 @@
 namespace rwal {
 namespace {
 
-/// Succeeds if the records cannot be listed: the node's etcd user may be limited to one key.
 Result<void> check_no_other_log_name(EtcdStore& etcd, LogId log_id, const NodeConfig& node) {
-  for (const auto& [log_name, reply] : etcd.list_records().value_or(RecordMap{})) {
+  const Result<RecordMap> records = etcd.list_records();
+  if (!records) {
+    return make_error(records.error().code, "cannot check that log_id={:016x} has no other log_name: {}",
+                      log_id, records.error().message);
+  }
+  for (const auto& [log_name, reply] : *records) {
     if (!reply || reply->record.log_id != log_id) continue;
     // `rwal etcd rebuild` has run since the first read.
     if (const auto own = etcd.read_record(); own && own->record.log_id == log_id) break;

@@ -83,3 +83,17 @@ def test_lost_record_is_rebuilt_after_all_nodes_restart(deployment):
     wait_for_problem(deployment, "etcd has no record", "rwal etcd rebuild")
     deployment.run_command("etcd", "rebuild")
     fail_over_after_repair(deployment)
+
+
+def test_node_without_a_record_does_not_start_unless_it_can_list_the_other_records(deployment):
+    password_path = deployment.directory / "password"
+    password_path.write_text("secret\n")
+    deployment.start_cluster("--tls", "--set=etcd.user=rwal", f"--set=etcd.password_file={password_path}")
+    deployment.wait_until_synchronized()
+    deployment.kill_node("n1")
+    enable_authentication(deployment)
+    for arguments in (["grant-permission", "rwal", "readwrite", "/rwal/logs/mistyped"],
+                      ["revoke-permission", "rwal", "--prefix", "/rwal/logs/"]):
+        run_etcdctl(deployment, "--user=root:secret", "role", *arguments)
+    assert "has no other log_name" in deployment.run_command(
+        "serve", "--node=n1", "--set=log_name=mistyped", expected_status=1)

@@ -85,6 +85,30 @@ class EtcdStoreTest : public testing::Test {
     });
   }
 
+  /// Answers a request to the last reserved port as a member without the key does, but gives `member_list` as
+  /// the HTTP status and the body of the response to that request. Runs until the port is shut down.
+  std::jthread start_fake_member(std::pair<int, std::string> member_list) {
+    EXPECT_EQ(listen(reserved_sockets_.back(), 100), 0);
+    return std::jthread([listener = reserved_sockets_.back(), member_list] {
+      const std::pair<int, std::string> empty_range{
+          200, R"({"header":{"cluster_id":"1","revision":"1"},"responses":[{"response_range":{}}]})"};
+      for (int descriptor = 0; (descriptor = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;
+           close(descriptor)) {
+        std::string request;
+        for (char character = 0; !request.ends_with("]}") && !request.ends_with("\n{}") &&
+                                 recv(descriptor, &character, 1, 0) == 1;)
+          request += character;
+        const auto& [status, body] = request.starts_with("POST /v3/cluster/") ? member_list : empty_range;
+        const std::string response =
+            fmt::format("HTTP/1.1 {} Status\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", status,
+                        body.size(), body);
+        send(descriptor, response.data(), response.size(), MSG_NOSIGNAL);
+        shutdown(descriptor, SHUT_WR);
+        for (char character = 0; recv(descriptor, &character, 1, 0) == 1;) continue;
+      }
+    });
+  }
+
   void stop_last_listener() { shutdown(reserved_sockets_.back(), SHUT_RDWR); }
 
   /// Returns a self-signed certificate that is its own authority.
@@ -306,6 +330,104 @@ TEST_F(EtcdStoreTest, RejectsMemberThatIsForcedToBeClusterOfItsOwn) {
   // A read succeeds only once the member has become its own leader.
   ASSERT_TRUE(wait_until([&] { return open_store(config).read_record().has_value(); }));
   EXPECT_EQ(get_error_code(store.read_record(1s)), ErrorCode::kUnavailable);
+}
+
+TEST_F(EtcdStoreTest, AcceptsNoResponseOfEndpointWithoutMemberList) {
+  const auto read_record = [&](int status, const std::string& body) {
+    const std::string url = reserve_url("http");
+    const std::jthread member = start_fake_member({status, body});
+    const ClusterConfig config{.allow_insecure_network = true,
+                               .etcd = {.endpoints = {url, "http://localhost" + url.substr(url.rfind(':'))}}};
+    const Result<MetadataReply> reply = open_store(config).read_record(status == 503 ? 1s : kTestTimeout);
+    stop_last_listener();
+    return reply.error();
+  };
+  EXPECT_EQ(read_record(200, R"({"members":[{"ID":"1"},{"ID":"2"}]})").code, ErrorCode::kNotFound);
+  const Error denial = read_record(403, R"({"message":"etcdserver: permission denied"})");
+  EXPECT_EQ(denial.code, ErrorCode::kPermissionDenied);
+  EXPECT_THAT(denial.message, HasSubstr("etcd 3.5.28 and 3.6.9 deny it without the root role"));
+  for (const int status : {200, 404, 503}) EXPECT_EQ(read_record(status, "").code, ErrorCode::kUnavailable);
+}
+
+TEST_F(EtcdStoreTest, EachOperationOfBatchHasItsOwnResult) {
+  EtcdStore store = open_store(start_etcd(1));
+  std::vector<RecordOperation> operations;
+  for (size_t index = 0; index < kMaxRecordOperationCount; ++index)
+    operations.push_back({fmt::format("log-{}", index), RecordSwap{0, make_record(index)}});
+  const RecordResults created = store.execute_operations(operations, kTestTimeout);
+  for (size_t index = 0; index < operations.size(); ++index) {
+    ASSERT_TRUE(created[index].value().is_swapped);
+    operations[index].swap = RecordSwap{created[index]->revision, make_record(index + 1000)};
+  }
+  operations[3].swap->expected_revision += 1;
+  RecordResults results = store.execute_operations(operations, kTestTimeout);
+  for (size_t index = 0; index < operations.size(); ++index) {
+    EXPECT_EQ(results[index].value().is_swapped, index != 3);
+    EXPECT_EQ(results[index]->record, make_record(index == 3 ? 3 : index + 1000));
+    const MetadataReply stored =
+        store.open_log(operations[index].record_name).read_record(kTestTimeout).value();
+    EXPECT_EQ(stored.revision, results[index]->revision);
+    EXPECT_EQ(stored.record.stored_json, results[index]->record.stored_json);
+  }
+
+  results = store.execute_operations(std::vector<RecordOperation>{{"absent"},
+                                                                  {"new", RecordSwap{0, make_record(1)}},
+                                                                  {"log-3"},
+                                                                  {"log-4", RecordSwap{0, make_record(1)}},
+                                                                  {"lost", RecordSwap{2, make_record(1)}}},
+                                     kTestTimeout);
+  EXPECT_EQ(get_error_code(results[0]), ErrorCode::kNotFound);
+  EXPECT_TRUE(results[1].value().is_swapped);
+  EXPECT_EQ(results[2].value().record, make_record(3));
+  EXPECT_FALSE(results[3].value().is_swapped);
+  EXPECT_EQ(get_error_code(results[4]), ErrorCode::kNotFound);
+}
+
+TEST_F(EtcdStoreTest, CachedRecordDoesNotMatchAnotherValueWithItsRevision) {
+  EtcdStore lost_store = open_store(start_etcd(1, {}, "lost"));
+  EtcdStore store = open_store(start_etcd(1));
+  const MetadataReply cached = lost_store.create_record(make_record(1), kTestTimeout).value();
+  ASSERT_EQ(store.create_record(make_record(1), kTestTimeout).value().revision, cached.revision);
+  const std::vector<RecordOperation> operations{
+      {"absent", RecordSwap{cached.revision, make_record(2), cached.record}},
+      {"default", RecordSwap{cached.revision, make_record(2), cached.record}}};
+  EXPECT_FALSE(store.execute_operations(operations, kTestTimeout)[1].value().is_swapped);
+  const RecordResults results = lost_store.execute_operations(operations, kTestTimeout);
+  EXPECT_EQ(get_error_code(results[0]), ErrorCode::kNotFound);
+  EXPECT_TRUE(results[1].value().is_swapped);
+}
+
+TEST_F(EtcdStoreTest, PollListsChangedRecordsAndDetectsDeletionAndRestore) {
+  const ClusterConfig config = start_etcd(1);
+  EtcdStore store = open_store(config);
+  for (const char* name : {"default", "second", "third"})
+    ASSERT_TRUE(store.open_log(name).create_record(make_record(1), kTestTimeout));
+  RecordCursor cursor;
+  const auto poll_records = [&] {
+    RecordChanges changes = store.poll_records({"default", true, cursor}, kTestTimeout).value();
+    cursor = changes.cursor;
+    return changes;
+  };
+  EXPECT_TRUE(poll_records().is_incomplete);
+  RecordChanges changes = poll_records();
+  EXPECT_EQ(changes.reply.value().record, make_record(1));
+  EXPECT_TRUE(changes.revisions.empty() && !changes.is_incomplete);
+
+  ASSERT_TRUE(store.open_log("second").swap_record(3, make_record(2), kTestTimeout).value().is_swapped);
+  ASSERT_TRUE(store.open_log("fourth").create_record(make_record(1), kTestTimeout));
+  changes = poll_records();
+  EXPECT_EQ(changes.revisions, (std::map<std::string, int64_t>{{"second", 5}, {"fourth", 6}}));
+  EXPECT_FALSE(changes.is_incomplete);
+
+  ASSERT_TRUE(store.open_log("fifth").create_record(make_record(1), kTestTimeout));
+  ASSERT_TRUE(EtcdTransport(config.etcd)
+                  .post_request("/v3/kv/deleterange",
+                                fmt::format(R"({{"key": "{}"}})", encode_base64("/rwal/logs/third")),
+                                kTestTimeout));
+  EXPECT_TRUE(poll_records().is_incomplete);
+  EXPECT_FALSE(poll_records().is_incomplete);
+  cursor.revision += 10;
+  EXPECT_TRUE(poll_records().is_incomplete);
 }
 
 TEST_F(EtcdStoreTest, AcceptsSingleMemberAtSeveralEndpoints) {
