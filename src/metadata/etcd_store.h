@@ -39,6 +39,7 @@ class EtcdStore {
   /// `EtcdSession::clone_for_checks`.
   [[nodiscard]] EtcdStore open_for_checks() const;
   [[nodiscard]] EtcdMemberMonitor create_member_monitor() const;
+  [[nodiscard]] std::string get_record_name() const;
 
   EtcdStore(EtcdStore&&) noexcept;
   EtcdStore& operator=(EtcdStore&&) noexcept;
@@ -67,7 +68,6 @@ class EtcdStore {
 
  private:
   EtcdStore(const std::string& log_name, EtcdSession session);
-  [[nodiscard]] std::string get_record_name() const;
 
   std::string key_;
   std::unique_ptr<EtcdSession> session_;

@@ -13,10 +13,9 @@ class ReplicaTable;
 /// The ports of one replica, apart from the network and the observer.
 struct ReplicaPorts {
   DiskPort* storage = nullptr;
-  MetadataPort* metadata = nullptr;
+  std::unique_ptr<MetadataPort> metadata;
   ArchivePort* archive = nullptr;
-  /// What the pointers above refer to, if the replica owns it.
-  std::unique_ptr<MetadataPort> owned_metadata;
+  /// What `archive` refers to, if the replica owns it.
   std::unique_ptr<ArchivePort> owned_archive;
 };
 

@@ -9,7 +9,8 @@ Node::Node(ReplicaOptions options, NodeEnvironment environment)
       environment_(std::move(environment)),
       initial_replica_(replicas_.add_replica(
           replicas_.allocate_id(), options_,
-          {&environment_.initial_storage, &environment_.initial_metadata, environment_.initial_archive})) {}
+          {&environment_.initial_storage, metadata_.open_port(kInitialReplicaId, options_),
+           environment_.initial_archive})) {}
 
 Node::~Node() = default;
 
@@ -20,7 +21,7 @@ void Node::finish_events() {
   for (NodeService* service : services_) service->advance();
   replicas_.finish_events();
   if (environment_.volume != nullptr) environment_.volume->dispatch_commands();
-  if (environment_.metadata != nullptr) environment_.metadata->dispatch_requests();
+  metadata_.dispatch_requests();
   for (NodeService* service : services_) service->finish_events();
 }
 
@@ -78,8 +79,8 @@ void Node::handle_shutdown_request() {
 }
 
 TimePoint Node::get_next_deadline() const {
-  TimePoint deadline = std::min(
-      {replicas_.get_next_deadline(), launcher_.get_next_deadline(), hello_router_.get_next_deadline()});
+  TimePoint deadline = std::min({replicas_.get_next_deadline(), metadata_.get_next_deadline(),
+                                 launcher_.get_next_deadline(), hello_router_.get_next_deadline()});
   for (const NodeService* service : services_) deadline = std::min(deadline, service->get_next_deadline());
   return deadline;
 }

@@ -26,6 +26,8 @@ class Node {
 
   /// Returns the replica, ready for its `handle_` calls in this round. Null unless it exists and has started.
   Replica* wake_replica(ReplicaId id);
+  /// Receives the results of `RecordStorePort`.
+  MetadataBatcher& get_metadata_batcher() { return metadata_; }
   void handle_message(ConnectionId connection, Message message);
   void handle_disconnect(ConnectionId connection) { connections_.handle_disconnect(connection); }
   /// Starts the replica. The store of the initial log must not fail.
@@ -52,8 +54,10 @@ class Node {
   CertificateState certificates_;
   bool is_shutting_down_ = false;
   ConnectionTable connections_{environment_.network};
+  MetadataBatcher metadata_{now_, environment_.records, std::bind_front(&Node::wake_replica, this)};
   ReplicaTable replicas_{now_, connections_, environment_};
-  const NodeContext context_{options_, now_, environment_, connections_, replicas_, catalog_, certificates_};
+  const NodeContext context_{options_,  now_,      environment_, connections_,
+                             metadata_, replicas_, catalog_,     certificates_};
   ReplicaLauncher launcher_{context_};
   /// Each service is a member above this line, and an element here.
   const std::vector<NodeService*> services_{};

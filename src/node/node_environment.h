@@ -13,14 +13,22 @@ namespace rwal {
 /// The replica of the log that `rwal init` created.
 inline constexpr ReplicaId kInitialReplicaId = 1;
 
-/// The epoch records of all catalog logs.
-class MetadataProvider {
+/// A lane runs one request to etcd at a time. Epoch changes use the lanes below this one, so a background
+/// check never delays them.
+inline constexpr size_t kRecordCheckLane = 2;
+inline constexpr size_t kRecordLaneCount = kRecordCheckLane + 1;
+
+/// The epoch records of all logs. Each request ends within a timeout.
+class RecordStorePort {
  public:
-  virtual ~MetadataProvider() = default;
-  /// The node destroys the port after its replica, possibly while requests are in progress.
-  virtual std::unique_ptr<MetadataPort> open_port(ReplicaId replica, const ReplicaOptions& options) = 0;
-  /// Ends a group of events. The requests of all ports since the last call may share a request to etcd.
-  virtual void dispatch_requests() = 0;
+  virtual ~RecordStorePort() = default;
+  /// At most `kMaxRecordOperationCount`, on distinct records. After an error, a swap may still happen.
+  /// `MetadataBatcher::handle_results`.
+  virtual void execute_operations(size_t lane, std::vector<RecordOperation> operations) = 0;
+  /// Uses `kRecordCheckLane`. `MetadataBatcher::handle_poll_result`.
+  virtual void poll_records(RecordPoll poll) = 0;
+  /// Requires an archive. `Replica::handle_archive_mark_result`.
+  virtual void read_archive_mark(ReplicaId replica, LogId log_id) = 0;
 };
 
 /// The archives of all catalog logs.
@@ -36,15 +44,14 @@ struct NodeEnvironment {
   ReplicaObserver& observer;
   /// Returns Unix time minus `TimePoint::time_since_epoch()`. The clock can step, so each tick uses it.
   std::function<Duration()> read_unix_time_offset;
+  RecordStorePort& records;
 
   // The ports of the initial log.
   DiskPort& initial_storage;
-  MetadataPort& initial_metadata;
   ArchivePort* initial_archive = nullptr;  ///< Null without `archive_url`.
 
-  // The ports of catalog logs. Without `volume` and `metadata`, the node hosts only the initial log.
+  // The ports of catalog logs. Without `volume`, the node hosts only the initial log.
   VolumePort* volume = nullptr;
-  MetadataProvider* metadata = nullptr;
   ArchiveProvider* archive = nullptr;  ///< Null without `archive_url`.
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/metadata_batcher.h"
 #include "node/replica_table.h"
 
 namespace rwal {
@@ -10,6 +11,7 @@ struct NodeContext {
   const TimePoint& now;
   const NodeEnvironment& environment;
   ConnectionTable& connections;
+  MetadataBatcher& metadata;
   ReplicaTable& replicas;
   const std::shared_ptr<const Catalog>& catalog;  ///< The latest one. Never null.
   const CertificateState& certificates;           ///< The latest one.

@@ -12,7 +12,7 @@ constexpr Duration kOpenRetryInterval = std::chrono::seconds(5);
 }  // namespace
 
 void ReplicaLauncher::create_missing_replicas() {
-  if (context_.environment.volume == nullptr || context_.environment.metadata == nullptr) return;
+  if (context_.environment.volume == nullptr) return;
   std::erase_if(open_errors_,
                 [&](const auto& entry) { return !context_.catalog->logs.contains(entry.first); });
   for (const auto& [log_name, log] : context_.catalog->logs) {
@@ -27,9 +27,8 @@ void ReplicaLauncher::create_replica(const CatalogLog& log) {
   const ReplicaId id = context_.replicas.allocate_id();
   ReplicaOptions options = create_options(log);
   ReplicaPorts ports{.storage = &environment.volume->add_store(id),
-                     .owned_metadata = environment.metadata->open_port(id, options)};
+                     .metadata = context_.metadata.open_port(id, options)};
   if (environment.archive != nullptr) ports.owned_archive = environment.archive->open_port(id, options);
-  ports.metadata = ports.owned_metadata.get();
   ports.archive = ports.owned_archive.get();
   const SpaceReserve reserve = derive_space_reserve(options);
   HostedReplica& hosted = context_.replicas.add_replica(id, std::move(options), std::move(ports));

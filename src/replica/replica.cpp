@@ -143,6 +143,8 @@ void Replica::handle_metadata_result(uint64_t request_id, const Result<MetadataR
   components_->is_control_path_due = true;
 }
 
+void Replica::handle_record_change() { components_->record_monitor.check_record(); }
+
 void Replica::handle_record_check_result(const Result<MetadataReply>& reply) {
   components_->record_monitor.handle_check_result(reply);
   components_->is_control_path_due = true;

@@ -44,6 +44,7 @@ class Replica {
   void handle_maintenance_result(bool has_prewritten);
   void handle_repair_result(const Result<void>& result);
   void handle_metadata_result(uint64_t request_id, const Result<MetadataReply>& reply);
+  void handle_record_change();
   void handle_record_check_result(const Result<MetadataReply>& reply);
   void handle_archive_mark_result(const Result<std::optional<Supersession>>& mark);
   void handle_archive_result(uint64_t job_id, const ArchiveJobResult& result);

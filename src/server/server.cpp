@@ -54,7 +54,7 @@ class Server final : private ReplicaObserver {
         disk_(std::move(resources.data_directory), config.disk_model.flush_delay,
               config.disk_model.bandwidth),
         storage_(driver_, logger, metrics_),
-        metadata_(std::move(resources.etcd), resources.archive.get(), options_, driver_),
+        metadata_(std::move(resources.etcd), resources.archive.get(), driver_),
         archive_(create_archive_service(std::move(resources.archive))),
         driver_(options_, create_environment(), *transport_) {}
 
@@ -118,8 +118,8 @@ class Server final : private ReplicaObserver {
     return {.network = *transport_,
             .observer = *this,
             .read_unix_time_offset = read_unix_time_offset,
+            .records = metadata_,
             .initial_storage = storage_,
-            .initial_metadata = metadata_,
             .initial_archive = archive_.get()};
   }
 

@@ -94,6 +94,6 @@ def test_node_without_a_record_does_not_start_unless_it_can_list_the_other_recor
     enable_authentication(deployment)
     for arguments in (["grant-permission", "rwal", "readwrite", "/rwal/logs/mistyped"],
                       ["revoke-permission", "rwal", "--prefix", "/rwal/logs/"]):
-        run_etcdctl(deployment, "--user=root:secret", "role", *arguments)
+        run_etcdctl(deployment, "--user=root:unused", "role", *arguments)
     assert "has no other log_name" in deployment.run_command(
         "serve", "--node=n1", "--set=log_name=mistyped", expected_status=1)

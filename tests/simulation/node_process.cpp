@@ -15,8 +15,8 @@ NodeProcess::NodeProcess(World& world, size_t host_index, const ReplicaOptions& 
       node_(options, {.network = *this,
                       .observer = *this,
                       .read_unix_time_offset = [this] { return world_.clocks.draw_offset(name_); },
+                      .records = *this,
                       .initial_storage = storage_,
-                      .initial_metadata = *this,
                       .initial_archive = world.has_archive_url && name_ != world.scenario.node_without_archive
                                              ? &archive_
                                              : nullptr}) {}
@@ -60,22 +60,24 @@ void NodeProcess::finish_events() {
   if (node_.can_exit()) handle_exit_();
 }
 
-void NodeProcess::swap_record(uint64_t request_id, int64_t expected_revision, const EpochRecord& record) {
-  submit_metadata_request(request_id, SimulatedEtcd::Swap{expected_revision, record});
+void NodeProcess::execute_operations(size_t lane, std::vector<RecordOperation> operations) {
+  world_.etcd.execute_operations(*this, std::move(operations), [this, lane](const RecordResults& results) {
+    node_.get_metadata_batcher().handle_results(lane, results);
+  });
 }
 
-void NodeProcess::check_record(bool probes_write) {
-  world_.etcd.submit_request(
-      *this, probes_write ? std::optional(SimulatedEtcd::Swap{-1}) : std::nullopt,
-      [this](const Result<MetadataReply>& reply) { wake_replica().handle_record_check_result(reply); });
+void NodeProcess::poll_records(RecordPoll poll) {
+  world_.etcd.poll_records(*this, std::move(poll), [this](const Result<RecordChanges>& changes) {
+    node_.get_metadata_batcher().handle_poll_result(changes);
+  });
 }
 
-void NodeProcess::read_archive_mark() {
-  post_event_after(world_.object_store.draw_latency(), [this] {
-    const auto mark = read_supersession(world_.object_store, world_.scenario.node_options.log_id);
-    if (mark && !std::exchange(has_read_mark_, true))
+void NodeProcess::read_archive_mark(ReplicaId replica, LogId log_id) {
+  post_event_after(world_.object_store.draw_latency(), [this, replica, log_id] {
+    const auto mark = read_supersession(world_.object_store, log_id);
+    if (mark && replica == kInitialReplicaId && !std::exchange(has_read_mark_, true))
       has_started_before_mark_read_ = node_.get_initial_replica().get_role() != Role::kStarting;
-    wake_replica().handle_archive_mark_result(mark);
+    if (Replica* recipient = node_.wake_replica(replica)) recipient->handle_archive_mark_result(mark);
   });
 }
 
@@ -83,12 +85,6 @@ void NodeProcess::log_event(Severity /*severity*/, std::string_view message) {
   world_.trace("{} logs: {}", name_, message);
   if (message.starts_with("reserving") && message.find("no standby acknowledges") != std::string_view::npos)
     world_.count_event("epoch.acknowledgment_timeout");
-}
-
-void NodeProcess::submit_metadata_request(uint64_t request_id, std::optional<SimulatedEtcd::Swap> swap) {
-  world_.etcd.submit_request(*this, std::move(swap), [this, request_id](const Result<MetadataReply>& reply) {
-    wake_replica().handle_metadata_result(request_id, reply);
-  });
 }
 
 void NodeProcess::schedule_wakeup() {

@@ -6,7 +6,7 @@
 namespace rwal::simulation {
 
 /// One incarnation of a node: the production `Node`, wired to the simulated ports.
-class NodeProcess final : public Process, private MetadataPort, private ReplicaObserver {
+class NodeProcess final : public Process, private RecordStorePort, private ReplicaObserver {
  public:
   /// `handle_exit` runs when the process ends by itself, and must call `kill`.
   NodeProcess(World& world, size_t host_index, const ReplicaOptions& options, SimulatedDisk& disk,
@@ -28,17 +28,14 @@ class NodeProcess final : public Process, private MetadataPort, private ReplicaO
  private:
   void begin_events() override { node_.begin_events(world_.get_time()); }
   void finish_events() override;
-  void read_record(uint64_t request_id) override { submit_metadata_request(request_id, std::nullopt); }
-  void swap_record(uint64_t request_id, int64_t expected_revision, const EpochRecord& record) override;
-  void check_record(bool probes_write) override;
-  void read_archive_mark() override;
+  void execute_operations(size_t lane, std::vector<RecordOperation> operations) override;
+  void poll_records(RecordPoll poll) override;
+  void read_archive_mark(ReplicaId replica, LogId log_id) override;
   void log_event(Severity severity, std::string_view message) override;
   void record_committed_batch(uint64_t /*byte_count*/, uint64_t /*commit_count*/,
                               Duration /*latency*/) override {}
 
-  void submit_metadata_request(uint64_t request_id, std::optional<SimulatedEtcd::Swap> swap);
   void schedule_wakeup();
-  Replica& wake_replica() { return *node_.wake_replica(kInitialReplicaId); }
 
   World& world_;
   std::string name_;

@@ -40,6 +40,7 @@ struct World : Context {
   SimulatedEtcd etcd{
       *this,
       scenario.etcd_latency,
+      scenario.node_options.log_name,
       {.log_id = scenario.node_options.log_id, .initial_format_version = scenario.initial_format_version}};
   SimulatedObjectStore object_store{*this};
   bool has_archive_url = scenario.has_archive;  ///< For the nodes that start from now on.

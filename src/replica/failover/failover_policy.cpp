@@ -13,6 +13,8 @@ constexpr Duration kSlowMemberDelay = std::chrono::seconds(1);
 constexpr Duration kSlowLinkDelay = 5 * LatencyWindow::kInterval;
 /// A probe loads the primary's link, which may be the one that is full.
 constexpr Duration kProbeInterval = 4 * LatencyWindow::kLength;
+/// Each node learns of a new log within a second.
+constexpr Duration kPlacedPairTimeout = std::chrono::seconds(3);
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 /// Nothing is confirmed during these delays, so they end after 32 times `failure_timeout`.
 constexpr int kMaxAcknowledgmentDelayFactor = 8;
@@ -357,6 +359,15 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_takeover(const C
     return propose_unrequested_takeover(view, *primary);
   }
 
+  if (!membership_.active && options.shares_connections && now_ - *start_time_ < kPlacedPairTimeout) {
+    const auto partners = view.rank_partners(self, StandbyRequirement::kRunning);
+    const auto standby = std::ranges::find(
+        partners, 1, [&](const NodeView* node) { return options.get_placement_index(node->member.node); });
+    if (options.get_placement_index(options.node) != 0 || standby == partners.end() ||
+        !view.can_serve(self) || (!view.is_complete() && now_ - *start_time_ < 2 * options.failure_timeout))
+      return std::nullopt;
+    return Proposal{{describe_missing_primary(view), (*standby)->member}};
+  }
   const auto candidates = view.rank_candidates();
   const auto position = std::find(candidates.begin(), candidates.end(), &self);
   if (position == candidates.end()) return std::nullopt;

@@ -38,6 +38,10 @@ class FailoverPolicy {
   [[nodiscard]] std::vector<std::string> list_relayed_spares() const {
     return feed_policy_.list_relayed_spares();
   }
+  /// Returns true if no time can change the decision, so that it needs no tick.
+  [[nodiscard]] bool is_idle() const {
+    return cause_.empty() && switchover_target_.empty() && !shutdown_deadline_;
+  }
   [[nodiscard]] bool is_shutting_down() const { return shutdown_deadline_.has_value(); }
   [[nodiscard]] bool can_exit() const { return can_exit_; }
 

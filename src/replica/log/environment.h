@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "format/archive_jobs.h"
-#include "format/epoch_record.h"
+#include "format/record_requests.h"
 #include "format/storage_messages.h"
 #include "protocol/network.h"
 #include "replica/log/membership.h"
@@ -43,12 +43,18 @@ class DiskPort : public StoragePort {
 class MetadataPort {
  public:
   virtual ~MetadataPort() = default;
-  /// Both end in `handle_metadata_result`. After an error, a swap may still happen.
+  /// Both end in `handle_metadata_result`, unless a later one replaces the request before it is sent. After
+  /// an error, a swap may still happen.
   virtual void read_record(uint64_t request_id) = 0;
-  virtual void swap_record(uint64_t request_id, int64_t expected_revision, const EpochRecord& record) = 0;
-  /// Reads the record without delaying the requests above. With `probes_write`, it also fails if a swap
-  /// would. `handle_record_check_result`.
-  virtual void check_record(bool probes_write) = 0;
+  virtual void swap_record(uint64_t request_id, RecordSwap swap) = 0;
+  /// Requests with a higher `priority` are sent first, if those of all logs need several transactions.
+  virtual void set_priority(uint64_t /*priority*/) {}
+  /// Reads the record without delaying the requests above, and replaces a pending check. Ends in
+  /// `handle_record_check_result`, which also reports, unrequested, that a swap would fail.
+  /// `handle_record_change` reports that the last result may be outdated.
+  virtual void check_record() = 0;
+  /// Returns the duration of the last write probe, while etcd keeps answering late.
+  [[nodiscard]] virtual std::optional<Duration> find_slow_response_time() const { return std::nullopt; }
   /// Reads the log's supersession mark. Requires an archive. `handle_archive_mark_result`.
   virtual void read_archive_mark() = 0;
 };

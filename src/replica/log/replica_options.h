@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,11 @@ struct ReplicaOptions {
       if (entry.node == node) return entry.address;
     }
     return {};
+  }
+  /// Returns the index of `name` in a catalog log's placement: 0 for its preferred primary, 1 for its
+  /// preferred standby. All nodes of the initial log have 0.
+  [[nodiscard]] int64_t get_placement_index(const std::string& name) const {
+    return shares_connections ? std::ranges::find(nodes, name, &NodeAddress::node) - nodes.begin() : 0;
   }
   /// The longest period of heartbeats and of `Replica::handle_tick`.
   [[nodiscard]] Duration get_tick_interval() const {

@@ -6,11 +6,15 @@ namespace rwal {
 namespace {
 
 constexpr int kMaxTimeoutMultiplier = 16;
+constexpr Duration kRateSampleInterval = std::chrono::seconds(1);
 
 }  // namespace
 
 void EpochChange::advance(const std::optional<EpochPlan>& plan) {
   const std::optional<MetadataReply> current = std::exchange(current_record_, std::nullopt);
+  const bool has_leader = replicator_.is_primary() || replicator_.find_leader() != nullptr;
+  if (std::exchange(had_leader_, has_leader) || has_leader) refresh_time_ = now_ + options_.failure_timeout;
+  update_priority();
   if (attempt_) {
     if (attempt_->step == Step::kSynchronize && is_overdue()) handle_synchronization_timeout();
     if (const std::string abort_reason = find_abort_reason(); !abort_reason.empty())
@@ -23,10 +27,12 @@ void EpochChange::advance(const std::optional<EpochPlan>& plan) {
   const bool has_space =
       estimate_remaining_space(log_.get_storage().get_writable_bytes(), log_.get_durable_end(),
                                log_.get_end()) >= retention_.get_required_space(SpaceClass::kEpochStart);
-  if (plan && has_space && !is_in_own_rack(plan->standby) && now_ >= attempt_time_)
-    return current ? reserve_epoch(*current, *plan) : read_record();
-  if (replicator_.is_primary() || replicator_.find_leader() != nullptr) {
-    refresh_time_ = now_ + options_.failure_timeout;
+  if (plan && has_space && !is_in_own_rack(plan->standby) && now_ >= attempt_time_) {
+    if (current) return reserve_epoch(*current, *plan, /*is_cached=*/false);
+    const MetadataReply* cached = find_cached_record();
+    return cached != nullptr ? reserve_epoch(*cached, *plan, /*is_cached=*/true) : read_record();
+  }
+  if (has_leader) {
     if (!plan && replicator_.get_fence() == membership_.get_active_epoch()) timeout_multiplier_ = 1;
   } else if (now_ >= refresh_time_) {
     // A node without a leader may be a member of an epoch whose activation it has not received.
@@ -50,6 +56,11 @@ void EpochChange::handle_metadata_result(uint64_t request_id, const Result<Metad
     finish_activation(reply);
   } else if (reply && reply->is_swapped) {
     fence_members(*reply);
+  } else if (reply && attempt_->uses_cached_record) {
+    // The failed swap has read the current record.
+    seen_reserved_epoch_ = attempt_->record.reserved_epoch - 1;
+    attempt_.reset();
+    handle_read_record(*reply);
   } else {
     abandon_attempt(reply ? "another node changed the epoch record" : reply.error().message);
   }
@@ -73,8 +84,14 @@ void EpochChange::read_record() {
   metadata_.read_record(start_request());
 }
 
-void EpochChange::swap_record(int64_t revision, const EpochRecord& record) {
-  metadata_.swap_record(start_request(), revision, record);
+void EpochChange::update_priority() {
+  const std::chrono::duration<double> elapsed = now_ - sample_time_;
+  if (elapsed < kRateSampleInterval) return;
+  const uint64_t offset = log_.get_end().offset;
+  const uint64_t byte_count = offset - std::min(offset, sample_offset_);
+  sample_offset_ = offset;
+  metadata_.set_priority(static_cast<uint64_t>(static_cast<double>(byte_count) / elapsed.count()));
+  sample_time_ = now_;
 }
 
 uint64_t EpochChange::start_request() {
@@ -124,12 +141,25 @@ void EpochChange::handle_read_record(const MetadataReply& reply) {
   current_record_ = reply;
 }
 
+const MetadataReply* EpochChange::find_cached_record() const {
+  const std::optional<MetadataReply>& cached = monitor_.get_cached_record();
+  if (!cached || !replicator_.has_started()) return nullptr;
+  const EpochRecord& record = cached->record;
+  // An unfinished reservation needs a read, which lets its candidate go first.
+  const bool is_current =
+      record.reserved_epoch == record.get_active_epoch() && record.reserved_epoch >= seen_reserved_epoch_ &&
+      !find_record_problem(*cached, replicator_.get_known_epochs()) &&
+      !find_exclusion(record, options_.log_id, options_.get_self(), options_.get_address());
+  return is_current ? &*cached : nullptr;
+}
+
 // Step 1.
-void EpochChange::reserve_epoch(const MetadataReply& current, const EpochPlan& plan) {
-  attempt_ = {plan, current.record};
+void EpochChange::reserve_epoch(const MetadataReply& current, const EpochPlan& plan, bool is_cached) {
+  attempt_ = {plan, current.record, is_cached};
   seen_reserved_epoch_ = attempt_->record.reserved_epoch = current.record.reserved_epoch + 1;
   observer_.log(Severity::kInfo, "reserving epoch={}: {}", seen_reserved_epoch_, plan.cause);
-  swap_record(current.revision, attempt_->record);
+  metadata_.swap_record(start_request(), {current.revision, attempt_->record,
+                                          is_cached ? std::optional(current.record) : std::nullopt});
 }
 
 // Step 2.
@@ -209,7 +239,7 @@ void EpochChange::request_activation() {
   for (const std::string& node : log_.get_state().list_removed_nodes()) {
     if (std::ranges::count(record.removed_nodes, node) == 0) record.removed_nodes.push_back(node);
   }
-  swap_record(attempt_->revision, record);
+  metadata_.swap_record(start_request(), {attempt_->revision, std::move(record)});
 }
 
 void EpochChange::finish_activation(const Result<MetadataReply>& reply) {

@@ -37,6 +37,10 @@ class EpochChange {
 
   /// Returns true from the reservation until the activation.
   [[nodiscard]] bool is_candidate() const { return attempt_ && attempt_->step != Step::kReserve; }
+  /// Returns true if it needs no tick until an event or a plan arrives.
+  [[nodiscard]] bool is_idle() const {
+    return !attempt_ && (had_leader_ || (replicator_.has_started() && !replicator_.is_running()));
+  }
   /// See `Heartbeat::timeout_counts`.
   [[nodiscard]] std::map<std::string, uint64_t> get_timeout_counts() const;
   [[nodiscard]] Role get_role() const {
@@ -50,6 +54,7 @@ class EpochChange {
     EpochPlan plan;
     /// As written by the reservation.
     EpochRecord record;
+    bool uses_cached_record = false;
     int64_t revision = 0;
     Step step = Step::kReserve;
     std::vector<Fenced> replies;
@@ -58,14 +63,16 @@ class EpochChange {
   };
 
   void read_record();
-  void swap_record(int64_t revision, const EpochRecord& record);
+  void update_priority();
   uint64_t start_request();
   /// Fails unless this node may act on `reply`. Stops the node if the record excludes it.
   Result<MetadataReply> accept_reply(const Result<MetadataReply>& reply);
   [[nodiscard]] bool has_continuous_peer(const EpochRecord& record) const;
   void handle_read_record(const MetadataReply& reply);
 
-  void reserve_epoch(const MetadataReply& current, const EpochPlan& plan);
+  /// Returns the monitor's record if this node knows of no later change, or null.
+  [[nodiscard]] const MetadataReply* find_cached_record() const;
+  void reserve_epoch(const MetadataReply& current, const EpochPlan& plan, bool is_cached);
   void fence_members(const MetadataReply& reply);
   void select_log();
   [[nodiscard]] Result<void> check_selected_log() const;
@@ -103,6 +110,9 @@ class EpochChange {
   Epoch seen_reserved_epoch_;
   TimePoint attempt_time_;
   TimePoint refresh_time_;
+  bool had_leader_ = false;  ///< At the last `advance`, which may be long ago. A primary is its own leader.
+  TimePoint sample_time_;
+  uint64_t sample_offset_ = 0;  ///< The end of the log at `sample_time_`.
 
   std::optional<Attempt> attempt_;
   /// Doubles with each consecutive failure, so that an attempt can outlast slow disks.

@@ -7,10 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Bounds how long a superseded pair that reaches etcd continues to confirm commits.
-constexpr Duration kCheckInterval = 1s;
-/// Each probe costs every etcd member one flush.
-constexpr Duration kWriteProbeInterval = 3s;
 constexpr Duration kUnmarkedReadInterval = 10s;
 constexpr Duration kMarkedReadInterval = 1s;
 /// A starting node that has not read the mark within this time reports that.
@@ -48,36 +44,38 @@ RecordMonitor::RecordMonitor(const ReplicaOptions& options, const TimePoint& now
 }
 
 void RecordMonitor::handle_tick() {
-  if (now_ >= check_time_) {
-    // Only a write probe clears a problem: a read also succeeds while etcd refuses writes.
-    const bool probes_write = record_problem_ || now_ >= write_probe_time_;
-    if (probes_write) write_probe_time_ = now_ + kWriteProbeInterval;
-    check_time_ = TimePoint::max();
-    known_epochs_ = replicator_.get_known_epochs();
-    metadata_.check_record(probes_write);
-  }
-  if (options_.has_archive && now_ >= mark_read_time_) {
-    mark_read_time_ = TimePoint::max();
-    mark_deadline_ = std::min(mark_deadline_, now_ + kFirstMarkTimeout);
-    metadata_.read_archive_mark();
-  }
+  if (!std::exchange(has_started_, true)) check_record();
+  if (now_ >= mark_read_time_) read_archive_mark();
+}
+
+void RecordMonitor::check_record() {
+  known_epochs_ = replicator_.get_known_epochs();
+  metadata_.check_record();
+}
+
+void RecordMonitor::read_archive_mark() {
+  if (!options_.has_archive || std::exchange(mark_read_time_, TimePoint::max()) == TimePoint::max()) return;
+  mark_deadline_ = std::min(mark_deadline_, now_ + kFirstMarkTimeout);
+  metadata_.read_archive_mark();
 }
 
 void RecordMonitor::handle_check_result(const Result<MetadataReply>& reply) {
-  check_time_ = now_ + kCheckInterval;
+  has_unconfirmed_supersession_ = false;
   std::optional<Problem> problem = find_record_problem(reply, known_epochs_);
   if (reply && reply->record.log_id == options_.log_id) {
     is_log_new_ = !problem && !reply->record.active;
     peers_.set_etcd_addresses(reply->record);
     if (!problem) replicator_.learn_active_epoch(reply->record.active);
   }
+  cached_record_ = problem ? std::nullopt : std::optional(*reply);
   if (reply) {
     const AddressMap& addresses = reply->record.assigned_addresses;
     assigned_address_ = addresses.contains(options_.node) ? addresses.at(options_.node) : "";
     const Supersession* supersession = reply->record.find_supersession(options_.log_id);
     if (supersession != nullptr && is_record_outdated(reply->record, known_epochs_) && !archive_mark_) {
       // The archive shows whether a restore has marked an old record, or the mark has been cancelled.
-      if (mark_read_time_ != TimePoint::max()) mark_read_time_ = now_;
+      has_unconfirmed_supersession_ = true;
+      read_archive_mark();
     } else if (supersession != nullptr) {
       replicator_.stop_node(describe_supersession("etcd", *supersession));
       problem.reset();
@@ -102,7 +100,8 @@ void RecordMonitor::handle_archive_mark_result(const Result<std::optional<Supers
     if (archive_mark_ && replicator_.has_started()) replicator_.stop_node(*archive_mark_);
     first_mark_error_ = mark ? std::nullopt : std::optional(mark.error());
   }
-  mark_read_time_ = now_ + (archive_mark_ || first_mark_error_ ? kMarkedReadInterval : kUnmarkedReadInterval);
+  if (archive_mark_ && has_unconfirmed_supersession_) check_record();
+  mark_read_time_ = now_ + (is_idle() ? kUnmarkedReadInterval : kMarkedReadInterval);
 }
 
 bool RecordMonitor::is_archive_mark_unknown() const {
@@ -116,6 +115,12 @@ bool RecordMonitor::is_archive_mark_unknown() const {
 void RecordMonitor::add_problems(std::vector<Problem>& problems) const {
   if (record_problem_ && record_problem_->description != replicator_.get_stop_cause().description)
     problems.push_back(*record_problem_);
+  if (const std::optional<Duration> duration = metadata_.find_slow_response_time()) {
+    problems.push_back({fmt::format("etcd is slow: a write took {} ms, and a failover waits for two",
+                                    std::chrono::ceil<std::chrono::milliseconds>(*duration).count()),
+                        "check the disks and the load of etcd's members, and this node's connection to them",
+                        "etcd_slow"});
+  }
   if (replicator_.get_role() == Role::kStarting && now_ >= mark_deadline_ && is_archive_mark_pending()) {
     problems.push_back(
         {fmt::format(

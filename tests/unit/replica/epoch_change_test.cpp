@@ -9,9 +9,10 @@ namespace {
 class EpochChangeTest : public testing::Test, public NullEnvironment {
  protected:
   void read_record(uint64_t request_id) override { read_id_ = request_id; }
-  void swap_record(uint64_t /*request_id*/, int64_t /*expected_revision*/,
-                   const EpochRecord& record) override {
-    record_ = record;
+  void swap_record(uint64_t request_id, RecordSwap swap) override {
+    record_ = swap.record;
+    swap_id_ = request_id;
+    expected_record_ = std::move(swap.expected_record);
   }
 
   /// Lets the node read `record_`, and reserve the next epoch unless it backs off.
@@ -29,6 +30,8 @@ class EpochChangeTest : public testing::Test, public NullEnvironment {
   ReplicaComponents node_{{.node = "n1"}, {*this, *this, *this, *this}};
   EpochRecord record_{.reserved_epoch = Epoch{1}};
   uint64_t read_id_ = 0;
+  uint64_t swap_id_ = 0;
+  std::optional<EpochRecord> expected_record_;
 };
 
 TEST_F(EpochChangeTest, ReservesAtOnceIfTheLastReservationPrecedesItsStart) {
@@ -56,6 +59,32 @@ TEST_F(EpochChangeTest, BacksOffIfAnotherNodesUnfinishedEpochHasFencedIt) {
   node_.now += node_.options.failure_timeout;
   propose_epoch(EpochPlan{});
   EXPECT_EQ(record_.reserved_epoch, Epoch{3});
+}
+
+TEST_F(EpochChangeTest, ReservesAgainstTheCachedRecordAndRepeatsAtOnceIfThatWasOutdated) {
+  record_.active = ActiveEpoch{.epoch = Epoch{1}};
+  EpochRecord stored = record_;
+  node_.record_monitor.handle_check_result(MetadataReply{stored});
+  node_.epoch_change.advance(EpochPlan{});
+  EXPECT_EQ(record_.reserved_epoch, Epoch{2});
+  EXPECT_EQ(expected_record_, stored);
+
+  stored.removed_nodes = {"n4"};
+  node_.epoch_change.handle_metadata_result(swap_id_, MetadataReply{stored});
+  node_.epoch_change.advance(EpochPlan{});
+  EXPECT_EQ(record_.reserved_epoch, Epoch{2});
+  EXPECT_EQ(record_.removed_nodes, stored.removed_nodes);
+  EXPECT_EQ(expected_record_, std::nullopt);
+}
+
+TEST_F(EpochChangeTest, BacksOffIfTheSwapOfTheCachedRecordFindsAnotherReservation) {
+  record_.active = ActiveEpoch{.epoch = Epoch{1}};
+  node_.record_monitor.handle_check_result(MetadataReply{record_});
+  node_.epoch_change.advance(EpochPlan{});
+  node_.epoch_change.handle_metadata_result(swap_id_, MetadataReply{record_});
+  node_.epoch_change.advance(EpochPlan{});
+  EXPECT_EQ(record_.reserved_epoch, Epoch{2});
+  EXPECT_FALSE(node_.epoch_change.is_candidate());
 }
 
 }  // namespace

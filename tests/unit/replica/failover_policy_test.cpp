@@ -205,5 +205,24 @@ TEST_F(FailoverPolicyTest, BacksOffWhileNoNewStandbyAcknowledges) {
   EXPECT_EQ(run_stalled_batch(), 1s);
 }
 
+TEST_F(FailoverPolicyTest, FirstPairOfACatalogLogIsThePlacedOneUnlessItDoesNotStart) {
+  membership_.active.reset();
+  const auto find_standby = [&](std::vector<NodeAddress> placement, Duration delay) {
+    ReplicaOptions options = options_;
+    options.nodes = std::move(placement);
+    options.shares_connections = true;
+    FailoverPolicy policy(options, now_, membership_, *this);
+    for (const Duration step : {Duration{}, delay}) {
+      now_ += step;
+      policy.evaluate({{membership_.self, "n1", {.role = Role::kSpare}}, peers_, state_});
+    }
+    return policy.get_plan().value_or(EpochPlan{}).standby.node;
+  };
+  EXPECT_EQ(find_standby({{"n1"}, {"n3"}, {"n2"}}, 0s), "n3");
+  EXPECT_EQ(find_standby({{"n2"}, {"n1"}, {"n3"}}, 2s), "");
+  EXPECT_EQ(find_standby({{"n1"}, {"n4"}, {"n2"}}, 2s), "");
+  EXPECT_EQ(find_standby({{"n1"}, {"n4"}, {"n2"}}, 4s), "n2");
+}
+
 }  // namespace
 }  // namespace rwal

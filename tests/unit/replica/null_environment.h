@@ -15,9 +15,8 @@ class NullEnvironment : public Network, public DiskPort, public MetadataPort, pu
   void prewrite_segment(uint64_t /*max_bytes*/) override {}
   void scrub_extent() override {}
   void read_record(uint64_t /*request_id*/) override {}
-  void swap_record(uint64_t /*request_id*/, int64_t /*expected_revision*/,
-                   const EpochRecord& /*record*/) override {}
-  void check_record(bool /*probes_write*/) override {}
+  void swap_record(uint64_t /*request_id*/, RecordSwap /*swap*/) override {}
+  void check_record() override {}
   void read_archive_mark() override {}
   void log_event(Severity /*severity*/, std::string_view /*message*/) override {}
   void record_committed_batch(uint64_t /*byte_count*/, uint64_t /*commit_count*/,

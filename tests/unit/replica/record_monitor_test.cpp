@@ -35,8 +35,7 @@ TEST_F(RecordMonitorTest, MarkInAnOutdatedRecordStopsTheNodeOnlyIfTheArchiveHasI
   node_.replicator.learn_active_epoch(ActiveEpoch{.epoch = Epoch{3}});
   monitor_.handle_archive_mark_result(std::nullopt);
   monitor_.handle_check_result(MetadataReply{record_});
-  node_.now += std::chrono::seconds(1);
-  monitor_.handle_tick();
+  monitor_.check_record();
 
   record_.supersessions = {*mark_};
   monitor_.handle_check_result(MetadataReply{record_});

@@ -1,0 +1,71 @@
+#include "server/metadata_service.h"
+
+#include <fmt/ranges.h>
+
+#include "archive/format/archive_marker.h"
+#include "archive/format/supersession_mark.h"
+
+namespace rwal {
+namespace {
+
+/// An empty mount point has no mark either.
+Result<std::optional<Supersession>> read_mark_from_own_store(ObjectStore& archive, LogId log_id) {
+  RWAL_RETURN_IF_ERROR(check_archive_marker(archive, log_id));
+  return read_supersession(archive, log_id);
+}
+
+}  // namespace
+
+MetadataService::MetadataService(EtcdStore etcd, ObjectStore* archive, NodeDriver& driver)
+    : archive_(archive), driver_(driver), members_(etcd.create_member_monitor()) {
+  // The first lane keeps the open connections of `etcd`.
+  const EtcdStore& first_store = lanes_.emplace_back(std::move(etcd), "rwal-metadata").etcd;
+  while (lanes_.size() < kRecordCheckLane)
+    lanes_.emplace_back(first_store.open_log(first_store.get_record_name()), "rwal-metadata");
+  lanes_.emplace_back(first_store.open_for_checks(), "rwal-etcd-check");
+}
+
+void MetadataService::execute_operations(size_t lane, std::vector<RecordOperation> operations) {
+  lanes_.at(lane).thread.submit_task([this, lane, operations = std::move(operations)] {
+    driver_.post_event([lane, results = lanes_[lane].etcd.execute_operations(operations)](Node& node) {
+      node.get_metadata_batcher().handle_results(lane, results);
+    });
+  });
+}
+
+void MetadataService::poll_records(RecordPoll poll) {
+  if (!is_member_check_running_.exchange(true)) {
+    member_thread_.submit_task([this] {
+      members_.check_next_member(kEtcdTimeout);
+      is_member_check_running_ = false;
+    });
+  }
+  lanes_[kRecordCheckLane].thread.submit_task([this, poll = std::move(poll)] {
+    driver_.post_event([changes = lanes_[kRecordCheckLane].etcd.poll_records(poll)](Node& node) {
+      node.get_metadata_batcher().handle_poll_result(changes);
+    });
+  });
+}
+
+void MetadataService::read_archive_mark(ReplicaId replica, LogId log_id) {
+  mark_threads_.submit_task([this, replica, log_id] {
+    driver_.post_event(replica, [mark = read_mark_from_own_store(*archive_, log_id)](Replica& recipient) {
+      recipient.handle_archive_mark_result(mark);
+    });
+  });
+}
+
+void MetadataService::add_endpoint_problem(size_t endpoint_count, std::vector<Problem>& problems) const {
+  const std::vector<std::string> endpoints = members_.list_failing_endpoints();
+  const size_t working_count = endpoint_count - endpoints.size();
+  // The check of the record reports a failure of all endpoints.
+  if (endpoints.empty() || working_count == 0) return;
+  // A node's machine can fail together with an etcd member.
+  problems.push_back({fmt::format("requests to the etcd endpoints {} fail, or reach another etcd cluster",
+                                  fmt::join(endpoints, ", ")),
+                      "repair those members, or correct etcd.endpoints and restart each node",
+                      kEtcdEndpointProblem,
+                      /*prevents_failover=*/working_count - 1 <= endpoint_count / 2});
+}
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_test(node rwal_node rwal_storage rwal_test_support)
