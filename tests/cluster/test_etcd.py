@@ -88,7 +88,7 @@ def test_lost_record_is_rebuilt_after_all_nodes_restart(deployment):
 def test_node_without_a_record_does_not_start_unless_it_can_list_the_other_records(deployment):
     password_path = deployment.directory / "password"
     password_path.write_text("secret\n")
-    deployment.start_cluster("--tls", "--set=etcd.user=rwal", f"--set=etcd.password_file={password_path}")
+    deployment.start_cluster("--set=etcd.user=rwal", f"--set=etcd.password_file={password_path}")
     deployment.wait_until_synchronized()
     deployment.kill_node("n1")
     enable_authentication(deployment)

@@ -235,10 +235,12 @@ TEST(SlowTransferTest, EpochChangeWaitsForABatchThatIsInTransit) {
   Scenario scenario = HealthyCluster::create_scenario(3, 32 * kMiB);
   scenario.node_options.max_commit_bytes = kMiB;
   HealthyCluster simulation(1, scenario, /*commit_interval=*/kFaultDuration);
-  simulation.get_host(Role::kSpare).cut_power(kFaultDuration);
   set_fault_between(simulation, Role::kPrimary, Role::kStandby, {.bytes_per_second = 80'000});
   const Lsn start_lsn = simulation.get_status().commit_lsn;
   const SteadyWriter writer(simulation.world, kFaultDuration, /*record_bytes=*/1'000'000);
+  // The writer knows only one random node until it has connected.
+  simulation.world.scheduler.run_for(10ms);
+  simulation.get_host(Role::kSpare).cut_power(kFaultDuration);
   simulation.world.scheduler.run_for(1s);
   simulation.get_host(Role::kStandby).kill_process(100ms);
   simulation.world.scheduler.run_for(30s);
