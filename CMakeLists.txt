@@ -8,7 +8,7 @@ option(RWAL_BUILD_FUZZERS "Link the fuzz targets with libFuzzer, which needs Cla
 include(cmake/targets.cmake)
 
 # Each directory depends only on directories that precede it.
-set(directories base format protocol config pki net client/core client/runtime engine/core engine/runtime)
+set(directories base format protocol channel config pki net client/core client/runtime engine/core engine/runtime)
 if(RWAL_BUILD_SERVER)
   list(APPEND directories platform platform/heap storage/log replica node metadata archive recovery server)
 endif()

@@ -63,26 +63,45 @@ Result<void> Connection::handle_plaintext(std::string_view plaintext, std::vecto
         auto body,
         frame_reader_.consume_frame(plaintext, is_from_node ? kMaxNodeFrameBytes : kMaxClientFrameBytes));
     if (!body) break;
-    Result<Message> message = decode_message(std::move(*body));
-    RWAL_RETURN_IF_ERROR(message);
-    if (kind_ != ConnectionKind::kOutgoing) RWAL_RETURN_IF_ERROR(admit_message(*message));
-    events.push_back({id_, std::move(message)});
+    Result<NetworkEvent> event = decode_frame(id_, std::move(*body));
+    RWAL_RETURN_IF_ERROR(event);
+    if (kind_ != ConnectionKind::kOutgoing) RWAL_RETURN_IF_ERROR(admit_event(*event));
+    events.push_back(std::move(*event));
   }
   return {};
 }
 
-Result<void> Connection::admit_message(Message& message) {
+Result<void> Connection::admit_event(NetworkEvent& event) {
   if (!has_finished_handshake())
     return make_error({ErrorCode::kPermissionDenied, "a message preceded the end of the TLS handshake"});
-  if (tls_) RWAL_RETURN_IF_ERROR(authorize_message(*tls_->get_remote_identity(), message));
-  const auto get_origin = [this] {
-    return ClientOrigin{remote_address_, tls_ ? tls_->get_remote_identity() : std::nullopt};
-  };
-  if (auto* hello = std::get_if<ClientHello>(&message)) hello->sender = get_origin();
-  if (auto* hello = std::get_if<PeerHello>(&message)) hello->origin = get_origin();
+  RWAL_RETURN_IF_ERROR(check_socket_hello(event));
+  if (!event.message) return {};
+  if (const auto result =
+          tls_ ? authorize_message(*tls_->get_remote_identity(), *event.message) : Result<void>();
+      !result) {
+    if (event.header.kind == FrameKind::kPlain) return result;
+    event.message = make_error(result.error());
+    return {};
+  }
+  if (ClientOrigin* origin = find_origin(*event.message))
+    *origin = {remote_address_, tls_ ? tls_->get_remote_identity() : std::nullopt};
   if (kind_ == ConnectionKind::kUnidentified)
-    kind_ = std::holds_alternative<PeerHello>(message) ? ConnectionKind::kPeer : ConnectionKind::kClient;
+    kind_ = summarize_hello(*event.message).is_from_node ? ConnectionKind::kPeer : ConnectionKind::kClient;
   return {};
+}
+
+Result<void> Connection::check_socket_hello(const NetworkEvent& event) const {
+  const bool is_first = kind_ == ConnectionKind::kUnidentified;
+  if (event.header.kind != FrameKind::kPlain) {
+    if (!is_first) return {};
+    return make_error({ErrorCode::kProtocolViolation, "the frame of a channel preceded the socket's hello"});
+  }
+  const auto* hello = std::get_if<SocketHello>(&*event.message);
+  if (hello == nullptr ||
+      (is_first ? hello->role < SocketRole::kDedicated : hello->role == SocketRole::kDedicated))
+    return {};
+  return make_error(ErrorCode::kProtocolViolation, "socket_role={} is invalid in the {} message",
+                    static_cast<int>(hello->role), is_first ? "first" : "second or a later");
 }
 
 TlsSession* Connection::find_output_tls() const {

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "channel/channel_frame.h"
 #include "net/dialer.h"
 #include "net/frame_reader.h"
 #include "net/output_queue.h"
-#include "protocol/network.h"
 
 namespace rwal {
 
@@ -12,12 +12,6 @@ enum class ConnectionKind : uint8_t {
   kUnidentified,  ///< Accepted, and without a message so far.
   kClient,
   kPeer,
-};
-
-struct NetworkEvent {
-  ConnectionId connection = 0;
-  /// An error is the disconnect event. Its code is kPermissionDenied if a certificate was rejected.
-  Result<Message> message;
 };
 
 /// One TCP connection, with or without TLS. It converts between messages and the bytes of its socket.
@@ -59,7 +53,8 @@ class Connection {
  private:
   Result<void> handle_ciphertext(std::string_view ciphertext, std::vector<NetworkEvent>& events);
   Result<void> handle_plaintext(std::string_view plaintext, std::vector<NetworkEvent>& events);
-  Result<void> admit_message(Message& message);
+  Result<void> admit_event(NetworkEvent& event);
+  [[nodiscard]] Result<void> check_socket_hello(const NetworkEvent& event) const;
   [[nodiscard]] TlsSession* find_output_tls() const;
 
   const ConnectionId id_;

@@ -423,6 +423,7 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
     return 0;
   }
   if (*byte_count > 0) socket.gauge->read_time.store(now_, std::memory_order_relaxed);
+  socket.gauge->has_partial_frame.store(connection.get_partial_frame_bytes() > 0, std::memory_order_relaxed);
   count_bytes(socket);
   if (connection.has_output()) schedule_write(socket);
   if (was_connecting)
@@ -465,7 +466,7 @@ void SocketSet::write_socket(Socket& socket) {
     const int64_t unsent_bytes = gauge.unsent_bytes -=
         static_cast<int64_t>(previous_bytes - connection.get_unsent_bytes());
     if (unsent_bytes < gauge.wakeup_bytes && gauge.wakeup_bytes.exchange(0) != 0)
-      callbacks_.on_output_space();
+      callbacks_.on_output_space(connection.get_id());
   }
   count_bytes(socket);
 }

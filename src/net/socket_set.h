@@ -23,6 +23,7 @@ struct ConnectionGauge {
   std::atomic<int64_t> wakeup_bytes = 0;
   /// Only for statistics: the owner may close it at any time.
   std::atomic<int> descriptor = -1;
+  std::atomic<bool> has_partial_frame = false;
   std::atomic<TimePoint> read_time;  ///< When bytes last arrived.
   /// The connection is outgoing, and waits in the `ConnectLimiter` or for the remote side's TLS handshake.
   std::atomic<bool> is_handshake_pending = false;
@@ -56,7 +57,7 @@ class SocketSet {
   struct Callbacks {
     /// Takes an accepted connection, which has left the set, with its first events.
     std::function<void(std::shared_ptr<Socket>, std::vector<NetworkEvent>)> on_identified;
-    std::function<void()> on_output_space;
+    std::function<void(ConnectionId)> on_output_space;
   };
 
   /// `limits` are those of this set alone.

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "channel/channel_options.h"
 #include "net/resolver.h"
 #include "net/saturation_detector.h"
 #include "platform/thread.h"
@@ -51,6 +52,8 @@ struct TransportOptions {
   /// How long a busy loop polls before it blocks.
   Duration poll_duration{};
   ClientLimits client_limits;
+  /// Its `log_warning` is replaced by the one below.
+  ChannelOptions channels{};
   /// Receives a description of each rejected connection, on any loop.
   std::function<void(std::string_view)> log_warning = [](std::string_view) {};
   std::shared_ptr<Resolver> resolver = Resolver::get_default();

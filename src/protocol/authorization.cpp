@@ -37,6 +37,12 @@ AccessRole get_required_role(const AdvanceCheckpoint& request) {
   return is_from_writer ? AccessRole::kWrite : AccessRole::kConsume;
 }
 
+AccessRole get_required_role(const SocketProbe& /*probe*/) { return AccessRole::kRead; }
+
+AccessRole get_required_role(const SocketHello& hello) {
+  return hello.is_from_node ? AccessRole::kNode : AccessRole::kRead;
+}
+
 AccessRole get_required_role(const Request& request) {
   return std::visit([](const auto& body) { return get_required_role(body); }, request.body);
 }

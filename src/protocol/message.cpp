@@ -68,10 +68,11 @@ std::string_view get_role_name(Role role) {
   return index < kNames.size() ? kNames[index] : "unrecognized";
 }
 
-void encode_frame(const Message& message, Encoder& encoder) {
+void encode_frame(const Message& message, Encoder& encoder, std::string_view prefix) {
   const size_t header_offset = encoder.get_buffer().size();
   const size_t previous_size = encoder.get_size();
   encoder.write(uint32_t{0});
+  encoder.get_buffer() += prefix;
   encoder.write(get_type_number(message));
   std::visit(
       [&]<typename Type>(const Type& body) {

@@ -7,6 +7,7 @@
 #include "protocol/client_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/peer_messages.h"
+#include "protocol/socket_messages.h"
 
 // Each direction of a connection is kConnectionPreamble followed by frames: u32 body size, body.
 // A body is the u16 type number of its message, u16 flags, and the message.
@@ -30,7 +31,7 @@ using Message =
                  ReadBatches, SubscriptionEnded, Request, Response, PeerHello, Heartbeat, Fence, Fenced,
                  StartStream, StreamStarted, InstallSnapshot, StreamBatches, StreamAck, FetchBatches,
                  FetchedBatches, ClientHello, LeaseRequest, LeaseState, LeaseRefused, SubscriptionStarted,
-                 WatchEngine, EngineState, StartRelay>;
+                 WatchEngine, EngineState, SocketHello, SocketProbe, StartRelay>;
 
 template <typename... Types, typename Variant>
 bool holds_any_of(const Variant& variant) {
@@ -40,7 +41,8 @@ bool holds_any_of(const Variant& variant) {
 class Encoder;
 
 /// Appends one frame, header included, to `encoder`. Batches and commits are referenced, not copied.
-void encode_frame(const Message& message, Encoder& encoder);
+/// `prefix` precedes the type number in the body.
+void encode_frame(const Message& message, Encoder& encoder, std::string_view prefix = {});
 std::string encode_frame(const Message& message);
 
 /// Decodes the body of a frame and verifies the checksums of its batches and commits, which keep

@@ -100,6 +100,8 @@ RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log)
                    (17, trial_switchover), (18, blocking_problem), (30, supports_relay), (31, relayed_spares),
                    (40, name_holder_addresses), (70, timeout_counts), (71, padding), (50, is_tail_stale),
                    (80, unreached_peers));
+RWAL_DEFINE_FIELDS(SocketHello, (1, role), (2, purpose), (3, is_from_node), (4, receiver), (5, group_token),
+                   (0, origin));
 RWAL_DEFINE_FIELDS(Fence, (1, epoch));
 RWAL_DEFINE_FIELDS(Fenced, (1, epoch), (2, sender), (3, log));
 RWAL_DEFINE_FIELDS(StartStream, (1, epoch), (2, stream_id), (3, history));
@@ -140,6 +142,7 @@ RWAL_DEFINE_TYPES(ResponseBody, (1, std::monostate), (2, Error), (3, NodeStatus)
                   (8, CheckpointAdvanced), (9, NodeAddress), (10, AdminHistory),
                   (11, std::vector<ClientStatus>), (12, std::vector<WriterName>), (13, FormatUpgraded),
                   (40, EngineInfo), (60, LogLocations));
+// Number 92 is kChannelTypeNumber.
 RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topology), (4, OpenWriter),
                   (5, WriterOpened), (6, SubmitCommits), (7, CommitsConfirmed), (8, CommitsRefused),
                   (9, WriterEnded), (10, ReleaseWriter), (11, Subscribe), (12, GrantReadCredit),
@@ -148,6 +151,6 @@ RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topo
                   (23, InstallSnapshot), (24, StreamBatches), (25, StreamAck), (26, FetchBatches),
                   (27, FetchedBatches), (28, ClientHello), (40, LeaseRequest), (41, LeaseState),
                   (42, LeaseRefused), (29, SubscriptionStarted), (50, WatchEngine), (51, EngineState),
-                  (43, StartRelay));
+                  (90, SocketHello), (91, SocketProbe), (43, StartRelay));
 
 }  // namespace rwal

@@ -34,6 +34,7 @@ class Network {
   virtual ConnectionId connect(const std::string& address) = 0;
   /// Like `connect`, but the *channel* shares a socket with the others to `address` that have this `purpose`.
   /// At both ends it has its own `ConnectionId`, and behaves as a connection. Release 0.4 accepts none.
+  /// The socket closes with its last channel. What describes the remote host or TCP is that of the socket.
   virtual ConnectionId open_channel(const std::string& address, ConnectionPurpose /*purpose*/) {
     return connect(address);
   }

@@ -18,6 +18,7 @@ function(rwal_add_fuzzer name)
 endfunction()
 
 rwal_add_fuzzer(archive rwal_archive_audit rwal_archive_upload)
+rwal_add_fuzzer(channel rwal_channel)
 rwal_add_fuzzer(config rwal_archive_store rwal_config rwal_protocol)
 rwal_add_fuzzer(input_line rwal_cli_support)
 rwal_add_fuzzer(metadata rwal_metadata rwal_replica_log)

@@ -53,6 +53,15 @@ class TestEndpoint {
     });
   }
 
+  ConnectionId open_channel(const TestEndpoint& server, const Message& hello,
+                            ConnectionPurpose purpose = ConnectionPurpose::kCommits) {
+    return run_task([&] {
+      const ConnectionId channel = transport_->open_channel(server.get_address(), purpose);
+      transport_->send(channel, hello);
+      return channel;
+    });
+  }
+
   void send_message(ConnectionId connection, const Message& message,
                     SendPriority priority = SendPriority::kCommitPath) {
     run_task([&] { transport_->send_with_priority(connection, message, priority); });

@@ -55,6 +55,34 @@ class TlsTest : public testing::Test {
   }
 };
 
+TEST_F(TlsTest, AuthorizesEachMessageOfChannelWithCertificateOfSocket) {
+  TestEndpoint server({.tls = issue("node", "n1")});
+  TestEndpoint client({.tls = issue("read")});
+  const ConnectionId denied = client.open_channel(server, ClientHello{});
+  const ConnectionId other = client.open_channel(server, ClientHello{});
+  const ClientOrigin origin = server.take_message<ClientHello>().sender;
+  EXPECT_EQ(origin.identity.value().role, AccessRole::kRead);
+  EXPECT_EQ(server.take_message<ClientHello>().sender.address, origin.address);
+  client.send_message(denied, OpenWriter{});
+  expect_error(client.take_error(), ErrorCode::kPermissionDenied, "requires role=write");
+  expect_error(server.take_error(), ErrorCode::kPermissionDenied, "requires role=write");
+  client.send_message(other, GrantReadCredit{5});
+  EXPECT_EQ(server.take_message<GrantReadCredit>().credit_bytes, 5);
+}
+
+TEST_F(TlsTest, ChecksBothNodesOfSharedSocket) {
+  const TestEndpoint server({.tls = issue("node", "n1")});
+  const auto expect_channel_denial = [&](const TlsOptions& tls, const char* receiver, const char* text) {
+    TestEndpoint client({.tls = tls});
+    client.open_channel(server, PeerHello{.sender = {"n2"}, .receiver = receiver},
+                        ConnectionPurpose::kStream);
+    expect_error(client.take_error(), ErrorCode::kPermissionDenied, text);
+  };
+  expect_channel_denial(issue("admin"), "n1", "requires role=node");
+  expect_channel_denial(issue("node", "n2"), "n3", "expected name=n3");
+  expect_channel_denial(issue("node", "n3"), "n1", "the sender is node=n2");
+}
+
 class StreamTest : public TlsTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(StreamTest, KeepsTheOrderAndContentOfConcurrentSenders) {

@@ -1,0 +1,1 @@
+rwal_add_library(channel PUBLIC rwal_protocol)

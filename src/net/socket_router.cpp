@@ -1,0 +1,398 @@
+#include "net/socket_router.h"
+
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <random>
+
+#include "pki/certificate_store.h"
+
+namespace rwal {
+namespace {
+
+constexpr uint64_t kListenerKey = UINT64_MAX;
+/// Unidentified connections that are allowed beyond `max_connections`, so that a peer can always connect.
+constexpr uint64_t kReservedConnectionCount = 64;
+/// A loop stops reading while this many of its rounds wait for the handler.
+constexpr int kMaxForwardedRounds = 16;
+constexpr Duration kFullHandlerDelay = std::chrono::microseconds(50);
+constexpr int64_t kMinOutputSpaceBytes = 256 * kKiB;
+/// Another thread writes a bulk socket, and must have output until the handler's next round.
+constexpr int64_t kBulkOutputSpaceBytes = kMiB;
+
+}  // namespace
+
+void SocketRouter::start_loops() {
+  const size_t loop_count = selector_.get_loop_count();
+  ClientLimits limits = options_.client_limits;
+  limits.max_partial_frame_bytes =
+      std::max(limits.max_partial_frame_bytes / loop_count,
+               std::min(limits.max_partial_frame_bytes, 4 * kMaxClientFrameBytes));
+  limits.max_unsent_bytes /= 1 + options_.background_loop_count;
+  const SocketSet::Callbacks callbacks{
+      [this](std::shared_ptr<Socket> socket, std::vector<NetworkEvent> events) {
+        post_task([this, socket = std::move(socket), events = std::move(events)]() mutable {
+          admit_socket(socket, events);
+        });
+      },
+      [this](ConnectionId id) {
+        post_task([this, id] {
+          callbacks_.on_output_space(id);
+          request_wakeup({});
+        });
+      }};
+  for (size_t index = 0; index < loop_count; ++index)
+    loops_.emplace_back(selector_.is_background(index) ? Duration{} : options_.poll_duration, options_,
+                        limits, callbacks);
+  for (size_t index = 0; index < loop_count; ++index)
+    loops_[index].thread.start(fmt::format("rwal-loop-{}", index),
+                               std::bind_front(&SocketRouter::run_round, this, index),
+                               select_loop_urgency(selector_.is_background(index) || is_background_thread(),
+                                                   options_.poll_duration));
+}
+
+ConnectionId SocketRouter::connect(const std::string& address) {
+  const ConnectionId id = allocate_id();
+  new_sockets_[id] = std::make_shared<Socket>(Socket{{id, ConnectionKind::kOutgoing, address}});
+  return id;
+}
+
+ConnectionId SocketRouter::allocate_id() {
+  static std::atomic<ConnectionId> last_id = 0;
+  return ++last_id;
+}
+
+uint64_t SocketRouter::generate_token() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+std::string SocketRouter::get_certificate_serial() {
+  return options_.certificates ? options_.certificates->get_context().identity.serial_number : "";
+}
+
+SocketRouter::Route* SocketRouter::find_route(ConnectionId id) {
+  const auto route = routes_.find(id);
+  return route == routes_.end() ? nullptr : &route->second;
+}
+
+Encoder* SocketRouter::start_output(ConnectionId id, const Route& route, SendPriority priority) {
+  Loop& loop = loops_[route.loop_index];
+  if (route.loop_index == 0) return loop.sockets.start_output(id, priority);
+  if (loop.staged_output.empty() || loop.staged_output.back().connection != id)
+    loop.staged_output.push_back({id, priority});
+  loop.staged_output.back().priority = priority;
+  return &loop.staged_output.back().frames;
+}
+
+void SocketRouter::send_with_priority(ConnectionId id, const Message& message, SendPriority priority) {
+  if (const auto entry = new_sockets_.extract(id)) assign_socket(entry.mapped(), message);
+  const Route* route = find_route(id);
+  Encoder* encoder = route != nullptr ? start_output(id, *route, priority) : nullptr;
+  if (encoder == nullptr) return;
+  const size_t previous_size = encoder->get_size();
+  encode_frame(message, *encoder);
+  route->gauge->unsent_bytes += static_cast<int64_t>(encoder->get_size() - previous_size);
+}
+
+void SocketRouter::send_frames(ConnectionId id, Encoder& frames, SendPriority priority) {
+  const Route* route = find_route(id);
+  Encoder* encoder = route != nullptr ? start_output(id, *route, priority) : nullptr;
+  if (encoder == nullptr) return frames.clear();
+  route->gauge->unsent_bytes += static_cast<int64_t>(frames.get_size());
+  encoder->append(frames);
+}
+
+bool SocketRouter::is_receiving_frame(ConnectionId id) {
+  const Route* route = find_route(id);
+  return route != nullptr && route->gauge->has_partial_frame;
+}
+
+bool SocketRouter::has_output_space(ConnectionId id) {
+  const auto route = routes_.find(id);
+  if (route == routes_.end()) return true;
+  const std::optional<SocketRole> role = route->second.role;
+  int64_t limit = role == SocketRole::kBulk ? kBulkOutputSpaceBytes : kMinOutputSpaceBytes;
+  if (route->second.is_client) {
+    // Readers share an eighth of the limit. That leaves room for the message with which each exceeds its
+    // share.
+    const auto share = static_cast<int64_t>(options_.client_limits.max_unsent_bytes / 8 /
+                                            std::max<size_t>(1, selector_.get_reader_count()));
+    limit = role ? std::min(limit, share) : share;
+  }
+  ConnectionGauge& gauge = *route->second.gauge;
+  if (gauge.unsent_bytes < limit) return true;
+  gauge.wakeup_bytes = limit;
+  return gauge.unsent_bytes < limit;
+}
+
+uint64_t SocketRouter::get_unacknowledged_bytes(ConnectionId id) {
+  const auto route = routes_.find(id);
+  if (route == routes_.end()) return 0;
+  const ConnectionGauge& gauge = *route->second.gauge;
+  return std::max<int64_t>(gauge.unsent_bytes, 0) + read_send_queue_bytes(gauge.descriptor);
+}
+
+SegmentCounts SocketRouter::get_segment_counts(ConnectionId id) {
+  const auto route = routes_.find(id);
+  return route == routes_.end() ? SegmentCounts{} : read_segment_counts(route->second.gauge->descriptor);
+}
+
+Duration SocketRouter::get_idle_time(ConnectionId id) {
+  const auto route = routes_.find(id);
+  if (route == routes_.end()) return Duration::max();
+  const ConnectionGauge& gauge = *route->second.gauge;
+  if (gauge.is_handshake_pending && !is_retransmitting(gauge.descriptor)) return {};
+  // The delay of a busy loop is not the remote side's, and a new connection would add a handshake to it.
+  if (int unread_bytes = 0; ioctl(gauge.descriptor, FIONREAD, &unread_bytes) == 0 && unread_bytes > 0)
+    return {};
+  const TimePoint read_time = gauge.read_time;
+  return std::min(read_time == TimePoint{} ? Duration::max() : TimePoint::clock::now() - read_time,
+                  get_send_idle_time(id));
+}
+
+Duration SocketRouter::get_send_idle_time(ConnectionId id) {
+  const auto route = routes_.find(id);
+  if (route == routes_.end()) return Duration::max();
+  return route->second.send_progress.measure_idle_time(route->second.gauge->descriptor);
+}
+
+bool SocketRouter::is_host_responsive(ConnectionId id, Duration duration) {
+  const auto route = routes_.find(id);
+  return route != routes_.end() && has_recent_acknowledgment(route->second.gauge->descriptor, duration);
+}
+
+void SocketRouter::set_preferred_sources(const std::vector<std::string>& addresses) {
+  if (!options_.certificates) return;
+  run_on_loop(loops_.size() - 1,
+              [addresses](SocketSet& sockets) { sockets.set_preferred_sources(addresses); });
+}
+
+void SocketRouter::close(ConnectionId id) {
+  new_sockets_.erase(id);
+  if (const auto loop_index = remove_route(id))
+    run_on_loop(*loop_index, [id](SocketSet& sockets) {
+      sockets.close_socket(id, {ErrorCode::kClosed, "closed locally"});
+    });
+}
+
+Result<uint16_t> SocketRouter::listen(const std::string& address) {
+  RWAL_ASSIGN_OR_RETURN(listener_, open_listener(address));
+  return listener_.port;
+}
+
+void SocketRouter::start_accepting() {
+  loops_.back().thread.post_task([this] { accept_time_ = {}; });
+}
+
+bool SocketRouter::try_run_task(const std::function<void()>& task) {
+  return loops_.front().thread.try_run_task([&] {
+    task();
+    route_output();
+    return std::min(loops_.front().sockets.write_sockets(), wakeup_time_);
+  });
+}
+
+void SocketRouter::stop() {
+  std::call_once(stop_flag_, [this] {
+    for (Loop& loop : loops_) loop.thread.stop();
+    for (Loop& loop : loops_) loop.sockets.write_remaining_output();
+  });
+}
+
+TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready) {
+  Loop& loop = loops_[index];
+  const TimePoint accept_deadline = &loop == &loops_.back() ? accept_sockets(ready) : TimePoint::max();
+  if (loop.forwarded_round_count < kMaxForwardedRounds) {
+    loop.sockets.read_sockets(ready, /*has_completion=*/index == 0 && wakeup_time_ == TimePoint{});
+  } else {
+    std::this_thread::sleep_for(kFullHandlerDelay);
+  }
+  if (index == 0) {
+    run_handler();
+  } else {
+    forward_events(loop);
+  }
+  return std::min(
+      {loop.sockets.write_sockets(), accept_deadline, index == 0 ? wakeup_time_ : TimePoint::max()});
+}
+
+void SocketRouter::run_handler() {
+  std::vector<NetworkEvent>& events = loops_.front().sockets.get_events();
+  if (!events.empty() || wakeup_time_ <= TimePoint::clock::now()) {
+    wakeup_time_ = TimePoint::max();
+    group_.swap(events);
+    callbacks_.run_handler();
+    group_.clear();
+    next_event_index_ = 0;
+  }
+  route_output();
+  if (options_.handler_connection_count > 0 && options_.socket_loop_count > 0) balance_loops();
+}
+
+void SocketRouter::balance_loops() {
+  uint64_t input_bytes = 0;
+  for (size_t index = 0; index <= options_.socket_loop_count; ++index)
+    input_bytes += loops_[index].sockets.get_input_bytes();
+  const bool is_saturated = options_.detect_saturation(
+      TimePoint::clock::now(), loops_.front().sockets.get_input_backlog(), input_bytes);
+  const bool has_changed = selector_.set_handler_saturated(is_saturated);
+  if (!is_saturated) {
+    std::erase_if(moved_ids_, std::bind_front(&SocketRouter::try_reassign_socket, this));
+  } else if (has_changed) {
+    for (const auto& [id, route] : routes_) {
+      if (route.loop_index == 0 && route.purpose == ConnectionPurpose::kCommits && try_reassign_socket(id))
+        moved_ids_.push_back(id);
+    }
+  }
+}
+
+bool SocketRouter::try_reassign_socket(ConnectionId id) {
+  Route& route = routes_.at(id);
+  Loop& loop = loops_[route.loop_index];
+  std::optional<std::shared_ptr<Socket>> socket;
+  const auto take_socket = [&] {
+    if (loop.forwarded_round_count == 0 && loop.sockets.get_events().empty())
+      socket = loop.sockets.take_socket(id);
+    return TimePoint::max();
+  };
+  if (route.loop_index == 0) {
+    socket = loop.sockets.take_socket(id);
+  } else {
+    loop.thread.try_run_task(take_socket);
+  }
+  if (socket && *socket) {
+    selector_.remove_connection(route.loop_index, route.purpose);
+    route.loop_index = selector_.add_connection(route.purpose);
+    run_on_loop(route.loop_index, [socket = *socket](SocketSet& sockets) { sockets.add_socket(socket); });
+  }
+  return socket.has_value();
+}
+
+void SocketRouter::route_output() {
+  for (const auto& [id, socket] : std::exchange(new_sockets_, {})) assign_socket(socket, {});
+  for (Loop& loop : loops_) post_output(loop);
+}
+
+NetworkEvent* SocketRouter::take_event() {
+  while (next_event_index_ < group_.size()) {
+    NetworkEvent& event = group_[next_event_index_++];
+    const bool is_disconnect = !event.message && event.header.kind == FrameKind::kPlain;
+    if (is_disconnect ? remove_route(event.connection).has_value() : routes_.contains(event.connection))
+      return &event;
+  }
+  return nullptr;
+}
+
+void SocketRouter::forward_events(Loop& loop) {
+  if (loop.sockets.get_events().empty()) return;
+  ++loop.forwarded_round_count;
+  post_task([this, &loop, events = std::exchange(loop.sockets.get_events(), {})]() mutable {
+    --loop.forwarded_round_count;
+    add_events(events);
+  });
+}
+
+void SocketRouter::add_events(std::vector<NetworkEvent>& events) {
+  std::ranges::move(events, std::back_inserter(loops_.front().sockets.get_events()));
+}
+
+void SocketRouter::post_output(Loop& loop) {
+  if (loop.staged_output.empty()) return;
+  loop.thread.post_task([&loop, output = std::exchange(loop.staged_output, {})]() mutable {
+    for (auto& [id, priority, frames] : output) {
+      if (Encoder* encoder = loop.sockets.start_output(id, priority)) encoder->append(frames);
+    }
+  });
+}
+
+void SocketRouter::run_on_loop(size_t index, std::function<void(SocketSet&)> function) {
+  Loop& loop = loops_[index];
+  if (index == 0) return function(loop.sockets);
+  post_output(loop);
+  loop.thread.post_task([&loop, function = std::move(function)] { function(loop.sockets); });
+}
+
+TimePoint SocketRouter::accept_sockets(std::span<const EventLoop::ReadyDescriptor> ready) {
+  Loop& loop = loops_.back();
+  const auto retry_later = [&](const Error& error) {
+    options_.log_warning(error.message);
+    loop.thread.remove_descriptor(listener_.descriptor);
+    return accept_time_ = TimePoint::clock::now() + kAcceptRetryDelay;
+  };
+  if (accept_time_ != TimePoint::max() && accept_time_ <= TimePoint::clock::now()) {
+    if (const auto added = loop.thread.add_descriptor(listener_.descriptor, kListenerKey); !added)
+      return retry_later(added.error());
+    accept_time_ = TimePoint::max();
+  }
+  if (std::ranges::count(ready, kListenerKey, &EventLoop::ReadyDescriptor::key) == 0) return accept_time_;
+  for (size_t count = 0; count < EventLoop::kMaxReadyCount; ++count) {
+    const Result<AcceptedSocket> accepted = accept_socket(listener_.descriptor);
+    if (!accepted) return retry_later(accepted.error());
+    if (!accepted->descriptor.is_open()) break;
+    loop.sockets.add_socket(std::make_shared<Socket>(Socket{
+        {allocate_id(), ConnectionKind::kUnidentified, accepted->remote_address}, accepted->descriptor}));
+    const auto& unidentified_ids = loop.sockets.get_unidentified_ids();
+    const uint64_t max_connections = options_.client_limits.max_connections;
+    if (client_count_ + unidentified_ids.size() <= max_connections + kReservedConnectionCount) continue;
+    loop.sockets.reject_socket(
+        *unidentified_ids.begin(),
+        format_error(ErrorCode::kOverloaded, "no message arrived, and the node is at max_connections={}",
+                     max_connections));
+  }
+  return accept_time_;
+}
+
+void SocketRouter::admit_socket(const std::shared_ptr<Socket>& socket,
+                                std::vector<NetworkEvent>& first_events) {
+  const ConnectionId id = socket->connection.get_id();
+  const bool is_client = socket->connection.get_kind() == ConnectionKind::kClient;
+  if (const uint64_t max_connections = options_.client_limits.max_connections;
+      is_client && client_count_ >= max_connections) {
+    SocketSet& sockets = loops_.front().sockets;
+    sockets.add_socket(socket);
+    return sockets.reject_socket(
+        id, format_error(ErrorCode::kOverloaded, "the node is at max_connections={}", max_connections));
+  }
+  const Message first_message = *first_events.front().message;
+  add_events(first_events);
+  assign_socket(socket, first_message);
+}
+
+void SocketRouter::assign_socket(const std::shared_ptr<Socket>& socket, const Message& first_message) {
+  const HelloSummary hello = summarize_hello(first_message);
+  ConnectionPurpose purpose = hello.purpose;
+  // Only its sender has more urgent work.
+  if (purpose == ConnectionPurpose::kSpareStream && socket->connection.get_kind() == ConnectionKind::kPeer)
+    purpose = ConnectionPurpose::kStream;
+  const bool is_client = socket->connection.get_kind() == ConnectionKind::kClient;
+  const size_t loop_index = selector_.add_connection(purpose);
+  if (purpose == ConnectionPurpose::kCommits && selector_.is_handler_saturated() &&
+      moved_ids_.size() < options_.handler_connection_count)
+    moved_ids_.push_back(socket->connection.get_id());
+  client_count_ += is_client ? 1 : 0;
+  socket->purpose = purpose;
+  socket->is_between_nodes = hello.is_from_node;
+  if (socket->is_between_nodes && socket->connection.get_kind() == ConnectionKind::kOutgoing)
+    socket->connection.set_expected_name(hello.receiver);
+  socket->is_connect_limited = options_.certificates && (purpose == ConnectionPurpose::kCommits ||
+                                                         purpose == ConnectionPurpose::kReads);
+  const auto* socket_hello = std::get_if<SocketHello>(&first_message);
+  routes_[socket->connection.get_id()] = {
+      loop_index, purpose, is_client,
+      socket_hello != nullptr ? std::optional(socket_hello->role) : std::nullopt, socket->gauge};
+  run_on_loop(loop_index, [socket](SocketSet& sockets) { sockets.add_socket(socket); });
+}
+
+std::optional<size_t> SocketRouter::remove_route(ConnectionId id) {
+  const auto entry = routes_.extract(id);
+  if (!entry) return std::nullopt;
+  const Route& route = entry.mapped();
+  std::erase(moved_ids_, id);
+  client_count_ -= route.is_client ? 1 : 0;
+  selector_.remove_connection(route.loop_index, route.purpose);
+  return route.loop_index;
+}
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_test(channel rwal_channel rwal_test_support)

@@ -1,0 +1,62 @@
+#include <map>
+#include <set>
+
+#include "unit/net/test_endpoint.h"
+
+namespace rwal {
+namespace {
+
+/// The parameter selects the kind of loop that serves the server's sockets.
+class SharedSocketTest : public testing::TestWithParam<ConnectionPurpose> {
+ protected:
+  std::optional<TestEndpoint> server_{TransportOptions{.socket_loop_count = 2, .background_loop_count = 2}};
+  TestEndpoint client_;
+};
+
+TEST_P(SharedSocketTest, EchoesEachChannelInOrderBesideHeavyOnes) {
+  constexpr uint64_t kChannelCount = 50;
+  constexpr uint64_t kMessageCount = 40;
+  std::map<ConnectionId, uint64_t> echo_counts;
+  std::set<std::string> addresses;
+  for (uint64_t index = 0; index < kChannelCount; ++index) {
+    echo_counts[client_.open_channel(*server_, ClientHello{}, GetParam())];
+    addresses.insert(server_->take_message<ClientHello>().sender.address);
+  }
+  EXPECT_EQ(addresses.size(), 1);
+  const auto make_message = [](ConnectionId channel, uint64_t number) {
+    return make_payload(number, channel % 25 == 0 ? 300 * kKiB : 100);
+  };
+  for (uint64_t number = 0; number < kMessageCount; ++number) {
+    client_.run_task([&] {
+      for (const auto& [channel, count] : echo_counts)
+        client_.get_transport().send(channel, make_message(channel, number));
+    });
+    for (uint64_t index = 0; index < kChannelCount; ++index) {
+      const NetworkEvent event = server_->take_event();
+      server_->send_message(event.connection, event.message.value());
+    }
+  }
+  for (uint64_t index = 0; index < kChannelCount * kMessageCount; ++index) {
+    const NetworkEvent event = client_.take_event();
+    ASSERT_TRUE(std::get<InstallSnapshot>(event.message.value()).state.view() ==
+                make_message(event.connection, echo_counts.at(event.connection)++).state.view());
+  }
+  server_.reset();
+  for (uint64_t index = 0; index < kChannelCount; ++index)
+    EXPECT_EQ(echo_counts.erase(client_.take_event().connection), 1);
+}
+
+TEST_P(SharedSocketTest, RejectsSocketHelloAfterFirstMessage) {
+  const ConnectionId connection = client_.connect_and_send(*server_, ClientHello{.purpose = GetParam()});
+  const ConnectionId accepted = server_->take_event().connection;
+  client_.send_message(connection, SocketHello{});
+  expect_error(client_.take_error(), ErrorCode::kProtocolViolation, "socket_role=0");
+  EXPECT_EQ(server_->take_event().connection, accepted);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachKindOfLoop, SharedSocketTest,
+                         testing::Values(ConnectionPurpose::kControl, ConnectionPurpose::kCommits,
+                                         ConnectionPurpose::kReads));
+
+}  // namespace
+}  // namespace rwal
