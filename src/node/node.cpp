@@ -3,9 +3,21 @@
 #include <algorithm>
 
 namespace rwal {
+namespace {
+
+/// Twice the largest admission window.
+constexpr uint64_t kMaxUncommittedBytes = 64 * kMiB;
+
+ReplicaOptions attach_budget(ReplicaOptions options, MemoryBudget& budget) {
+  options.memory_budget = &budget;
+  return options;
+}
+
+}  // namespace
 
 Node::Node(ReplicaOptions options, NodeEnvironment environment)
-    : options_(std::move(options)),
+    : memory_({options.max_cache_bytes, 2 * options.max_intake_bytes, kMaxUncommittedBytes}),
+      options_(attach_budget(std::move(options), memory_)),
       environment_(std::move(environment)),
       initial_replica_(replicas_.add_replica(
           replicas_.allocate_id(), options_,
@@ -20,6 +32,7 @@ void Node::finish_events() {
   hello_router_.advance();
   for (NodeService* service : services_) service->advance();
   replicas_.finish_events();
+  memory_.enforce_limits();
   if (environment_.volume != nullptr) environment_.volume->dispatch_commands();
   metadata_.dispatch_requests();
   for (NodeService* service : services_) service->finish_events();

@@ -2,6 +2,7 @@
 
 #include "node/hello_router.h"
 #include "node/replica_launcher.h"
+#include "replica/log/memory_budget.h"
 
 namespace rwal {
 
@@ -47,6 +48,7 @@ class Node {
   [[nodiscard]] const Replica& get_initial_replica() const { return initial_replica_.get_replica(); }
 
  private:
+  MemoryBudget memory_;
   const ReplicaOptions options_;
   const NodeEnvironment environment_;
   TimePoint now_;

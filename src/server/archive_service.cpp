@@ -1,57 +1,130 @@
 #include "server/archive_service.h"
 
+#include "archive/read/archive_reader.h"
+#include "archive/upload/job_runner.h"
+#include "archive/upload/read_ahead.h"
 #include "format/batch_compaction.h"
 #include "platform/core_yield.h"
 
 namespace rwal {
+namespace {
 
-ArchiveService::ArchiveService(std::unique_ptr<ObjectStore> store, const ReplicaOptions& options,
-                               BatchSource read_local_batches, NodeDriver& driver)
-    : store_(std::move(store)),
-      read_ahead_(std::move(read_local_batches)),
-      runner_{*store_,
-              options.log_id,
-              std::bind_front(&ReadAhead::read_batches, &read_ahead_),
-              {.object_bytes = options.archive_object_bytes}},
-      driver_(driver),
-      reader_(*store_, options.log_id, /*max_cache_bytes=*/32 * kMiB, /*max_scan_count=*/4) {}
+constexpr uint64_t kChunkCacheBytes = 32 * kMiB;
+constexpr size_t kMaxScanCount = 4;
+constexpr size_t kMaxCachedLogCount = 4;
 
-void ArchiveService::submit_job(uint64_t job_id, ArchiveJob job) {
-  job_threads_.submit_task(
-      [this, job_id, job = std::move(job), &transferred_bytes = transferred_bytes_[job_id]] {
-        const Duration initial_wait_time = read_core_wait_time();
-        ArchiveJobResult result =
-            runner_.run_job(job, [&](uint64_t byte_count) { transferred_bytes = byte_count; });
-        if (auto* object = std::get_if<Result<PreparedObject>>(&result); object != nullptr && *object)
-          (*object)->core_wait_time = read_core_wait_time() - initial_wait_time;
-        driver_.post_event(kInitialReplicaId, [=, this](Replica& node) {
-          transferred_bytes_.erase(job_id);
-          node.handle_archive_result(job_id, result);
+}  // namespace
+
+/// The readers of one log, which share a cache. Only the node's loop uses this object.
+struct ArchiveService::LogReaders {
+  ArchiveReader prototype;
+  /// Each read borrows one, or a new copy of `prototype`.
+  std::vector<std::shared_ptr<ArchiveReader>> idle_readers;
+};
+
+/// Its tasks can outlive it, so they refer to it only from an event of its replica.
+class ArchiveService::LogArchive final : public ArchivePort {
+ public:
+  LogArchive(ArchiveService& service, Workers& workers, ReplicaId replica, const ReplicaOptions& options)
+      : service_(service),
+        workers_(workers),
+        replica_(replica),
+        log_id_(options.log_id),
+        object_bytes_(options.archive_object_bytes) {}
+
+  void submit_job(uint64_t job_id, ArchiveJob job) override {
+    const auto transferred_bytes = transferred_bytes_[job_id] = std::make_shared<std::atomic<uint64_t>>();
+    ArchiveJobRunner runner{*service_.store_, log_id_, nullptr, {.object_bytes = object_bytes_}};
+    if (std::holds_alternative<UploadJob>(job))
+      runner.read_local_batches = std::bind_front(&ReadAhead::read_batches, select_read_ahead());
+    workers_.jobs.submit_task(
+        [=, this, &driver = service_.driver_, replica = replica_, job = std::move(job)] {
+          const Duration initial_wait_time = read_core_wait_time();
+          ArchiveJobResult result =
+              runner.run_job(job, [&](uint64_t byte_count) { *transferred_bytes = byte_count; });
+          if (auto* object = std::get_if<Result<PreparedObject>>(&result); object != nullptr && *object)
+            (*object)->core_wait_time = read_core_wait_time() - initial_wait_time;
+          driver.post_event(replica, [=, this](Replica& receiver) {
+            transferred_bytes_.erase(job_id);
+            receiver.handle_archive_result(job_id, result);
+          });
         });
-      });
-}
+  }
 
-void ArchiveService::read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) {
-  if (idle_readers_.empty()) idle_readers_.push_back(std::make_shared<ArchiveReader>(reader_));
-  const std::shared_ptr<ArchiveReader> reader = idle_readers_.back();
-  idle_readers_.pop_back();
-  download_threads_.submit_task([=, this, epochs = epochs_] {
-    reader->set_view(view);
-    if (epochs) reader->set_epoch_history(*epochs);
-    auto batches = reader->read_batches(request);
+  [[nodiscard]] uint64_t get_transferred_bytes(uint64_t job_id) const override {
+    return *transferred_bytes_.at(job_id);
+  }
+
+  void read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) override {
+    const std::shared_ptr<LogReaders> readers = select_readers();
+    std::vector<std::shared_ptr<ArchiveReader>>& idle_readers = readers->idle_readers;
+    if (idle_readers.empty()) idle_readers.push_back(std::make_shared<ArchiveReader>(readers->prototype));
+    const std::shared_ptr<ArchiveReader> reader = idle_readers.back();
+    idle_readers.pop_back();
     // Each of many readers would otherwise keep a whole chunk in memory.
-    if (batches && request.max_bytes < runner_.options.object_bytes / kChunksPerObject / 2)
-      batches = compact_batches(*batches);
-    driver_.post_event(kInitialReplicaId,
-                       [this, reader, read_id, batches = std::move(batches)](Replica& node) mutable {
-                         idle_readers_.push_back(reader);
-                         node.handle_read_result(read_id, std::move(batches));
-                       });
-  });
+    const bool compacts = request.max_bytes < object_bytes_ / kChunksPerObject / 2;
+    workers_.downloads.submit_task([=, &driver = service_.driver_, replica = replica_, epochs = epochs_] {
+      reader->set_view(view);
+      if (epochs) reader->set_epoch_history(*epochs);
+      auto batches = reader->read_batches(request);
+      if (batches && compacts) batches = compact_batches(*batches);
+      driver.post_event(replica,
+                        [readers, reader, read_id, batches = std::move(batches)](Replica& receiver) mutable {
+                          readers->idle_readers.push_back(reader);
+                          receiver.handle_read_result(read_id, std::move(batches));
+                        });
+    });
+  }
+
+  void set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) override {
+    epochs_ = std::make_shared<const std::vector<EpochHistoryEntry>>(epochs);
+  }
+
+ private:
+  /// It has a thread and two reads, so that of a catalog log ends with its job.
+  std::shared_ptr<ReadAhead> select_read_ahead() {
+    if (read_ahead_) return read_ahead_;
+    auto read_ahead = std::make_shared<ReadAhead>(std::bind_front(service_.read_store_, replica_));
+    if (replica_ == kInitialReplicaId) read_ahead_ = read_ahead;
+    return read_ahead;
+  }
+
+  std::shared_ptr<LogReaders> select_readers() {
+    std::shared_ptr<LogReaders> readers = readers_.lock();
+    if (!readers) {
+      readers_ = readers = std::make_shared<LogReaders>(
+          LogReaders{ArchiveReader(*service_.store_, log_id_, kChunkCacheBytes, kMaxScanCount)});
+    }
+    service_.retain_readers(readers);
+    return readers;
+  }
+
+  ArchiveService& service_;
+  Workers& workers_;
+  const ReplicaId replica_;
+  const LogId log_id_;
+  const uint64_t object_bytes_;
+  std::shared_ptr<ReadAhead> read_ahead_;  ///< The replica runs one `UploadJob` at a time.
+  std::weak_ptr<LogReaders> readers_;
+  std::shared_ptr<const std::vector<EpochHistoryEntry>> epochs_;
+  /// By job id. Each job's thread updates its value.
+  std::map<uint64_t, std::shared_ptr<std::atomic<uint64_t>>> transferred_bytes_;
+};
+
+std::unique_ptr<ArchivePort> ArchiveService::open_port(ReplicaId replica, const ReplicaOptions& options) {
+  const bool is_initial = replica == kInitialReplicaId;
+  if (!is_initial && !shared_workers_) shared_workers_.emplace(kMaxSharedThreadCount);
+  return std::make_unique<LogArchive>(*this, is_initial ? initial_workers_ : *shared_workers_, replica,
+                                      options);
 }
 
-void ArchiveService::set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) {
-  epochs_ = std::make_shared<const std::vector<EpochHistoryEntry>>(epochs);
+void ArchiveService::retain_readers(const std::shared_ptr<LogReaders>& readers) {
+  std::erase(recent_readers_, readers);
+  recent_readers_.push_back(readers);
+  if (recent_readers_.size() <= kMaxCachedLogCount) return;
+  // The destructor of a cache waits for its downloads.
+  shared_workers_->downloads.submit_task([expired = std::move(recent_readers_.front())] {});
+  recent_readers_.pop_front();
 }
 
 }  // namespace rwal

@@ -1,40 +1,51 @@
 #pragma once
 
-#include "archive/read/archive_reader.h"
-#include "archive/upload/job_runner.h"
-#include "archive/upload/read_ahead.h"
+#include <deque>
+
+#include "archive/upload/archive_upload.h"
 #include "platform/worker_pool.h"
 #include "server/node_driver.h"
 
 namespace rwal {
 
-/// Runs each archive job and each archive read on its own thread.
-class ArchiveService final : public ArchivePort {
+/// Runs the archive jobs and the archive reads of all logs of a node.
+class ArchiveService final : public ArchiveProvider {
  public:
-  ArchiveService(std::unique_ptr<ObjectStore> store, const ReplicaOptions& options,
-                 BatchSource read_local_batches, NodeDriver& driver);
+  /// Blocks. Thread-safe.
+  using StoreReader = std::function<Result<std::vector<Batch>>(ReplicaId, const ReadRequest&)>;
 
-  void submit_job(uint64_t job_id, ArchiveJob job) override;
-  [[nodiscard]] uint64_t get_transferred_bytes(uint64_t job_id) const override {
-    return transferred_bytes_.at(job_id);
-  }
-  void read_batches(uint64_t read_id, const ReadRequest& request, const ArchiveView& view) override;
-  void set_epoch_history(const std::vector<EpochHistoryEntry>& epochs) override;
+  ArchiveService(std::unique_ptr<ObjectStore> store, StoreReader read_store, NodeDriver& driver)
+      : store_(std::move(store)), read_store_(std::move(read_store)), driver_(driver) {}
+
+  /// Also for the initial log.
+  std::unique_ptr<ArchivePort> open_port(ReplicaId replica, const ReplicaOptions& options) override;
 
  private:
+  class LogArchive;
+  struct LogReaders;
+
+  struct Workers {
+    explicit Workers(size_t max_thread_count)
+        : jobs("rwal-archive", max_thread_count, Urgency::kBackground),
+          downloads("rwal-download", max_thread_count, Urgency::kBackground) {}
+
+    PrestartedWorkerPool jobs;
+    PrestartedWorkerPool downloads;
+  };
+
+  /// Most jobs wait for the store. 250 active logs start about 150 each second.
+  static constexpr size_t kMaxSharedThreadCount = 32;
+
+  /// Keeps the cached chunks of `readers`, in place of those of the log that was read least recently.
+  void retain_readers(const std::shared_ptr<LogReaders>& readers);
+
   const std::unique_ptr<ObjectStore> store_;
-  ReadAhead read_ahead_;  ///< The node runs one `UploadJob` at a time.
-  const ArchiveJobRunner runner_;
+  const StoreReader read_store_;
   NodeDriver& driver_;
-  /// Only the node's loop uses them. Each read borrows one, or a new copy of `reader_`.
-  std::vector<std::shared_ptr<ArchiveReader>> idle_readers_;
-  const ArchiveReader reader_;
-  std::shared_ptr<const std::vector<EpochHistoryEntry>> epochs_;
-  /// By job id. Only the node's loop changes the map, and each job's thread updates its value.
-  std::map<uint64_t, std::atomic<uint64_t>> transferred_bytes_;
-  /// The node bounds the number of jobs and reads.
-  PrestartedWorkerPool job_threads_{"rwal-archive", SIZE_MAX, Urgency::kBackground};
-  PrestartedWorkerPool download_threads_{"rwal-download", SIZE_MAX, Urgency::kBackground};
+  std::deque<std::shared_ptr<LogReaders>> recent_readers_;  ///< Only for the node's loop.
+  /// Each job and each read has its own thread. The replica bounds their number.
+  Workers initial_workers_{SIZE_MAX};
+  std::optional<Workers> shared_workers_;  ///< For all catalog logs.
 };
 
 }  // namespace rwal

@@ -120,7 +120,8 @@ class Server final : private ReplicaObserver {
             .read_unix_time_offset = read_unix_time_offset,
             .records = metadata_,
             .initial_storage = storage_,
-            .initial_archive = archive_.get()};
+            .initial_archive = initial_archive_.get(),
+            .archive = archive_.get()};
   }
 
   /// No commit waits for the handler of a spare.
@@ -131,8 +132,12 @@ class Server final : private ReplicaObserver {
 
   std::unique_ptr<ArchiveService> create_archive_service(std::unique_ptr<ObjectStore> store) {
     if (!store) return nullptr;
-    return std::make_unique<ArchiveService>(std::move(store), options_,
-                                            std::bind_front(&StorageService::read_store, &storage_), driver_);
+    return std::make_unique<ArchiveService>(std::move(store), std::bind_front(&Server::read_store, this),
+                                            driver_);
+  }
+
+  Result<std::vector<Batch>> read_store(ReplicaId /*replica*/, const ReadRequest& request) {
+    return storage_.read_store(request);
   }
 
   void handle_disconnect(Node& node, ConnectionId connection, const Error& reason) {
@@ -178,6 +183,8 @@ class Server final : private ReplicaObserver {
   StorageService storage_;
   MetadataService metadata_;
   const std::unique_ptr<ArchiveService> archive_;
+  const std::unique_ptr<ArchivePort> initial_archive_ =
+      archive_ ? archive_->open_port(kInitialReplicaId, options_) : nullptr;
   NodeDriver driver_;
   std::unique_ptr<MetricsServer> metrics_server_;
   DiskFaultInjector faults_{options_.node, config_.allow_fault_injection, disk_, *transport_, logger_};
@@ -196,8 +203,8 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
                       "nodes.{}.tls is required unless allow_insecure_network is set", node.name);
   }
   block_signals();
-  // The cache, and the backlog of a failover. See journal/failover-gap.md.
-  prefault_heap(3 * get_cache_bytes(config));
+  // The cache, and for a dedicated node the backlog of a failover. See journal/failover-gap.md.
+  prefault_heap((config.node_budget == 0 ? 3 : 1) * get_cache_bytes(config));
   Logger logger(node.name);
   RWAL_ASSIGN_OR_RETURN(CertificateMonitor certificates, CertificateMonitor::open(config, node));
   RWAL_ASSIGN_OR_RETURN(const uint64_t max_connections, reserve_client_descriptors(config, node, logger));

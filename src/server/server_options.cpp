@@ -19,7 +19,7 @@ uint64_t generate_random_seed() {
 }
 
 uint64_t get_cache_bytes(const ClusterConfig& config) {
-  return std::min(ReplicaOptions().max_cache_bytes, config.log_budget / 10);
+  return std::min(ReplicaOptions().max_cache_bytes, std::max(config.log_budget, config.node_budget) / 10);
 }
 
 Duration read_unix_time_offset() {
@@ -41,6 +41,7 @@ ReplicaOptions create_replica_options(const ClusterConfig& config, const NodeCon
                          .allows_benchmark = config.allow_benchmark,
                          .max_cache_bytes = get_cache_bytes(config)};
   options.max_connections = max_connections;
+  options.prewrites_on_demand = config.node_budget != 0;
   options.network_thread_count = std::max<uint64_t>(config.network_threads, 1);
   options.min_archive_retention = config.min_archive_retention;
   options.allows_start_without_archive = config.allow_start_without_archive;

@@ -20,6 +20,10 @@ void remove_segment_ends_after(const LogPosition& durable_end, StorageState& sto
 
 }  // namespace
 
+LocalLog::~LocalLog() {
+  if (budget_ != nullptr) budget_->remove_cache(*this);
+}
+
 Result<void> LocalLog::restore_snapshot(const Snapshot& snapshot) {
   RWAL_ASSIGN_OR_RETURN(state_, decode_log_state(snapshot.state));
   snapshot_applied_index_ = state_.end.batch_index;
@@ -35,6 +39,8 @@ void LocalLog::replay_batch(const Batch& batch) {
 }
 
 void LocalLog::finish_recovery(const StorageState& storage, std::optional<TailDamage> tail_damage) {
+  budget_ = options_.memory_budget;
+  if (budget_ != nullptr) budget_->add_cache(*this);
   storage_ = storage;
   tail_damage_ = tail_damage;
   was_tail_damaged_ = tail_damage.has_value();
@@ -65,9 +71,9 @@ Result<void> LocalLog::truncate_to_match(std::span<const EpochBoundary> history)
   }
   const BatchIndex old_end_index = end_.batch_index;
   while (end_.batch_index > state_.end.batch_index && !is_in_history(end_, history)) {
-    cache_bytes_ -= cache_.back().size() + kCacheOverheadBytes;
+    cache_bytes_ -= cache_.back().batch.size() + kCacheOverheadBytes;
     cache_.pop_back();
-    end_ = cache_.empty() ? cache_start_ : cache_.back().get_end();
+    end_ = cache_.empty() ? cache_start_ : cache_.back().batch.get_end();
   }
   if (end_.batch_index == old_end_index) return {};
   observer_.log(Severity::kInfo, "truncating uncommitted batch_index={} to {}", end_.batch_index + 1,
@@ -154,15 +160,17 @@ std::vector<EpochBoundary> LocalLog::list_epoch_boundaries() const {
 const Batch* LocalLog::find_cached_batch(ReadStart start) const {
   if (is_within(start, cache_start_) || !is_within(start, end_)) return nullptr;
   if (const auto* index = std::get_if<BatchIndex>(&start)) return &get_cached_batch(*index);
-  return &*std::partition_point(cache_.begin(), cache_.end(),
-                                [&](const Batch& batch) { return !is_within(start, batch.get_end()); });
+  return &std::ranges::partition_point(cache_, [&](const CachedBatch& entry) {
+            return !is_within(start, entry.batch.get_end());
+          })->batch;
 }
 
 void LocalLog::cache_batch(const Batch& batch) {
   RWAL_ASSERT(batch.is_successor_of(end_), "batch_index={} does not continue the log at batch_index={}",
               batch.get_index(), end_.batch_index);
-  cache_.push_back(batch);
-  cache_bytes_ += batch.size() + kCacheOverheadBytes;
+  const uint64_t byte_count = batch.size() + kCacheOverheadBytes;
+  cache_.push_back({batch, budget_ != nullptr ? budget_->allocate_cache_position(byte_count) : 0});
+  cache_bytes_ += byte_count;
   end_ = batch.get_end();
 }
 
@@ -175,11 +183,19 @@ void LocalLog::apply_through(BatchIndex batch_index) {
 
 void LocalLog::evict_batches() {
   const BatchIndex last_evictable = std::min(state_.end.batch_index, durable_end_.batch_index);
-  while (cache_bytes_ > options_.max_cache_bytes && cache_start_.batch_index < last_evictable) {
-    cache_start_ = cache_.front().get_end();
-    cache_bytes_ -= cache_.front().size() + kCacheOverheadBytes;
+  while (cache_start_.batch_index < last_evictable && is_oldest_batch_expired()) {
+    cache_start_ = cache_.front().batch.get_end();
+    cache_bytes_ -= cache_.front().batch.size() + kCacheOverheadBytes;
     cache_.pop_front();
   }
+}
+
+bool LocalLog::is_oldest_batch_expired() const {
+  if (cache_.empty()) return false;
+  if (cache_bytes_ > options_.max_cache_bytes) return true;
+  // The recovery of many logs must not fill a cache for each.
+  return budget_ != nullptr ? budget_->is_cache_position_expired(cache_.front().position)
+                            : options_.shares_connections;
 }
 
 void LocalLog::reset_cache(const LogPosition& end) {

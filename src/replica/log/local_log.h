@@ -7,15 +7,17 @@
 #include "replica/log/command_queue.h"
 #include "replica/log/environment.h"
 #include "replica/log/log_state.h"
+#include "replica/log/memory_budget.h"
 
 namespace rwal {
 
 /// This node's log: its end, its durable and committed prefixes, and a cache of its latest batches.
 /// The cache always holds every batch that is not both committed and durable.
-class LocalLog final : public RecoveryHandler {
+class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
  public:
   LocalLog(const ReplicaOptions& options, ReplicaObserver& observer, CommandQueue& disk)
       : options_(options), observer_(observer), disk_(disk) {}
+  ~LocalLog() override;
 
   Result<void> restore_snapshot(const Snapshot& snapshot) override;
   void replay_batch(const Batch& batch) override;
@@ -61,13 +63,19 @@ class LocalLog final : public RecoveryHandler {
   [[nodiscard]] uint64_t get_reseed_count() const { return reseed_count_; }
 
  private:
+  struct CachedBatch {
+    Batch batch;
+    uint64_t position;  ///< See `MemoryBudget::allocate_cache_position`.
+  };
+
   void cache_batch(const Batch& batch);
   void apply_through(BatchIndex batch_index);
-  void evict_batches();
+  void evict_batches() override;
+  [[nodiscard]] bool is_oldest_batch_expired() const;
   void reset_cache(const LogPosition& end);
   void save_snapshot_if_due();
   [[nodiscard]] const Batch& get_cached_batch(BatchIndex index) const {
-    return cache_[index - cache_start_.batch_index - 1];
+    return cache_[index - cache_start_.batch_index - 1].batch;
   }
 
   const ReplicaOptions& options_;
@@ -82,7 +90,8 @@ class LocalLog final : public RecoveryHandler {
   BatchIndex recovered_end_index_;               ///< The last batch that recovery found and that remains.
   std::vector<std::string> recovered_removals_;  ///< The removed nodes as of that batch.
 
-  std::deque<Batch> cache_;
+  MemoryBudget* budget_ = nullptr;  ///< Null during recovery, which can run on another thread.
+  std::deque<CachedBatch> cache_;
   LogPosition cache_start_;  ///< The cache holds the batches after this position.
   uint64_t cache_bytes_ = 0;
 

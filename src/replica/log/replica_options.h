@@ -8,6 +8,8 @@
 
 namespace rwal {
 
+class MemoryBudget;
+
 /// Connections beyond `max_connections` that only operators' commands can use.
 inline constexpr uint64_t kOperatorConnectionCount = 64;
 
@@ -30,6 +32,10 @@ struct ReplicaOptions {
 
   uint64_t max_intake_bytes = 64 * kMiB;  ///< Received commits that have no lsn yet.
   uint64_t max_cache_bytes = 96 * kMiB;   ///< Recent batches that are served from memory.
+  /// What the replicas of a node share, in addition to the limits above. `Node` sets it. May be null.
+  MemoryBudget* memory_budget = nullptr;
+  /// Prewrites only the segments that commits may soon need, because the disk is mainly for other logs.
+  bool prewrites_on_demand = false;
   /// A stream that always has this much in the network uses several connections.
   uint64_t parallel_stream_bytes = 256 * kKiB;
   uint64_t max_generation_count = 32768;  ///< Entries of the writer table.

@@ -19,7 +19,17 @@ double get_percentile_factor(bool is_sample_high, double gain) {
   return is_sample_high ? 1 + 4 * gain : 1 - gain;
 }
 
+/// Commits use only prewritten space, so this exceeds the reserved space plus the batches in flight.
+uint64_t get_prewrite_target(const StorageState& state) {
+  return std::min(state.capacity_bytes / 8, 256 * kMiB) + 2 * state.segment_bytes;
+}
+
 }  // namespace
+
+uint64_t get_missing_prewritten_bytes(const StorageState& state) {
+  return std::min(state.unprepared_bytes,
+                  subtract_saturating(get_prewrite_target(state), state.get_writable_bytes()));
+}
 
 void IoSizePolicy::record_exclusive_flush(Duration latency) {
   constexpr double kGain = 1.0 / 64;
@@ -50,10 +60,10 @@ void IoSizePolicy::record_transfer(uint64_t byte_count, Duration duration) {
 }
 
 uint64_t IoSizePolicy::get_prewrite_bytes(const StorageState& state, double commit_load) const {
-  if (commit_load == 0) return std::max(unloaded_bytes_, kMinPrewriteBytes);
-  // Commits use only prewritten space, so this exceeds the reserved space plus the batches in flight.
-  const uint64_t target_bytes = std::min(state.capacity_bytes / 8, 256 * kMiB) + 2 * state.segment_bytes;
+  const uint64_t target_bytes = get_prewrite_target(state);
   const uint64_t writable_bytes = state.get_writable_bytes();
+  if (commit_load == 0 && (!prewrites_on_demand_ || state.needs_compaction || writable_bytes < target_bytes))
+    return std::max(unloaded_bytes_, kMinPrewriteBytes);
   // Only a prewrite shows that a full file system has space again.
   if (writable_bytes >= target_bytes) return state.is_file_system_full ? kMinPrewriteBytes : 0;
   // A flush waits behind one step, so steps are small. But a busy device serves at most one step per flush,

@@ -4,13 +4,17 @@
 
 namespace rwal {
 
+/// Returns the bytes that must be prewritten before commits need no further prewriting for a while.
+uint64_t get_missing_prewritten_bytes(const StorageState& state);
+
 /// Selects the size of each background I/O. A serial device alternates between one flush and one I/O of each
 /// other thread, so that size determines both the background rate and the delay of a commit. See
 /// journal/replay.md.
 class IoSizePolicy {
  public:
-  /// Without commits, one I/O may take `max_io_time`.
-  explicit IoSizePolicy(Duration max_io_time) : max_io_time_(max_io_time) {}
+  /// Without commits, one I/O may take `max_io_time`. See `ReplicaOptions::prewrites_on_demand`.
+  explicit IoSizePolicy(Duration max_io_time, bool prewrites_on_demand = false)
+      : max_io_time_(max_io_time), prewrites_on_demand_(prewrites_on_demand) {}
 
   /// Reports a flush of commits during which the disk had no other work.
   void record_exclusive_flush(Duration latency);
@@ -39,6 +43,7 @@ class IoSizePolicy {
   };
 
   Duration max_io_time_;
+  bool prewrites_on_demand_;
   double exclusive_flush_seconds_ = 0;  ///< The 80th percentile. Zero before the first sample.
   ReadLimit reader_limit_{.max_commit_slowdown = 1.25, .min_bytes = kMinIoBytes};
   ReadLimit catch_up_limit_{.max_commit_slowdown = 2, .min_bytes = 2 * kMinIoBytes};

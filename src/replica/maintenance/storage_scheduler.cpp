@@ -16,7 +16,10 @@ constexpr Duration kMaxScrubInterval = std::chrono::seconds(1);
 // both a read and a prewrite.
 StorageScheduler::StorageScheduler(const ReplicaOptions& options, const TimePoint& now,
                                    const Membership& membership, DiskPort& disk)
-    : now_(now), membership_(membership), disk_(disk), sizes_(options.failure_timeout / 10) {}
+    : now_(now),
+      membership_(membership),
+      disk_(disk),
+      sizes_(options.failure_timeout / 10, options.prewrites_on_demand) {}
 
 void StorageScheduler::submit_command(StorageCommand command) {
   const auto* append = std::get_if<AppendBatch>(&command);

@@ -33,6 +33,7 @@ void IntakeQueue::push(QueuedCommits queued) {
   if (client.bytes == 0) schedule_.start_waiting(session.client);
   if (writer.bytes == 0) client.schedule.start_waiting(session.writer);
   for (uint64_t* bytes : {&writer.bytes, &client.bytes, &bytes_}) *bytes += get_memory_bytes(queued);
+  node_usage_.set_bytes(bytes_);
   refusal_times_.emplace_hint(refusal_times_.end(), queued.refusal_time, session);
   writer.queue.push_back(std::move(queued));
 }
@@ -90,6 +91,17 @@ std::vector<SessionId> IntakeQueue::list_excess_sessions() const {
   return sessions;
 }
 
+std::vector<IntakeBacklog> IntakeQueue::list_backlogs() const {
+  std::vector<IntakeBacklog> backlogs;
+  for (const auto& [client, client_backlog] : clients_) {
+    for (const auto& [writer, backlog] : client_backlog.writers) {
+      if (backlog.bytes > 0)
+        backlogs.push_back({.client = client, .writer = writer, .byte_count = backlog.bytes});
+    }
+  }
+  return backlogs;
+}
+
 uint64_t IntakeQueue::compute_writer_share(uint64_t client, uint64_t total_bytes) const {
   const auto entry = clients_.find(client);
   if (entry == clients_.end() || entry->second.bytes == 0)
@@ -104,6 +116,7 @@ bool IntakeQueue::has_light_writer() const {
 
 void IntakeQueue::release_run(ClientBacklog& client, WriterBacklog& writer, const QueuedCommits& queued) {
   for (uint64_t* bytes : {&writer.bytes, &client.bytes, &bytes_}) *bytes -= get_memory_bytes(queued);
+  node_usage_.set_bytes(bytes_);
   refusal_times_.erase(refusal_times_.find({queued.refusal_time, queued.session}));
 }
 

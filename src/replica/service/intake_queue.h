@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/network.h"
+#include "replica/log/memory_budget.h"
 #include "replica/service/fair_schedule.h"
 
 namespace rwal {
@@ -29,7 +30,9 @@ struct QueuedCommits {
 /// client's share by its waiting writers.
 class IntakeQueue {
  public:
-  explicit IntakeQueue(uint64_t max_bytes) : max_bytes_(max_bytes) {}
+  /// The queue adds its bytes to `node_pool`.
+  explicit IntakeQueue(uint64_t max_bytes, BytePool* node_pool = nullptr)
+      : max_bytes_(max_bytes), node_usage_(node_pool) {}
 
   /// The caller must then remove the commits of `list_excess_sessions`.
   void push(QueuedCommits queued);
@@ -42,6 +45,8 @@ class IntakeQueue {
   /// Returns nothing up to `max_bytes`. Above it, returns the writers with the most bytes of the clients with
   /// the most bytes.
   [[nodiscard]] std::vector<SessionId> list_excess_sessions() const;
+  /// Returns the waiting writers, without their `process_path`.
+  [[nodiscard]] std::vector<IntakeBacklog> list_backlogs() const;
   /// Returns the earliest `refusal_time`, or `TimePoint::max()`.
   [[nodiscard]] TimePoint get_refusal_time() const {
     return empty() ? TimePoint::max() : refusal_times_.begin()->first;
@@ -72,6 +77,7 @@ class IntakeQueue {
 
   const uint64_t max_bytes_;
   uint64_t bytes_ = 0;
+  PoolUsage node_usage_;
   std::unordered_map<uint64_t, ClientBacklog> clients_;
   FairSchedule schedule_;
   std::multiset<std::pair<TimePoint, SessionId>> refusal_times_;  ///< One for each queued run.

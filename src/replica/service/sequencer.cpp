@@ -27,7 +27,9 @@ Sequencer::Sequencer(const ReplicaOptions& options, const TimePoint& now, const 
       shipper_(shipper),
 
       tail_(log.compute_tail_state()),
-      window_(options.log_budget) {}
+      window_(options.log_budget),
+      node_usage_(options.memory_budget != nullptr ? &options.memory_budget->get_uncommitted_pool()
+                                                   : nullptr) {}
 
 template <typename Visitor>
 void Sequencer::visit_space_reports(Visitor visit) const {
@@ -96,6 +98,7 @@ void Sequencer::seal_batch() {
   const Batch batch = builder_.build(log_.get_end(), shipper_->get_epoch().epoch,
                                      log_.get_committed_end().batch_index, unix_time);
   log_.append_batch(batch);
+  node_usage_.set_bytes(log_.get_uncommitted_bytes());
   if (uncommitted_.empty()) drain_start_time_ = now_;
   uncommitted_.push_back({batch.get_index(), batch.size(), batch.get_header().commit_count,
                           log_.get_uncommitted_bytes(), arrival_time_, now_, drain_start_time_});
@@ -160,6 +163,7 @@ Result<void> Sequencer::check_deferral_limit() const {
 
 void Sequencer::handle_commit_progress() {
   const BatchIndex commit_index = log_.get_committed_end().batch_index;
+  node_usage_.set_bytes(log_.get_uncommitted_bytes());
   for (; !uncommitted_.empty() && uncommitted_.front().index <= commit_index; uncommitted_.pop_front()) {
     const UncommittedBatch& batch = uncommitted_.front();
     // An earlier batch shared its flush with bytes that it does not count.
@@ -184,11 +188,12 @@ AdmissionLimits Sequencer::get_admission_limits() const {
   if (!shipper_->has_standby_stream()) return {};
   const uint64_t space_bytes =
       subtract_saturating(estimate_member_space(), retention_.get_required_space(SpaceClass::kCommit)) / 2;
-  const auto compute_limit = [&](uint64_t window_bytes) {
-    return std::min(subtract_saturating(window_bytes, log_.get_uncommitted_bytes()), space_bytes);
+  const auto compute_limit = [&](uint64_t max_bytes) {
+    return std::min(subtract_saturating(max_bytes, log_.get_uncommitted_bytes()), space_bytes);
   };
-  const uint64_t reserve_bytes = std::min(window_.get_bytes(), kMaxLightWriterReserveBytes);
-  return {compute_limit(window_.get_bytes()), compute_limit(window_.get_bytes() + reserve_bytes)};
+  const uint64_t window_bytes = std::min(window_.get_bytes(), node_usage_.compute_limit());
+  const uint64_t reserve_bytes = std::min(window_bytes, kMaxLightWriterReserveBytes);
+  return {compute_limit(window_bytes), compute_limit(window_bytes + reserve_bytes)};
 }
 
 Result<void> Sequencer::check_log_space(SpaceClass space_class) const {

@@ -119,6 +119,7 @@ class Sequencer {
   bool has_time_reset_ = false;  ///< In `builder_`.
   TimePoint arrival_time_;       ///< Of the oldest entry in `builder_`.
   AdmissionWindow window_;
+  PoolUsage node_usage_;  ///< The uncommitted bytes.
   std::deque<UncommittedBatch> uncommitted_;
   /// When the disks began to work on `uncommitted_`. A batch's own latency would overstate their rate,
   /// because the flush before it can be almost complete.

@@ -1,5 +1,7 @@
 #include "replica/service/storage_reporter.h"
 
+#include "replica/maintenance/io_size_policy.h"
+
 namespace rwal {
 
 void StorageReporter::add_status(NodeStatus& status) const {
@@ -20,7 +22,8 @@ void StorageReporter::add_status(NodeStatus& status) const {
   status.lagging_consumers = retention_.list_lagging_consumers();
   status.used_bytes = subtract_saturating(storage.capacity_bytes, storage.free_bytes);
   status.held_bytes = retention_.get_bytes_after(retention_.get_released_lsn(state));
-  status.unprepared_bytes = storage.unprepared_bytes;
+  status.unprepared_bytes =
+      options_.prewrites_on_demand ? get_missing_prewritten_bytes(storage) : storage.unprepared_bytes;
   status.uncommitted_bytes = log_.get_uncommitted_bytes();
   status.flush_count = storage.flush_count;
   status.truncation_count = log_.get_truncation_count();

@@ -2,6 +2,7 @@
 
 #include "replica/log/names.h"
 #include "replica/service/engine_registry.h"
+#include "replica/service/shared_limit.h"
 #include "replica/service/writer_ownership.h"
 
 namespace rwal {
@@ -142,6 +143,20 @@ void WriterService::queue_run(QueuedCommits queued) {
                    format_error(ErrorCode::kOverloaded, "the writer exceeds its share of max_intake_bytes={}",
                                 options_.max_intake_bytes));
   }
+}
+
+std::vector<IntakeBacklog> WriterService::list_backlogs() const {
+  std::vector<IntakeBacklog> backlogs = intake_.list_backlogs();
+  for (IntakeBacklog& backlog : backlogs)
+    backlog.process_path = get_process_path(sessions_.get_hello(backlog.client));
+  return backlogs;
+}
+
+void WriterService::refuse_backlog(const IntakeBacklog& backlog) {
+  refuse_commits(intake_.take_commits({backlog.client, backlog.writer}),
+                 format_error(ErrorCode::kOverloaded,
+                              "the writer exceeds its share of the intake_bytes={} of all logs on node={}",
+                              options_.memory_budget->get_intake_pool().max_bytes, options_.node));
 }
 
 uint64_t WriterService::sequence_run(QueuedCommits queued) {

@@ -21,7 +21,7 @@ struct CommitCounters {
 
 /// The primary's side of the writer protocol: opens generations, queues and sequences commits, and confirms
 /// or refuses them.
-class WriterService {
+class WriterService final : private MemoryBudget::Intake {
  public:
   WriterService(const ReplicaOptions& options, const TimePoint& now, Network& network,
                 CommitCounters& counters, const LocalLog& log, Sequencer& sequencer)
@@ -33,8 +33,14 @@ class WriterService {
         sequencer_(sequencer),
         expiry_(now, sequencer.get_tail_state().writers, options.max_generation_count),
         reservations_(options.max_intake_bytes / 4),
-        intake_(options.max_intake_bytes),
-        random_(options.random_seed + log.get_end().epoch.value) {}
+        intake_(options.max_intake_bytes,
+                options.memory_budget != nullptr ? &options.memory_budget->get_intake_pool() : nullptr),
+        random_(options.random_seed + log.get_end().epoch.value) {
+    if (options_.memory_budget != nullptr) options_.memory_budget->add_intake(*this);
+  }
+  ~WriterService() override {
+    if (options_.memory_budget != nullptr) options_.memory_budget->remove_intake(*this);
+  }
 
   void handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open,
                    std::optional<Duration> lease_timeout = {});
@@ -73,6 +79,9 @@ class WriterService {
     ConnectionId connection;
     ConfirmedRun confirmed;
   };
+
+  [[nodiscard]] std::vector<IntakeBacklog> list_backlogs() const override;
+  void refuse_backlog(const IntakeBacklog& backlog) override;
 
   /// Returns the existing session, or a new one. Fails with kOverloaded.
   Result<Session*> admit_session(ConnectionId connection, const ClientHello& client, uint64_t open_token);

@@ -43,6 +43,7 @@ class WriterSessions {
   [[nodiscard]] Session* find_by_connection(ConnectionId connection);
   [[nodiscard]] std::vector<ConnectionId> list_connections() const;
   [[nodiscard]] std::vector<uint64_t> list_open_tokens(ConnectionId connection) const;
+  [[nodiscard]] const ClientHello& get_hello(uint64_t client) const { return clients_.at(client).hello; }
   [[nodiscard]] size_t size() const { return sessions_.size(); }
   void add_problems(std::vector<Problem>& problems) const;
 

@@ -47,6 +47,17 @@ bool can_sustain_load(double commit_load, Duration cycle_delay) {
   return true;
 }
 
+TEST(IoSizePolicyTest, PrewritesOnDemandOnlyWhatCommitsMaySoonNeed) {
+  const IoSizePolicy policy(25ms, /*prewrites_on_demand=*/true);
+  const StorageState insufficient = create_storage_state(kReservedBytes);
+  EXPECT_GT(policy.get_prewrite_bytes(insufficient, 0), 0);
+  EXPECT_GT(get_missing_prewritten_bytes(insufficient), 0);
+  const StorageState sufficient = create_storage_state(6 * kDefaultSegmentBytes);
+  EXPECT_EQ(policy.get_prewrite_bytes(sufficient, 0), 0);
+  EXPECT_EQ(get_missing_prewritten_bytes(sufficient), 0);
+  EXPECT_GT(IoSizePolicy(25ms).get_prewrite_bytes(sufficient, 0), 0);
+}
+
 TEST(PrewritePolicyTest, NewMemberSustainsPeakLoad) {
   for (const Duration cycle_delay : {1ms, 2ms, 3ms})
     EXPECT_TRUE(can_sustain_load(kPeakLoad, cycle_delay)) << "cycle_delay_ns=" << cycle_delay.count();
