@@ -29,3 +29,21 @@ Saving a position needed `write`. The new role lies between `read` and `write`.
   releases commits that the engine needs. `consume` therefore gets only the consumers that it creates, or that an `admin` assigns.
 
 `test_consume_role_advances_only_its_own_consumers_and_cannot_commit` and `AuthorizationTest.EachMessageNeedsItsRole` cover these.
+
+## Any `write` certificate could join an engine
+
+Release 0.4 marked a name as shared among instances at its first leased open, so that instances could have one certificate each. A second application with a
+copy of the configuration then followed the engine, and took over at the next lease end.
+
+A new name now keeps its owner. Names that are already marked stay shared, because their instances may have different certificates and the log does not list them.
+No stored field changed, so a primary of 0.4 enforces the same owner, but marks the name as shared when the owner's instance opens it there.
+
+- **Checking only the takeover was not enough.** A follower also requests the lease, where it can delay the takeover of a less current instance, and registers a consumer, which
+  holds the log. `authorize_instance` now guards both.
+- **An engine with an `admin` certificate had no owner**, so the first `write` certificate would have taken it. An `admin` now owns an engine that it runs first.
+- **The grant is `writer_certificates`.** A command that stores grants would avoid restarting the nodes, but needs a new record and format. The list is by engine name and applies
+  to every log, so one entry covers all shards.
+
+Before the first takeover the engine has no owner. The first instance to take over becomes it, and other certificates are refused from their next lease request.
+
+`test_instance_with_another_certificate_name_cannot_join_an_engine` fails on release 0.4.

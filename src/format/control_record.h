@@ -29,13 +29,14 @@ struct EpochStartRecord {
 /// Which certificates, other than those of the role `admin`, may take a writer name from its owner.
 enum class WriterSharing : uint8_t {
   kNone,
-  kInstances,  ///< Those of an engine's instances, which request the lease of the name.
+  kInstances,  ///< Those that request the lease. The rule of release 0.4, for the engines that it has run.
   kAll,        ///< The rule of release 0.3, for the names that it has created.
 };
 
 /// The client that last opened a writer name.
 struct WriterOwner {
-  std::string certificate_name;  ///< Never that of an `admin`. Empty if only an `admin` has opened the name.
+  /// Empty if only an `admin` has opened the name, other than as an instance of an engine.
+  std::string certificate_name;
   WriterSharing sharing = WriterSharing::kNone;
   std::string client_digest{};  ///< Identifies the `Client`. Empty for release 0.2.
 };

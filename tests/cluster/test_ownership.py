@@ -7,6 +7,7 @@ import pytest
 import rwal
 from certificates import assert_denied, issue_certificate, list_tls_options, run_client, run_openssl
 from deployment import TIMEOUT_SECONDS, get_node_status, has_problem, wait_until
+from wallet_servers import WalletServer
 
 
 @pytest.fixture(autouse=True)
@@ -105,6 +106,15 @@ def test_another_certificate_cannot_open_a_writer_name(deployment):
             other.open_writer("wallet", timeout=TIMEOUT_SECONDS)
         run_client(deployment, "writer remove --writer=wallet", list_tls_options("admin"))
         run_client(deployment, "append --writer=wallet", list_tls_options("other"))
+
+
+def test_instance_with_another_certificate_name_cannot_join_an_engine(deployment):
+    owner, other = (issue_certificate(deployment, "write", name) for name in ("owner", "other"))
+    WalletServer(deployment, "a", "--timeout=60s", "--lease-timeout=30s", *owner).wait_for_state("active")
+    intruder = WalletServer(deployment, "b", "--timeout=60s", *other)
+    wait_until(lambda: 'belongs to certificate_name="owner"' in intruder.read_log())
+    WalletServer(deployment, "c", "--timeout=60s", *owner).wait_for_state("following")
+    assert [row["consumer"] for row in deployment.get_status()["consumers"]] == ["wallet-a", "wallet-c"]
 
 
 def test_certificate_of_removed_node_has_no_rights(deployment, deny_list_path):

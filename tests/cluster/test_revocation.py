@@ -16,6 +16,7 @@ NODES = ("n1", "n2", "n3")
 WALLET_OPTIONS = ("--timeout=60s", "--lease-timeout=10s")
 # A lease that a closed connection releases ends at once, so a long timeout hides no such release.
 LEASE_TEST_OPTIONS = ("--timeout=60s", "--lease-timeout=30s")
+GRANT_OPTION = "--set=writer_certificates.wallet=a,b"
 
 
 def read_serial_lines(deployment, *names):
@@ -106,7 +107,7 @@ def test_active_instance_keeps_its_lease_when_its_previous_certificate_is_revoke
 
 
 def test_active_instance_keeps_its_lease_when_it_revokes_the_previous_certificates_of_nodes(deployment):
-    deployment.start_cluster("--tls")
+    deployment.start_cluster("--tls", GRANT_OPTION, GRANT_OPTION)
     path = deployment.directory / "client-denied.txt"
     path.touch()
     active, follower = start_instances(deployment, f"--deny-list={path}")

@@ -79,7 +79,8 @@ Result<void> ClientRouter::route_engine_message(ConnectionId connection, const C
   if (services == nullptr) return make_error(replicator_.create_not_primary_error());
   if (const auto* request = std::get_if<LeaseRequest>(&message)) {
     RWAL_RETURN_IF_ERROR(check_log_id(options_, request->log_id));
-    RWAL_RETURN_IF_ERROR(check_writer_certificates(options_, request->name, client.sender));
+    RWAL_RETURN_IF_ERROR(
+        authorize_instance(options_, services->sequencer.get_tail_state(), request->name, client));
     return services->engines.handle_lease_request(connection, client, *request);
   }
   const auto& watch = std::get<WatchEngine>(message);

@@ -6,6 +6,7 @@
 #include "replica/service/engine_registry.h"
 #include "replica/service/expiry_guard.h"
 #include "replica/service/format_upgrade.h"
+#include "replica/service/writer_ownership.h"
 
 namespace rwal {
 
@@ -121,6 +122,8 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
   }
   RWAL_RETURN_IF_ERROR(tail.lineage.check_position(options_.log_id, request.position_log_id, lsn));
   RWAL_ASSIGN_OR_RETURN(const auto adoption, plan_consumer_adoption(tail, request));
+  if (!request.engine.empty())
+    RWAL_RETURN_IF_ERROR(authorize_instance(options_, tail, request.engine, client));
   RWAL_RETURN_IF_ERROR(ownership_.authorize_checkpoint(request, client));
   if (const Lsn commit_lsn = log_.get_committed_end().lsn; lsn > commit_lsn) {
     return make_error(ErrorCode::kInvalidArgument, "checkpoint lsn={} is above commit_lsn={}", lsn,

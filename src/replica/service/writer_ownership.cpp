@@ -42,14 +42,6 @@ bool matches_owner(const LogState& state, const std::string& name, const ClientH
          (client.process_token != 0 && owner->client_digest == compute_client_digest(client));
 }
 
-}  // namespace
-
-bool matches_name_holder(const LogState& state, const std::string& name, const ClientHello& client) {
-  // A primary of release 0.3 may have given a shared name to any certificate.
-  return matches_owner(state, name, client) ||
-         (is_owner_inherited(state, name) && find_writer_owner(state, name)->sharing != WriterSharing::kNone);
-}
-
 Result<void> check_writer_certificates(const ReplicaOptions& options, const std::string& name,
                                        const ClientOrigin& sender) {
   const auto list = options.writer_certificates.find(name);
@@ -59,6 +51,35 @@ Result<void> check_writer_certificates(const ReplicaOptions& options, const std:
   return make_error(ErrorCode::kPermissionDenied,
                     "writer_certificates does not list certificate_name={:?} for writer={:?}",
                     sender.get_certificate_name(), name);
+}
+
+tl::unexpected<Error> make_owner_error(ErrorCode code, const std::string& name, const WriterOwner& owner,
+                                       const ClientOrigin& sender) {
+  return make_error(
+      code,
+      "writer={0:?} belongs to certificate_name={1:?}, but the client has certificate_name={2:?}; "
+      "use another writer name, or, for instances of one application, restart the nodes with "
+      "`writer_certificates.{0:?} = [{1:?}, {2:?}]` at the top of cluster.toml",
+      name, owner.certificate_name, sender.get_certificate_name());
+}
+
+}  // namespace
+
+bool matches_name_holder(const LogState& state, const std::string& name, const ClientHello& client) {
+  // A primary of release 0.3 may have given a shared name to any certificate.
+  return matches_owner(state, name, client) ||
+         (is_owner_inherited(state, name) && find_writer_owner(state, name)->sharing != WriterSharing::kNone);
+}
+
+Result<void> authorize_instance(const ReplicaOptions& options, const LogState& state, const std::string& name,
+                                const ClientHello& client) {
+  if (options.writer_certificates.contains(name))
+    return check_writer_certificates(options, name, client.sender);
+  const WriterOwner* owner = find_writer_owner(state, name);
+  if (owner == nullptr || owner->sharing != WriterSharing::kNone || owner->certificate_name.empty() ||
+      client.sender.has_role(AccessRole::kAdmin) || matches_owner(state, name, client))
+    return {};
+  return make_owner_error(ErrorCode::kPermissionDenied, name, *owner, client.sender);
 }
 
 Result<std::optional<WriterOwner>> authorize_writer_open(const ReplicaOptions& options, const LogState& state,
@@ -80,20 +101,19 @@ Result<std::optional<WriterOwner>> authorize_writer_open(const ReplicaOptions& o
       !(open.writer_id != 0 ? may_reopen : may_take_name || matches_owner(state, open.name, client))) {
     // A `LeasedWriter` of release 0.3 can send a forced takeover before its lease request, and repeats it.
     const bool may_precede_lease_request = is_leased && open.writer_id == 0 && !is_current_takeover(open);
-    return make_error(
-        may_precede_lease_request ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
-        "writer={0:?} belongs to certificate_name={1:?}, but the client has certificate_name={2:?}; "
-        "use another writer name, or, for instances of one application, restart the nodes with "
-        "`writer_certificates.{0:?} = [{1:?}, {2:?}]` at the top of cluster.toml",
-        open.name, previous.certificate_name, sender.get_certificate_name());
+    return make_owner_error(
+        may_precede_lease_request ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied, open.name,
+        previous, sender);
   }
-  WriterOwner owner{is_admin ? previous.certificate_name : sender.get_certificate_name(), previous.sharing,
-                    compute_client_digest(client)};
+  // Without an owner, an engine that runs with an `admin` certificate would be open to every `write` one.
+  const bool becomes_owner = !is_admin || (is_instance && previous.certificate_name.empty());
+  WriterOwner owner{becomes_owner ? sender.get_certificate_name() : previous.certificate_name,
+                    previous.sharing, compute_client_digest(client)};
   // A `LeasedWriter` of release 0.3 can send a forced takeover before its lease request, so its name must
   // stay open to all certificates.
-  const bool keeps_legacy_rule =
-      previous.sharing == WriterSharing::kAll && !open.commit_prefix && !is_current_takeover(open);
-  if (is_instance && !keeps_legacy_rule) owner.sharing = WriterSharing::kInstances;
+  const bool keeps_legacy_rule = !open.commit_prefix && !is_current_takeover(open);
+  if (previous.sharing == WriterSharing::kAll && is_instance && !keeps_legacy_rule)
+    owner.sharing = WriterSharing::kInstances;
   return owner;
 }
 

@@ -12,10 +12,10 @@ namespace rwal {
 /// name. A `writer_id` is public, so it does not identify the holder.
 bool matches_name_holder(const LogState& state, const std::string& name, const ClientHello& client);
 
-/// Fails with kPermissionDenied if `writer_certificates` has a list for the writer `name` that lacks
-/// `sender`.
-Result<void> check_writer_certificates(const ReplicaOptions& options, const std::string& name,
-                                       const ClientOrigin& sender);
+/// Fails with kPermissionDenied unless `client` may act as an instance of the engine `name`: request its
+/// lease, and register or advance its consumers.
+Result<void> authorize_instance(const ReplicaOptions& options, const LogState& state, const std::string& name,
+                                const ClientHello& client);
 
 /// Returns the owner of `open.name` after the open, or nothing for an anonymous writer or without TLS. Fails
 /// with kPermissionDenied, or with kUnavailable if a client of release 0.3 may yet request the lease.

@@ -24,6 +24,16 @@ class WriterOwnershipTest : public testing::Test {
     return owner.has_value();
   }
 
+  bool try_join(const ClientHello& client) {
+    return authorize_instance(options_, state_, "wallet", client).has_value();
+  }
+
+  /// Records what a primary of release 0.4 does for the first instance of an engine.
+  void open_engine_of_release_0_4() {
+    state_.writers.names["wallet"] = {.writer_id = 7,
+                                      .owner = WriterOwner{"first", WriterSharing::kInstances}};
+  }
+
   /// A primary of release 0.3 records no owner.
   void take_over_at_previous_primary() {
     state_.format_version = kEngineFormatVersion;
@@ -51,8 +61,27 @@ TEST_F(WriterOwnershipTest, NewNameBelongsToFirstWriteCertificate) {
   EXPECT_TRUE(try_open(create_tls_client("first", 4), first_open_));
 }
 
-TEST_F(WriterOwnershipTest, AnotherCertificateTakesLeasedNameOnlyAsInstance) {
-  ASSERT_TRUE(try_open(first_, first_open_, /*has_lease_request=*/true));
+TEST_F(WriterOwnershipTest, InstanceOfNewEngineNeedsCertificateNameOfOwnerOrList) {
+  for (const AccessRole role : {AccessRole::kWrite, AccessRole::kAdmin}) {
+    state_ = {};
+    options_ = {};
+    const ClientHello owner = create_tls_client("first", 1, role);
+    ASSERT_TRUE(try_join(owner) && try_open(owner, first_open_, /*has_lease_request=*/true));
+    EXPECT_FALSE(try_join(second_));
+    for (const OpenWriter& open : {first_open_, legacy_open_, reopen_, takeover_})
+      EXPECT_FALSE(try_open(second_, open, /*has_lease_request=*/true));
+    for (const ClientHello& client :
+         {create_tls_client("admin", 3, AccessRole::kAdmin), create_tls_client("first", 4)})
+      EXPECT_TRUE(try_join(client) && try_open(client, takeover_, /*has_lease_request=*/true));
+    options_.writer_certificates["wallet"] = {"second"};
+    EXPECT_FALSE(try_join(first_));
+    EXPECT_TRUE(try_join(second_) && try_open(second_, takeover_, /*has_lease_request=*/true));
+  }
+}
+
+TEST_F(WriterOwnershipTest, AnotherCertificateTakesEngineOfRelease04OnlyAsInstance) {
+  open_engine_of_release_0_4();
+  EXPECT_TRUE(try_join(second_));
   EXPECT_FALSE(try_open(second_, first_open_));
   EXPECT_FALSE(try_open(second_, reopen_, /*has_lease_request=*/true));
   EXPECT_TRUE(try_open(second_, takeover_));
@@ -83,6 +112,7 @@ TEST_F(WriterOwnershipTest, PermittedCertificateKeepsNameThatItTookAtPreviousPri
   for (const bool is_listed : {false, true}) {
     state_ = {};
     if (is_listed) options_.writer_certificates["wallet"] = {"first", "second"};
+    if (!is_listed) open_engine_of_release_0_4();
     ASSERT_TRUE(try_open(first_, first_open_, /*has_lease_request=*/!is_listed));
     take_over_at_previous_primary();
     EXPECT_FALSE(try_open(create_tls_client("third", 3), first_open_));
@@ -92,7 +122,7 @@ TEST_F(WriterOwnershipTest, PermittedCertificateKeepsNameThatItTookAtPreviousPri
 }
 
 TEST_F(WriterOwnershipTest, PreviousClientLibraryRetriesTakeoverThatPrecedesItsLeaseRequest) {
-  ASSERT_TRUE(try_open(first_, first_open_, /*has_lease_request=*/true));
+  open_engine_of_release_0_4();
   const auto owner =
       authorize_writer_open(options_, state_, {.name = "wallet"}, second_, /*has_lease_request=*/false);
   ASSERT_FALSE(owner);
