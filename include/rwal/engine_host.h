@@ -60,9 +60,9 @@ struct EngineOptions {
   std::string name;
   /// Identifies this instance's durable state, also across restarts. Its consumer is `<name>-<instance>`.
   std::string instance;
-  /// Every instance applies each commit whose first record starts with it, whoever wrote that commit. An
-  /// instance whose prefix selects a commit differently than that of the active instance ends with
-  /// kInvalidArgument.
+  /// Every instance applies each commit whose first record starts with it, whoever wrote that commit. The log
+  /// records it at the engine's first start, and another prefix needs `previous_commit_prefix`. Prefer one
+  /// log for each engine, and no prefix.
   std::string commit_prefix{};
   /// Of each commit and request.
   Timeout timeout = kDefaultTimeout;
@@ -82,8 +82,12 @@ struct EngineOptions {
   /// while the instance is active. Printable text of at most 256 bytes, which rwal does not interpret.
   std::string address{};
   /// States that no trimmed commit had `commit_prefix`, so that an empty state can start on a trimmed log. It
-  /// has no effect once the log has recorded a takeover or a consumer of this engine.
+  /// has no effect once the log has recorded a start of this engine.
   bool is_new_engine = false;
+  /// To change the engine's `commit_prefix`, set this to the one that the log has recorded. That states that
+  /// the recorded one was correct, and so are the checkpoints that were saved with it. The instance still
+  /// ends with kInvalidArgument if its prefix selects a commit differently than that of the active instance.
+  std::optional<std::string> previous_commit_prefix{};
 };
 
 /// Receives the lsn of a confirmed commit. With kOutcomeUnknown the commit may be in the log; with any other

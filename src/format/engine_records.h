@@ -28,7 +28,7 @@ struct SkippedRange {
   uint32_t prefix_checksum = 0;  ///< The CRC32C of that prefix.
 };
 
-/// A takeover with another `commit_prefix` than that of the engine's last period.
+/// The engine's first start, or a takeover with another `commit_prefix` than that of its last period.
 struct EnginePrefixRecord {
   std::string engine;
   PrefixPeriod period;

@@ -268,6 +268,9 @@ struct AdvanceCheckpoint {
   std::string engine;
   bool may_rewind =
       false;  ///< A lower lsn moves the consumer of `engine` back, if the log has the later commits.
+  /// From a starting instance that has found no recorded prefix of `engine`. The log records this one, or
+  /// refuses the request if it has another one by now. Release 0.4 and format 2 ignore it.
+  std::optional<std::string> first_commit_prefix{};
 };
 
 struct CheckpointAdvanced {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -79,6 +80,18 @@ struct GetEngineInfo {
   /// The `commit_prefix` of a `replay_log`. If it is not empty, it selects the engine when `engine` is empty.
   std::string replay_prefix{};
 };
+
+inline constexpr std::string_view kMistypedPrefixAdvice =
+    "; if that prefix was mistyped, start the engine under another name, without checkpoints";
+
+/// Returns the last known prefix of `periods`.
+std::optional<std::string> find_recorded_prefix(std::span<const PrefixPeriod> periods);
+
+/// Fails with kInvalidArgument if `periods` has known prefixes, and neither argument is among them. A
+/// checkpoint does not state its prefix, so this check is what keeps an instance from loading one of another
+/// prefix.
+Result<void> check_recorded_prefix(std::span<const PrefixPeriod> periods, const std::string& commit_prefix,
+                                   const std::optional<std::string>& previous_commit_prefix);
 
 /// What the log records about one engine.
 struct EngineInfo {

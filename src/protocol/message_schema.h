@@ -116,7 +116,7 @@ RWAL_DEFINE_FIELDS(InjectFault, (1, flush_delay), (2, bandwidth), (3, stall), (4
 RWAL_DEFINE_FIELDS(CheckPosition, (1, lsn), (2, position_log_id));
 RWAL_DEFINE_FIELDS(ResolveCommit, (1, commit_id), (2, position_log_id));
 RWAL_DEFINE_FIELDS(AdvanceCheckpoint, (1, checkpoint), (2, writer_name), (3, writer_id), (4, position_log_id),
-                   (5, engine), (40, may_rewind));
+                   (5, engine), (40, may_rewind), (300, first_commit_prefix));
 RWAL_DEFINE_FIELDS(AdminHistory, (1, expired_change_count), (2, changes));
 // Releases through 0.4 send the numeric value of `role` as field 2, which no receiver uses.
 RWAL_DEFINE_FIELDS(Identity, (1, log_name), (0, role), (3, name), (4, serial_number), (5, expiry_time));

@@ -98,6 +98,10 @@ class EngineHostTest : public testing::Test {
     return host;
   }
 
+  void change_prefix(std::string commit_prefix) {
+    options_.previous_commit_prefix = std::exchange(options_.commit_prefix, std::move(commit_prefix));
+  }
+
   Result<Lsn> commit_value(EngineHost& host, const std::string& value) {
     return host.commit_records(std::array<Record, 2>{name_, value});
   }

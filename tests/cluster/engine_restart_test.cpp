@@ -47,7 +47,7 @@ TEST_F(EngineHostTest, RestartsAcrossTrimmedCommitsOnlyIfNoneIsItsOwn) {
   EXPECT_EQ(get_error_code(EngineHost::start(client_, empty_engine, options_)), ErrorCode::kTrimmed);
   EXPECT_TRUE(EngineHost::start(client_, empty_engine, new_options));
 
-  options_.commit_prefix.clear();
+  change_prefix("");
   options_.instance = "other-prefix";
   EXPECT_EQ(get_error_code(EngineHost::start(client_, engine, options_)), ErrorCode::kTrimmed);
 

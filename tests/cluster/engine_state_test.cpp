@@ -2,6 +2,7 @@
 
 #include "client/runtime/admin_client.h"
 #include "cluster/engine_host_fixture.h"
+#include "engine/core/skipped_range.h"
 #include "engine/runtime/commit_cursor.h"
 #include "rwal/leased_writer.h"
 
@@ -60,7 +61,7 @@ TEST_F(EngineHostTest, InstanceWhosePrefixSkipsCommitsOfActiveInstanceEnds) {
   BlockingEngine active_engine;
   BlockingEngine follower_engine;
   EngineHost active = start_active_host(active_engine);
-  options_.commit_prefix += "/2";
+  change_prefix(name_ + "/2");
   EngineHost follower = start_host(follower_engine, "b");
   const Lsn payout_lsn = commit_value(active, "payout").value();
   ASSERT_TRUE(active.stop());
@@ -74,6 +75,60 @@ TEST_F(EngineHostTest, InstanceWhosePrefixSkipsCommitsOfActiveInstanceEnds) {
             ErrorCode::kInvalidArgument);
 }
 
+TEST_F(EngineHostTest, RefusesCopiedCheckpointOfAnyMistypedFirstPrefix) {
+  for (const char* suffix : {"/other", "/2", "/1"})
+    ASSERT_TRUE(commit_with_other_writer(name_ + suffix).is_confirmed());
+  // These select no commit, only the checkpoint's last one, and one too many.
+  for (const char* mistyped_suffix : {"/mistyped", "/1", ""}) {
+    options_.name = name_ + mistyped_suffix;
+    options_.commit_prefix = name_ + mistyped_suffix;
+    BlockingEngine engine;
+    ASSERT_TRUE(start_host(engine).stop());
+    ASSERT_TRUE(client_.remove_consumer(options_.name + "-a", kTimeout));
+    options_.commit_prefix = name_ + "/2";
+    options_.instance = "copy";
+    const auto host = EngineHost::start(client_, engine, options_);
+    ASSERT_EQ(get_error_code(host), ErrorCode::kInvalidArgument) << mistyped_suffix;
+    EXPECT_THAT(host.error().message, testing::HasSubstr("previous_commit_prefix"));
+    EXPECT_THAT(client_.list_consumers(kTimeout).value(), testing::IsEmpty());
+  }
+}
+
+TEST_F(EngineHostTest, MistypedPrefixCannotTakeOverFromCorrectCheckpoint) {
+  BlockingEngine engine;
+  ASSERT_TRUE(start_active_host(engine).stop());
+  options_.commit_prefix += "/mistyped";
+  for (const auto& previous_prefix : {std::optional<std::string>(), std::optional(name_ + "/other")}) {
+    options_.previous_commit_prefix = previous_prefix;
+    EXPECT_EQ(get_error_code(EngineHost::start(client_, engine, options_)), ErrorCode::kInvalidArgument);
+  }
+}
+
+TEST_F(EngineHostTest, PreviousPrefixStartsWithoutOptionAfterChange) {
+  BlockingEngine engine;
+  options_.commit_prefix = name_ + "/1";
+  const EngineOptions previous_options = options_;
+  ASSERT_TRUE(start_active_host(engine).stop());
+  change_prefix(name_);
+  ASSERT_TRUE(start_active_host(engine).stop());
+  options_ = previous_options;
+  EXPECT_TRUE(start_active_host(engine).is_active());
+}
+
+TEST_F(EngineHostTest, PrimaryRecordsOnlyOneOfTwoConcurrentFirstPrefixes) {
+  const auto register_instance = [&](const std::string& instance, const std::string& commit_prefix) {
+    return AdminClient(client_).call_primary(AdvanceCheckpoint{.checkpoint = {name_ + instance, start_.lsn},
+                                                               .position_log_id = start_.log_id,
+                                                               .engine = name_,
+                                                               .first_commit_prefix = commit_prefix},
+                                             kTimeout);
+  };
+  EXPECT_TRUE(register_instance("-a", "first"));
+  EXPECT_EQ(get_error_code(register_instance("-b", "second")), ErrorCode::kInvalidArgument);
+  EXPECT_TRUE(register_instance("-c", "first"));
+  EXPECT_EQ(client_.list_consumers(kTimeout).value().size(), 2);
+}
+
 // The log must have lsn 1 and keep its primary, so test_engine_host.py gives these tests their own cluster.
 using UntrimmedLogTest = EngineHostTest;
 
@@ -81,7 +136,7 @@ TEST_F(UntrimmedLogTest, WriterRemovalDoesNotChangeSelectionOfEarlierCommits) {
   options_.commit_prefix = name_ + "/mistyped";
   BlockingEngine mistyped_engine;
   EngineHost mistyped = start_active_host(mistyped_engine);
-  options_.commit_prefix = name_;
+  change_prefix(name_);
   BlockingEngine follower_engine;
   EngineHost follower = start_host(follower_engine, "b");
   ASSERT_TRUE(mistyped.stop());
@@ -109,7 +164,7 @@ TEST_F(UntrimmedLogTest, RefusesCheckpointOfMistypedPrefix) {
   for (const char* instance : {"a", "copy"}) {
     options_.commit_prefix = name_ + "/mistyped";
     ASSERT_TRUE(start_active_host(engine).stop());
-    options_.commit_prefix = name_;
+    change_prefix(name_);
     options_.instance = instance;
     EXPECT_EQ(get_error_code(EngineHost::start(client_, engine, options_)), ErrorCode::kInvalidArgument);
   }
@@ -120,10 +175,17 @@ TEST_F(UntrimmedLogTest, RefusesCheckpointOfMistypedPrefix) {
 
 TEST_F(UntrimmedLogTest, RefusesCheckpointOfAnotherPrefixFromBeforeFirstTakeover) {
   ASSERT_TRUE(commit_with_other_writer(name_ + "/import").is_confirmed());
-  options_.commit_prefix = name_ + "/mistyped";
+  // This is what a host of release 0.4 leaves, if it stops before a takeover.
   BlockingEngine mistyped_engine;
-  ASSERT_TRUE(start_host(mistyped_engine).stop());
-  options_.commit_prefix = name_;
+  mistyped_engine.checkpoint = {start_.log_id, start_.lsn + 1};
+  const Lsn lsn = mistyped_engine.checkpoint.lsn;
+  ASSERT_TRUE(AdminClient(client_).call_primary(
+      AdvanceCheckpoint{
+          .checkpoint = {name_ + "-a", lsn, create_skipped_range(name_ + "/mistyped", start_.lsn, lsn)},
+          .position_log_id = start_.log_id,
+          .engine = name_},
+      kTimeout));
+  options_.instance = "a";
   EXPECT_EQ(get_error_code(EngineHost::start(client_, mistyped_engine, options_)),
             ErrorCode::kInvalidArgument);
 
@@ -161,7 +223,7 @@ TEST_F(UntrimmedLogTest, KeepsPrefixThatSelectedCommitAfterWriterRemoval) {
   BlockingEngine engine;
   ASSERT_TRUE(start_active_host(engine).commit_records(std::array<Record, 1>{options_.commit_prefix}));
   ASSERT_TRUE(AdminClient(client_).call_primary(WriterRemovalRecord{name_}, kTimeout));
-  options_.commit_prefix = name_ + "/2";
+  change_prefix(name_ + "/2");
   BlockingEngine other_engine;
   EXPECT_EQ(get_error_code(EngineHost::start(client_, other_engine, options_)), ErrorCode::kInvalidArgument);
   EXPECT_THAT(other_engine.get_values(), ElementsAre());
@@ -195,7 +257,7 @@ TEST_F(EngineHostTest, ReplaysHistoryOfWidenedPrefixLikeItsActiveInstances) {
   ASSERT_TRUE(commit_with_other_writer(name_ + "/2").is_confirmed());
   ASSERT_TRUE(first.commit_records(std::array<Record, 2>{first_prefix, "payout"}));
   ASSERT_TRUE(first.stop());
-  options_.commit_prefix = name_;
+  change_prefix(name_);
   EngineHost second = start_active_host(engine);
   ASSERT_TRUE(commit_with_other_writer("other").is_confirmed());
   ASSERT_TRUE(commit_value(second, "bet"));
@@ -222,7 +284,8 @@ TEST_F(EngineHostTest, ReplayWithoutCorrectNameSkipsNoCommitOfEngine) {
   EXPECT_EQ(get_error_code(replay_with_options("", name_ + "/2")), ErrorCode::kInvalidArgument);
   EXPECT_TRUE(replay_with_options("exporter", "export/1"));
 
-  options_.name = options_.commit_prefix = name_;
+  options_.name = name_;
+  change_prefix(name_);
   EngineHost host = start_active_host(engine);
   ASSERT_TRUE(commit_value(host, "bet"));
   for (const char* name : {"", "mistyped"})

@@ -21,3 +21,5 @@ refuse the other writer would break each program with a short timeout that share
 **Remedy.** A `commit_prefix` that only the engine uses.
 
 **Test.** `known-other-writer-starves-pipelined-engine --timeout-ms 100`, an expected failure.
+
+**Reconsidered** with the fix of engine-21, and [left open](../../engine-prefix.md#state-4-and-engine-22-stay-open).

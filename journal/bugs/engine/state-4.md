@@ -18,3 +18,5 @@ an instance could not tell whether its state precedes the correction.
 
 **Test.** `UntrimmedLogTest.WriterRemovalDoesNotChangeSelectionOfEarlierCommits` checks the refusal and the remedy. The script
 `state-first-prefix-blocks-corrected-engine` is an expected failure.
+
+**Reconsidered** with the fix of engine-21, and [left open](../../engine-prefix.md#state-4-and-engine-22-stay-open).

@@ -7,9 +7,6 @@
 
 namespace rwal {
 
-inline constexpr std::string_view kMistypedPrefixAdvice =
-    "; if that prefix was mistyped, start the engine under another name, without checkpoints";
-
 /// The one rule that selects an engine's commits: their first record starts with its `commit_prefix`. Any
 /// other commit is skipped, but only once the log has shown that it is not a commit of another instance.
 /// A selection depends only on the commit and the log's periods, so all instances agree on it or fail.

@@ -32,8 +32,8 @@ Result<void> validate_options(const EngineOptions& options) {
 
 /// Returns the consumer's lsn. An existing consumer moves back to an older checkpoint, so that it retains the
 /// commits to replay. It does not advance here, because a full log may lack the space for that.
-Result<Lsn> register_consumer(Client& client, const EngineOptions& options, const Position& position,
-                              Lsn checkpoint_lsn) {
+Result<Lsn> register_consumer(Client& client, const EngineOptions& options, const EngineInfo& info,
+                              const Position& position, Lsn checkpoint_lsn) {
   const std::string name = get_consumer_name(options);
   RWAL_ASSIGN_OR_RETURN(const auto consumers, client.list_consumers(options.timeout));
   const auto consumer = std::ranges::find(consumers, name, &Consumer::name);
@@ -42,24 +42,26 @@ Result<Lsn> register_consumer(Client& client, const EngineOptions& options, cons
       .checkpoint = {name, lsn, create_skipped_range(options.commit_prefix, checkpoint_lsn, lsn)},
       .position_log_id = position.log_id,
       .engine = options.name,
-      .may_rewind = true};
+      .may_rewind = true,
+      .first_commit_prefix =
+          find_recorded_prefix(info.periods) ? std::nullopt : std::optional(options.commit_prefix)};
   RWAL_RETURN_IF_ERROR(advance_engine_consumer(client, request, options.timeout));
   return lsn;
 }
 
-/// Registers the consumer and returns its lsn. Advances `position` past commits that the engine does not
-/// need.
+/// Registers the consumer and the prefix, and returns the consumer's lsn. Advances `position` past commits
+/// that the engine does not need.
 Result<Lsn> register_instance(Client& client, const EngineOptions& options, const EngineInfo& info,
                               Position& position) {
   const Lsn checkpoint_lsn = position.lsn;
   position.lsn = find_resume_lsn(info, options.commit_prefix, checkpoint_lsn);
-  Result<Lsn> consumer_lsn = register_consumer(client, options, position, checkpoint_lsn);
+  Result<Lsn> consumer_lsn = register_consumer(client, options, info, position, checkpoint_lsn);
   const bool is_new = options.is_new_engine && checkpoint_lsn == Lsn{} && info.periods.empty() &&
                       info.consumers.empty() && info.holder_id == 0;
   if (consumer_lsn || consumer_lsn.error().code != ErrorCode::kTrimmed || !is_new) return consumer_lsn;
   RWAL_ASSIGN_OR_RETURN(const NodeStatus status, AdminClient(client).get_primary_status(options.timeout));
   position.lsn = status.first_lsn - 1;
-  return register_consumer(client, options, position, checkpoint_lsn);
+  return register_consumer(client, options, info, position, checkpoint_lsn);
 }
 
 }  // namespace
@@ -139,6 +141,8 @@ Result<EngineHost> EngineHost::start(const Client& client, Engine& engine, const
   RWAL_RETURN_IF_ERROR(
       writer.wait_for_instance_name(options.timeout + std::max(options.lease_timeout, kMaxFollowerDelay)));
   RWAL_ASSIGN_OR_RETURN(const EngineInfo info, get_engine_info(handle, {options.name}, options.timeout));
+  RWAL_RETURN_IF_ERROR(
+      check_recorded_prefix(info.periods, options.commit_prefix, options.previous_commit_prefix));
   RWAL_RETURN_IF_ERROR(check_checkpoint_prefix(options, info, start.lsn));
   RWAL_RETURN_IF_ERROR(check_new_prefix(client, options, info, start));
   RWAL_ASSIGN_OR_RETURN(const Lsn consumer_lsn, register_instance(handle, options, info, start));

@@ -62,6 +62,18 @@ std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const
   return EnginePrefixRecord{open.name, {first_lsn, open.commit_prefix}};
 }
 
+Result<std::optional<EnginePrefixRecord>> plan_first_period(const LogState& tail,
+                                                            const AdvanceCheckpoint& request, Lsn first_lsn) {
+  const std::optional<std::string>& prefix = request.first_commit_prefix;
+  if (request.engine.empty() || !prefix || tail.format_version < kEngineFormatVersion) return std::nullopt;
+  if (!prefix->empty()) RWAL_RETURN_IF_ERROR(validate_name_size("commit_prefix", *prefix));
+  const auto periods = tail.engines.periods.find(request.engine);
+  if (periods == tail.engines.periods.end() || !find_recorded_prefix(periods->second))
+    return EnginePrefixRecord{request.engine, {first_lsn, prefix}};
+  RWAL_RETURN_IF_ERROR(check_recorded_prefix(periods->second, *prefix, std::nullopt));
+  return std::nullopt;
+}
+
 Result<std::optional<EngineConsumerRecord>> plan_consumer_adoption(const LogState& tail,
                                                                    const AdvanceCheckpoint& request) {
   if (request.engine.empty()) return std::nullopt;

@@ -16,6 +16,11 @@ Result<std::string> select_engine(const LogState& state, const GetEngineInfo& re
 std::optional<EnginePrefixRecord> plan_prefix_period(const LogState& tail, const OpenWriter& open,
                                                      Lsn first_lsn);
 
+/// Returns the record of `request.first_commit_prefix`, if one is due. Fails with kInvalidArgument if another
+/// instance has recorded another prefix first.
+Result<std::optional<EnginePrefixRecord>> plan_first_period(const LogState& tail,
+                                                            const AdvanceCheckpoint& request, Lsn first_lsn);
+
 /// Returns the record that gives the consumer to the engine of `request`, if one is due. Fails with
 /// kPermissionDenied if another engine owns the consumer.
 Result<std::optional<EngineConsumerRecord>> plan_consumer_adoption(const LogState& tail,

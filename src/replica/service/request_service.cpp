@@ -125,6 +125,8 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
   if (!request.engine.empty())
     RWAL_RETURN_IF_ERROR(authorize_instance(options_, tail, request.engine, client));
   RWAL_RETURN_IF_ERROR(ownership_.authorize_checkpoint(request, client));
+  RWAL_ASSIGN_OR_RETURN(const auto first_period,
+                        plan_first_period(tail, request, sequencer_.get_end_lsn() + 1));
   if (const Lsn commit_lsn = log_.get_committed_end().lsn; lsn > commit_lsn) {
     return make_error(ErrorCode::kInvalidArgument, "checkpoint lsn={} is above commit_lsn={}", lsn,
                       commit_lsn);
@@ -148,12 +150,13 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
     const bool is_rewound = lsn < old_lsn && request.may_rewind && retention_.check_new_consumer(tail, lsn) &&
                             append_checkpoint(request.checkpoint, adoption, SpaceClass::kRecovery);
     // The instance cannot start, and so cannot release a full log, without this record.
-    if (adoption && !is_rewound)
+    if ((adoption || first_period) && !is_rewound)
       RWAL_RETURN_IF_ERROR(append_checkpoint({name, old_lsn}, adoption, SpaceClass::kRelease));
     // A node of release 0.3 has dropped the range. If the record is refused, the host repeats the request.
     if (lsn == old_lsn && request.checkpoint.skipped_range && !tail.engines.skipped_ranges.contains(name))
       std::ignore = append_checkpoint(request.checkpoint, std::nullopt, SpaceClass::kCheckpoint);
   }
+  if (first_period) sequencer_.attach_record(*first_period);
   return CheckpointAdvanced{previous_released_lsn, get_released_lsn()};
 }
 

@@ -10,6 +10,8 @@
 #include <mutex>
 #include <thread>
 
+#include "previous_prefix.h"
+
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -114,12 +116,13 @@ rwal::Result<void> run_instance() {
   RWAL_ASSIGN_OR_RETURN(auto client_options, rwal::load_client_options(get_option("config")));
   client_options.max_buffered_bytes = get_number("max_buffered_bytes", client_options.max_buffered_bytes);
   RWAL_ASSIGN_OR_RETURN(auto client, rwal::Client::connect(client_options));
-  const rwal::EngineOptions engine_options{.name = "counter",
-                                           .instance = get_option("instance"),
-                                           .commit_prefix = get_option("prefix", "counter/1"),
-                                           .timeout = milliseconds(get_number("timeout_ms", 3000)),
-                                           .lease_timeout = milliseconds(get_number("lease_ms", 2000)),
-                                           .address = get_option("instance") + ":7500"};
+  rwal::EngineOptions engine_options{.name = "counter",
+                                     .instance = get_option("instance"),
+                                     .commit_prefix = get_option("prefix", "counter/1"),
+                                     .timeout = milliseconds(get_number("timeout_ms", 3000)),
+                                     .lease_timeout = milliseconds(get_number("lease_ms", 2000)),
+                                     .address = get_option("instance") + ":7500"};
+  load_previous_prefix(engine_options);
   Counter counter;
   if (get_number("replay")) {
     RWAL_RETURN_IF_ERROR(

@@ -7,6 +7,8 @@
 #include <iostream>
 #include <mutex>
 
+#include "previous_prefix.h"
+
 namespace {
 
 class Counter : public rwal::Engine {
@@ -47,10 +49,11 @@ class Counter : public rwal::Engine {
 rwal::Result<void> run_instance(char** argv) {
   RWAL_ASSIGN_OR_RETURN(auto client_options, rwal::load_client_options(argv[1]));
   RWAL_ASSIGN_OR_RETURN(auto client, rwal::Client::connect(client_options));
-  const rwal::EngineOptions options{.name = "counter",
-                                    .instance = argv[2],
-                                    .commit_prefix = argv[3],
-                                    .lease_timeout = std::chrono::seconds(2)};
+  rwal::EngineOptions options{.name = "counter",
+                              .instance = argv[2],
+                              .commit_prefix = argv[3],
+                              .lease_timeout = std::chrono::seconds(2)};
+  load_previous_prefix(options);
   Counter counter(argv[4]);
   RWAL_ASSIGN_OR_RETURN(auto host, rwal::EngineHost::start(client, counter, options));
   if (const std::string mode = argv[5]; mode != "follow") {
