@@ -4,6 +4,7 @@
 #include <pugixml.hpp>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "archive/store/s3_checksums.h"
 #include "archive/store/s3_transport.h"
@@ -31,6 +32,11 @@ std::string escape_query_value(const std::string& value) {
   const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(nullptr, value.c_str(), 0),
                                                             curl_free);
   return escaped.get();
+}
+
+/// Returns no text if `value` is empty.
+std::string format_parameter(const char* head, const std::string& value, const char* tail) {
+  return value.empty() ? "" : head + escape_query_value(value) + tail;
 }
 
 tl::unexpected<Error> make_response_error(const S3Request& request, const S3Response& response) {
@@ -72,27 +78,13 @@ class S3ObjectStore : public ObjectStore {
   Result<std::vector<std::string>> list_keys(const std::string& prefix, const std::string& start_after,
                                              size_t max_count) override {
     std::vector<std::string> keys;
-    std::string continuation;
-    while (keys.size() < max_count) {
-      const S3Request request{
-          .kind = S3Request::Kind::kList,
-          .url = fmt::format("{}?{}list-type=2&max-keys={}&prefix={}&start-after={}", bucket_url_,
-                             continuation, std::min(max_count - keys.size(), kMaxKeysPerListing),
-                             escape_query_value(key_prefix_ + prefix),
-                             escape_query_value(key_prefix_ + std::max(prefix, start_after)))};
-      pugi::xml_document document;
-      RWAL_ASSIGN_OR_RETURN(const pugi::xml_node listing,
-                            load_listing(request, "ListBucketResult", document));
-      for (const pugi::xml_node& object : listing.children("Contents")) {
-        const std::string_view key = object.child_value("Key");
-        // Some servers and consoles list directories as keys.
-        if (key.starts_with(key_prefix_) && !key.ends_with('/'))
-          keys.emplace_back(key.substr(key_prefix_.size()));
-      }
-      if (!listing.child("IsTruncated").text().as_bool()) break;
-      continuation = fmt::format("continuation-token={}&",
-                                 escape_query_value(listing.child_value("NextContinuationToken")));
-    }
+    if (max_count == 0) return keys;
+    const auto add_key = [&](const pugi::xml_node& object) {
+      if (auto key = find_relative_key(object)) keys.push_back(std::move(*key));
+      return keys.size() < max_count;
+    };
+    RWAL_RETURN_IF_ERROR(visit_objects(key_prefix_ + prefix, key_prefix_ + std::max(prefix, start_after),
+                                       std::min(max_count, kMaxKeysPerListing), add_key));
     return keys;
   }
 
@@ -102,24 +94,14 @@ class S3ObjectStore : public ObjectStore {
     RWAL_ASSIGN_OR_RETURN(const BucketProtection protection, load_bucket_protection());
     if (!protection.has_versions) return list_keys(prefix, start_after, max_count);
     std::set<std::string> keys;
-    for (std::string marker = key_prefix_ + std::max(prefix, start_after); keys.size() < max_count;) {
-      const S3Request request{
-          .kind = S3Request::Kind::kList,
-          .url = fmt::format("{}?key-marker={}&prefix={}&versions=", bucket_url_, escape_query_value(marker),
-                             escape_query_value(key_prefix_ + prefix))};
-      pugi::xml_document document;
-      RWAL_ASSIGN_OR_RETURN(const pugi::xml_node listing,
-                            load_listing(request, "ListVersionsResult", document));
-      for (const pugi::xml_node& entry : listing.children()) {
-        const std::string_view key = entry.child_value("Key");
-        if (key > marker && key.starts_with(key_prefix_) && !key.ends_with('/'))
-          keys.emplace(key.substr(key_prefix_.size()));
+    const std::string min_key = std::max(prefix, start_after);
+    const auto add_keys = [&](const pugi::xml_node& page) {
+      for (const pugi::xml_node& entry : page.children()) {
+        if (auto key = find_relative_key(entry); key && *key > min_key) keys.insert(std::move(*key));
       }
-      if (!listing.child("IsTruncated").text().as_bool()) break;
-      if (listing.child_value("NextKeyMarker") <= marker)
-        return make_request_error(ErrorCode::kIoError, request, "NextKeyMarker does not advance");
-      marker = listing.child_value("NextKeyMarker");
-    }
+      return keys.size() < max_count;
+    };
+    RWAL_RETURN_IF_ERROR(visit_version_pages(key_prefix_ + prefix, key_prefix_ + min_key, add_keys));
     std::vector<std::string> page(keys.begin(), keys.end());
     page.resize(std::min(page.size(), max_count));
     return page;
@@ -160,17 +142,18 @@ class S3ObjectStore : public ObjectStore {
 
   Result<std::optional<uint64_t>> find_cold_object_size(const std::string& key) override {
     const std::string full_key = key_prefix_ + key;
-    const S3Request request{
-        .kind = S3Request::Kind::kList,
-        .url = fmt::format("{}?list-type=2&max-keys=1&prefix={}", bucket_url_, escape_query_value(full_key))};
-    pugi::xml_document document;
-    RWAL_ASSIGN_OR_RETURN(const pugi::xml_node listing, load_listing(request, "ListBucketResult", document));
-    const pugi::xml_node object = listing.child("Contents");
-    if (object.child_value("Key") != full_key || object.child("Size").text().empty()) return std::nullopt;
-    return object.child("Size").text().as_ullong();
+    std::optional<uint64_t> size;
+    RWAL_RETURN_IF_ERROR(visit_objects(full_key, "", 1, [&](const pugi::xml_node& object) {
+      if (object.child_value("Key") == full_key && !object.child("Size").text().empty())
+        size = object.child("Size").text().as_ullong();
+      return false;
+    }));
+    return size;
   }
 
  private:
+  using ListingVisitor = std::function<bool(const pugi::xml_node&)>;
+
   struct BucketProtection {
     bool has_versions = false;  ///< Also while versioning is suspended.
     bool has_object_lock = false;
@@ -220,23 +203,70 @@ class S3ObjectStore : public ObjectStore {
     return listing;
   }
 
+  /// Returns the key of a listing's `entry` without `key_prefix_`. Some servers list directories as keys.
+  [[nodiscard]] std::optional<std::string> find_relative_key(const pugi::xml_node& entry) const {
+    const std::string key = entry.child_value("Key");
+    if (key.empty() || !key.starts_with(key_prefix_) || key.ends_with('/')) return std::nullopt;
+    return key.substr(key_prefix_.size());
+  }
+
+  /// Pages through ListObjectsV2 while `visit_object` returns true. A truncated page may be short or empty.
+  Result<void> visit_objects(const std::string& prefix, const std::string& start_after, size_t page_size,
+                             const ListingVisitor& visit_object) {
+    for (std::string token;;) {
+      const S3Request request{
+          .kind = S3Request::Kind::kList,
+          .url = fmt::format("{}?{}list-type=2&max-keys={}&prefix={}{}", bucket_url_,
+                             format_parameter("continuation-token=", token, "&"), page_size,
+                             escape_query_value(prefix), format_parameter("&start-after=", start_after, ""))};
+      pugi::xml_document document;
+      RWAL_ASSIGN_OR_RETURN(const pugi::xml_node page, load_listing(request, "ListBucketResult", document));
+      for (const pugi::xml_node& object : page.children("Contents")) {
+        if (!visit_object(object)) return {};
+      }
+      if (!page.child("IsTruncated").text().as_bool()) return {};
+      const std::string previous_token = std::exchange(token, page.child_value("NextContinuationToken"));
+      if (token.empty() || token == previous_token)
+        return make_request_error(ErrorCode::kIoError, request, "NextContinuationToken does not advance");
+    }
+  }
+
+  /// Pages through ListObjectVersions while `visit_page` returns true. A page may end within the versions of
+  /// a key, and only the two markers together identify where the next one starts.
+  Result<void> visit_version_pages(const std::string& prefix, const std::string& start_after,
+                                   const ListingVisitor& visit_page) {
+    using Markers = std::pair<std::string, std::string>;
+    for (Markers markers(start_after, "");;) {
+      const S3Request request{
+          .kind = S3Request::Kind::kList,
+          .url = fmt::format("{}?{}prefix={}&{}versions=", bucket_url_,
+                             format_parameter("key-marker=", markers.first, "&"), escape_query_value(prefix),
+                             format_parameter("version-id-marker=", markers.second, "&"))};
+      pugi::xml_document document;
+      RWAL_ASSIGN_OR_RETURN(const pugi::xml_node page, load_listing(request, "ListVersionsResult", document));
+      if (!visit_page(page) || !page.child("IsTruncated").text().as_bool()) return {};
+      const Markers previous_markers = std::exchange(
+          markers, Markers(page.child_value("NextKeyMarker"), page.child_value("NextVersionIdMarker")));
+      if (markers.first.empty() || markers == previous_markers)
+        return make_request_error(ErrorCode::kIoError, request,
+                                  "NextKeyMarker and NextVersionIdMarker do not advance");
+    }
+  }
+
   /// Returns the newest version first.
   Result<std::vector<ObjectVersion>> list_versions(const std::string& key) {
     const std::string full_key = key_prefix_ + key;
-    const S3Request request{
-        .kind = S3Request::Kind::kList,
-        .url = fmt::format("{}?prefix={}&versions=", bucket_url_, escape_query_value(full_key))};
-    pugi::xml_document document;
-    RWAL_ASSIGN_OR_RETURN(const pugi::xml_node listing,
-                          load_listing(request, "ListVersionsResult", document));
-    if (listing.child("IsTruncated").text().as_bool() && listing.child_value("NextKeyMarker") == full_key)
-      return make_request_error(ErrorCode::kIoError, request, "the versions of the key exceed one listing");
     std::vector<ObjectVersion> versions;
-    for (const pugi::xml_node& entry : listing.children()) {
-      if (entry.child_value("Key") != full_key) continue;
-      versions.push_back({"versionId=" + escape_query_value(entry.child_value("VersionId")),
-                          std::string_view(entry.name()) == "DeleteMarker"});
-    }
+    RWAL_RETURN_IF_ERROR(visit_version_pages(full_key, "", [&](const pugi::xml_node& page) {
+      bool has_later_key = false;
+      for (const pugi::xml_node& entry : page.children()) {
+        has_later_key |= entry.child_value("Key") > full_key;
+        if (entry.child_value("Key") != full_key) continue;
+        versions.push_back({"versionId=" + escape_query_value(entry.child_value("VersionId")),
+                            std::string_view(entry.name()) == "DeleteMarker"});
+      }
+      return !has_later_key;
+    }));
     return versions;
   }
 
