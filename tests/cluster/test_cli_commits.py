@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from deployment import BASE_PORT, NODES, TIMEOUT_SECONDS, format_commit_line, parse_json_lines, wait_until
+from deployment import BASE_PORT, NODES, TIMEOUT_SECONDS, format_commit_line, has_problem, parse_json_lines, wait_until
 
 MAX_COMMIT_BYTES = 1 << 20
 
@@ -121,6 +121,15 @@ def test_read_without_standby_prints_the_known_commits_and_fails(deployment):
     assert [commit["records"] for commit in parse_json_lines(result.stdout)] == [["1"], ["2"]]
     assert "commits after lsn=2 may exist" in result.stderr
     assert "cannot get commit_lsn" in deployment.run_command("read", "--from=3", expected_status=1)
+
+
+def test_status_requests_a_checkpoint_only_from_a_consumer(deployment):
+    deployment.append_records(["x" * MAX_COMMIT_BYTES] * 160)
+    status = deployment.wait_for_status(lambda status: has_problem(status, "more than half of log_budget"))
+    assert not status["checkpoint_requested"]
+    assert "checkpoint requested" not in deployment.run_command("status", expected_status=None)
+    deployment.run_command("checkpoint", "--consumer=engine", "--lsn=0", "--timeout=60s")
+    deployment.wait_for_status(lambda status: status["checkpoint_requested"])
 
 
 def test_full_log_accepts_commits_once_no_consumer_holds_it(deployment):

@@ -153,7 +153,8 @@ class DevCluster {
     };
     // A full log has a primary but is not writable. It must stay up, so that a checkpoint can release space.
     const bool is_serving =
-        cluster.log.is_writable || (!cluster.primary.empty() && cluster.log.is_checkpoint_requested);
+        cluster.log.is_writable || (!cluster.primary.empty() &&
+                                    std::ranges::count(cluster.log.problems, "log_full", &Problem::kind) > 0);
     if (is_serving && std::ranges::all_of(cluster.nodes, is_ready)) return {};
     return make_error({ErrorCode::kUnavailable, format_status_table(cluster)});
   }

@@ -7,7 +7,7 @@
 **Cause.** The child inherited the sockets. CPython runs a signal handler right after the built-in `next` returns, and its
 exception discards the returned value.
 
-**Fix.** Each child of `fork` closes the library's outgoing sockets. The second part is open: the exception arises in the caller's
+**Fix.** Each child of `fork` closes the library's outgoing sockets. The second part is a property of the interpreter, which `docs/clients.md` states: the exception arises in the caller's
 frame after the reader has returned, so the reader cannot tell it from one that arrives after the commit was stored. `for` loops
 and `read_commits` have no such point.
 

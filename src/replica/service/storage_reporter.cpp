@@ -18,8 +18,9 @@ void StorageReporter::add_status(NodeStatus& status) const {
   status.removed_nodes = log_.list_excluded_nodes();
   status.time_runs = state.time_runs.runs;
   status.format_version = state.format_version;
-  status.is_checkpoint_requested = retention_.is_checkpoint_requested();
   status.lagging_consumers = retention_.list_lagging_consumers();
+  // Clients also get the request without a consumer, because their first checkpoint creates one.
+  status.is_checkpoint_requested = !status.lagging_consumers.empty();
   status.used_bytes = subtract_saturating(storage.capacity_bytes, storage.free_bytes);
   status.held_bytes = retention_.get_bytes_after(retention_.get_released_lsn(state));
   status.unprepared_bytes =
