@@ -26,10 +26,10 @@ def sign_certificate(deployment, role, name, string_mask="utf8only", key_usages=
                 f"-out {name}.crt")
 
 
-def start_with_deny_list(deployment):
+def start_with_deny_list(deployment, *options):
     path = deployment.directory / "denied.txt"
     path.touch()
-    deployment.start_cluster("--tls", f"--set=deny_list_file={path}")
+    deployment.start_cluster("--tls", f"--set=deny_list_file={path}", *options)
     return path
 
 

@@ -5,7 +5,8 @@ import signal
 
 import pytest
 
-from deployment import BASE_PORT, NODES, TIMEOUT_SECONDS, format_commit_line, has_problem, parse_json_lines, wait_until
+from deployment import (BASE_PORT, NODES, TIMEOUT_SECONDS, format_commit_line, has_problem,
+                        parse_json_lines, wait_until)
 
 MAX_COMMIT_BYTES = 1 << 20
 

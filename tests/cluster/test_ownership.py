@@ -111,10 +111,10 @@ def test_another_certificate_cannot_open_a_writer_name(deployment):
 def test_instance_with_another_certificate_name_cannot_join_an_engine(deployment):
     owner, other = (issue_certificate(deployment, "write", name) for name in ("owner", "other"))
     WalletServer(deployment, "a", "--timeout=60s", "--lease-timeout=30s", *owner).wait_for_state("active")
-    intruder = WalletServer(deployment, "b", "--timeout=60s", *other)
-    wait_until(lambda: 'belongs to certificate_name="owner"' in intruder.read_log())
+    other_instance = WalletServer(deployment, "b", "--timeout=60s", *other)
+    wait_until(lambda: 'belongs to certificate_name="owner"' in other_instance.read_log())
     WalletServer(deployment, "c", "--timeout=60s", *owner).wait_for_state("following")
-    assert [row["consumer"] for row in deployment.get_status()["consumers"]] == ["wallet-a", "wallet-c"]
+    assert [row["owner"]["certificate_name"] for row in deployment.get_status()["consumers"]] == ["owner"] * 2
 
 
 def test_certificate_of_removed_node_has_no_rights(deployment, deny_list_path):

@@ -96,7 +96,7 @@ def test_serial_number_with_expiry_time_revokes_one_of_two_certificates(deployme
 
 
 def test_active_instance_keeps_its_lease_when_its_previous_certificate_is_revoked(deployment):
-    path = start_with_deny_list(deployment)
+    path = start_with_deny_list(deployment, GRANT_OPTION)
     active, follower = start_instances(deployment)
     instance = wait_for_active_instance(deployment)
     serial_line = read_serial_lines(deployment, "a")
@@ -107,7 +107,7 @@ def test_active_instance_keeps_its_lease_when_its_previous_certificate_is_revoke
 
 
 def test_active_instance_keeps_its_lease_when_it_revokes_the_previous_certificates_of_nodes(deployment):
-    deployment.start_cluster("--tls", GRANT_OPTION, GRANT_OPTION)
+    deployment.start_cluster("--tls", GRANT_OPTION)
     path = deployment.directory / "client-denied.txt"
     path.touch()
     active, follower = start_instances(deployment, f"--deny-list={path}")
