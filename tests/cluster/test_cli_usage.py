@@ -20,7 +20,7 @@ ARGUMENTS_BY_ERROR_MESSAGE = {
     "--lsn": f"checkpoint {SERVERS_OPTION} --consumer=engine --lsn=-1",
     "--power-loss is required": f"inject {SERVERS_OPTION} --node=n1",
     "commit_id": f"resolve {SERVERS_OPTION} text",
-    "2 to 20": f"{DEV_COMMAND} --nodes=1",
+    "2 to 64": f"{DEV_COMMAND} --nodes=1",
     "256MiB": f"{DEV_COMMAND} --set=log_budget=1MB",
     "failure_timeout": f"{DEV_COMMAND} --set=failure_timeout=text",
     "KEY=VALUE": f"{DEV_COMMAND} --set=log_budget",

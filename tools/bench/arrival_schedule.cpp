@@ -64,13 +64,13 @@ std::optional<Duration> ArrivalSchedule::draw_arrival_time() {
   }
 }
 
-std::optional<Duration> RunClock::wait_until(Duration time) const {
+std::optional<Duration> RunClock::wait_until(Duration time, bool may_spin) const {
   while (!is_interrupted()) {
     const Duration now = get_time();
     if (now >= time) return now;
     // A sleep overshoots by about 50 us, which counts as latency.
     static const bool kHasIdleCores = get_core_count() >= 16;
-    if (kHasIdleCores && time - now < std::chrono::microseconds(100)) {
+    if (may_spin && kHasIdleCores && time - now < std::chrono::microseconds(100)) {
       std::this_thread::yield();
     } else {
       std::this_thread::sleep_for(std::clamp(time - now, kMinSleep, kMaxSleep));

@@ -51,7 +51,7 @@ class RunClock {
   [[nodiscard]] Duration get_time() const { return TimePoint::clock::now() - start_; }
   /// Returns the current time, or nothing after an interruption. A sleep lasts at least 20 us, because a
   /// shorter one costs as much CPU time as spinning.
-  [[nodiscard]] std::optional<Duration> wait_until(Duration time) const;
+  [[nodiscard]] std::optional<Duration> wait_until(Duration time, bool may_spin = true) const;
   /// Returns the `duration` of `profile`, or less after an interruption.
   [[nodiscard]] Duration get_load_duration(const RateProfile& profile) const;
 

@@ -8,6 +8,8 @@ namespace rwal {
 namespace {
 
 constexpr uint64_t kMaxConnectionCount = 50'000;
+constexpr uint64_t kMaxBenchLogCount = 100'000;
+constexpr uint64_t kMaxTotalWriterCount = 1'000'000;
 constexpr uint64_t kMaxThreadCount = 256;
 constexpr uint64_t kMaxOutstandingCount = 1'000'000;
 constexpr uint64_t kMaxRecordCount = 10'000;
@@ -33,8 +35,8 @@ Result<void> check_range(std::string_view option, Number value, std::type_identi
 }
 
 uint64_t derive_thread_count(const BenchOptions& options, double rate_per_thread, uint64_t max_count) {
-  const auto required_count =
-      static_cast<uint64_t>(std::ceil(options.profile.get_peak_rate() / rate_per_thread));
+  const double peak_rate = options.profile.get_peak_rate() + options.hot_log_rate;
+  const auto required_count = static_cast<uint64_t>(std::ceil(peak_rate / rate_per_thread));
   return std::max<uint64_t>(options.outstanding_count != 0 ? max_count : std::min(required_count, max_count),
                             1);
 }
@@ -46,21 +48,45 @@ uint64_t select_thread_count(const BenchOptions& options, uint64_t core_count) {
   return std::min(count, options.connection_count);
 }
 
+Result<void> validate_log_options(const BenchOptions& options) {
+  if (options.log_count == 0) {
+    if (options.hot_log_rate == 0 && options.client_count == 1) return {};
+    return make_error(ErrorCode::kInvalidArgument, "--hot-log-rate and --clients require --logs");
+  }
+  if (options.connection_count != kDefaultConnectionCount || options.light_writer_share > 0 ||
+      options.churn_rate > 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--logs excludes --connections, --light-writer-share and --churn-rate; see --clients");
+  }
+  RWAL_RETURN_IF_ERROR(check_range("--logs", options.log_count, 1, kMaxBenchLogCount));
+  RWAL_RETURN_IF_ERROR(check_range("--clients", options.client_count, 1, kMaxThreadCount));
+  RWAL_RETURN_IF_ERROR(
+      check_range("--writers", options.writer_count, 0, kMaxTotalWriterCount / options.log_count));
+  if (options.outstanding_count != 0) {
+    RWAL_RETURN_IF_ERROR(check_range("--closed-loop", options.outstanding_count,
+                                     options.client_count * std::max<uint64_t>(options.thread_count, 1),
+                                     kMaxOutstandingCount));
+  }
+  return validate_rate_profile({options.profile.rate + options.hot_log_rate, options.profile.duration});
+}
+
 }  // namespace
 
 Result<void> validate_bench_options(const BenchOptions& options) {
   const PayloadOptions& payload = options.payload;
   RWAL_RETURN_IF_ERROR(validate_rate_profile(options.profile));
-  if (options.outstanding_count == 0 && options.profile.rate == 0) {
+  if (options.outstanding_count == 0 && options.profile.rate == 0 && options.hot_log_rate == 0) {
     return make_error(ErrorCode::kInvalidArgument, "--rate or --closed-loop must be above 0");
   }
   if (options.outstanding_count != 0 &&
-      (options.profile.get_peak_rate() > 0 || options.light_writer_share > 0)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--closed-loop excludes --rate, --start-rate, --burst-rate and --light-writer-share");
+      (options.profile.get_peak_rate() > 0 || options.hot_log_rate > 0 || options.light_writer_share > 0)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--closed-loop excludes --rate, --start-rate, --burst-rate, --hot-log-rate and --light-writer-share");
   }
   RWAL_RETURN_IF_ERROR(check_range("--connections", options.connection_count, 1, kMaxConnectionCount));
-  if (options.writer_count != 0)
+  RWAL_RETURN_IF_ERROR(validate_log_options(options));
+  if (options.writer_count != 0 && options.log_count == 0)
     RWAL_RETURN_IF_ERROR(
         check_range("--writers", options.writer_count, options.connection_count, kMaxConnectionCount));
   RWAL_RETURN_IF_ERROR(check_range("--threads", options.thread_count, 0, kMaxThreadCount));
@@ -84,9 +110,20 @@ Result<void> validate_bench_options(const BenchOptions& options) {
   return {};
 }
 
-uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count) {
+uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count, double share) {
   if (options.reader_count != 0) return options.reader_count;
-  return derive_thread_count(options, kRatePerReader, core_count / kCoresPerReader);
+  const uint64_t total_count = core_count / kCoresPerReader;
+  const double max_count = std::ceil(static_cast<double>(total_count) * share);
+  return derive_thread_count(options, kRatePerReader / share, static_cast<uint64_t>(max_count));
+}
+
+uint64_t select_threads_per_client(const BenchOptions& options, uint64_t core_count) {
+  if (options.thread_count != 0) return options.thread_count;
+  const uint64_t count =
+      derive_thread_count(options, kRatePerThread * static_cast<double>(options.client_count),
+                          core_count / kCoresPerThread / options.client_count);
+  return options.outstanding_count == 0 ? count
+                                        : std::min(count, options.outstanding_count / options.client_count);
 }
 
 std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t core_count) {

@@ -8,13 +8,18 @@
 
 namespace rwal {
 
+inline constexpr uint64_t kDefaultConnectionCount = 64;
+
 struct BenchOptions {
   ClientOptions client;
   Duration timeout = kDefaultTimeout;
   RateProfile profile;
   PayloadOptions payload;
-  uint64_t connection_count = 64;
-  uint64_t writer_count = 0;       ///< Zero gives each connection one writer.
+  uint64_t log_count = 0;  ///< Zero selects the log of `client` instead of `log-1` to `log-N`.
+  double hot_log_rate = 0;
+  uint64_t client_count = 1;
+  uint64_t connection_count = kDefaultConnectionCount;
+  uint64_t writer_count = 0;       ///< Of each log. Zero selects the default.
   uint64_t thread_count = 0;       ///< Zero derives it from the rate and the cores.
   uint64_t reader_count = 0;       ///< Likewise.
   uint64_t outstanding_count = 0;  ///< If not zero, the load is a closed loop.
@@ -31,7 +36,10 @@ struct BenchOptions {
 
 Result<void> validate_bench_options(const BenchOptions& options);
 
-uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count);
+/// Returns the number of readers for `share` of the whole rate.
+uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count, double share = 1);
+/// Returns the number of generators in each client of `--logs`.
+uint64_t select_threads_per_client(const BenchOptions& options, uint64_t core_count);
 
 enum class GeneratorRole : uint8_t {
   kMain,
@@ -47,6 +55,8 @@ struct GeneratorPlan {
   uint64_t outstanding_count = 0;  ///< If not zero, it replaces the rate.
   uint32_t first_writer_index = 0;
   std::vector<double> writer_weights;
+  std::vector<uint32_t> writer_log_indexes;  ///< Empty if there is one log.
+  size_t client_index = 0;
   uint64_t connection_count = 1;
   uint64_t network_thread_count = 1;
 };

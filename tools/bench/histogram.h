@@ -27,6 +27,7 @@ class Histogram {
   /// A negative `latency` counts as zero.
   void record_latency(Duration latency);
   void merge_histogram(const Histogram& other);
+  [[nodiscard]] uint64_t get_count() const { return total_count_; }
   [[nodiscard]] Percentiles get_percentiles() const;
 
  private:

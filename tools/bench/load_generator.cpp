@@ -7,18 +7,16 @@
 namespace rwal {
 namespace {
 
-/// Holds the default timeout's worth of commits at 400,000 per second.
-constexpr size_t kClientBufferBytes = kGiB;
 constexpr Duration kOutcomePollInterval = std::chrono::microseconds(25);
 
 }  // namespace
 
-LoadGenerator::LoadGenerator(const BenchOptions& options, GeneratorPlan plan, Client client)
+LoadGenerator::LoadGenerator(const BenchOptions& options, GeneratorPlan plan, GeneratorTarget target)
     : plan_(std::move(plan)),
       timeout_(options.timeout),
       burst_interval_(options.client.coalescing_interval),
-      is_round_robin_(options.is_round_robin),
-      client_(std::move(client)),
+      is_round_robin_(options.is_round_robin && options.log_count == 0),
+      target_(std::move(target)),
       random_(derive_seed(options.payload.seed, plan_.first_writer_index)),
       connection_distribution_(plan_.writer_weights.begin(), plan_.writer_weights.end()),
       payload_(options.payload),
@@ -32,23 +30,17 @@ LoadGenerator::~LoadGenerator() {
   });
 }
 
-Result<std::unique_ptr<LoadGenerator>> LoadGenerator::connect(const BenchOptions& options,
-                                                              const GeneratorPlan& plan) {
-  ClientOptions client_options = options.client;
-  client_options.max_buffered_bytes = kClientBufferBytes;
-  client_options.thread_count = plan.network_thread_count;
-  client_options.connections_per_thread = (plan.connection_count - 1) / plan.network_thread_count + 1;
-  RWAL_ASSIGN_OR_RETURN(Client client, connect_bench_client(client_options, options.get_request_timeout()));
-  auto generator = std::make_unique<LoadGenerator>(options, plan, std::move(client));
-  RWAL_RETURN_IF_ERROR(run_in_parallel(plan.writer_weights.size(),
-                                       [&](size_t index) { return generator->open_connection(index); }));
-  return generator;
+Result<void> LoadGenerator::open_writers() {
+  return run_in_parallel(connections_.size(), [this](size_t index) { return open_connection(index); });
 }
 
 Result<void> LoadGenerator::open_connection(size_t index) {
+  const uint32_t log_index = plan_.writer_log_indexes.empty() ? 0 : plan_.writer_log_indexes[index];
   // Blocking on a full buffer would close the loop.
-  RWAL_ASSIGN_OR_RETURN(Writer writer, client_.open_writer({.refuses_when_buffer_full = true}, timeout_));
-  connections_[index] = {this, static_cast<uint32_t>(plan_.first_writer_index + index), std::move(writer)};
+  RWAL_ASSIGN_OR_RETURN(Writer writer,
+                        target_.logs.at(log_index).open_writer({.refuses_when_buffer_full = true}, timeout_));
+  connections_[index] = {this, static_cast<uint32_t>(plan_.first_writer_index + index), log_index,
+                         std::move(writer)};
   return {};
 }
 
@@ -71,9 +63,9 @@ void LoadGenerator::start_load(const RunClock& clock) {
 void LoadGenerator::run_open_loop() {
   ArrivalSchedule schedule(plan_.profile, plan_.share, random_());
   // Like the event loop of a server, it takes what has arrived, and then sends it.
-  Duration burst_time = -burst_interval_;
-  for (auto arrival_time = schedule.draw_arrival_time(); arrival_time; client_.send_commits()) {
-    const auto now = clock_.wait_until(std::max(*arrival_time, burst_time + burst_interval_));
+  Duration burst_time{};
+  for (auto arrival_time = schedule.draw_arrival_time(); arrival_time; burst_time += send_commits()) {
+    const auto now = clock_.wait_until(std::max(*arrival_time, burst_time), /*may_spin=*/!target_.cluster);
     if (!now) return;
     for (burst_time = *now; arrival_time && *arrival_time <= burst_time && !is_interrupted();
          arrival_time = schedule.draw_arrival_time()) {
@@ -81,6 +73,11 @@ void LoadGenerator::run_open_loop() {
       if (plan_.role == GeneratorRole::kChurn) replace_connection();
     }
   }
+}
+
+Duration LoadGenerator::send_commits() {
+  target_.logs.begin()->second.send_commits();
+  return target_.cluster ? target_.cluster->get_send_interval() : burst_interval_;
 }
 
 void LoadGenerator::run_closed_loop() {
@@ -100,18 +97,21 @@ void LoadGenerator::submit_commit(Duration arrival_time, Duration now) {
   submit_delays_.record_latency(delay);
   ++submitted_count_;
   if (delay >= timeout_) {
-    return record_outcome(key, {.kind = OutcomeKind::kRefused, .reason = {ErrorCode::kOverloaded}});
+    return record_outcome(connection, arrival_time,
+                          {.kind = OutcomeKind::kRefused, .reason = {ErrorCode::kOverloaded}});
   }
   // std::function allocates memory for more than 16 bytes of captures.
-  connection.writer.submit_commit(
-      payload_.generate_records(key), timeout_ - delay, [&connection, arrival_time](const Outcome& outcome) {
-        connection.generator->record_outcome({connection.writer_index, arrival_time}, outcome);
-      });
+  connection.writer.submit_commit(payload_.generate_records(key), timeout_ - delay,
+                                  [&connection, arrival_time](const Outcome& outcome) {
+                                    connection.generator->record_outcome(connection, arrival_time, outcome);
+                                  });
 }
 
-void LoadGenerator::record_outcome(const CommitKey& key, const Outcome& outcome) {
-  results_.push_event({{key.arrival_time, clock_.get_time(), outcome.kind, outcome.reason.code},
-                       key.writer_index,
+void LoadGenerator::record_outcome(const Connection& connection, Duration arrival_time,
+                                   const Outcome& outcome) {
+  results_.push_event({{arrival_time, clock_.get_time(), outcome.kind, outcome.reason.code},
+                       connection.writer_index,
+                       connection.log_index,
                        outcome.lsn,
                        outcome.commit_id});
   is_last_commit_confirmed_.store(outcome.is_confirmed(), std::memory_order_relaxed);

@@ -6,28 +6,32 @@
 #include "bench/bench_options.h"
 #include "bench/event_queue.h"
 #include "bench/load_statistics.h"
+#include "rwal/cluster.h"
 
 namespace rwal {
 
 struct CommitResult {
   LoadSample sample;
   uint32_t writer_index = 0;
+  uint32_t log_index = 0;
   Lsn lsn;
   CommitId commit_id;
 
   [[nodiscard]] CommitKey get_key() const { return {writer_index, sample.arrival_time}; }
 };
 
-/// Executes one `GeneratorPlan` on its own thread. It has its own client, so generators share no state.
+struct GeneratorTarget {
+  std::optional<Cluster> cluster;   ///< Absent for a client of one log.
+  std::map<uint32_t, Client> logs;  ///< By log index.
+};
+
+/// Executes one `GeneratorPlan` on its own thread.
 class LoadGenerator {
  public:
-  LoadGenerator(const BenchOptions& options, GeneratorPlan plan, Client client);
+  LoadGenerator(const BenchOptions& options, GeneratorPlan plan, GeneratorTarget target);
   ~LoadGenerator();
 
-  /// Returns once all writers are open.
-  static Result<std::unique_ptr<LoadGenerator>> connect(const BenchOptions& options,
-                                                        const GeneratorPlan& plan);
-
+  Result<void> open_writers();
   void start_load(const RunClock& clock);
   /// The result is valid until the next call.
   std::span<const CommitResult> take_results() { return results_.take_events(); }
@@ -41,14 +45,17 @@ class LoadGenerator {
   struct Connection {
     LoadGenerator* generator = nullptr;
     uint32_t writer_index = 0;
+    uint32_t log_index = 0;
     Writer writer{nullptr};
   };
 
   Result<void> open_connection(size_t index);
   void run_open_loop();
+  /// Returns the time until the next burst.
+  Duration send_commits();
   void run_closed_loop();
   void submit_commit(Duration arrival_time, Duration now);
-  void record_outcome(const CommitKey& key, const Outcome& outcome);
+  void record_outcome(const Connection& connection, Duration arrival_time, const Outcome& outcome);
   void wait_for_outcomes(uint64_t max_outstanding_count) const;
   void replace_connection();
 
@@ -56,7 +63,7 @@ class LoadGenerator {
   Duration timeout_;
   const Duration burst_interval_;
   const bool is_round_robin_;
-  Client client_;
+  GeneratorTarget target_;
   RunClock clock_;
 
   // Used only on `thread_`.

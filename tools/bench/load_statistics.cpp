@@ -60,10 +60,9 @@ LoadStatistics::LoadStatistics(Duration timeline_interval, Duration timeout, Dur
 
 void LoadStatistics::record_sample(const LoadSample& sample) {
   const Duration outcome_latency = sample.outcome_time - sample.arrival_time;
-  Duration latency = kInfiniteLatency;
+  const Duration latency = sample.get_latency();
   switch (sample.kind) {
     case OutcomeKind::kConfirmed:
-      latency = outcome_latency;
       ++totals_.confirmed_count;
       ++totals_.timeline[extend_timeline(sample.outcome_time)].confirmed_count;
       confirmation_gaps_.record_time(sample.outcome_time);

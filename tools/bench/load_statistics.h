@@ -14,6 +14,10 @@ struct LoadSample {
   Duration outcome_time{};
   OutcomeKind kind = OutcomeKind::kConfirmed;
   ErrorCode reason{};  ///< Set if refused.
+
+  [[nodiscard]] Duration get_latency() const {
+    return kind == OutcomeKind::kConfirmed ? outcome_time - arrival_time : kInfiniteLatency;
+  }
 };
 
 struct TimelineInterval {

@@ -82,6 +82,13 @@ std::string format_bench_json(const BenchSummary& summary) {
   Json json = create_load_json(summary.load);
   json["start_unix_seconds"] = to_seconds(summary.start_time.time_since_epoch());
   json["commits_per_flush"] = summary.commits_per_flush ? Json(*summary.commits_per_flush) : Json();
+  json["worst_log_p99_ms"] = convert_to_milliseconds(summary.worst_log.p99);
+  json["epoch_change_count"] = summary.epoch_change_count;
+  if (!summary.log_names.empty()) {
+    json["busiest_log"] = summary.log_names.front();
+    json["worst_log"] = summary.log_names[summary.worst_log.log_index];
+    json["worst_log_pool_size"] = summary.worst_log.log_count;
+  }
   json["verified_count"] = verification.verified_count;
   json["missing_count"] = verification.missing_count;
   json["duplicate_count"] = verification.duplicate_count;
@@ -89,7 +96,7 @@ std::string format_bench_json(const BenchSummary& summary) {
   json["resolved"] = {{"confirmed_count", summary.resolution.confirmed_count},
                       {"refused_count", summary.resolution.refused_count},
                       {"unknown_count", summary.resolution.unknown_count}};
-  json["reader_lag_ms"] = create_percentiles_json(verification.reader_lag);
+  json["reader_lag_ms"] = create_percentiles_json(verification.reader_lags.get_percentiles());
   json["submit_delay_ms"] = create_percentiles_json(summary.submit_delay);
   if (summary.light_writer) json["light_writer"] = create_load_json(*summary.light_writer);
   if (const auto& replay = summary.replay) {
@@ -103,8 +110,14 @@ std::string format_bench_json(const BenchSummary& summary) {
 std::string format_bench_text(const BenchSummary& summary) {
   const VerificationSummary& verification = summary.verification;
   std::string text = format_load_text(summary.load);
+  if (const WorstLog& worst = summary.worst_log; !summary.log_names.empty()) {
+    append_row(text, "worst log", "p99 {} on {}{}", format_latency(worst.p99),
+               summary.log_names[worst.log_index],
+               worst.log_count > 1 ? fmt::format(", pooled with {} more", worst.log_count - 1) : "");
+    append_row(text, "epoch changes", "{} in {} logs", summary.epoch_change_count, summary.log_names.size());
+  }
   append_row(text, "submit delay", "{}", format_percentiles(summary.submit_delay));
-  append_row(text, "reader lag", "{}", format_percentiles(verification.reader_lag));
+  append_row(text, "reader lag", "{}", format_percentiles(verification.reader_lags.get_percentiles()));
   if (summary.commits_per_flush) append_row(text, "commits per flush", "{:.1f}", *summary.commits_per_flush);
   if (const auto& replay = summary.replay) {
     append_row(text, "replay", "{} commits, {:.0f}/s", replay->commit_count,

@@ -2,150 +2,161 @@
 
 #include <algorithm>
 
+#include "bench/parallel.h"
 #include "platform/thread.h"
 
 namespace rwal {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
-constexpr Duration kStripePollInterval = std::chrono::microseconds(200);
-/// Several times the read credit, which a reader can receive in vain beyond the end of its stripe.
+/// With many logs, a wake-up for each message would cost more than checking its commits.
+constexpr Duration kMinRoundInterval = std::chrono::microseconds(500);
 constexpr uint64_t kStripeCommitCount = 65'536;
-
-std::string format_consumer_name(const BenchOptions& options) {
-  return fmt::format("bench-{:016x}", options.payload.run_id);
-}
 
 }  // namespace
 
-Result<void> TailReader::check_permission(const BenchOptions& options, Client& client) {
-  if (!options.client.tls) return {};
-  const auto removed = client.remove_consumer(format_consumer_name(options), options.get_request_timeout());
-  if (removed || removed.error().code != ErrorCode::kPermissionDenied) return {};
-  return make_error(ErrorCode::kPermissionDenied, "the benchmark must be able to remove its consumer: {}",
-                    removed.error().message);
+TailReader::TailReader(const BenchOptions& options, std::vector<BenchLog> logs, size_t thread_count,
+                       size_t stripe_count)
+    : options_(options), stripe_count_(stripe_count), workers_(thread_count) {
+  for (BenchLog& log : logs) logs_.emplace_back(options, std::move(log), observations_);
 }
-
-TailReader::TailReader(const BenchOptions& options, Client client)
-    : options_(options), consumer_(format_consumer_name(options)), client_(std::move(client)) {}
 
 TailReader::~TailReader() {
   is_stopping_ = true;
-  for (std::thread& thread : threads_) thread.join();
-  if (const auto removed = client_.remove_consumer(consumer_, options_.get_request_timeout());
-      !removed && removed.error().code != ErrorCode::kNotFound) {
-    fmt::print(stderr, "rwal: cannot remove consumer={}; use `rwal consumer remove`: {}\n", consumer_,
-               removed.error().message);
+  for (Worker& worker : workers_) {
+    std::unique_lock lock(worker.mutex);
+    worker.reader_ready.notify_one();
+    lock.unlock();
+    if (worker.thread.joinable()) worker.thread.join();
   }
-}
-
-Result<void> TailReader::catch_up(Lsn first_lsn, size_t thread_count) {
-  // A new consumer at this position releases nothing.
-  Lsn checkpoint_lsn{subtract_saturating(first_lsn.value, 1)};
-  RWAL_ASSIGN_OR_RETURN(const auto consumers, client_.list_consumers(options_.get_request_timeout()));
-  if (!consumers.empty()) {
-    checkpoint_lsn = std::max(checkpoint_lsn, std::ranges::min(consumers, {}, &Consumer::lsn).lsn);
-  }
-  read_lsn_ = releasable_lsn_ = checkpoint_lsn;
-  RWAL_ASSIGN_OR_RETURN(const Lsn commit_lsn, client_.get_commit_lsn(options_.get_request_timeout()));
-  for (size_t index = 0; index < thread_count; ++index) {
-    const Lsn start_lsn = checkpoint_lsn + 1 + index * kStripeCommitCount;
-    threads_.push_back(start_thread(
-        "bench-reader", [=, this] { read_stripes(start_lsn, thread_count); }, Urgency::kBackground));
-  }
-  RWAL_RETURN_IF_ERROR(wait_for_lsn(commit_lsn, [] {}));
-  return advance_checkpoint();
-}
-
-Lsn TailReader::start_observing(const RunClock& clock) {
-  if (options_.checkpoint_interval != Duration{}) {
-    threads_.push_back(start_thread("bench-consumer", [this] { run_checkpoints(); }));
-  }
-  const std::scoped_lock lock(mutex_);
-  run_start_time_ = clock.get_start() - clock_.get_start();
-  return read_lsn_.load() + 1;
-}
-
-Result<void> TailReader::wait_for_lsn(Lsn lsn, const std::function<void()>& poll) const {
-  Duration progress_time = clock_.get_time();
-  for (Lsn read_lsn; clock_.get_time() - progress_time < options_.get_request_timeout();) {
+  if (checkpoint_thread_.joinable()) checkpoint_thread_.join();
+  stripes_.clear();
+  while (std::ranges::any_of(logs_, &FollowedLog::is_checkpoint_pending))
     std::this_thread::sleep_for(kPollInterval);
-    const Lsn previous_lsn = std::exchange(read_lsn, read_lsn_.load());
+  std::ignore = run_in_parallel(logs_.size(), [this](size_t index) {
+    logs_[index].remove_consumer();
+    return Result<void>();
+  });
+}
+
+Result<void> TailReader::catch_up() {
+  std::vector<Lsn> end_lsns(logs_.size());
+  RWAL_RETURN_IF_ERROR(run_in_parallel(logs_.size(), [&](size_t index) -> Result<void> {
+    RWAL_RETURN_IF_ERROR(logs_[index].select_start());
+    RWAL_ASSIGN_OR_RETURN(end_lsns[index],
+                          logs_[index].get_client().get_commit_lsn(options_.get_request_timeout()));
+    return {};
+  }));
+  for (FollowedLog& log : logs_) {
+    const uint64_t stripe_count = stripes_.empty() ? stripe_count_ : 1;
+    for (uint64_t index = 0; index < stripe_count; ++index) {
+      stripes_.push_back(
+          {log, workers_[stripes_.size() % workers_.size()], log.get_read_lsn() + 1, index, stripe_count});
+      RWAL_RETURN_IF_ERROR(open_stripe(stripes_.back()));
+    }
+  }
+  for (Worker& worker : workers_)
+    worker.thread = start_thread(
+        "bench-reader", [this, &worker] { run_worker(worker); }, Urgency::kBackground);
+  RWAL_RETURN_IF_ERROR(wait_for_lsns(end_lsns, [] {}));
+  return run_in_parallel(logs_.size(), [this](size_t index) { return logs_[index].advance_checkpoint(); });
+}
+
+void TailReader::start_run(const RunClock& clock) {
+  run_start_time_ = clock.get_start();
+  if (options_.checkpoint_interval != Duration{})
+    checkpoint_thread_ = start_thread("bench-consumer", [this] { run_checkpoints(); });
+}
+
+Result<void> TailReader::wait_for_lsns(std::span<const Lsn> end_lsns,
+                                       const std::function<void()>& poll) const {
+  TimePoint progress_time = TimePoint::clock::now();
+  for (uint64_t previous_count = 0;;) {
+    std::this_thread::sleep_for(kPollInterval);
+    uint64_t unread_count = 0;
+    size_t unread_index = 0;
+    for (size_t index = 0; index < logs_.size(); ++index) {
+      const Lsn read_lsn = logs_[index].get_read_lsn();
+      if (read_lsn >= end_lsns[index]) continue;
+      unread_count += end_lsns[index] - read_lsn;
+      unread_index = index;
+    }
     poll();
-    if (read_lsn >= lsn) return {};
-    if (read_lsn != previous_lsn) progress_time = clock_.get_time();
-  }
-  return make_error(ErrorCode::kUnavailable, "cannot read beyond lsn={}, expected lsn={}", read_lsn_.load(),
-                    lsn);
-}
-
-void TailReader::read_stripes(Lsn start_lsn, size_t thread_count) {
-  for (Lsn lsn = start_lsn; !is_stopping_; lsn = lsn + thread_count * kStripeCommitCount) {
-    const Lsn last_lsn = thread_count == 1 ? Lsn{UINT64_MAX} : lsn + kStripeCommitCount - 1;
-    if (const auto result = read_stripe(lsn, last_lsn); !result) {
-      return fmt::print(stderr, "rwal: the reader stopped: {}\n", result.error().message);
-    }
+    if (unread_count == 0) return {};
+    if (std::exchange(previous_count, unread_count) != unread_count) progress_time = TimePoint::clock::now();
+    if (TimePoint::clock::now() - progress_time < options_.get_request_timeout()) continue;
+    return make_error(ErrorCode::kUnavailable, "cannot read beyond lsn={}, expected lsn={} in log_id={:016x}",
+                      logs_[unread_index].get_read_lsn(), end_lsns[unread_index],
+                      logs_[unread_index].get_log_id());
   }
 }
 
-Result<void> TailReader::read_stripe(Lsn first_lsn, Lsn last_lsn) {
-  RWAL_ASSIGN_OR_RETURN(const LogId log_id, client_.get_log_id());
-  RWAL_ASSIGN_OR_RETURN(Reader reader, client_.open_reader({.from_lsn = first_lsn, .log_id = log_id}));
-  ContentChecker checker(options_.payload);
-  std::vector<Observation> observations;
-  const auto is_previous_stripe_published = [&] { return read_lsn_.load() + 1 >= first_lsn; };
-  for (Lsn lsn; lsn < last_lsn && !is_stopping_;) {
-    const auto commits = reader.read_commits(kPollInterval);
-    if (!commits && commits.error().code != ErrorCode::kUnavailable &&
-        commits.error().code != ErrorCode::kOverloaded)
-      return make_error(commits.error());
-    const Duration now = clock_.get_time();
-    for (const Commit& commit : commits.value_or(std::span<const Commit>())) {
-      lsn = commit.lsn;
-      if (lsn <= last_lsn) observations.push_back(checker.check_commit(commit, now));
-    }
-    if (!is_previous_stripe_published()) continue;
-    publish_observations(observations);
-    observations.clear();
-  }
-  for (; !is_previous_stripe_published(); std::this_thread::sleep_for(kStripePollInterval)) {
-    if (is_stopping_) return {};
-  }
-  publish_observations(observations);
+Result<void> TailReader::open_stripe(StripeReader& stripe) {
+  ReaderOptions options{.from_lsn = stripe.start_lsn + stripe.stripe_index * kStripeCommitCount,
+                        .log_id = stripe.log.get_log_id()};
+  if (stripe.stripe_count > 1) options.to_lsn = *options.from_lsn + kStripeCommitCount - 1;
+  RWAL_ASSIGN_OR_RETURN(stripe.reader, stripe.log.get_client().open_reader(options));
+  stripe.reader->set_ready_callback([&stripe] {
+    std::unique_lock lock(stripe.worker.mutex);
+    stripe.worker.ready_readers.push_back(&stripe);
+    lock.unlock();
+    stripe.worker.reader_ready.notify_one();
+  });
   return {};
 }
 
-void TailReader::publish_observations(std::span<Observation> observations) {
-  if (observations.empty()) return;
-  const std::scoped_lock lock(mutex_);
-  const auto foreign = std::ranges::find(observations, CommitContent::kForeign, &Observation::content);
-  if (foreign != observations.end() && !std::exchange(has_foreign_commit_, true)) {
-    releasable_lsn_ = foreign->lsn - 1;
-    fmt::print(stderr, "rwal: refusing to release the log from lsn={}, which no benchmark wrote\n",
-               foreign->lsn);
+void TailReader::run_worker(Worker& worker) {
+  ContentChecker checker(options_.payload);
+  std::vector<Observation> observations;
+  for (std::vector<StripeReader*> readers; !is_stopping_; readers.clear()) {
+    std::unique_lock lock(worker.mutex);
+    worker.reader_ready.wait(lock, [&] { return !worker.ready_readers.empty() || is_stopping_; });
+    readers.swap(worker.ready_readers);
+    lock.unlock();
+    const TimePoint start_time = TimePoint::clock::now();
+    for (StripeReader* stripe : readers) {
+      const Result<void> result =
+          stripe->reader ? read_stripe(*stripe, checker, observations) : Result<void>();
+      if (result) continue;
+      fmt::print(stderr, "rwal: the reader stopped: {}\n", result.error().message);
+      stripe->reader.reset();
+    }
+    if (logs_.size() > 1) std::this_thread::sleep_until(start_time + kMinRoundInterval);
   }
-  if (run_start_time_) {
-    for (Observation& observation : observations) observation.time -= *run_start_time_;
-    observations_.push_events(observations);
-  }
-  if (!has_foreign_commit_) releasable_lsn_ = observations.back().lsn;
-  read_lsn_ = observations.back().lsn;
+}
+
+Result<void> TailReader::read_stripe(StripeReader& stripe, ContentChecker& checker,
+                                     std::vector<Observation>& observations) const {
+  RWAL_ASSIGN_OR_RETURN(const std::span<const Commit> commits, stripe.reader->poll_commits());
+  if (commits.empty()) return {};
+  const Duration now = TimePoint::clock::now() - run_start_time_.load();
+  observations.clear();
+  for (const Commit& commit : commits)
+    observations.emplace_back(checker.check_commit(commit, now)).log_index = stripe.log.get_log_index();
+  const bool is_complete = stripe.stripe_count > 1 && stripe.reader->is_finished();
+  stripe.log.add_observations(stripe.stripe_index, observations, is_complete);
+  if (!is_complete) return {};
+  stripe.stripe_index += stripe.stripe_count;
+  return open_stripe(stripe);
 }
 
 void TailReader::run_checkpoints() {
-  Duration checkpoint_time = clock_.get_time();
+  // Like independent engines, the logs have evenly spread phases.
+  std::vector<TimePoint> due_times(logs_.size(), TimePoint::clock::now());
+  const Duration phase_interval = options_.checkpoint_interval / std::ssize(logs_);
+  for (size_t index = 0; index < logs_.size(); ++index)
+    due_times[index] += options_.checkpoint_interval - static_cast<int64_t>(index) * phase_interval;
   for (; !is_stopping_; std::this_thread::sleep_for(kPollInterval)) {
-    const Duration now = clock_.get_time();
-    const bool is_due = now - checkpoint_time >= options_.checkpoint_interval;
-    if ((is_due || client_.is_checkpoint_requested()) && advance_checkpoint()) checkpoint_time = now;
+    const TimePoint now = TimePoint::clock::now();
+    for (size_t index = 0; index < logs_.size(); ++index) {
+      FollowedLog& log = logs_[index];
+      if (log.is_checkpoint_pending() ||
+          (now < due_times[index] && !log.get_client().is_checkpoint_requested()))
+        continue;
+      log.submit_checkpoint();
+      due_times[index] = now + options_.checkpoint_interval;
+    }
   }
-}
-
-Result<void> TailReader::advance_checkpoint() {
-  RWAL_ASSIGN_OR_RETURN(const LogId log_id, client_.get_log_id());
-  RWAL_RETURN_IF_ERROR(
-      client_.advance_checkpoint(consumer_, releasable_lsn_, log_id, options_.get_request_timeout()));
-  return {};
 }
 
 }  // namespace rwal

@@ -1,57 +1,69 @@
 #pragma once
 
-#include <atomic>
+#include <condition_variable>
+#include <deque>
 #include <thread>
 
-#include "bench/bench_options.h"
-#include "bench/event_queue.h"
-#include "bench/verifier.h"
+#include "bench/followed_log.h"
 
 namespace rwal {
 
-/// Follows the log and checks the content of each commit. Above the rate of one `Reader`, several threads
-/// read alternating stripes of lsns. While it exists it has a consumer, which never passes a commit that no
-/// benchmark wrote.
+/// Follows the logs of one client on a few threads, checks the content of each commit, and advances the
+/// checkpoints. Above the rate of one `Reader`, several read alternating stripes of a log's lsns.
 class TailReader {
  public:
-  /// Fails unless `client` may remove the consumer after the run, which would otherwise hold the log.
-  static Result<void> check_permission(const BenchOptions& options, Client& client);
-
-  TailReader(const BenchOptions& options, Client client);
+  /// `logs` are in order of decreasing rate. The first one gets `stripe_count` readers, and the others one.
+  TailReader(const BenchOptions& options, std::vector<BenchLog> logs, size_t thread_count,
+             size_t stripe_count);
+  /// Removes the consumers.
   ~TailReader();
 
   /// Starts the threads, and returns when they have read and released the commits of earlier runs.
-  /// `first_lsn` is the first lsn in the live log.
-  Result<void> catch_up(Lsn first_lsn, size_t thread_count);
-  /// Starts the observations and the checkpoints. Returns the lsn of the first observation.
-  Lsn start_observing(const RunClock& clock);
+  Result<void> catch_up();
+  /// Starts the checkpoints. Observations have times on `clock`.
+  void start_run(const RunClock& clock);
   /// The result is valid until the next call.
   std::span<const Observation> take_observations() { return observations_.take_events(); }
-  /// Calls `poll` until `lsn` is read, and once more. Fails if reading does not advance for a timeout.
-  Result<void> wait_for_lsn(Lsn lsn, const std::function<void()>& poll) const;
+  /// Calls `poll` until each log is read through its `end_lsns` entry, and once more. Fails if no such log
+  /// advances for a timeout.
+  Result<void> wait_for_lsns(std::span<const Lsn> end_lsns, const std::function<void()>& poll) const;
+  [[nodiscard]] std::deque<FollowedLog>& get_logs() { return logs_; }
 
  private:
-  void read_stripes(Lsn start_lsn, size_t thread_count);
-  Result<void> read_stripe(Lsn first_lsn, Lsn last_lsn);
-  void publish_observations(std::span<Observation> observations);
+  struct Worker;
+
+  /// Reads every `stripe_count`-th stripe of a log.
+  struct StripeReader {
+    FollowedLog& log;
+    Worker& worker;
+    Lsn start_lsn;  ///< Of the log's first stripe.
+    uint64_t stripe_index = 0;
+    uint64_t stripe_count = 1;
+    std::optional<Reader> reader;
+  };
+
+  struct Worker {
+    std::mutex mutex;
+    std::condition_variable reader_ready;
+    std::vector<StripeReader*> ready_readers;
+    std::thread thread;
+  };
+
+  static Result<void> open_stripe(StripeReader& stripe);
+  void run_worker(Worker& worker);
+  Result<void> read_stripe(StripeReader& stripe, ContentChecker& checker,
+                           std::vector<Observation>& observations) const;
   void run_checkpoints();
-  Result<void> advance_checkpoint();
 
-  BenchOptions options_;
-  std::string consumer_;
-  Client client_;
-  RunClock clock_;
-
-  // Guarded by `mutex_`.
-  std::mutex mutex_;
-  bool has_foreign_commit_ = false;
-  std::optional<Duration> run_start_time_;  ///< On `clock_`.
-
-  EventQueue<Observation> observations_;
-  std::atomic<Lsn> read_lsn_;
-  std::atomic<Lsn> releasable_lsn_;
+  const BenchOptions& options_;
+  const size_t stripe_count_;
+  std::atomic<TimePoint> run_start_time_ = TimePoint::clock::now();
   std::atomic<bool> is_stopping_ = false;
-  std::vector<std::thread> threads_;
+  EventQueue<Observation> observations_;
+  std::deque<FollowedLog> logs_;
+  std::deque<Worker> workers_;
+  std::deque<StripeReader> stripes_;
+  std::thread checkpoint_thread_;
 };
 
 }  // namespace rwal

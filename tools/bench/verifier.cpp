@@ -18,18 +18,29 @@ Observation ContentChecker::check_commit(const Commit& commit, Duration time) {
   return {commit.lsn, identity->key, time, is_intact ? CommitContent::kIntact : CommitContent::kAltered};
 }
 
+void VerificationSummary::merge_summary(const VerificationSummary& other) {
+  verified_count += other.verified_count;
+  missing_count += other.missing_count;
+  duplicate_count += other.duplicate_count;
+  mismatch_count += other.mismatch_count;
+  if (first_violation.empty()) first_violation = other.first_violation;
+  reader_lags.merge_histogram(other.reader_lags);
+}
+
 void Verifier::record_observation(const Observation& observation) {
-  const auto& [lsn, key, time, content] = observation;
+  const auto& [lsn, key, time, content, log_index] = observation;
   if (lsn != window_lsn_ + window_.size()) {
     report_violation(summary_.mismatch_count, lsn, key, "was read after a gap or a repetition of lsns");
     while (!window_.empty()) retire_oldest_entry();
     window_lsn_ = lsn;
   }
   Entry& entry = window_.emplace_back(Entry{observation});
-  if (content == CommitContent::kAltered) {
+  if (content == CommitContent::kAltered ||
+      (content == CommitContent::kIntact && key.writer_index >= writer_count_)) {
     report_violation(summary_.mismatch_count, lsn, key, "differs from the submitted records");
   } else if (content == CommitContent::kIntact) {
-    Duration& last_arrival_time = last_arrival_times_.at(key.writer_index);
+    Duration& last_arrival_time =
+        last_arrival_times_.try_emplace(key.writer_index, Duration::min()).first->second;
     entry.needs_confirmation = true;
     entry.is_in_order = key.arrival_time > last_arrival_time;
     last_arrival_time = std::max(last_arrival_time, key.arrival_time);
@@ -47,7 +58,6 @@ VerificationSummary Verifier::finish_verification() {
   for (; !confirmations_.empty(); confirmations_.pop_front()) match_confirmation(confirmations_.front());
   while (!window_.empty()) retire_oldest_entry();
   for (const auto& [lsn, entry] : overdue_entries_) check_unconfirmed_entry(entry);
-  summary_.reader_lag = reader_lags_.get_percentiles();
   return summary_;
 }
 
@@ -67,7 +77,7 @@ void Verifier::match_confirmation(const Confirmation& confirmation) {
   }
   if (entry->is_in_order) {
     ++summary_.verified_count;
-    if (time) reader_lags_.record_latency(entry->observation.time - *time);
+    if (time) summary_.reader_lags.record_latency(entry->observation.time - *time);
   } else {
     report_violation(summary_.mismatch_count, lsn, key, "follows a later commit of its writer");
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <unordered_map>
 
 #include "bench/histogram.h"
 #include "bench/payload.h"
@@ -24,6 +25,7 @@ struct Observation {
   CommitKey key;
   Duration time{};
   CommitContent content = CommitContent::kIntact;
+  uint32_t log_index = 0;
 };
 
 /// Compares commits with their regenerated payloads.
@@ -50,15 +52,17 @@ struct VerificationSummary {
   uint64_t duplicate_count = 0;  ///< Read again.
   uint64_t mismatch_count = 0;   ///< Altered, out of order, after a gap, or read but never confirmed.
   std::string first_violation;   ///< Empty if verification passed.
-  Percentiles reader_lag;        ///< From the confirmation to the read.
+  Histogram reader_lags;         ///< From the confirmation to the read.
+
+  /// Adds the summary of another log.
+  void merge_summary(const VerificationSummary& other);
 };
 
 /// Matches confirmations with observations, which may be recorded in either order. It keeps only commits that
 /// are not matched yet. A refusal needs no record, because every commit in the log must have a confirmation.
 class Verifier {
  public:
-  Verifier(Lsn first_lsn, size_t writer_count)
-      : window_lsn_(first_lsn), last_arrival_times_(writer_count, Duration::min()) {}
+  Verifier(Lsn first_lsn, size_t writer_count) : window_lsn_(first_lsn), writer_count_(writer_count) {}
 
   /// Must be called in the order of reading.
   void record_observation(const Observation& observation);
@@ -91,8 +95,8 @@ class Verifier {
   std::map<Lsn, Entry> overdue_entries_;    ///< Left `window_` without a confirmation.
   std::deque<Confirmation> confirmations_;  ///< The first one is ahead of the reader.
   std::set<CommitKey> unresolved_keys_;
-  std::vector<Duration> last_arrival_times_;  ///< Of each writer's observed commits.
-  Histogram reader_lags_;
+  size_t writer_count_;
+  std::unordered_map<uint32_t, Duration> last_arrival_times_;  ///< Of each writer's observed commits.
   VerificationSummary summary_;
 };
 

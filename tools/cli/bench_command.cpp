@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "bench/bench_clients.h"
 #include "bench/interruption.h"
 #include "bench/report.h"
 #include "cli/cluster_options.h"
@@ -12,16 +13,6 @@ namespace {
 
 constexpr Duration kStatusTimeout = std::chrono::seconds(1);
 constexpr uint64_t kReservedFileDescriptorCount = 128;
-
-Result<void> check_benchmark_allowed(const ClusterStatus& status) {
-  if (status.log.node.empty()) {
-    return make_error(ErrorCode::kUnavailable, "{}", status.problems.front().description);
-  }
-  if (status.log.allows_benchmark) return {};
-  return make_error(ErrorCode::kPermissionDenied,
-                    "node={} has allow_benchmark=false, and the benchmark writes synthetic commits",
-                    status.log.node);
-}
 
 /// Uses the counters of the final primary. Returns nothing if they did not advance.
 std::optional<double> compute_commits_per_flush(const ClusterStatus& initial, const NodeStatus& primary) {
@@ -46,7 +37,13 @@ class BenchCommand : public Command {
     options.add_option("--duration", profile.duration, "Length of the whole run").set_required();
     options.add_option("--connections", bench_.connection_count, "Connections to the primary");
     options.add_option("--writers", bench_.writer_count,
-                       "Writers, spread over the connections; 0 gives each connection one");
+                       "Writers of each log; 0 gives each connection one, or with --logs each log two");
+    options.add_option("--logs", bench_.log_count,
+                       "Spread --rate over log-1 to log-N by Zipf, instead of using one log");
+    options.add_option("--hot-log-rate", bench_.hot_log_rate,
+                       "Extra commits per second for the coldest log, from 64 writers");
+    options.add_option("--clients", bench_.client_count,
+                       "Clients for --logs, which share no thread or connection");
     options.add_option("--seed", payload.seed, "Seed of the arrivals and payloads");
     options.add_option("--checkpoint-interval", bench_.checkpoint_interval,
                        "0s holds the checkpoint for the whole run");
@@ -85,9 +82,23 @@ class BenchCommand : public Command {
 
   Result<ExitStatus> run() override {
     RWAL_RETURN_IF_ERROR(complete_options());
+    if (bench_.log_count > 0) install_interruption_handler();
+    RWAL_ASSIGN_OR_RETURN(const BenchSummary summary,
+                          bench_.log_count > 0 ? run_many_log_benchmark(bench_) : run_on_one_log());
+    RWAL_RETURN_IF_ERROR(
+        write_output(prints_json_ ? format_bench_json(summary) : format_bench_text(summary)));
+    if (summary.verification.first_violation.empty()) return ExitStatus::kSuccess;
+    return make_error(ErrorCode::kCorruption, "verification failed: {}",
+                      summary.verification.first_violation);
+  }
+
+ private:
+  Result<BenchSummary> run_on_one_log() {
     RWAL_ASSIGN_OR_RETURN(const auto status,
                           query_cluster_status(bench_.client, bench_.get_request_timeout()));
-    RWAL_RETURN_IF_ERROR(check_benchmark_allowed(status));
+    if (status.log.node.empty())
+      return make_error(ErrorCode::kUnavailable, "{}", status.problems.front().description);
+    RWAL_RETURN_IF_ERROR(check_benchmark_allowed(status.log));
     bench_.client.log_id = status.log.log_id;
 
     install_interruption_handler();
@@ -103,15 +114,9 @@ class BenchCommand : public Command {
     if (measures_replay_) {
       RWAL_ASSIGN_OR_RETURN(summary.replay, measure_replay(bench_));
     }
-
-    RWAL_RETURN_IF_ERROR(
-        write_output(prints_json_ ? format_bench_json(summary) : format_bench_text(summary)));
-    if (summary.verification.first_violation.empty()) return ExitStatus::kSuccess;
-    return make_error(ErrorCode::kCorruption, "verification failed: {}",
-                      summary.verification.first_violation);
+    return summary;
   }
 
- private:
   Result<void> complete_options() {
     RWAL_ASSIGN_OR_RETURN(const ClientOptions client, connection_.get_client_options());
     bench_.client.servers = client.servers;
@@ -121,6 +126,8 @@ class BenchCommand : public Command {
     bench_.timeout = connection_.get_timeout();
     bench_.payload.run_id = generate_random_id();
     RWAL_RETURN_IF_ERROR(validate_bench_options(bench_));
+    if (bench_.log_count > 0 && measures_replay_)
+      return make_error(ErrorCode::kInvalidArgument, "--logs excludes --replay; select one log with --log");
     const uint64_t required_count = bench_.connection_count + kReservedFileDescriptorCount;
     if (const uint64_t limit = raise_file_descriptor_limit(); limit < required_count) {
       return make_error(ErrorCode::kInvalidArgument,

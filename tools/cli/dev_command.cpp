@@ -6,10 +6,13 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <numeric>
+#include <set>
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/text_output.h"
+#include "client/runtime/admin_cluster.h"
 #include "config/units.h"
 #include "dev_cluster/child_processes.h"
 #include "dev_cluster/dev_certificates.h"
@@ -25,6 +28,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kStartTimeout = 120s;
 constexpr Duration kSegmentPreparationTimeout = 20s;
+constexpr uint64_t kMaxDevLogCount = 100'000;
 constexpr timespec kPollInterval{.tv_nsec = 20'000'000};
 
 /// The lock is held until the process exits.
@@ -61,8 +65,10 @@ std::string read_last_line(const std::filesystem::path& path) {
 /// The running processes of a `DevLayout`.
 class DevCluster {
  public:
-  DevCluster(DevLayout layout, uint32_t format_version)
+  DevCluster(DevLayout layout, uint32_t format_version, uint64_t log_count)
       : layout_(std::move(layout)), format_version_(format_version) {
+    for (uint64_t number = 1; number <= log_count; ++number)
+      log_names_.push_back(fmt::format("log-{}", number));
     sigemptyset(&signals_);
     for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD}) sigaddset(&signals_, signal_number);
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
@@ -76,7 +82,8 @@ class DevCluster {
     RWAL_RETURN_IF_ERROR(set_up_log());
     for (const auto& [name, arguments] : layout_.node_commands)
       RWAL_RETURN_IF_ERROR(nodes_.start_child(name, arguments));
-    return wait_until([this](Duration elapsed) { return check_nodes_are_ready(elapsed); });
+    RWAL_RETURN_IF_ERROR(wait_until([this](Duration elapsed) { return check_nodes_are_ready(elapsed); }));
+    return log_names_.empty() ? Result<void>() : set_up_logs();
   }
 
   /// Reports the exits of children until SIGTERM or SIGINT.
@@ -159,7 +166,50 @@ class DevCluster {
     return make_error({ErrorCode::kUnavailable, format_status_table(cluster)});
   }
 
+  /// Creates the logs of `--logs` that do not exist, and waits until all can fail over.
+  Result<void> set_up_logs() {
+    RWAL_ASSIGN_OR_RETURN(const ClientOptions options, load_client_options(layout_.config_path));
+    RWAL_ASSIGN_OR_RETURN(Cluster cluster, Cluster::connect(options, kDefaultCreateTimeout));
+    RWAL_ASSIGN_OR_RETURN(const std::vector<LogInfo> existing_logs, cluster.list_logs(kDefaultCreateTimeout));
+    std::set<std::string> new_names(log_names_.begin(), log_names_.end());
+    for (const LogInfo& log : existing_logs) new_names.erase(log.log_name);
+    if (!new_names.empty()) {
+      const CreateLogs request{{new_names.begin(), new_names.end()}};
+      RWAL_RETURN_IF_ERROR(AdminCluster(cluster).call_any_node(request, kDefaultCreateTimeout));
+    }
+    RWAL_ASSIGN_OR_RETURN(const std::vector<Client> logs,
+                          cluster.open_logs(log_names_, kDefaultCreateTimeout));
+    std::vector<size_t> waiting_indexes(logs.size());
+    std::iota(waiting_indexes.begin(), waiting_indexes.end(), 0);
+    return wait_until([&](Duration elapsed) { return check_logs_are_ready(logs, waiting_indexes, elapsed); });
+  }
+
+  /// Removes the logs that are ready from `waiting_indexes`.
+  Result<void> check_logs_are_ready(const std::vector<Client>& logs, std::vector<size_t>& waiting_indexes,
+                                    Duration elapsed) const {
+    std::vector<Client> waiting_logs;
+    waiting_logs.reserve(waiting_indexes.size());
+    for (const size_t index : waiting_indexes) waiting_logs.push_back(logs[index]);
+    auto responses = call_primaries(waiting_logs, GetStatus{}, 1s);
+    Result<void> result;
+    size_t position = 0;
+    for (const size_t index : std::exchange(waiting_indexes, {})) {
+      const auto status = extract_response<NodeStatus>(std::move(responses[position++]));
+      const bool is_settled =
+          status && status->unprepared_bytes == 0 && (status->can_fail_over || status->nodes.size() < 3);
+      if (status && (status->is_writable || status->is_checkpoint_requested) &&
+          (is_settled || elapsed > kSegmentPreparationTimeout))
+        continue;
+      waiting_indexes.push_back(index);
+      result =
+          make_error(ErrorCode::kUnavailable, "{} logs are not ready; log={}: {}", waiting_indexes.size(),
+                     log_names_[index], status ? "not writable" : status.error().message);
+    }
+    return result;
+  }
+
   DevLayout layout_;
+  std::vector<std::string> log_names_;
   uint32_t format_version_;
   sigset_t signals_{};
   // Nodes stop first, because their handover needs etcd. etcd is crash-safe and slow to stop, so it is
@@ -178,8 +228,12 @@ class DevCommand : public Command {
         .set_value_name("DIRECTORY")
         .set_required();
     options.add_option("--nodes", options_.node_count, "Number of nodes (default 3)");
+    options.add_option("--racks", options_.rack_count,
+                       "Racks, which get the nodes in turn (default one for each node)");
+    options.add_option("--logs", options_.log_count, "Also create log-1 to log-N");
     options.add_option("--etcd-members", options_.etcd_member_count, "Number of etcd members (default 1)");
-    options.add_option("--base-port", options_.base_port, "First of at most 50 ports (default 7400)");
+    options.add_option("--base-port", options_.base_port,
+                       "First of 50 ports, plus 2 for each node above 20 (default 7400)");
     options.add_flag("--tls", options_.uses_tls,
                      "Create certificates, and use mutual TLS on every connection");
     options.add_option("--set", options_.overrides, "Set a key in cluster.toml; repeatable")
@@ -192,6 +246,9 @@ class DevCommand : public Command {
       return make_error(ErrorCode::kInvalidArgument, "--format-version={}, expected {} to {}",
                         format_version_, kMinFormatVersion, kMaxFormatVersion);
     }
+    if (options_.log_count > kMaxDevLogCount)
+      return make_error(ErrorCode::kInvalidArgument, "--logs {} exceeds the limit of {}", options_.log_count,
+                        kMaxDevLogCount);
     RWAL_ASSIGN_OR_RETURN(const DevLayout layout, plan_dev_layout(options_));
     std::filesystem::create_directories(layout.directory);
     RWAL_RETURN_IF_ERROR(lock_directory(layout.directory));
@@ -200,7 +257,7 @@ class DevCommand : public Command {
       RWAL_RETURN_IF_ERROR(create_dev_certificates(layout.directory, layout.config));
     RWAL_RETURN_IF_ERROR(replace_text_file(layout.config_path, layout.config_text));
 
-    DevCluster cluster(layout, static_cast<uint32_t>(format_version_));
+    DevCluster cluster(layout, static_cast<uint32_t>(format_version_), options_.log_count);
     RWAL_RETURN_IF_ERROR(cluster.start_processes());
     RWAL_RETURN_IF_ERROR(write_output(fmt::format("ready: {} nodes, --config {}\n",
                                                   layout.config.nodes.size(), layout.config_path.string())));

@@ -1,5 +1,7 @@
 #include "dev_cluster/dev_layout.h"
 
+#include <set>
+
 #include "config/units.h"
 #include "dev_cluster/dev_certificates.h"
 
@@ -7,10 +9,16 @@ namespace rwal {
 namespace {
 
 // Each node and each etcd member uses two consecutive ports. The nodes come first.
-constexpr uint64_t kMaxNodeCount = 20;
+constexpr uint64_t kMaxNodeCount = 64;
+/// The etcd members have the ports that the next nodes would have.
+constexpr uint64_t kNodeCountBeforeEtcd = 20;
 constexpr uint64_t kMaxEtcdMemberCount = 5;
-constexpr uint64_t kEtcdPortOffset = 2 * kMaxNodeCount;
+constexpr uint64_t kEtcdPortOffset = 2 * kNodeCountBeforeEtcd;
 constexpr uint64_t kPortCount = kEtcdPortOffset + 2 * kMaxEtcdMemberCount;
+
+uint64_t get_node_port_offset(uint64_t node_index) {
+  return 2 * (node_index < kNodeCountBeforeEtcd ? node_index : node_index + kMaxEtcdMemberCount);
+}
 
 uint16_t get_port(std::string_view address) {
   return parse_unsigned(address.substr(address.rfind(':') + 1)).value_or(0);
@@ -32,8 +40,11 @@ Result<std::string> generate_config_text(const DevOptions& options) {
   RWAL_ASSIGN_OR_RETURN(
       const auto member_count,
       check_range("--etcd-members", options.etcd_member_count.value_or(1), 1, kMaxEtcdMemberCount));
+  RWAL_ASSIGN_OR_RETURN(const auto rack_count,
+                        check_range("--racks", options.rack_count.value_or(node_count), 2, node_count));
+  const uint64_t port_count = std::max(kPortCount, get_node_port_offset(node_count - 1) + 2);
   RWAL_ASSIGN_OR_RETURN(const auto base_port,
-                        check_range("--base-port", options.base_port.value_or(7400), 1, 65536 - kPortCount));
+                        check_range("--base-port", options.base_port.value_or(7400), 1, 65536 - port_count));
 
   std::vector<std::string> endpoints;
   endpoints.reserve(member_count);
@@ -44,8 +55,8 @@ Result<std::string> generate_config_text(const DevOptions& options) {
                                        "allow_fault_injection=true", "allow_benchmark=true",
                                        fmt::format("etcd.endpoints={}", fmt::join(endpoints, ","))};
   for (uint64_t index = 0; index < node_count; ++index) {
-    const uint64_t port = base_port + 2 * index;
-    settings.push_back(fmt::format("nodes.n{0}.rack=rack{0}", index + 1));
+    const uint64_t port = base_port + get_node_port_offset(index);
+    settings.push_back(fmt::format("nodes.n{}.rack=rack{}", index + 1, index % rack_count + 1));
     settings.push_back(fmt::format("nodes.n{0}.data_directory=n{0}", index + 1));
     settings.push_back(fmt::format("nodes.n{}.address=127.0.0.1:{}", index + 1, port));
     settings.push_back(fmt::format("nodes.n{}.metrics_address=127.0.0.1:{}", index + 1, port + 1));
@@ -63,6 +74,9 @@ Result<void> check_unchanged(std::string_view option, std::optional<uint64_t> va
 
 Result<void> check_options_match(const DevOptions& options, const ClusterConfig& config) {
   RWAL_RETURN_IF_ERROR(check_unchanged("--nodes", options.node_count, config.nodes.size()));
+  std::set<std::string> racks;
+  for (const NodeConfig& node : config.nodes) racks.insert(node.rack);
+  RWAL_RETURN_IF_ERROR(check_unchanged("--racks", options.rack_count, racks.size()));
   RWAL_RETURN_IF_ERROR(
       check_unchanged("--etcd-members", options.etcd_member_count, config.etcd.endpoints.size()));
   if (options.uses_tls && !config.etcd.tls) {
@@ -132,6 +146,12 @@ Result<DevLayout> plan_dev_layout(const DevOptions& options) {
     RWAL_ASSIGN_OR_RETURN(layout.config_text, edit_config(layout.config_text, options.overrides));
   }
   RWAL_ASSIGN_OR_RETURN(layout.config, parse_config(layout.config_text, layout.config_path));
+  if (options.log_count > 0 && layout.config.node_budget == 0) {
+    // With `node_budget`, the initial log does not prewrite its whole `log_budget` on every node.
+    const std::vector settings{fmt::format("node_budget={}", layout.config.log_budget / 2 * 3)};
+    RWAL_ASSIGN_OR_RETURN(layout.config_text, edit_config(layout.config_text, settings));
+    RWAL_ASSIGN_OR_RETURN(layout.config, parse_config(layout.config_text, layout.config_path));
+  }
   layout.is_archive_new =
       !layout.config.archive_url.empty() && layout.config.archive_url != previous_archive_url;
   RWAL_RETURN_IF_ERROR(add_etcd_members(layout));

@@ -13,8 +13,10 @@ namespace rwal {
 struct DevOptions {
   std::string directory;
   std::optional<uint64_t> node_count;
+  std::optional<uint64_t> rack_count;
   std::optional<uint64_t> etcd_member_count;
   std::optional<uint64_t> base_port;
+  uint64_t log_count = 0;
   std::vector<std::string> overrides;
   bool uses_tls = false;
 };

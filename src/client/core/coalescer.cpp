@@ -90,6 +90,7 @@ void Coalescer::dispatch_sources(TimePoint now) {
     ++window_index_;
     busy_socket_count_ = 0;
   }
+  last_interval_.store(get_interval(), std::memory_order_relaxed);
   dispatch_time_ = now + get_interval();
   for (Source* source : dispatched_sources_) source->dispatch_submissions();
   dispatched_sources_.clear();

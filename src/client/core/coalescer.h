@@ -45,6 +45,8 @@ class Coalescer {
   /// Reports a send of commits on a shared socket, which keeps its own `window_index` for this call.
   void record_busy_socket(uint64_t& window_index);
 
+  /// Thread-safe. Returns the interval that followed the last dispatch.
+  [[nodiscard]] Duration get_last_interval() const { return last_interval_.load(std::memory_order_relaxed); }
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const {
     return is_active_ ? std::max(now, get_due_time()) : TimePoint::max();
   }
@@ -62,6 +64,7 @@ class Coalescer {
   TimePoint window_start_time_;
   uint64_t window_index_ = 1;
   int busy_socket_count_ = 0;  ///< In the current window.
+  std::atomic<Duration> last_interval_ = options_.min_interval;
   std::atomic<TimePoint> dispatch_time_;
   std::atomic<bool> is_postponed_ = false;
   std::atomic<bool> is_urgent_ = false;

@@ -51,6 +51,7 @@ class ClientThread {
 
   /// See `Client::send_commits`.
   void send_commits() noexcept;
+  [[nodiscard]] Duration get_send_interval() const { return loop_->get_coalescer().get_last_interval(); }
 
  private:
   ClientThread() = default;

@@ -91,6 +91,8 @@ void Cluster::send_commits() {
   if (impl_->check_process()) impl_->send_commits();
 }
 
+Timeout Cluster::get_send_interval() const { return impl_->get_thread(0).get_send_interval(); }
+
 Result<ResponseBody> AdminCluster::call_any_node(const RequestBody& request, Timeout timeout) {
   return cluster_.impl_->send_request(request, make_deadline(timeout));
 }

@@ -124,7 +124,7 @@ TEST_F(VerifierTest, DiscardsMatchedCommitsBehindUnknownOutcome) {
 TEST_F(VerifierTest, MeasuresReaderLagFromConfirmation) {
   confirm_commit(1, kFirst, milliseconds(5));
   observe_commit(1, kFirst, milliseconds(7));
-  EXPECT_EQ(verifier_.finish_verification().reader_lag.max, milliseconds(2));
+  EXPECT_EQ(verifier_.finish_verification().reader_lags.get_percentiles().max, milliseconds(2));
 }
 
 class ContentCheckerTest : public testing::Test {
