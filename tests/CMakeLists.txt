@@ -14,7 +14,7 @@ function(rwal_add_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main ${RAPIDCHECK_LIBRARY})
   # Only these tests run long enough to repay the time of the optimizer.
-  if(NOT name MATCHES "^(archive|simulation|storage)$")
+  if(NOT name MATCHES "^(archive|simulation|storage|volume)$")
     target_compile_options(${name}_test PRIVATE -O0)
   endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")

@@ -18,6 +18,11 @@ inline constexpr uint64_t kMaxFlushOverheadBytes = 4 * kKiB + 256;
 inline constexpr uint64_t kMinIoBytes = 256 * kKiB;
 inline constexpr uint64_t kMaxIoBytes = 4 * kMiB;
 
+/// In a volume, the space that a log reserves for each class of its entries. One overlong commit may exceed
+/// the reserve, and takes space that no log has been granted.
+inline constexpr uint64_t kSharedSpaceUnitBytes = 32 * kKiB;
+inline constexpr uint64_t kSharedCommitReserveBytes = 16 * kKiB;
+
 /// The metadata that control records built up.
 struct Snapshot {
   /// `state` covers the committed log through here. It is beyond the log's end while a node catches up.
@@ -103,6 +108,13 @@ struct StorageState {
   /// Prewritten space for a log that exceeds `catch_up_bytes` even without padding, as after a budget change.
   uint64_t excess_catch_up_bytes = 0;
   bool lacks_descriptors = false;  ///< The last prewrite failed at a limit on file descriptors.
+  /// The log is in the node's volume, which prewrites and scrubs by itself. `capacity_bytes` then depends on
+  /// the other logs, the writable bytes are the log's grant, and `segment_bytes` grows with the log.
+  bool is_shared = false;
+  /// In a volume: how much of the log should be trimmed, as far as it is released, to make room for other
+  /// logs.
+  uint64_t requested_trim_bytes = 0;
+  bool needs_snapshot = false;  ///< A copy of the stored snapshot is damaged.
 
   /// Returns the part of `free_bytes` that is prewritten, and can be used even if the file system becomes
   /// full.
@@ -118,6 +130,11 @@ struct StorageState {
 struct TailDamage {
   /// The highest `BatchHeader::commit_batch_index` among the readable batches after the damage.
   BatchIndex commit_batch_index;
+};
+
+struct OpenedStore {
+  StorageState state;
+  std::optional<TailDamage> tail_damage;
 };
 
 /// Selects the batch with this index, or the batch that holds the commit with this lsn.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "replica/log/retention.h"
-
 namespace rwal {
 namespace {
 
@@ -30,10 +28,9 @@ void ReplicaLauncher::create_replica(const CatalogLog& log) {
                      .metadata = context_.metadata.open_port(id, options)};
   if (environment.archive != nullptr) ports.owned_archive = environment.archive->open_port(id, options);
   ports.archive = ports.owned_archive.get();
-  const SpaceReserve reserve = derive_space_reserve(options);
   HostedReplica& hosted = context_.replicas.add_replica(id, std::move(options), std::move(ports));
   replica_ids_[log.log_id] = id;
-  environment.volume->open_store(id, {log, reserve}, hosted.get_recovery_handler());
+  environment.volume->open_store(id, log, hosted.get_recovery_handler());
 }
 
 ReplicaOptions ReplicaLauncher::create_options(const CatalogLog& log) {

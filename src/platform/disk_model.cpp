@@ -4,12 +4,16 @@
 #include <cstring>
 #include <random>
 #include <thread>
+#include <utility>
 
 namespace rwal {
 
 class DiskModel::ModelledFile final : public File {
  public:
   ModelledFile(DiskModel& model, std::shared_ptr<File> file) : model_(model), file_(std::move(file)) {}
+  ModelledFile(const ModelledFile&) = delete;
+  ModelledFile& operator=(const ModelledFile&) = delete;
+  ~ModelledFile() override { model_.discard_pending_writes(*file_); }
 
   Result<void> read(uint64_t offset, std::span<char> buffer) override {
     return model_.read(*file_, offset, buffer);
@@ -22,6 +26,10 @@ class DiskModel::ModelledFile final : public File {
     return model_.write({file_.get(), offset, get_total_size(parts)},
                         [&] { return file_->write_parts_durably(offset, parts); });
   }
+  Result<void> write_ranges(std::span<const FileWrite> writes) override {
+    return model_.write_ranges(*file_, writes);
+  }
+  Result<void> sync() override { return model_.sync(*file_); }
   Result<uint64_t> get_size() override { return file_->get_size(); }
   Result<bool> is_linked_as(const std::string& name) override { return file_->is_linked_as(name); }
 
@@ -44,7 +52,12 @@ void DiskModel::lose_power() {
   const auto zeros = allocate_blocks(kBlockBytes);
   std::memset(zeros.get(), 0, kBlockBytes);
   std::random_device random;
+  const PendingWrite* lost_write = nullptr;
+  if (!pending_writes_.empty())
+    lost_write =
+        &*std::next(pending_writes_.begin(), static_cast<ptrdiff_t>(random() % pending_writes_.size()));
   for (const PendingWrite& write : pending_writes_) {
+    if (write.is_plain && &write != lost_write && random() % 2 == 0) continue;  // It survives whole.
     // The previous content of these blocks was obsolete, so zeros stand in for it.
     const uint64_t block_count = write.size / kBlockBytes;
     const uint64_t lost_index = random() % block_count;
@@ -88,8 +101,47 @@ Result<void> DiskModel::write(const PendingWrite& range, const std::function<Res
   return result;
 }
 
-Result<void> DiskModel::wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count) {
-  occupy_device(lock, flush_delay_, byte_count);
+Result<void> DiskModel::write_ranges(File& file, std::span<const FileWrite> writes) {
+  const std::shared_lock power_lock(power_mutex_);
+  RWAL_RETURN_IF_ERROR(file.write_ranges(writes));
+  const std::lock_guard lock(mutex_);
+  for (const FileWrite& write : writes) {
+    pending_writes_.push_back({.file = &file,
+                               .offset = write.offset,
+                               .size = get_total_size(write.parts),
+                               .is_plain = true,
+                               .awaits_sync = true});
+  }
+  return {};
+}
+
+Result<void> DiskModel::sync(File& file) {
+  std::vector<std::list<PendingWrite>::iterator> covered_writes;
+  uint64_t byte_count = 0;
+  std::unique_lock lock(mutex_);
+  for (auto write = pending_writes_.begin(); write != pending_writes_.end(); ++write) {
+    if (write->file != &file || !std::exchange(write->awaits_sync, false)) continue;
+    covered_writes.push_back(write);
+    byte_count += write->size;
+  }
+  lock.unlock();
+  RWAL_RETURN_IF_ERROR(file.sync());
+  lock.lock();
+  Result<void> result = wait_for_flush(lock, byte_count, std::max<size_t>(covered_writes.size(), 1));
+  for (const auto write : covered_writes) pending_writes_.erase(write);
+  return result;
+}
+
+void DiskModel::discard_pending_writes(const File& file) {
+  const std::lock_guard lock(mutex_);
+  pending_writes_.remove_if([&](const PendingWrite& write) { return write.file == &file; });
+}
+
+Result<void> DiskModel::wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count,
+                                       size_t write_count) {
+  constexpr Duration kExtraWriteDelay = std::chrono::microseconds(10);
+  const bool is_enabled = flush_delay_ > Duration{} || bandwidth_ != 0;
+  occupy_device(lock, flush_delay_ + kExtraWriteDelay * (is_enabled ? write_count - 1 : 0), byte_count);
   if (fails_flush_)
     return make_error(ErrorCode::kIoError, "injected failure of a flush of byte_count={}", byte_count);
   return {};

@@ -12,8 +12,8 @@
 namespace rwal {
 
 /// Wraps real file I/O and models one serial device. A flush of n bytes starts when its real write has
-/// returned and the device is free, and takes `flush_delay + n / bandwidth`. Thread-safe. It must outlive its
-/// files.
+/// returned and the device is free, and takes `flush_delay + n / bandwidth`. A sync is one flush of all plain
+/// writes to its file, and each of them after the first adds 10 us. Thread-safe. It must outlive its files.
 class DiskModel final : public FileSystem {
  public:
   /// `bandwidth` is in bytes per second; 0 is unlimited.
@@ -39,11 +39,17 @@ class DiskModel final : public FileSystem {
     File* file;
     uint64_t offset;
     uint64_t size;
+    bool is_plain = false;
+    bool awaits_sync = false;  ///< No started sync covers it.
   };
 
   Result<void> read(File& file, uint64_t offset, std::span<char> buffer);
   Result<void> write(const PendingWrite& range, const std::function<Result<void>()>& write_range);
-  Result<void> wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count);
+  Result<void> write_ranges(File& file, std::span<const FileWrite> writes);
+  Result<void> sync(File& file);
+  void discard_pending_writes(const File& file);
+  Result<void> wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count,
+                              size_t write_count = 1);
   void occupy_device(std::unique_lock<std::mutex>& lock, Duration delay, uint64_t byte_count);
 
   const std::unique_ptr<FileSystem> files_;

@@ -31,6 +31,13 @@ inline SharedBytes concatenate_into_blocks(std::span<const std::string_view> par
   return {buffer, {buffer.get(), size}};
 }
 
+/// The concatenation of `parts` belongs at `offset`. Its size is a multiple of kBlockBytes, but the parts
+/// need no alignment.
+struct FileWrite {
+  uint64_t offset = 0;
+  std::vector<std::string_view> parts;
+};
+
 /// An open file. It stays usable after its name is removed. Errors are kIoError or kNoSpace.
 class File {
  public:
@@ -44,6 +51,11 @@ class File {
   virtual Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) {
     return write_durably(offset, concatenate_into_blocks(parts).view());
   }
+  /// Executes `writes`, which do not overlap, in any order. Until a later `sync` has returned, a power loss
+  /// can drop or tear any of them.
+  virtual Result<void> write_ranges(std::span<const FileWrite> writes) = 0;
+  /// Makes the completed writes of all threads, and the file's size, durable.
+  virtual Result<void> sync() = 0;
   virtual Result<uint64_t> get_size() = 0;
   /// Returns true if opening `name` in the data directory would return this file.
   virtual Result<bool> is_linked_as(const std::string& name) = 0;

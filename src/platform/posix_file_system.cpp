@@ -11,6 +11,7 @@
 #include <climits>
 #include <system_error>
 
+#include "platform/concurrent_writer.h"
 #include "platform/polling_writer.h"
 
 namespace rwal {
@@ -40,7 +41,7 @@ class PosixFile final : public File {
     if (descriptor < 0) return make_system_error("open", path);
     auto file = std::make_shared<PosixFile>(descriptor, path);
     // A file system that has become read-only fails each sync.
-    if (mode == AccessMode::kReadWrite) RWAL_RETURN_IF_ERROR(file->sync());
+    if (mode == AccessMode::kReadWrite) RWAL_RETURN_IF_ERROR(file->sync_inode());
     return file;
   }
 
@@ -53,13 +54,30 @@ class PosixFile final : public File {
   }
 
   Result<void> write_durably(uint64_t offset, std::string_view bytes) override {
-    return write_vectors(offset, {&bytes, 1});
+    return write_vectors(offset, {&bytes, 1}, RWF_DSYNC);
   }
 
   Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) override {
-    if (!is_direct_) return write_vectors(offset, parts);
+    if (!is_direct_) return write_vectors(offset, parts, RWF_DSYNC);
     const SharedBytes bytes = concatenate_into_blocks(parts);
-    return write_vectors(offset, std::array{bytes.view()}, /*may_poll=*/true);
+    return write_vectors(offset, std::array{bytes.view()}, RWF_DSYNC, /*may_poll=*/true);
+  }
+
+  Result<void> write_ranges(std::span<const FileWrite> writes) override {
+    if (!is_direct_) {
+      for (const FileWrite& write : writes) RWAL_RETURN_IF_ERROR(write_vectors(write.offset, write.parts, 0));
+      return {};
+    }
+    std::vector<AlignedWrite> aligned_writes;
+    aligned_writes.reserve(writes.size());
+    for (const FileWrite& write : writes)
+      aligned_writes.push_back({write.offset, concatenate_into_blocks(write.parts)});
+    if (const int number = concurrent_writer_.write_concurrently(descriptor_, aligned_writes); number != 0)
+      return make_system_error("write", path_, number);
+    for (const auto& [offset, bytes] : aligned_writes) {
+      if (!bytes.empty()) RWAL_RETURN_IF_ERROR(write_vectors(offset, std::array{bytes.view()}, 0));
+    }
+    return {};
   }
 
   /// tmpfs has no device to bypass, and some file systems reject O_DIRECT. Writes are durable without it.
@@ -94,7 +112,12 @@ class PosixFile final : public File {
            opened.stx_dev_minor == named.stx_dev_minor;
   }
 
-  Result<void> sync() {
+  Result<void> sync() override {
+    if (fdatasync(descriptor_) != 0) return make_system_error("sync", path_);
+    return {};
+  }
+
+  Result<void> sync_inode() {
     if (fsync(descriptor_) != 0) return make_system_error("sync", path_);
     return {};
   }
@@ -107,15 +130,16 @@ class PosixFile final : public File {
   }
 
  private:
-  Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts,
+  Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts, int flags,
                              bool may_poll = false) {
     std::vector<iovec> vectors;
+    vectors.reserve(parts.size());
     for (const std::string_view part : parts)
       vectors.push_back({const_cast<char*>(part.data()), part.size()});
     for (std::span remaining = vectors; !remaining.empty();) {
       const ssize_t result =
           writer_->write_vectors(descriptor_, remaining.first(std::min<size_t>(remaining.size(), IOV_MAX)),
-                                 static_cast<off_t>(offset), RWF_DSYNC, may_poll);
+                                 static_cast<off_t>(offset), flags, may_poll);
       if (result < 0) return make_system_error("write", path_);
       offset += result;
       auto count = static_cast<size_t>(result);
@@ -129,6 +153,7 @@ class PosixFile final : public File {
   }
 
   std::shared_ptr<PollingWriter> writer_;
+  ConcurrentWriter concurrent_writer_;
   bool is_direct_ = false;
   int descriptor_;
   fs::path path_;
@@ -176,7 +201,7 @@ class PosixFileSystem final : public FileSystem {
     return make_system_error("remove", path_ / name);
   }
 
-  Result<void> sync_directory() override { return directory_->sync(); }
+  Result<void> sync_directory() override { return directory_->sync_inode(); }
 
   /// A killed process can release the directory's lock before its asynchronous write ends, which could then
   /// overwrite a flush of this process. The write keeps its own file open, and so that file's lock.

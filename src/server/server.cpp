@@ -15,6 +15,7 @@
 #include "server/server_options.h"
 #include "server/signals.h"
 #include "server/storage_service.h"
+#include "server/volume_service.h"
 
 namespace rwal {
 namespace {
@@ -54,6 +55,11 @@ class Server final : private ReplicaObserver {
         disk_(std::move(resources.data_directory), config.disk_model.flush_delay,
               config.disk_model.bandwidth),
         storage_(driver_, logger, metrics_),
+        volume_(disk_,
+                {.node_budget =
+                     config.node_budget != 0 ? config.node_budget : derive_node_budget(config.log_budget),
+                 .random_seed = generate_random_seed()},
+                driver_, logger, metrics_),
         metadata_(std::move(resources.etcd), resources.archive.get(), driver_),
         archive_(create_archive_service(std::move(resources.archive))),
         driver_(options_, create_environment(), *transport_) {}
@@ -64,6 +70,7 @@ class Server final : private ReplicaObserver {
                                                       .log_budget = options_.log_budget,
                                                       .random_seed = generate_random_seed(),
                                                       .reserve = derive_space_reserve(options_)}));
+    RWAL_RETURN_IF_ERROR(volume_.recover_volume());
     // Until here connections are refused, so clients and peers do not wait for a node that is recovering.
     RWAL_RETURN_IF_ERROR(transport_->listen(node.listen_address));
     if (!node.metrics_address.empty()) {
@@ -121,6 +128,7 @@ class Server final : private ReplicaObserver {
             .records = metadata_,
             .initial_storage = storage_,
             .initial_archive = initial_archive_.get(),
+            .volume = &volume_,
             .archive = archive_.get()};
   }
 
@@ -136,8 +144,8 @@ class Server final : private ReplicaObserver {
                                             driver_);
   }
 
-  Result<std::vector<Batch>> read_store(ReplicaId /*replica*/, const ReadRequest& request) {
-    return storage_.read_store(request);
+  Result<std::vector<Batch>> read_store(ReplicaId replica, const ReadRequest& request) {
+    return replica == kInitialReplicaId ? storage_.read_store(request) : volume_.read_store(replica, request);
   }
 
   void handle_disconnect(Node& node, ConnectionId connection, const Error& reason) {
@@ -181,6 +189,7 @@ class Server final : private ReplicaObserver {
   NodeMetrics metrics_;
   DiskModel disk_;
   StorageService storage_;
+  VolumeService volume_;
   MetadataService metadata_;
   const std::unique_ptr<ArchiveService> archive_;
   const std::unique_ptr<ArchivePort> initial_archive_ =

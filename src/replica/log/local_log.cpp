@@ -42,6 +42,7 @@ void LocalLog::finish_recovery(const StorageState& storage, std::optional<TailDa
   budget_ = options_.memory_budget;
   if (budget_ != nullptr) budget_->add_cache(*this);
   storage_ = storage;
+  is_snapshot_damaged_ = storage.needs_snapshot;
   tail_damage_ = tail_damage;
   was_tail_damaged_ = tail_damage.has_value();
   durable_end_ = storage.durable_end;
@@ -104,6 +105,7 @@ void LocalLog::install_state(LogState state) {
 
 void LocalLog::handle_storage_progress(uint64_t command_count, StorageState storage) {
   disk_.record_completions(command_count);
+  is_snapshot_damaged_ |= storage.needs_snapshot && !storage_.needs_snapshot;
   storage_ = std::move(storage);
   commands_until_truncated_ = subtract_saturating(commands_until_truncated_, command_count);
   const std::optional<ReplayGap>& gap = storage_.replay_gap;
@@ -111,7 +113,7 @@ void LocalLog::handle_storage_progress(uint64_t command_count, StorageState stor
     durable_end_ = gap ? select_later(durable_end_, gap->acknowledged_end) : storage_.durable_end;
   remove_segment_ends_after(durable_end_, storage_);
   evict_batches();
-  if (storage_.needs_compaction || gap) save_snapshot_if_due();
+  if (storage_.needs_compaction || gap || is_snapshot_damaged_) save_snapshot_if_due();
 }
 
 bool LocalLog::is_committed(const LogPosition& position) const {
@@ -213,7 +215,10 @@ void LocalLog::save_snapshot_if_due() {
   const std::optional<ReplayGap>& gap = storage_.replay_gap;
   const bool closes_gap =
       gap && gap->end_index != closed_gap_index_ && gap->end_index <= state_.end.batch_index;
-  if (!is_outdated && !closes_gap && snapshot_trimmed_index_ == state_.trimmed.batch_index) return;
+  if (!is_outdated && !closes_gap && !is_snapshot_damaged_ &&
+      snapshot_trimmed_index_ == state_.trimmed.batch_index)
+    return;
+  is_snapshot_damaged_ = false;
   if (closes_gap) closed_gap_index_ = gap->end_index;
   snapshot_applied_index_ = state_.end.batch_index;
   snapshot_trimmed_index_ = state_.trimmed.batch_index;

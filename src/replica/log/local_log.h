@@ -97,7 +97,8 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
 
   BatchIndex snapshot_applied_index_;
   BatchIndex snapshot_trimmed_index_;
-  BatchIndex closed_gap_index_;  ///< The last `ReplayGap::end_index` for which a snapshot was submitted.
+  bool is_snapshot_damaged_ = false;  ///< And no later one was submitted.
+  BatchIndex closed_gap_index_;       ///< The last `ReplayGap::end_index` for which a snapshot was submitted.
   /// Until this many more commands complete, the store's durable end may include truncated batches.
   uint64_t commands_until_truncated_ = 0;
   uint64_t truncation_count_ = 0;

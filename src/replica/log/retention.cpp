@@ -11,9 +11,8 @@ Lsn get_checkpoint_lsn(const LogState& state) {
 
 uint64_t get_unit_bytes(uint64_t log_budget) { return std::clamp(log_budget / 128, 32 * kKiB, 16 * kMiB); }
 
-uint64_t compute_required_space(uint64_t log_budget, SpaceClass space_class, uint64_t entry_bytes) {
-  return static_cast<uint64_t>(space_class) * get_unit_bytes(log_budget) +
-         estimate_segment_usage(entry_bytes, 1);
+uint64_t compute_required_space(uint64_t unit_bytes, SpaceClass space_class, uint64_t entry_bytes) {
+  return static_cast<uint64_t>(space_class) * unit_bytes + estimate_segment_usage(entry_bytes, 1);
 }
 
 }  // namespace
@@ -21,7 +20,8 @@ uint64_t compute_required_space(uint64_t log_budget, SpaceClass space_class, uin
 SpaceReserve derive_space_reserve(const ReplicaOptions& options) {
   const uint64_t log_budget = options.log_budget;
   const auto compute_bound = [&](SpaceClass space_class) {
-    return compute_required_space(log_budget, space_class, kKiB) + get_unit_bytes(log_budget) / 2;
+    return compute_required_space(get_unit_bytes(log_budget), space_class, kKiB) +
+           get_unit_bytes(log_budget) / 2;
   };
   // A batch has one commit and its records, or else is smaller than half a unit.
   const uint64_t batch_bytes =
@@ -33,7 +33,7 @@ SpaceReserve derive_space_reserve(const ReplicaOptions& options) {
           estimate_segment_usage(batch_bytes, 1),
           max_excess_bytes,
           compute_bound(SpaceClass::kResolution),
-          compute_required_space(log_budget, SpaceClass::kCommit, options.max_commit_bytes) +
+          compute_required_space(get_unit_bytes(log_budget), SpaceClass::kCommit, options.max_commit_bytes) +
               estimate_segment_usage(kKiB, 1)};
 }
 
@@ -45,7 +45,10 @@ uint64_t estimate_remaining_space(uint64_t free_bytes, const LogPosition& durabl
 
 uint64_t Retention::get_required_space(SpaceClass space_class) const {
   const uint64_t entry_bytes = space_class == SpaceClass::kCommit ? options_.max_commit_bytes : kKiB;
-  return compute_required_space(options_.log_budget, space_class, entry_bytes);
+  if (log_.get_storage().is_shared)
+    return compute_required_space(kSharedSpaceUnitBytes, space_class,
+                                  std::min(entry_bytes, kSharedCommitReserveBytes));
+  return compute_required_space(get_unit_bytes(options_.log_budget), space_class, entry_bytes);
 }
 
 bool Retention::has_space_for(SpaceClass space_class, uint64_t free_bytes) const {
@@ -185,12 +188,13 @@ SpaceReport Retention::create_space_report() const {
   // Released segments also replace those that a member does not prewrite in time. See journal/prewriting.md.
   const bool is_prewriting_late =
       membership_.is_member() && report.writable_bytes < 3 * get_required_space(SpaceClass::kCommit) / 2;
+  uint64_t trim_bytes = storage.requested_trim_bytes;
   if (storage.free_bytes < low_bytes || is_prewriting_late) {
     // Each trim costs every node a snapshot, so it frees several segments.
-    const uint64_t missing_bytes =
-        subtract_saturating(low_bytes, storage.free_bytes) + storage.capacity_bytes / 16;
-    report.requested_trim = find_trim_position(missing_bytes / storage.segment_bytes + 1);
+    trim_bytes = std::max(trim_bytes,
+                          subtract_saturating(low_bytes, storage.free_bytes) + storage.capacity_bytes / 16);
   }
+  if (trim_bytes > 0) report.requested_trim = find_trim_position(trim_bytes / storage.segment_bytes + 1);
   return report;
 }
 

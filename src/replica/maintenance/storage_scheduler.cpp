@@ -120,7 +120,7 @@ void StorageScheduler::start_read(uint64_t read_id, ReadRequest request) {
 }
 
 void StorageScheduler::start_maintenance(const StorageState& state) {
-  if (step_) return;
+  if (step_ || state.is_shared) return;
   const uint64_t prewrite_bytes =
       (state.has_unprepared_segment || state.needs_compaction) && now_ >= prewrite_retry_time_
           ? sizes_.get_prewrite_bytes(state, get_commit_load())

@@ -41,8 +41,8 @@ tl::unexpected<Error> make_read_error(std::string_view name, const Error& cause)
 
 /// Returns: u32 CRC32C of the body, u32 body size, body. The body is the u32 format version and `value`.
 template <typename Value>
-std::string encode_envelope(const Value& value) {
-  const std::string body = encode_value(kStorageFormatVersion) + encode_tagged(value);
+std::string encode_envelope(const Value& value, uint32_t version = kStorageFormatVersion) {
+  const std::string body = encode_value(version) + encode_tagged(value);
   return encode_value(compute_crc32c(body)) + encode_value(body);
 }
 
@@ -64,7 +64,8 @@ Result<Envelope<Value>> read_envelope(File& file, uint64_t offset, uint64_t size
     return make_error(ErrorCode::kCorruption, "checksum mismatch at byte_offset={}", offset);
   }
   const auto version = Decoder(body).read<uint32_t>();
-  RWAL_RETURN_IF_ERROR(check_storage_version(version));
+  if (!std::is_same_v<Value, StoreIdentity> || version != kVolumeDirectoryVersion)
+    RWAL_RETURN_IF_ERROR(check_storage_version(version));
   const SharedBytes content = body.slice(sizeof version);
   Result<Value> value = version == 1 ? decode_value<Value>(content) : decode_tagged<Value>(content);
   if (!value) return make_error(ErrorCode::kUnsupportedVersion, "{}", value.error().message);
@@ -99,10 +100,50 @@ Result<Envelope<StoreIdentity>> read_intact_identity(FileSystem& files) {
   return make_read_error(kIdentityName, cause);
 }
 
-std::string encode_identity_block(const StoreIdentity& identity) {
-  std::string block = encode_envelope(identity);
+std::string encode_identity_block(const StoreIdentity& identity, uint32_t version) {
+  std::string block = encode_envelope(identity, version);
   block.resize(kBlockBytes);
   return block;
+}
+
+/// The threads of the initial log and those of the volume both write the identity.
+std::mutex& get_identity_mutex() {
+  static std::mutex mutex;
+  return mutex;
+}
+
+/// Returns the version with which the identity is written. The volume shows it if the identity is lost.
+Result<uint32_t> select_identity_version(FileSystem& files) {
+  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
+  return has_name(names, kVolumeName) ? kVolumeDirectoryVersion : kStorageFormatVersion;
+}
+
+Result<void> replace_identity(FileSystem& files, const StoreIdentity& identity, uint32_t version) {
+  const std::string block = encode_identity_block(identity, version);
+  RWAL_ASSIGN_OR_RETURN(const auto file, create_empty_file(files, kNewIdentityName));
+  // No other node can repair this file, so it holds two copies.
+  RWAL_RETURN_IF_ERROR(write_padded(*file, 0, block + block, 2 * kBlockBytes));
+  return rename_durably(files, kNewIdentityName, kIdentityName);
+}
+
+/// Without `identity`, the stored one stays.
+Result<void> overwrite_identity(FileSystem& files, std::optional<StoreIdentity> identity,
+                                uint32_t min_version) {
+  RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(kIdentityName));
+  RWAL_ASSIGN_OR_RETURN(const auto copies, read_identity_copies(*file));
+  uint32_t version = min_version;
+  for (const auto& [offset, envelope] : copies) version = std::max(version, envelope ? envelope->version : 0);
+  if (!identity && !copies[0].envelope) return make_read_error(kIdentityName, copies[0].envelope.error());
+  if (!identity) identity = copies[0].envelope->value;
+  const std::string block = encode_identity_block(*identity, version);
+  // The first copy may be the only intact one, so it is overwritten last.
+  for (const auto& [offset, envelope] : {copies[1], copies[0]}) {
+    if (!envelope || envelope->version != version || envelope->value != *identity ||
+        envelope->padding.view().find_first_not_of('\0') != std::string_view::npos) {
+      RWAL_RETURN_IF_ERROR(write_padded(*file, offset, block, kBlockBytes));
+    }
+  }
+  return {};
 }
 
 /// Returns the checksum field in the lower half, and the size field in the upper half.
@@ -123,6 +164,7 @@ Result<std::optional<StoreIdentity>> read_identity(FileSystem& files) {
                       kLostIdentityRemedy);
   }
   RWAL_ASSIGN_OR_RETURN(const auto envelope, read_intact_identity(files));
+  if (envelope.version == kVolumeDirectoryVersion && envelope.value == StoreIdentity{}) return std::nullopt;
   return envelope.value;
 }
 
@@ -132,25 +174,23 @@ Result<uint32_t> read_directory_version(FileSystem& files) {
 }
 
 Result<void> write_identity(FileSystem& files, const StoreIdentity& identity) {
-  const std::string block = encode_identity_block(identity);
-  RWAL_ASSIGN_OR_RETURN(const auto file, create_empty_file(files, kNewIdentityName));
-  // No other node can repair this file, so it holds two copies.
-  RWAL_RETURN_IF_ERROR(write_padded(*file, 0, block + block, 2 * kBlockBytes));
-  return rename_durably(files, kNewIdentityName, kIdentityName);
+  const std::lock_guard lock(get_identity_mutex());
+  RWAL_ASSIGN_OR_RETURN(const uint32_t version, select_identity_version(files));
+  return replace_identity(files, identity, version);
 }
 
 Result<void> repair_identity(FileSystem& files, const StoreIdentity& identity) {
-  const std::string block = encode_identity_block(identity);
-  RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(kIdentityName));
-  RWAL_ASSIGN_OR_RETURN(const auto copies, read_identity_copies(*file));
-  // The first copy may be the only intact one, so it is overwritten last.
-  for (const auto& [offset, envelope] : {copies[1], copies[0]}) {
-    if (!envelope || envelope->version != kStorageFormatVersion || envelope->value != identity ||
-        envelope->padding.view().find_first_not_of('\0') != std::string_view::npos) {
-      RWAL_RETURN_IF_ERROR(write_padded(*file, offset, block, kBlockBytes));
-    }
-  }
-  return {};
+  const std::lock_guard lock(get_identity_mutex());
+  RWAL_ASSIGN_OR_RETURN(const uint32_t version, select_identity_version(files));
+  return overwrite_identity(files, identity, version);
+}
+
+Result<void> raise_directory_version(FileSystem& files) {
+  const std::lock_guard lock(get_identity_mutex());
+  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
+  if (has_name(names, kIdentityName)) return overwrite_identity(files, std::nullopt, kVolumeDirectoryVersion);
+  RWAL_RETURN_IF_ERROR(read_identity(files));
+  return replace_identity(files, {}, kVolumeDirectoryVersion);
 }
 
 Result<StoredSnapshot> read_newest_snapshot(FileSystem& files) {
@@ -175,6 +215,7 @@ Result<void> remove_log_files(FileSystem& files) {
   }
   for (const char* name : kSnapshotNames) RWAL_RETURN_IF_ERROR(files.remove_file(name));
   RWAL_RETURN_IF_ERROR(files.sync_directory());
+  if (has_name(names, kVolumeName)) return write_identity(files, {});
   RWAL_RETURN_IF_ERROR(files.remove_file(kIdentityName));
   return files.sync_directory();
 }

@@ -11,6 +11,9 @@
 namespace rwal {
 
 inline constexpr const char* kIdentityName = "identity";
+inline constexpr const char* kVolumeName = "volume";
+/// The version of the identity in a directory that may have a volume. Release 0.4 refuses it.
+inline constexpr uint32_t kVolumeDirectoryVersion = 3;
 
 /// The contents of the `identity` file.
 struct StoreIdentity {
@@ -32,6 +35,10 @@ Result<void> write_identity(FileSystem& files, const StoreIdentity& identity);
 /// free space, and a torn write leaves an intact copy.
 Result<void> repair_identity(FileSystem& files, const StoreIdentity& identity);
 
+/// Durably raises the directory to kVolumeDirectoryVersion. Without an identity, it writes one that names no
+/// log. `repair_identity` never lowers the version, and `write_identity` does not once the volume exists.
+Result<void> raise_directory_version(FileSystem& files);
+
 struct StoredSnapshot {
   uint64_t save_count = 0;
   std::optional<Snapshot> snapshot;
@@ -45,7 +52,8 @@ struct StoredSnapshot {
 /// Returns the newest intact snapshot, or an empty one. Writes nothing.
 Result<StoredSnapshot> read_newest_snapshot(FileSystem& files);
 
-/// Durably removes the segments, the snapshots and, last, the identity.
+/// Durably removes the segments, the snapshots and, last, the identity. A directory with a volume keeps an
+/// identity that names no log.
 Result<void> remove_log_files(FileSystem& files);
 
 /// Two files that are overwritten in turn, so that saving is one flush and a torn write loses nothing.

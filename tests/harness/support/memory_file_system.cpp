@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace rwal {
+namespace {
+
+constexpr size_t kSectorBytes = 512;
+
+}  // namespace
 
 class MemoryFileSystem::MemoryFile final : public File {
  public:
@@ -22,6 +27,24 @@ class MemoryFileSystem::MemoryFile final : public File {
   Result<void> write_durably(uint64_t offset, std::string_view bytes) override {
     return files_.write(*content_, offset, bytes);
   }
+  Result<void> write_ranges(std::span<const FileWrite> writes) override {
+    // Any order is allowed, and a failure ends the sequence.
+    const size_t first_index = files_.random_() % std::max<size_t>(writes.size(), 1);
+    for (size_t count = 0; count < writes.size(); ++count) {
+      const FileWrite& write = writes[(first_index + count) % writes.size()];
+      const SharedBytes bytes = concatenate_into_blocks(write.parts);
+      files_.unsynced_writes_.push_back(
+          {content_, write.offset, bytes.size(),
+           content_->substr(std::min(write.offset, content_->size()), bytes.size())});
+      RWAL_RETURN_IF_ERROR(files_.write(*content_, write.offset, bytes.view()));
+    }
+    return {};
+  }
+  Result<void> sync() override {
+    RWAL_RETURN_IF_ERROR(files_.begin_operation());
+    files_.sync_content(content_);
+    return {};
+  }
   Result<uint64_t> get_size() override { return content_->size(); }
   Result<bool> is_linked_as(const std::string& name) override {
     const auto entry = files_.names_.back().find(name);
@@ -35,7 +58,25 @@ class MemoryFileSystem::MemoryFile final : public File {
 
 void MemoryFileSystem::lose_power() {
   names_ = {names_[random_() % names_.size()]};
+  for (; !unsynced_writes_.empty(); unsynced_writes_.pop_back()) undo_random_part(unsynced_writes_.back());
   clear_failure();
+}
+
+void MemoryFileSystem::undo_random_part(const UnsyncedWrite& write) {
+  std::string& content = *write.content;
+  // Half of the writes survive whole, so that a flush often lacks only one.
+  const uint64_t lost_quarters = random_() % 2 == 0 ? 0 : 1 + random_() % 4;
+  if (lost_quarters == 0 || write.offset + write.old_bytes.size() > content.size()) return;
+  for (size_t done = 0; done < write.old_bytes.size(); done += kSectorBytes) {
+    if (random_() % 4 < lost_quarters)
+      write.old_bytes.copy(content.data() + write.offset + done, kSectorBytes, done);
+  }
+  if (write.old_bytes.size() < write.size && write.offset + write.size == content.size())
+    content.resize(write.offset + write.old_bytes.size());
+}
+
+void MemoryFileSystem::sync_content(const std::shared_ptr<std::string>& content) {
+  std::erase_if(unsynced_writes_, [&](const UnsyncedWrite& write) { return write.content == content; });
 }
 
 void MemoryFileSystem::clear_failure() {
@@ -61,6 +102,7 @@ MemoryFileSystem::Image MemoryFileSystem::save_image() const {
 
 void MemoryFileSystem::restore_image(const Image& image) {
   names_.assign(1, {});
+  unsynced_writes_.clear();
   for (const auto& [name, content] : image) names_.back()[name] = std::make_shared<std::string>(content);
 }
 
@@ -75,6 +117,7 @@ Result<std::shared_ptr<File>> MemoryFileSystem::open_file(const std::string& nam
     RWAL_RETURN_IF_ERROR(begin_operation());
     change_names()[name] = std::make_shared<std::string>();
   }
+  sync_content(names_.back().at(name));
   return std::make_shared<MemoryFile>(*this, names_.back().at(name));
 }
 
@@ -106,7 +149,6 @@ Result<void> MemoryFileSystem::begin_operation() {
 }
 
 Result<void> MemoryFileSystem::write(std::string& content, uint64_t offset, std::string_view bytes) {
-  constexpr size_t kSectorBytes = 512;
   RWAL_ASSERT((offset | bytes.size() | reinterpret_cast<uintptr_t>(bytes.data())) % kBlockBytes == 0,
               "write of byte_count={} at byte_offset={} is not aligned", bytes.size(), offset);
   const uint64_t growth_bytes = subtract_saturating(offset + bytes.size(), content.size());

@@ -25,7 +25,8 @@ class MemoryFileSystem final : public FileSystem {
   /// Lets `read_count` more reads succeed, and fails only the next one.
   void fail_read_after(uint64_t read_count) { failing_read_index_ = read_count_ + read_count; }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
-  /// Undoes a random suffix of the unsynced changes of names, and ends a failure.
+  /// Undoes a random suffix of the unsynced changes of names, drops or tears any unsynced writes, and ends a
+  /// failure.
   void lose_power();
   /// Ends a failure as a restart of the process does: unsynced names stay.
   void clear_failure();
@@ -50,6 +51,15 @@ class MemoryFileSystem final : public FileSystem {
   class MemoryFile;
   using Names = std::map<std::string, std::shared_ptr<std::string>>;
 
+  struct UnsyncedWrite {
+    std::shared_ptr<std::string> content;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    std::string old_bytes;  ///< Shorter than `size` if the write has grown the file.
+  };
+
+  void undo_random_part(const UnsyncedWrite& write);
+  void sync_content(const std::shared_ptr<std::string>& content);
   Result<void> begin_operation();
   Names& change_names() { return names_.emplace_back(names_.back()); }
   Result<void> write(std::string& content, uint64_t offset, std::string_view bytes);
@@ -57,6 +67,7 @@ class MemoryFileSystem final : public FileSystem {
   std::mt19937_64 random_;
   /// The durable directory, then its state after each unsynced change.
   std::vector<Names> names_{1};
+  std::vector<UnsyncedWrite> unsynced_writes_;
   std::optional<uint64_t> remaining_operation_count_;
   ErrorCode failure_code_ = ErrorCode::kIoError;
   bool has_failed_ = false;

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "format/schema.h"
+#include "placement/catalog.h"
+
+namespace rwal {
+
+RWAL_DEFINE_FIELDS(CatalogNode, (1, rack), (2, address), (3, state));
+RWAL_DEFINE_FIELDS(LogSettings, (1, log_budget), (2, primary_rack));
+RWAL_DEFINE_FIELDS(CatalogLog, (1, log_name), (2, log_id), (3, settings), (4, replicas));
+RWAL_DEFINE_FIELDS(Catalog, (1, cluster_name), (2, generation), (3, nodes), (4, logs));
+
+}  // namespace rwal

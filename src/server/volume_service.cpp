@@ -1,0 +1,271 @@
+#include "server/volume_service.h"
+
+#include "base/moving_average.h"
+#include "base/trace.h"
+#include "server/volume_events.h"
+
+namespace rwal {
+namespace {
+
+constexpr Duration kVolumeScrubInterval = std::chrono::milliseconds(200);
+/// Bounds how long damage to the journal, the table or a superblock can stay on the disk.
+constexpr Duration kVolumeCheckpointInterval = std::chrono::minutes(1);
+
+/// Returns the size of a flush whose fixed cost is a quarter of its time, at 1000 MB/s.
+uint64_t derive_max_flush_bytes(Duration small_flush_duration) {
+  return std::clamp<uint64_t>(3 * small_flush_duration.count(), kMiB, 16 * kMiB);
+}
+
+}  // namespace
+
+class VolumeService::StorePort final : public DiskPort {
+ public:
+  StorePort(VolumeService& service, ReplicaId replica) : service_(service), replica_(replica) {}
+
+  void submit_command(StorageCommand command) override {
+    if (const auto* append = std::get_if<AppendBatch>(&command); append != nullptr && is_tracing())
+      record_trace_event(TracePoint::kBatchAppended, TimePoint::clock::now(),
+                         append->batch.get_end().lsn.value);
+    service_.round_work_.commands.push_back({replica_, std::move(command)});
+  }
+  void read_batches(uint64_t read_id, const ReadRequest& request) override {
+    service_.read_batches(replica_, read_id, request);
+  }
+  void repair_range(const DamagedRange& range, std::vector<Batch> batches) override {
+    service_.round_work_.tasks.emplace_back(
+        [&service = service_, replica = replica_, range, batches = std::move(batches)] {
+          service.volume_->repair_range(replica, range, batches);
+        });
+  }
+  void prewrite_segment(uint64_t max_bytes) override {
+    RWAL_ASSERT(false, "a volume prewrites by itself: max_bytes={}", max_bytes);
+  }
+  void scrub_extent() override { RWAL_ASSERT(false, "a volume scrubs by itself: replica={}", replica_); }
+
+ private:
+  VolumeService& service_;
+  const ReplicaId replica_;
+};
+
+VolumeService::VolumeService(FileSystem& files, const VolumeOptions& options, NodeDriver& driver,
+                             Logger& logger, NodeMetrics& metrics)
+    : files_(files), options_(options), driver_(driver), logger_(logger), metrics_(metrics) {}
+
+VolumeService::~VolumeService() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
+  flush_condition_.notify_one();
+  maintenance_condition_.notify_one();
+  if (flush_thread_.joinable()) flush_thread_.join();
+  if (maintenance_thread_.joinable()) maintenance_thread_.join();
+}
+
+Result<void> VolumeService::recover_volume() {
+  RWAL_ASSIGN_OR_RETURN(const bool has_volume, Volume::exists(files_));
+  if (!has_volume) return {};
+  RWAL_RETURN_IF_ERROR(open_volume());
+  RWAL_ASSIGN_OR_RETURN(initial_contents_, read_volume_contents(*volume_));
+  return {};
+}
+
+Result<std::vector<Batch>> VolumeService::read_store(ReplicaId replica, const ReadRequest& request) {
+  Result<std::vector<Batch>> batches = volume_->read_batches(replica, request);
+  check_pending_work();  // The read may have found damage.
+  return batches;
+}
+
+DiskPort& VolumeService::add_store(ReplicaId replica) {
+  return *(ports_[replica] = std::make_unique<StorePort>(*this, replica));
+}
+
+void VolumeService::open_store(ReplicaId replica, const CatalogLog& log, RecoveryHandler& handler) {
+  const auto report_result = [this, replica](Result<OpenedStore> store) {
+    driver_.post_event(
+        [replica, store = std::move(store)](Node& node) { node.handle_store_opened(replica, store); });
+  };
+  round_work_.tasks.emplace_back([=, this, &handler] {
+    Result<void> result = open_volume();
+    if (result) result = volume_->open_store(replica, create_store_description(log), log.settings.log_budget);
+    if (!result) return report_result(make_error(result.error()));
+    urgent_read_threads_.submit_task([=, this, &handler] {
+      if (const Result<void> replayed = volume_->replay_store(replica, handler); !replayed)
+        return report_result(make_error(replayed.error()));
+      // The flush thread reports all states of a store, which keeps them in order.
+      submit_task([=, this] { report_result(volume_->start_store(replica)); });
+    });
+  });
+}
+
+void VolumeService::update_store(ReplicaId replica, const CatalogLog& log) {
+  round_work_.tasks.emplace_back([=, this] {
+    if (volume_) volume_->update_store(replica, create_store_description(log), log.settings.log_budget);
+  });
+}
+
+void VolumeService::close_store(ReplicaId replica) {
+  ports_.erase(replica);
+  round_work_.tasks.emplace_back([this, replica] {
+    if (volume_) volume_->close_store(replica);
+  });
+}
+
+void VolumeService::delete_store(LogId log_id, NodeProperties properties, Completion handle_result) {
+  submit_change(
+      [this, log_id, properties = std::move(properties)] { volume_->delete_store(log_id, properties); },
+      std::move(handle_result));
+}
+
+void VolumeService::save_properties(NodeProperties properties, Completion handle_result) {
+  submit_change([this, properties = std::move(properties)] { volume_->save_properties(properties); },
+                std::move(handle_result));
+}
+
+void VolumeService::submit_change(std::function<void()> change, Completion handle_result) {
+  round_work_.tasks.emplace_back(
+      [this, change = std::move(change), handle_result = std::move(handle_result)] {
+        if (const Result<void> result = open_volume(); !result)
+          return driver_.post_event([=](Node& /*node*/) { handle_result(result); });
+        change();
+        completions_.push_back(handle_result);
+      });
+}
+
+void VolumeService::dispatch_commands() {
+  if (round_work_.empty()) return;
+  if (!flush_thread_.joinable())
+    flush_thread_ = start_thread(
+        "rwal-vol-flush", [this] { run_flushes(); }, Urgency::kHighest);
+  const TimePoint now = TimePoint::clock::now();
+  {
+    const std::lock_guard lock(mutex_);
+    if (dispatched_work_.commands.empty()) dispatched_work_.dispatch_time = now;
+    std::ranges::move(round_work_.commands, std::back_inserter(dispatched_work_.commands));
+    std::ranges::move(round_work_.tasks, std::back_inserter(dispatched_work_.tasks));
+  }
+  flush_condition_.notify_one();
+  round_work_.commands.clear();
+  round_work_.tasks.clear();
+}
+
+void VolumeService::submit_task(Task task) {
+  {
+    const std::lock_guard lock(mutex_);
+    dispatched_work_.tasks.push_back(std::move(task));
+  }
+  flush_condition_.notify_one();
+}
+
+void VolumeService::read_batches(ReplicaId replica, uint64_t read_id, ReadRequest request) {
+  const bool is_urgent = request.priority == ReadPriority::kCommitPath;
+  // The replica selects its size from its own load, but the flushes of all logs wait for each I/O.
+  request.max_io_bytes = std::min(request.max_io_bytes, is_urgent ? 2 * kMinIoBytes : kMinIoBytes);
+  (is_urgent ? urgent_read_threads_ : background_read_threads_).submit_task([=, this] {
+    driver_.post_event(replica, [read_id, batches = read_store(replica, request)](Replica& target) mutable {
+      target.handle_read_result(read_id, std::move(batches));
+    });
+  });
+}
+
+Result<void> VolumeService::open_volume() {
+  if (volume_) return {};
+  RWAL_ASSIGN_OR_RETURN(volume_, Volume::open(files_, options_));
+  maintenance_thread_ = start_thread("rwal-vol-maint", [this] { run_maintenance(); });
+  return {};
+}
+
+void VolumeService::run_flushes() {
+  for (Work work;; work.commands.clear(), work.tasks.clear()) {
+    const bool has_work = volume_ && volume_->has_pending_work();
+    {
+      std::unique_lock lock(mutex_);
+      flush_condition_.wait(
+          lock, [&] { return has_work || is_stopped_ || is_flush_due_ || !dispatched_work_.empty(); });
+      if (is_stopped_) return;
+      is_flush_due_ = false;
+      std::swap(work, dispatched_work_);
+    }
+    if (!work.commands.empty()) volume_->submit_commands(work.commands);
+    for (const Task& task : work.tasks) task();
+    if (volume_) flush_volume(work.commands.empty() ? TimePoint::clock::now() : work.dispatch_time);
+  }
+}
+
+void VolumeService::flush_volume(TimePoint dispatch_time) {
+  const TimePoint start_time = TimePoint::clock::now();
+  Result<FlushResult> result = volume_->flush(derive_max_flush_bytes(small_flush_duration_));
+  const TimePoint end_time = TimePoint::clock::now();
+  if (!result && result.error().code != ErrorCode::kNoSpace)
+    logger_.exit_process(EXIT_FAILURE, "cannot write the volume: " + result.error().message);
+  if (!result) {
+    logger_.log_rate_limited_warning("waiting for disk space: " + result.error().message);
+    std::this_thread::sleep_for(kNoSpaceRetryInterval);
+    result = FlushResult{};
+  }
+  const Duration duration = end_time - start_time;
+  if (result->byte_count > 0 && result->byte_count <= 64 * kKiB)
+    update_moving_average(small_flush_duration_, duration, 1.0 / (duration < small_flush_duration_ ? 2 : 32));
+  std::vector<Completion> completions;
+  for (; completions.size() < result->change_count; completions_.pop_front())
+    completions.push_back(std::move(completions_.front()));
+  if (!result->stores.empty() || !completions.empty()) {
+    driver_.post_event([=, this, flush = std::move(*result)](Node& node) mutable {
+      if (flush.byte_count > 0) {
+        metrics_.record_stage(CommitStage::kFlushWait, start_time - dispatch_time);
+        metrics_.record_flush(duration);
+        metrics_.record_stage(CommitStage::kFlushToHandler, TimePoint::clock::now() - end_time);
+      }
+      deliver_store_progress(node, flush.stores, duration);
+      for (const Completion& handle_result : completions) handle_result({});
+    });
+  }
+  if (!volume_->needs_growth()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    is_growth_due_ = true;
+  }
+  maintenance_condition_.notify_one();
+}
+
+void VolumeService::run_maintenance() {
+  TimePoint scrub_time = TimePoint::clock::now() + kVolumeScrubInterval;
+  TimePoint checkpoint_time = scrub_time + kVolumeCheckpointInterval;
+  for (TimePoint growth_time;; check_pending_work()) {
+    std::unique_lock lock(mutex_);
+    // Each flush allows one step of growth, so the steps never make one flush large.
+    maintenance_condition_.wait_until(lock, scrub_time, [&] { return is_stopped_ || is_growth_due_; });
+    if (is_stopped_) return;
+    const TimePoint now = TimePoint::clock::now();
+    const bool grows = std::exchange(is_growth_due_, false) && now >= growth_time;
+    lock.unlock();
+    if (grows || (growth_time != TimePoint{} && now >= growth_time)) {
+      const Result<bool> has_grown = volume_->grow_file();
+      if (!has_grown)
+        logger_.exit_process(EXIT_FAILURE, "cannot prewrite the volume: " + has_grown.error().message);
+      if (!*has_grown) {
+        logger_.log_rate_limited_warning(fmt::format(
+            "the file system is full, so the volume stays below node_budget={}", options_.node_budget));
+      }
+      growth_time = *has_grown ? TimePoint{} : now + kNoSpaceRetryInterval;
+    }
+    if (now < scrub_time) continue;
+    if (const Result<void> result = volume_->scrub_step(); !result)
+      logger_.log_rate_limited_warning("cannot scrub the volume: " + result.error().message);
+    scrub_time = TimePoint::clock::now() + kVolumeScrubInterval;
+    if (now < checkpoint_time) continue;
+    volume_->request_checkpoint();
+    checkpoint_time = now + kVolumeCheckpointInterval;
+  }
+}
+
+void VolumeService::check_pending_work() {
+  if (!volume_->has_pending_work()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    is_flush_due_ = true;
+  }
+  flush_condition_.notify_one();
+}
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_library(journal PUBLIC rwal_storage)

@@ -1,0 +1,1 @@
+rwal_add_library(volume PUBLIC rwal_journal)

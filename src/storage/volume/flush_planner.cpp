@@ -1,0 +1,285 @@
+#include "storage/volume/flush_planner.h"
+
+#include <algorithm>
+
+namespace rwal {
+
+Volume::FlushPlanner::FlushPlanner(Volume& volume, uint64_t max_bytes)
+    : volume_(volume),
+      layout_(volume.layout_),
+      flush_number_(volume.journal_.get_end().flush_number),
+      max_bytes_(max_bytes),
+      max_record_bytes_(layout_.journal_bytes / 16),
+      builder_(layout_, flush_number_),
+      write_back_bytes_(max_bytes / 16) {}
+
+bool Volume::FlushPlanner::plan_flush() {
+  start_checkpoint_if_due();
+  CheckpointWriter& checkpoint_writer = volume_.checkpoint_writer_;
+  auto& stores = volume_.table_.stores;
+  std::vector<StoreNumber>& write_backs = volume_.write_back_queue_;
+  while (!write_backs.empty() &&
+         (!stores.contains(write_backs.back()) || !holds_journal(stores[write_backs.back()])))
+    write_backs.pop_back();
+  has_work_ =
+      std::exchange(volume_.is_sync_requested_, false) || checkpoint_writer.find_journal_start() != nullptr;
+
+  add_pending_changes();
+  // A store's first record precedes its commands.
+  if (change_count_ == volume_.pending_changes_.size()) add_turns();
+  add_write_backs();
+  // A command may wait for the extents that this flush frees.
+  has_work_ |= volume_.allocator_.get_released_count() > 0;
+  has_work_ |= std::ranges::any_of(volume_.queue_, [](const StoreSession* session) {
+    return session->repair && session->repair->preceding_flush_number;
+  });
+  if (!has_work_) return false;
+
+  builder_.finish_entry(volume_.journal_);
+  add_repairs();
+  if (checkpoint_writer.is_table_written() && write_backs.empty())
+    checkpoint_writer.write_next_superblock(flush_number_ - 1, builder_.get_writes());
+  checkpoint_writer.write_table_part(std::max(max_bytes_ / 16, kBlockBytes), builder_.get_writes());
+  return true;
+}
+
+void Volume::FlushPlanner::start_checkpoint_if_due() {
+  const bool is_due =
+      volume_.is_checkpoint_requested_ || volume_.journal_.get_used_bytes() >= layout_.journal_bytes * 3 / 8;
+  if (!is_due || volume_.checkpoint_writer_.find_journal_start() != nullptr ||
+      !volume_.checkpoint_writer_.start_checkpoint(volume_.table_, volume_.journal_.get_end()))
+    return;
+  volume_.is_checkpoint_requested_ = false;
+  volume_.write_back_queue_.clear();
+  for (const auto& [number, store] : volume_.table_.stores) {
+    if (holds_journal(store)) volume_.write_back_queue_.push_back(number);
+  }
+}
+
+void Volume::FlushPlanner::add_pending_changes() {
+  for (const PendingChange& change : volume_.pending_changes_) {
+    if (builder_.get_record_bytes() >= max_record_bytes_ / 2) break;
+    for (const VolumeRecord& record : change.records) builder_.add_record(record.store, record.change);
+    ++change_count_;
+    has_work_ = true;
+  }
+}
+
+void Volume::FlushPlanner::add_turns() {
+  constexpr uint64_t kMinTurnBytes = 64 * kKiB;
+  const uint64_t max_small_bytes = std::min(max_bytes_ / 2, max_record_bytes_);
+  std::vector<StoreSession*> large_sessions;
+  for (StoreSession* session : volume_.queue_) {
+    const bool is_small = session->pending_bytes < std::min(16 * kKiB, max_record_bytes_ / 2) &&
+                          session->pending_edit_count == 0;
+    if (!is_small) {
+      large_sessions.push_back(session);
+    } else if (turns_.empty() || builder_.get_byte_count() < max_small_bytes) {
+      add_turn(*session, UINT64_MAX);
+    }
+  }
+  // Smaller turns would spend the flush on the fixed cost of their writes.
+  for (size_t index = 0; index < large_sessions.size(); ++index) {
+    const uint64_t remaining_bytes = subtract_saturating(max_bytes_, builder_.get_byte_count());
+    if (index > 0 && (remaining_bytes == 0 || builder_.get_record_bytes() >= 3 * max_record_bytes_ / 2))
+      break;
+    add_turn(*large_sessions[index],
+             std::max(remaining_bytes / (large_sessions.size() - index), kMinTurnBytes));
+  }
+}
+
+void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
+  const Turn turn = select_commands(session, max_bytes);
+  if (turn.command_count == 0 && !turn.discards_tail) return;
+  const StoreState& store = session.store;
+  if (!batches_.empty()) {
+    add_extents(session, count_missing_extents(store, turn.batch_bytes));
+    volume_.append_flush_number_ = flush_number_;
+  }
+  const bool is_write_back_due =
+      holds_journal(store) || store.journaled_bytes.size() + turn.batch_bytes >= layout_.extent_bytes;
+  if (turn.snapshot != nullptr || turn.truncation != nullptr || turn.discards_tail ||
+      turn.batch_bytes >= std::min(volume_.options_.min_direct_bytes, max_record_bytes_ / 2) ||
+      (is_write_back_due && charge_write_back(store))) {
+    builder_.write_runs(session.number, store, batches_, session.is_last_chunk_damaged());
+  } else {
+    for (Batch& batch : batches_) builder_.add_record(session.number, JournalBatch{std::move(batch)});
+    // Write-backs must keep up with the journal.
+    write_back_bytes_ += turn.batch_bytes;
+  }
+  if (turn.snapshot != nullptr) add_snapshot(session.number, *turn.snapshot);
+  if (turn.truncation != nullptr) builder_.add_record(session.number, TruncateStore{turn.truncation->end});
+  if (turn.discards_tail) builder_.add_record(session.number, *session.unrecovered_tail);
+  session.turn_flush_number = flush_number_;
+  turns_.push_back(turn);
+  has_work_ = true;
+}
+
+Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& session, uint64_t max_bytes) {
+  const StoreState& store = session.store;
+  Turn turn{&session};
+  batches_.clear();
+  LogPosition end = store.end;
+  uint64_t snapshot_count = 0;  // Of extents.
+  for (const StorageCommand& command : session.commands) {
+    const auto* append = std::get_if<AppendBatch>(&command);
+    const auto* save = std::get_if<SaveSnapshot>(&command);
+    const auto* truncation = std::get_if<TruncateLog>(&command);
+    turn.discards_tail = session.unrecovered_tail && !std::holds_alternative<ProbeDisk>(command);
+    if (turn.discards_tail) break;
+    const bool is_reseed = save != nullptr && end.batch_index < save->snapshot.trimmed.batch_index;
+    const bool is_exclusive = is_reseed || truncation != nullptr;
+    if ((is_exclusive && !batches_.empty()) ||
+        ((is_exclusive || save != nullptr) && turn.snapshot != nullptr))
+      break;
+    if (append != nullptr) {
+      const uint64_t batch_bytes = turn.batch_bytes + append->batch.size();
+      const uint64_t extent_count = count_missing_extents(store, batch_bytes);
+      if ((!batches_.empty() && batch_bytes > max_bytes) ||
+          (extent_count > 0 &&
+           extent_count + snapshot_count > volume_.space_.get_available_count(session.account)))
+        break;
+      RWAL_ASSERT(append->batch.is_successor_of(end),
+                  "batch_index={} does not continue the stored batch_index={}", append->batch.get_index(),
+                  end.batch_index);
+      end = batches_.emplace_back(append->batch).get_end();
+      turn.batch_bytes = batch_bytes;
+    } else if (save != nullptr) {
+      snapshot_count = layout_.count_extents(get_mirrored_bytes(save->snapshot.state.size()));
+      if (snapshot_count + count_missing_extents(store, turn.batch_bytes) >
+          volume_.space_.get_snapshot_available_count())
+        break;
+      turn.snapshot = &save->snapshot;
+    }
+    turn.truncation = truncation;
+    ++turn.command_count;
+    if (is_exclusive) break;
+  }
+  return turn;
+}
+
+uint64_t Volume::FlushPlanner::count_missing_extents(const StoreState& store, uint64_t batch_bytes) const {
+  if (batch_bytes == 0) return 0;
+  return layout_.count_extents(
+      subtract_saturating(builder_.estimate_run_space(store.journaled_bytes.size() + batch_bytes),
+                          store.get_unwritten_bytes(layout_)));
+}
+
+void Volume::FlushPlanner::add_extents(StoreSession& session, uint64_t count) {
+  if (count == 0) return;
+  volume_.space_.charge_extents(session.account, count);
+  for (std::vector<ExtentNumber>& extents = volume_.table_.stores.at(session.number).extents; count > 0;
+       --count) {
+    extents.push_back(volume_.allocator_.allocate_after(extents));
+    builder_.add_record(session.number, AddExtent{extents.back()});
+  }
+}
+
+void Volume::FlushPlanner::add_snapshot(StoreNumber number, const Snapshot& snapshot) {
+  const std::string_view bytes = snapshot.state.view();
+  const uint64_t size = get_mirrored_bytes(bytes.size());
+  const MirroredBlob blob{volume_.allocator_.allocate_extents(layout_.count_extents(size)), bytes.size(),
+                          compute_crc32c(bytes)};
+  write_blob_part(layout_, blob, bytes, 0, size, builder_.get_writes());
+  builder_.add_record(number, SetSnapshot{{snapshot.applied, snapshot.trimmed, blob}});
+}
+
+void Volume::FlushPlanner::add_write_backs() {
+  const std::vector<StoreNumber>& numbers = volume_.write_back_queue_;
+  for (auto number = numbers.rbegin();
+       number != numbers.rend() && builder_.get_record_bytes() < 2 * max_record_bytes_; ++number) {
+    const auto entry = volume_.table_.stores.find(*number);
+    if (entry == volume_.table_.stores.end() || !holds_journal(entry->second)) continue;
+    const StoreState& store = entry->second;
+    const auto current = volume_.store_numbers_.find(store.description.log_id);
+    const bool is_deleted = current == volume_.store_numbers_.end() || current->second != *number;
+    const StoreSession* session = volume_.find_store_session(*number);
+    if (is_deleted || (session != nullptr && session->turn_flush_number == flush_number_)) continue;
+    if (!charge_write_back(store)) break;
+    builder_.write_runs(*number, store, {}, session != nullptr && session->is_last_chunk_damaged());
+  }
+}
+
+bool Volume::FlushPlanner::holds_journal(const StoreState& store) const {
+  const JournalPosition* start = volume_.checkpoint_writer_.find_journal_start();
+  return start != nullptr && !store.journaled_bytes.empty() &&
+         store.journaled_flush_number < start->flush_number;
+}
+
+bool Volume::FlushPlanner::charge_write_back(const StoreState& store) {
+  // A write takes as long as this many more bytes would.
+  constexpr uint64_t kWriteCostBytes = 10 * kKiB;
+  if (write_back_bytes_ == 0) return false;
+  write_back_bytes_ = subtract_saturating(write_back_bytes_, store.journaled_bytes.size() + kWriteCostBytes);
+  return true;
+}
+
+void Volume::FlushPlanner::add_repairs() {
+  for (StoreSession* session : volume_.queue_) {
+    const std::optional<ChunkRepair>& repair = session->repair;
+    if (!repair || repair->preceding_flush_number.value_or(flush_number_) >= flush_number_) continue;
+    const std::optional<size_t> index = session->find_damaged_chunk(repair->range);
+    repaired_chunks_.emplace_back(session, index ? session->store.chunks[*index].offset : UINT64_MAX);
+    if (!index) continue;
+    // One run is no larger than the runs that it replaces.
+    const ChunkBounds chunk = get_chunk_bounds(layout_, session->number, session->store, *index);
+    const uint64_t payload_bytes = repair->range.end.offset - repair->range.start.offset;
+    WriteSet& writes = builder_.get_writes();
+    std::vector parts{
+        writes.keep_bytes(encode_run_header(chunk.key, chunk.offset, payload_bytes, chunk.byte_count))};
+    for (const Batch& batch : repair->batches) parts.push_back(batch.get_bytes().view());
+    writes.add_parts(session->store.map_range(layout_, chunk.offset, get_run_bytes(payload_bytes)), parts);
+  }
+}
+
+uint64_t Volume::FlushPlanner::complete_flush() {
+  std::vector<ExtentNumber> released = builder_.apply_records(volume_.table_);
+  volume_.checkpoint_writer_.complete_flush(volume_.journal_, released);
+  volume_.allocator_.complete_flush(std::move(released));
+  for (const Turn& turn : turns_) complete_turn(turn);
+  for (const auto& [session, offset] : repaired_chunks_) {
+    session->repair_result = Result<void>();
+    if (offset == UINT64_MAX) {
+      session->repair_result =
+          make_error(ErrorCode::kTrimmed, "no damaged chunk ends at batch_index={} any more",
+                     session->repair->range.end.batch_index);
+    }
+    session->damaged_offsets.erase(offset);
+    session->repair.reset();
+    ++volume_.table_.stores.at(session->number).version;
+    volume_.request_report(*session);
+  }
+
+  std::vector<StoreSession*>& queue = volume_.queue_;
+  std::erase_if(queue, [](StoreSession* session) {
+    session->is_queued =
+        !session->commands.empty() || (session->repair && session->repair->preceding_flush_number);
+    return !session->is_queued;
+  });
+  std::ranges::stable_partition(
+      queue, [&](const StoreSession* session) { return session->turn_flush_number != flush_number_; });
+
+  uint64_t reported_count = 0;
+  for (size_t count = 0; count < change_count_; ++count, volume_.pending_changes_.pop_front())
+    reported_count += volume_.pending_changes_.front().is_reported ? 1 : 0;
+  if (change_count_ > 0) volume_.space_.measure_table(volume_.table_);
+  return reported_count;
+}
+
+void Volume::FlushPlanner::complete_turn(const Turn& turn) {
+  StoreSession& session = *turn.session;
+  volume_.space_.raise_grant(session.account, session.store, session.pending_bytes);
+  session.pending_bytes -= turn.batch_bytes;
+  session.flush_count += turn.batch_bytes > 0 ? 1 : 0;
+  session.is_snapshot_damaged &=
+      turn.snapshot == nullptr && !(turn.discards_tail && session.unrecovered_tail->discards_snapshot);
+  if (turn.snapshot != nullptr || turn.truncation != nullptr) --session.pending_edit_count;
+  if (turn.discards_tail) session.unrecovered_tail.reset();
+  session.handle_store_change();
+  session.commands.erase(session.commands.begin(),
+                         session.commands.begin() + static_cast<ptrdiff_t>(turn.command_count));
+  session.completed_count += turn.command_count;
+  volume_.request_report(session);
+}
+
+}  // namespace rwal

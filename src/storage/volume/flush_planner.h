@@ -1,0 +1,65 @@
+#pragma once
+
+#include "storage/volume/volume.h"
+
+namespace rwal {
+
+/// Selects the content of one flush, and updates the volume when that is durable. Both require the volume's
+/// mutex.
+///
+/// Each store has at most one *turn* in a flush, which is planned against its durable state.
+class Volume::FlushPlanner {
+ public:
+  FlushPlanner(Volume& volume, uint64_t max_bytes);
+
+  /// Returns false if there is nothing to write.
+  bool plan_flush();
+  [[nodiscard]] const WriteSet& get_writes() { return builder_.get_writes(); }
+  /// Returns `FlushResult::change_count`.
+  uint64_t complete_flush();
+
+ private:
+  /// A prefix of a store's commands: a truncation, a reseed, or batches and at most one snapshot.
+  struct Turn {
+    StoreSession* session = nullptr;
+    size_t command_count = 0;
+    uint64_t batch_bytes = 0;
+    const Snapshot* snapshot = nullptr;
+    const TruncateLog* truncation = nullptr;
+    bool discards_tail = false;
+  };
+
+  void start_checkpoint_if_due();
+  void add_pending_changes();
+  void add_turns();
+  /// Takes batches up to `max_bytes`, but at least one.
+  void add_turn(StoreSession& session, uint64_t max_bytes);
+  /// Also sets `batches_`.
+  Turn select_commands(StoreSession& session, uint64_t max_bytes);
+  /// Returns how many more extents `store` needs for `batch_bytes`.
+  [[nodiscard]] uint64_t count_missing_extents(const StoreState& store, uint64_t batch_bytes) const;
+  void add_extents(StoreSession& session, uint64_t count);
+  void add_snapshot(StoreNumber number, const Snapshot& snapshot);
+  void add_write_backs();
+  /// Returns true if the checkpoint in progress waits for a write-back of `store`.
+  [[nodiscard]] bool holds_journal(const StoreState& store) const;
+  /// Returns true and reduces the share for write-backs if some of it is left.
+  bool charge_write_back(const StoreState& store);
+  void add_repairs();
+  void complete_turn(const Turn& turn);
+
+  Volume& volume_;
+  const VolumeLayout& layout_;
+  const uint64_t flush_number_;
+  const uint64_t max_bytes_;
+  const uint64_t max_record_bytes_;
+  FlushBuilder builder_;
+  uint64_t write_back_bytes_;  ///< What remains of the share for write-backs.
+  bool has_work_ = false;
+  size_t change_count_ = 0;
+  std::vector<Turn> turns_;
+  std::vector<Batch> batches_;
+  std::vector<std::pair<StoreSession*, uint64_t>> repaired_chunks_;  ///< With their offsets.
+};
+
+}  // namespace rwal

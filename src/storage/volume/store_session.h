@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+
+#include "storage/volume/space_manager.h"
+
+namespace rwal {
+
+/// Identifies one use of a store. Never reused while the volume is open.
+using StoreHandle = uint64_t;
+
+/// The batches that will replace a damaged chunk.
+struct ChunkRepair {
+  DamagedRange range;
+  std::vector<Batch> batches;
+  /// Set when `batches` is complete. The chunk may be overwritten after this flush, because the flush before
+  /// it may have written to the chunk.
+  std::optional<uint64_t> preceding_flush_number;
+};
+
+/// What a volume holds in memory for a store that a replica has open.
+struct StoreSession {
+  StoreSession(StoreHandle handle, StoreNumber number, const StoreState& store, uint64_t log_budget)
+      : handle(handle), number(number), store(store), account{log_budget} {}
+
+  /// Returns the end of the log as the replica knows it.
+  [[nodiscard]] const LogPosition& get_end() const {
+    return unrecovered_tail ? unrecovered_tail->end : store.end;
+  }
+  [[nodiscard]] bool is_last_chunk_damaged() const {
+    return !damaged_offsets.empty() && damaged_offsets.contains(store.chunks.back().offset);
+  }
+  /// Returns the index of the damaged chunk whose retained part is `range`.
+  [[nodiscard]] std::optional<size_t> find_damaged_chunk(const DamagedRange& range) const;
+  /// Call after records have changed the store.
+  void handle_store_change();
+  /// Sets the fields of `state` that do not describe space.
+  void describe_log(const VolumeLayout& layout, StorageState& state);
+
+  const StoreHandle handle;
+  const StoreNumber number;
+  const StoreState& store;
+  SpaceAccount account;
+  bool is_started = false;
+  /// The part of the log that the replica could not replay. It is kept until the first change.
+  std::optional<DiscardTail> unrecovered_tail;
+
+  std::deque<StorageCommand> commands;
+  uint64_t pending_bytes = 0;       ///< Of the batches in `commands`.
+  uint64_t pending_edit_count = 0;  ///< Truncations and snapshots in `commands`.
+  bool is_queued = false;
+  uint64_t turn_flush_number = 0;  ///< The last flush in which the store had its turn.
+  uint64_t flush_count = 0;
+
+  std::set<uint64_t> damaged_offsets;  ///< Of chunks.
+  bool is_snapshot_damaged = false;
+  std::optional<ChunkRepair> repair;
+
+  // The content of the next report.
+  bool is_report_due = false;
+  uint64_t completed_count = 0;
+  std::optional<Result<void>> repair_result;
+  StorageState reported_space;
+
+ private:
+  [[nodiscard]] size_t find_chunk_at(uint64_t offset) const;
+  [[nodiscard]] DamagedRange get_retained_range(size_t index) const;
+  [[nodiscard]] std::optional<BatchIndex> find_gap_end() const;
+  void update_segment_ends(const VolumeLayout& layout);
+
+  LogPosition acknowledged_end_;  ///< The last reported end that followed no `ReplayGap`.
+  uint64_t segment_bytes_ = 0;
+  std::vector<LogPosition> segment_ends_;
+  uint64_t segment_version_ = 0;    ///< `segment_ends_` covers the chunks of this version of the store,
+  size_t segment_chunk_count_ = 0;  ///< through this many.
+};
+
+}  // namespace rwal

@@ -1,0 +1,161 @@
+#pragma once
+
+#include <mutex>
+#include <unordered_map>
+
+#include "storage/volume/flush_builder.h"
+#include "storage/volume/store_session.h"
+#include "storage/volume/volume_recovery.h"
+
+namespace rwal {
+
+struct VolumeOptions {
+  uint64_t node_budget = 0;
+  uint64_t random_seed = 0;  ///< Differs at each process start.
+  // For a new volume. 0 derives them from `node_budget`.
+  uint64_t extent_bytes = 0;
+  uint64_t journal_bytes = 0;
+  /// A store with less pending data shares the journal's write. 0 writes all batches to extents, which takes
+  /// one write for each store and flush. See journal/volume.md.
+  uint64_t min_direct_bytes = 16 * kKiB;
+};
+
+struct StoreCommand {
+  StoreHandle handle = 0;
+  StorageCommand command;
+};
+
+struct StoreProgress {
+  StoreHandle handle = 0;
+  uint64_t command_count = 0;  ///< How many more commands are durable.
+  StorageState state;
+  std::optional<Result<void>> repair_result;  ///< Of the last `repair_range`.
+};
+
+struct FlushResult {
+  uint64_t byte_count = 0;    ///< Zero if there was nothing to write.
+  uint64_t change_count = 0;  ///< How many more calls of `delete_store` and `save_properties` are durable.
+  std::vector<StoreProgress> stores;
+};
+
+/// The logs of many replicas in one file, with one flush for all of them. All calls block, and it has no
+/// thread. The methods of the first group may be used by one thread at a time, and so may those of the last.
+class Volume {
+ public:
+  /// Recovers the volume of a data directory, or creates it. `files` must outlive the result.
+  static Result<std::unique_ptr<Volume>> open(FileSystem& files, const VolumeOptions& options);
+  static Result<bool> exists(FileSystem& files);
+
+  // Flushing.
+
+  /// Creates the store of `description.log_id` if it is missing. Fails with kAlreadyExists if it is open, and
+  /// with kNoSpace if the volume has too many stores. `replay_store` and `start_store` follow.
+  Result<void> open_store(StoreHandle handle, const StoreDescription& description, uint64_t log_budget);
+  /// The store takes commands afterwards, and is in the results of `flush`.
+  OpenedStore start_store(StoreHandle handle);
+  /// Replaces the description and the budget of an open store.
+  void update_store(StoreHandle handle, const StoreDescription& description, uint64_t log_budget);
+  /// Keeps the data, and discards the pending commands.
+  void close_store(StoreHandle handle);
+  /// Deletes the store of `log_id`, which is missing or closed, and atomically saves `properties`.
+  void delete_store(LogId log_id, VolumeProperties properties);
+  void save_properties(VolumeProperties properties);
+  /// Moves the commands to the queues of their stores.
+  void submit_commands(std::span<StoreCommand> commands);
+  /// See `StoragePort::repair_range`.
+  void repair_range(StoreHandle handle, const DamagedRange& range, std::span<const Batch> batches);
+  /// Writes about `max_bytes` of the pending work with one sync, and reports each store whose state has
+  /// changed. After an error the process must end, except that after kNoSpace the call may be repeated.
+  Result<FlushResult> flush(uint64_t max_bytes = 3 * kMiB / 2);
+
+  // Any number of threads may use these.
+
+  /// Returns true if `flush` has something to write or to report.
+  [[nodiscard]] bool has_pending_work() const;
+  [[nodiscard]] std::vector<StoreDescription> list_stores() const;
+  [[nodiscard]] VolumeProperties get_properties() const;
+  /// Passes the snapshot and the later batches to `handler`. The store must not be closed meanwhile.
+  Result<void> replay_store(StoreHandle handle, RecoveryHandler& handler);
+  /// Fails with kTrimmed before the log and kNotFound after it. Other failures mark a chunk as damaged.
+  Result<std::vector<Batch>> read_batches(StoreHandle handle, const ReadRequest& request);
+
+  // Maintenance.
+
+  [[nodiscard]] bool needs_growth() const;
+  /// Prewrites one step, which the next flush makes durable. Returns false if the file system is full.
+  Result<bool> grow_file();
+  /// Verifies the next chunk or snapshot of the open stores, in a cycle.
+  Result<void> scrub_step();
+  /// Has the next flushes rewrite all metadata, so that no recovery depends on its present copies.
+  void request_checkpoint();
+
+ private:
+  class FlushPlanner;
+
+  /// Where the next scrub step starts.
+  struct ScrubCursor {
+    StoreNumber store = 0;
+    BatchIndex batch_index;
+    BatchIndex end_index;  ///< The log's end when the scrub reached the store.
+  };
+
+  Volume(std::shared_ptr<File> file, const VolumeOptions& options, RecoveredVolume recovered);
+
+  static Result<void> create_file(FileSystem& files, const VolumeOptions& options);
+  /// Finds the free extents, and starts an empty journal.
+  Result<void> prepare_file(const std::vector<ExtentNumber>& used_extents);
+  Result<void> write_and_sync(const WriteSet& writes);
+  Result<void> check_attachment(uint64_t min_file_bytes);
+  Result<std::vector<Batch>> read_chunks(std::unique_lock<std::mutex>& lock, StoreHandle handle,
+                                         const ReadRequest& request, bool& is_outdated);
+  /// Returns nothing if both copies are damaged.
+  Result<std::optional<Snapshot>> read_snapshot(StoreHandle handle);
+  void record_unrecovered_tail(StoreHandle handle, DiscardTail tail);
+
+  // These require `mutex_`.
+  [[nodiscard]] StoreSession* find_session(StoreHandle handle);
+  [[nodiscard]] StoreSession* find_store_session(StoreNumber number) const;
+  /// Writes back all batches and writes a checkpoint, without journal entries.
+  Result<void> write_blocking_checkpoint();
+  void queue_session(StoreSession& session);
+  void request_report(StoreSession& session);
+  void review_space();
+  StorageState create_state(StoreSession& session);
+  std::vector<StoreProgress> take_reports();
+
+  const std::shared_ptr<File> file_;
+  const VolumeOptions options_;
+  const VolumeLayout layout_;
+  const bool was_journal_damaged_;  ///< A store that is missing may have been lost.
+
+  /// Guards the members below it. Only `write_blocking_checkpoint` holds it during I/O. Only the flushing
+  /// thread changes `table_`.
+  mutable std::mutex mutex_;
+  VolumeTable table_;
+  Journal journal_;
+  ExtentAllocator allocator_;
+  CheckpointWriter checkpoint_writer_;
+  SpaceManager space_;
+  uint64_t file_bytes_ = 0;
+  std::map<LogId, StoreNumber> store_numbers_;  ///< Without the stores whose deletion is pending.
+  std::unordered_map<StoreHandle, StoreSession> sessions_;
+  std::map<StoreNumber, StoreSession*> store_sessions_;
+
+  /// Each element goes into one flush, before any command that is submitted later.
+  struct PendingChange {
+    std::vector<VolumeRecord> records;
+    bool is_reported = false;  ///< In `FlushResult::change_count`.
+  };
+  std::deque<PendingChange> pending_changes_;
+  std::vector<StoreSession*> queue_;  ///< The sessions with commands or a repair, longest waiting first.
+  std::vector<StoreSession*> report_queue_;
+  std::vector<StoreNumber> write_back_queue_;  ///< The checkpoint in progress may wait for these.
+  bool has_new_work_ = false;                  ///< Since the last flush, or that flush has left some.
+  bool is_sync_requested_ = false;
+  bool is_checkpoint_requested_ = false;
+  uint64_t append_flush_number_ = 0;  ///< The last flush with a batch.
+
+  ScrubCursor scrub_cursor_;
+};
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_test(volume rwal_volume rwal_test_support)
