@@ -10,7 +10,7 @@ include(cmake/targets.cmake)
 # Each directory depends only on directories that precede it.
 set(directories base format protocol channel config pki net client/core client/runtime engine/core engine/runtime)
 if(RWAL_BUILD_SERVER)
-  list(APPEND directories platform platform/heap storage/log storage/journal storage/volume replica node metadata archive recovery server)
+  list(APPEND directories platform platform/heap placement storage/log storage/journal storage/volume replica node metadata archive recovery server)
 endif()
 foreach(directory ${directories})
   add_subdirectory(src/${directory})

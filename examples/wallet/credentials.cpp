@@ -118,7 +118,10 @@ Result<void> TlsCredentials::authorize_peer(const X509* certificate, const X509*
     return format_failure(ErrorCode::kPermissionDenied, "the certificate has log_name={:?}, expected {:?}",
                           log_name, expected_log_name);
   }
-  const std::string role = get_subject_field(certificate, NID_organizationalUnitName);
+  RWAL_ASSIGN_OR_RETURN(
+      const std::string role,
+      get_certificate_role(certificate, options_.log_name.empty() ? log_name : options_.log_name,
+                           options_.is_initial_log));
   const std::string name = get_subject_field(certificate, NID_commonName);
   const std::string serial_number = format_serial_number(certificate);
   if (const std::scoped_lock lock(mutex_);

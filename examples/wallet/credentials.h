@@ -24,14 +24,16 @@ class TlsCredentials {
     TlsOptions files;
     std::vector<std::string> allowed_names;
     std::string deny_list_file;  ///< May be empty.
+    std::string log_name;        ///< Empty for an initial log that has the name of its cluster.
+    bool is_initial_log = true;
   };
 
   static Result<std::shared_ptr<TlsCredentials>> open(Options options);
 
   /// Returns the context for a new connection with mutual TLS 1.3.
   [[nodiscard]] std::shared_ptr<SSL_CTX> get_context() const;
-  /// `certificate` must name the same log as `local_certificate`, and not be revoked. It must also have one
-  /// of `allowed_names`, or the role `write` or `admin`, which could change any balance anyway.
+  /// `certificate` must name the cluster of `local_certificate`, cover the log, and not be revoked. It must
+  /// also have one of `allowed_names`, or the role `write` or `admin`, which could change any balance anyway.
   Result<void> authorize_peer(const X509* certificate, const X509* local_certificate) const;
   /// The result of `authorize_peer` changes only with this number.
   [[nodiscard]] uint64_t get_reload_count() const { return reload_count_; }

@@ -18,6 +18,7 @@ constexpr int kUsageStatus = 2;
 
 struct Arguments {
   std::string config_path;
+  std::string log_name;
   std::vector<std::string> servers;
   TlsOptions tls;
   InstanceOptions instance;
@@ -53,6 +54,9 @@ CLI::Option* add_file_option(CLI::App& command, const char* name, Target& target
 void add_connection_options(CLI::App& command, Arguments& arguments) {
   add_file_option(command, "--config", arguments.config_path,
                   "Cluster configuration file; the default is $RWAL_CONFIG");
+  command.add_option("--log", arguments.log_name, "The log; the default is log_name of --config")
+      ->type_name("NAME")
+      ->check([](const std::string& name) { return std::string(name.empty() ? "the value is empty" : ""); });
   command.add_option("--servers", arguments.servers, "Node addresses; overrides those of --config")
       ->type_name("HOST:PORT")
       ->delimiter(',');
@@ -214,7 +218,8 @@ Result<ClientOptions> build_client_options(const Arguments& arguments) {
 }
 
 Result<Client> connect_client(const Arguments& arguments) {
-  RWAL_ASSIGN_OR_RETURN(const ClientOptions options, build_client_options(arguments));
+  RWAL_ASSIGN_OR_RETURN(ClientOptions options, build_client_options(arguments));
+  if (!arguments.log_name.empty()) options.log_name = arguments.log_name;
   return Client::connect(options, arguments.instance.engine.timeout);
 }
 
@@ -228,6 +233,8 @@ Result<NetworkOptions> build_network_options(const Arguments& arguments) {
   NetworkOptions options = arguments.network;
   options.tls = client_options.tls;
   options.deny_list_file = client_options.deny_list_file;
+  options.log_name = arguments.log_name.empty() ? client_options.log_name : arguments.log_name;
+  options.is_initial_log = options.log_name == client_options.log_name;
   return options;
 }
 

@@ -285,8 +285,9 @@ Result<Network> Network::start(const NetworkOptions& options) {
   Network network;
   Impl& impl = *(network.impl_ = std::make_shared<Impl>());
   if (options.tls) {
-    RWAL_ASSIGN_OR_RETURN(impl.credentials, TlsCredentials::open({*options.tls, options.allowed_names,
-                                                                  options.deny_list_file}));
+    RWAL_ASSIGN_OR_RETURN(impl.credentials,
+                          TlsCredentials::open({*options.tls, options.allowed_names, options.deny_list_file,
+                                                options.log_name, options.is_initial_log}));
   }
   for (size_t index = 0; index < options.thread_count; ++index) {
     impl.threads.emplace_back(&NetworkLoop::run_loop, &impl.loops.emplace_back(), options.poll_duration);

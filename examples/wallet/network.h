@@ -34,6 +34,8 @@ struct NetworkOptions {
   std::optional<TlsOptions> tls{};
   std::vector<std::string> allowed_names{};  ///< See `TlsCredentials`.
   std::string deny_list_file{};
+  std::string log_name{};
+  bool is_initial_log = true;
   size_t thread_count = 2;
   /// How long a thread polls for more work before it blocks. Zero uses the least CPU, and adds wake-ups.
   std::chrono::nanoseconds poll_duration = std::chrono::microseconds(200);

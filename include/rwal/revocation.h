@@ -1,6 +1,7 @@
 #pragma once
 
-// Lets an engine's own server refuse the certificates that the log's deny list revokes.
+// Lets an engine's own server refuse the certificates that the log's deny list revokes, and those of other
+// logs.
 
 #include <cstdint>
 #include <functional>
@@ -8,7 +9,14 @@
 
 #include "rwal/result.h"
 
+struct x509_st;  // OpenSSL's X509.
+
 namespace rwal {
+
+/// Returns the role that a verified certificate of the cluster has in the log `log_name`, such as "write".
+/// `is_initial_log` is true for the log of `rwal init`. Fails with kPermissionDenied if it has none.
+Result<std::string> get_certificate_role(const x509_st* certificate, const std::string& log_name,
+                                         bool is_initial_log);
 
 /// Returns true if the certificate with this common name and hexadecimal serial number is revoked.
 /// Thread-safe, and does not block.

@@ -10,6 +10,9 @@
 
 namespace rwal {
 
+inline constexpr uint64_t kMinLogBudget = 256 * kMiB;
+inline constexpr uint64_t kMaxLogBudget = 1024 * kGiB;
+
 struct NodeConfig {
   std::string name;
   std::string rack;

@@ -111,7 +111,7 @@ std::vector<Setting> bind_cluster_settings(ClusterConfig& config, const path& ba
   std::vector<Setting> settings = {
       bind_string("log_name", config.log_name, validate_identifier),
       bind_string("cluster_name", config.cluster_name, validate_identifier),
-      bind_size("log_budget", config.log_budget, 256 * kMiB, 1024 * kGiB),
+      bind_size("log_budget", config.log_budget, kMinLogBudget, kMaxLogBudget),
       bind_size("node_budget", config.node_budget, 256 * kMiB, 65536 * kGiB),
       bind_size("max_commit_bytes", config.max_commit_bytes, 1, kMaxCommitBytesLimit),
       bind_integer("max_connections", config.max_connections, 1, 1'000'000),

@@ -40,6 +40,7 @@ class EtcdStore {
   [[nodiscard]] EtcdStore open_for_checks() const;
   [[nodiscard]] EtcdMemberMonitor create_member_monitor() const;
   [[nodiscard]] std::string get_record_name() const;
+  [[nodiscard]] const EtcdSession& get_session() const { return *session_; }
 
   EtcdStore(EtcdStore&&) noexcept;
   EtcdStore& operator=(EtcdStore&&) noexcept;

@@ -1,1 +1,1 @@
-rwal_add_library(node PUBLIC rwal_replica)
+rwal_add_library(node PUBLIC rwal_placement rwal_replica)

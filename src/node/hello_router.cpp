@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/authorization.h"
+
 namespace rwal {
 namespace {
 
@@ -20,6 +22,8 @@ void HelloRouter::route_hello(ConnectionId connection, Message hello) {
   for (NodeService* service : services_) {
     if (service->accepts_hello(hello)) return deliver_messages(connection, *service, {&hello, 1});
   }
+  if (const Result<void> result = authorize_hello(hello); !result)
+    return reject_connection(connection, {&hello, 1}, result.error());
   const Result<HostedReplica*> replica = select_replica(hello);
   if (replica) return deliver_messages(connection, **replica, {&hello, 1});
   if (context_.environment.volume == nullptr)
@@ -65,6 +69,18 @@ void HelloRouter::advance() {
   }
 }
 
+Result<void> HelloRouter::authorize_hello(const Message& hello) const {
+  const auto* client = std::get_if<ClientHello>(&hello);
+  if (client == nullptr) return {};
+  const std::string& initial_name = context_.options.log_name;
+  const std::string& log_name = client->log_name.empty() ? initial_name : client->log_name;
+  RWAL_RETURN_IF_ERROR(authorize_log(client->sender, log_name, initial_name));
+  // Only the initial log records the removal of a node.
+  const HostedReplica& initial = *context_.replicas.find_replica(kInitialReplicaId);
+  if (log_name == initial_name || !initial.is_started()) return {};
+  return initial.get_replica().authorize_client(client->sender);
+}
+
 Result<HostedReplica*> HelloRouter::select_replica(const Message& hello) const {
   const std::string log_name = get_log_name(hello);
   const std::string& node = context_.options.node;
@@ -105,9 +121,9 @@ void HelloRouter::reject_connection(ConnectionId connection, std::span<Message> 
   HostedReplica& initial = *context_.replicas.find_replica(kInitialReplicaId);
   if (is_unknown && context_.catalog->logs.empty() && initial.is_started())
     return deliver_messages(connection, initial, messages);
+  const ErrorCode code = is_unknown ? ErrorCode::kUnavailable : reason.code;
   context_.connections.get_network().send(
-      connection,
-      ConnectionRejected{{ErrorCode::kUnavailable, reason.message}, /*has_other_log_name=*/is_unknown});
+      connection, ConnectionRejected{{code, reason.message}, /*has_other_log_name=*/is_unknown});
   context_.connections.close_connection(connection);
 }
 

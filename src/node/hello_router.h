@@ -36,6 +36,8 @@ class HelloRouter final : public ConnectionOwner {
     std::vector<Message> messages;  ///< The first is the hello.
   };
 
+  /// Fails with kPermissionDenied if a client's certificate has no rights in the log that it names.
+  [[nodiscard]] Result<void> authorize_hello(const Message& hello) const;
   /// Fails with kNotFound if the catalog lacks the replica, and otherwise with kUnavailable.
   [[nodiscard]] Result<HostedReplica*> select_replica(const Message& hello) const;
   void deliver_messages(ConnectionId connection, ConnectionOwner& owner, std::span<Message> messages) const;

@@ -25,6 +25,11 @@ void HostedReplica::handle_disconnect(ConnectionId connection) {
 
 void HostedReplica::handle_output_space() { table_.wake_replica(*this); }
 
+void HostedReplica::record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) {
+  traffic_.record_batch(table_.get_time(), byte_count, commit_count, latency);
+  observer_.record_committed_batch(byte_count, commit_count, latency);
+}
+
 void HostedReplica::log_event(Severity severity, std::string_view message) {
   if (id_ == kInitialReplicaId) return observer_.log_event(severity, message);
   observer_.log(severity, "log_name={}: {}", log_name_, message);

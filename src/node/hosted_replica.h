@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "node/connection_table.h"
+#include "node/log_traffic.h"
 #include "node/node_environment.h"
 #include "replica/replica.h"
 
@@ -32,6 +33,7 @@ class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
   [[nodiscard]] bool is_started() const { return is_started_; }
   /// For queries. Events go through `ReplicaTable::wake_replica`.
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  [[nodiscard]] const LogTraffic& get_traffic() const { return traffic_; }
   [[nodiscard]] RecoveryHandler& get_recovery_handler() { return replica_.get_recovery_handler(); }
 
   void handle_message(ConnectionId connection, Message message) override;
@@ -45,9 +47,7 @@ class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
   friend class ReplicaTable;
 
   void log_event(Severity severity, std::string_view message) override;
-  void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) override {
-    observer_.record_committed_batch(byte_count, commit_count, latency);
-  }
+  void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) override;
   void record_stage(CommitStage stage, Duration latency) override { observer_.record_stage(stage, latency); }
 
   const ReplicaId id_;
@@ -57,6 +57,7 @@ class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
   ReplicaObserver& observer_;
   const ReplicaPorts ports_;
   OwnerNetwork network_;
+  LogTraffic traffic_;
   Replica replica_;
 
   // The state of `ReplicaTable`.

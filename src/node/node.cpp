@@ -15,10 +15,11 @@ ReplicaOptions attach_budget(ReplicaOptions options, MemoryBudget& budget) {
 
 }  // namespace
 
-Node::Node(ReplicaOptions options, NodeEnvironment environment)
+Node::Node(ReplicaOptions options, NodeEnvironment environment, ClusterOptions cluster_options)
     : memory_({options.max_cache_bytes, 2 * options.max_intake_bytes, kMaxUncommittedBytes}),
       options_(attach_budget(std::move(options), memory_)),
       environment_(std::move(environment)),
+      cluster_options_(std::move(cluster_options)),
       initial_replica_(replicas_.add_replica(
           replicas_.allocate_id(), options_,
           {&environment_.initial_storage, metadata_.open_port(kInitialReplicaId, options_),
@@ -57,6 +58,7 @@ void Node::handle_store_opened(ReplicaId id, const Result<OpenedStore>& store) {
   Replica& replica = replicas_.wake_replica(*hosted);
   if (id == kInitialReplicaId) {
     replica.add_problem_source(std::bind_front(&ReplicaLauncher::add_problems, &launcher_));
+    replica.add_problem_source(std::bind_front(&CatalogTracker::add_problems, &catalog_tracker_));
   } else {
     replica.handle_certificate_state({.deny_list = certificates_.deny_list});
   }

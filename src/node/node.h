@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/cluster_service.h"
 #include "node/hello_router.h"
 #include "node/replica_launcher.h"
 #include "replica/log/memory_budget.h"
@@ -15,7 +16,7 @@ namespace rwal {
 class Node {
  public:
   /// `options` are those of the initial log. The options of catalog logs derive from them.
-  Node(ReplicaOptions options, NodeEnvironment environment);
+  Node(ReplicaOptions options, NodeEnvironment environment, ClusterOptions cluster_options = {});
   ~Node();
 
   RecoveryHandler& get_recovery_handler() { return initial_replica_.get_recovery_handler(); }
@@ -35,9 +36,14 @@ class Node {
   void handle_store_opened(ReplicaId id, const Result<OpenedStore>& store);
   /// Creates the replicas that `catalog` places on this node. A missing entry stops nothing.
   void handle_catalog(std::shared_ptr<const Catalog> catalog);
+  void handle_catalog_result(const CatalogResult& result) { catalog_tracker_.handle_result(result); }
   void handle_certificate_state(CertificateState state);
   /// Starts to hand over the roles of all replicas. The process may exit once `can_exit` is true.
   void handle_shutdown_request();
+  /// Calls `callback` in this round or a later one, with all started replicas.
+  void request_summary(ReplicaSummarizer::Callback callback) {
+    summarizer_.request_summary([](const HostedReplica&) { return true; }, std::move(callback));
+  }
 
   /// The owner should run a round, possibly empty, by this time.
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -51,6 +57,7 @@ class Node {
   MemoryBudget memory_;
   const ReplicaOptions options_;
   const NodeEnvironment environment_;
+  const ClusterOptions cluster_options_;
   TimePoint now_;
   std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   CertificateState certificates_;
@@ -61,8 +68,11 @@ class Node {
   const NodeContext context_{options_,  now_,      environment_, connections_,
                              metadata_, replicas_, catalog_,     certificates_};
   ReplicaLauncher launcher_{context_};
+  CatalogTracker catalog_tracker_{context_, std::bind_front(&Node::handle_catalog, this)};
+  ReplicaSummarizer summarizer_{context_, cluster_options_};
+  ClusterService cluster_service_{context_, cluster_options_, catalog_tracker_, summarizer_};
   /// Each service is a member above this line, and an element here.
-  const std::vector<NodeService*> services_{};
+  const std::vector<NodeService*> services_{&cluster_service_};
   HelloRouter hello_router_{context_, services_};
   HostedReplica& initial_replica_;
 };

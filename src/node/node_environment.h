@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "node/catalog_port.h"
 #include "node/volume_port.h"
 
 // Everything that a `Node` asks of the outside. No method blocks or calls back. A result reaches its replica
@@ -53,6 +54,7 @@ struct NodeEnvironment {
   // The ports of catalog logs. Without `volume`, the node hosts only the initial log.
   VolumePort* volume = nullptr;
   ArchiveProvider* archive = nullptr;  ///< Null without `archive_url`.
+  CatalogPort* catalog = nullptr;      ///< Without it, only `Node::handle_catalog` changes the catalog.
 };
 
 }  // namespace rwal

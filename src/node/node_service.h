@@ -17,6 +17,16 @@ struct NodeContext {
   const CertificateState& certificates;           ///< The latest one.
 };
 
+/// Returns the nodes of `log.replicas` that `catalog` has.
+inline std::vector<NodeAddress> list_replica_addresses(const Catalog& catalog, const CatalogLog& log) {
+  std::vector<NodeAddress> addresses;
+  for (const std::string& name : log.replicas) {
+    if (const auto node = catalog.nodes.find(name); node != catalog.nodes.end())
+      addresses.push_back({name, node->second.address});
+  }
+  return addresses;
+}
+
 /// A part of a node that is not a replica. It uses the network through an `OwnerNetwork` of its own.
 class NodeService : public ConnectionOwner {
  public:

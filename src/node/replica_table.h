@@ -22,6 +22,7 @@ class ReplicaTable {
   /// Closes the replica's connections, and destroys it. Not during `finish_events`.
   void remove_replica(ReplicaId id);
 
+  [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] HostedReplica* find_replica(ReplicaId id) const;
   [[nodiscard]] HostedReplica* find_by_name(const std::string& log_name) const;
   /// In the order of their creation.

@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <random>
 
-#include "pki/openssl.h"
+#include "pki/tls_context.h"
 #include "platform/file_descriptor.h"
 
 namespace rwal {
@@ -55,10 +55,13 @@ Result<void> validate_host(const std::string& host) {
                     host, kMaxHostLength);
 }
 
-std::string format_alternative_names(const std::vector<std::string>& hosts) {
+std::string format_alternative_names(const CertificateRequest& request) {
   std::vector<std::string> names;
-  names.reserve(hosts.size());
-  for (const std::string& host : hosts) names.push_back((is_ip_address(host) ? "IP:" : "DNS:") + host);
+  names.reserve(request.hosts.size() + request.log_patterns.size());
+  for (const std::string& host : request.hosts)
+    names.push_back((is_ip_address(host) ? "IP:" : "DNS:") + host);
+  for (const std::string& pattern : request.log_patterns)
+    names.push_back(fmt::format("URI:{}{}", kLogPatternUriPrefix, pattern));
   return fmt::format("{}", fmt::join(names, ","));
 }
 
@@ -162,7 +165,9 @@ std::string format_subject(const Certificate& certificate) {
                      ASN1_STRFLGS_RFC2253 | XN_FLAG_SEP_CPLUS_SPC);
   char* bytes = nullptr;
   const auto size = BIO_get_mem_data(text.get(), &bytes);
-  return {bytes, bytes + size};
+  std::string subject(bytes, bytes + size);
+  for (const std::string& pattern : read_log_patterns(certificate.get())) subject += ", log=" + pattern;
+  return subject;
 }
 
 /// Fails with kAlreadyExists unless `paths` are unused, or hold a certificate with the subject of `renewed`.
@@ -214,15 +219,16 @@ Result<TlsOptions> issue_certificate(const std::filesystem::path& directory,
   }
   RWAL_ASSIGN_OR_RETURN(const auto authority,
                         read_credentials(get_certificate_paths(directory, kAuthorityName)));
-  Fields subject = {{NID_organizationName, request.log_name}, {NID_organizationalUnitName, request.role}};
+  const std::string unit = request.role + std::string(request.log_patterns.empty() ? "" : kListedRoleSuffix);
+  Fields subject = {{NID_organizationName, request.log_name}, {NID_organizationalUnitName, unit}};
   // With authentication enabled, etcd's gateway rejects a client certificate that has a common name.
   if (request.role != "etcd" || !request.hosts.empty()) subject.emplace_back(NID_commonName, request.name);
   Fields extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                        {NID_key_usage, "critical,digitalSignature"},
                        {NID_ext_key_usage, "serverAuth,clientAuth"},
                        {NID_authority_key_identifier, "keyid"}};
-  if (!request.hosts.empty())
-    extensions.emplace_back(NID_subject_alt_name, format_alternative_names(request.hosts));
+  if (std::string names = format_alternative_names(request); !names.empty())
+    extensions.emplace_back(NID_subject_alt_name, std::move(names));
   RWAL_ASSIGN_OR_RETURN(const auto credentials,
                         generate_credentials(subject, extensions, request.validity, &authority));
   TlsOptions paths = get_certificate_paths(directory, request.name);

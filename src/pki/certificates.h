@@ -16,6 +16,7 @@ struct CertificateRequest {
   /// DNS names and IP addresses. Only HTTPS clients check them: those of etcd and of the metrics.
   std::vector<std::string> hosts;
   std::chrono::days validity{365};
+  std::vector<std::string> log_patterns;  ///< See `Identity`. The caller validates them.
 };
 
 /// Returns the paths `directory`/{ca.crt, `name`.crt, `name`.key}.

@@ -184,13 +184,45 @@ Result<TlsContext> load_tls_context(const TlsOptions& options,
 }
 
 Result<Identity> read_identity(const X509* certificate, ErrorCode error_code) {
-  const auto role = parse_access_role(read_subject_field(certificate, NID_organizationalUnitName));
+  std::string role_name = read_subject_field(certificate, NID_organizationalUnitName);
+  const bool lists_logs = role_name.ends_with(kListedRoleSuffix);
+  if (lists_logs) role_name.resize(role_name.size() - kListedRoleSuffix.size());
+  const auto role = parse_access_role(role_name);
   std::string name = read_subject_field(certificate, NID_commonName);
   if (!role)
     return make_error(error_code, "invalid OU field in the certificate of name={}: {}", name,
                       role.error().message);
-  return Identity{read_subject_field(certificate, NID_organizationName), *role, std::move(name),
-                  read_serial_number(certificate), convert_time(X509_get0_notAfter(certificate))};
+  std::vector<std::string> log_patterns = read_log_patterns(certificate);
+  if (lists_logs == log_patterns.empty() || (lists_logs && *role == AccessRole::kNode)) {
+    return make_error(
+        error_code,
+        "the certificate of name={} must have both an OU that ends with {} and a URI that starts "
+        "with {}, or neither; that of a node has neither",
+        name, kListedRoleSuffix, kLogPatternUriPrefix);
+  }
+  return Identity{read_subject_field(certificate, NID_organizationName),
+                  *role,
+                  std::move(name),
+                  read_serial_number(certificate),
+                  convert_time(X509_get0_notAfter(certificate)),
+                  std::move(log_patterns)};
+}
+
+std::vector<std::string> read_log_patterns(const X509* certificate) {
+  const OpenSslPointer<GENERAL_NAMES, GENERAL_NAMES_free> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> patterns;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    int type = 0;
+    const auto* text = static_cast<const ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type));
+    if (type != GEN_URI) continue;
+    const std::string uri(ASN1_STRING_get0_data(text),
+                          ASN1_STRING_get0_data(text) + ASN1_STRING_length(text));
+    if (uri.starts_with(kLogPatternUriPrefix)) patterns.push_back(uri.substr(kLogPatternUriPrefix.size()));
+  }
+  std::ranges::sort(patterns);
+  return patterns;
 }
 
 std::set<std::string> list_authority_keys(const TlsContext& context) {

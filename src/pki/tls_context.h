@@ -42,6 +42,8 @@ Result<TlsContext> load_tls_context(const TlsOptions& options,
 
 /// Fails with `error_code` if the subject of `certificate` has no valid role.
 Result<Identity> read_identity(const X509* certificate, ErrorCode error_code);
+/// Returns `Identity::log_patterns`, in ascending order.
+std::vector<std::string> read_log_patterns(const X509* certificate);
 
 /// Returns the public key of each authority in `ca_file`, except those that have issued another one there.
 std::set<std::string> list_authority_keys(const TlsContext& context);

@@ -44,6 +44,8 @@ struct Catalog {
   uint64_t generation = 0;  ///< Increases with each change. Zero before the first one.
   std::map<std::string, CatalogNode> nodes;
   std::map<std::string, CatalogLog> logs;  ///< By `log_name`.
+
+  friend bool operator==(const Catalog&, const Catalog&) = default;
 };
 
 /// Returns the name of a catalog log in etcd and in its archive marker. No `log_name` has a slash, so it is

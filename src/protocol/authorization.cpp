@@ -16,7 +16,7 @@ template <typename Type>
 AccessRole get_required_role(const Type& /*message*/) {
   if (OneOf<Type, ClientHello, UnknownType, WatchTopology, Subscribe, GrantReadCredit, GetStatus, GetHistory,
             GetCommitLsn, CheckPosition, ListConsumers, GetAdminHistory, ListClients, ListWriters,
-            GetEngineInfo, WatchEngine, LocateLogs, ListLogs>) {
+            GetEngineInfo, WatchEngine, LocateLogs, ListLogs, GetNodeSummary>) {
     return AccessRole::kRead;
   }
   if (OneOf<Type, OpenWriter, SubmitCommits, LeaseRequest, ReleaseWriter, ResolveCommit>) {
@@ -47,7 +47,25 @@ AccessRole get_required_role(const Request& request) {
   return std::visit([](const auto& body) { return get_required_role(body); }, request.body);
 }
 
+/// Returns true for a request to one log that also affects the other logs of its nodes.
+bool affects_all_logs(const Message& message) {
+  const auto* request = std::get_if<Request>(&message);
+  return request != nullptr &&
+         holds_any_of<NodeRecord, NodePurgeRecord, UpgradeFormat, InjectFault>(request->body);
+}
+
 }  // namespace
+
+bool Identity::covers_log(std::string_view log, bool is_initial_log) const {
+  if (log_patterns.empty()) return is_initial_log || role == AccessRole::kNode;
+  return std::ranges::any_of(log_patterns, [&](std::string_view pattern) {
+    return pattern.ends_with('*') ? log.starts_with(pattern.substr(0, pattern.size() - 1)) : log == pattern;
+  });
+}
+
+bool Identity::covers_all_logs() const {
+  return role == AccessRole::kNode || std::ranges::count(log_patterns, "*") > 0;
+}
 
 std::string_view get_access_role_name(AccessRole role) { return kRoleNames.at(static_cast<size_t>(role)); }
 
@@ -61,8 +79,9 @@ Result<AccessRole> parse_access_role(std::string_view name) {
 }
 
 std::string format_identity(const Identity& identity) {
-  return fmt::format("name={} role={} log_name={}", identity.name, get_access_role_name(identity.role),
-                     identity.log_name);
+  return fmt::format("name={} role={} log_name={}{}{}", identity.name, get_access_role_name(identity.role),
+                     identity.log_name,
+                     identity.log_patterns.empty() ? "" : " logs=", fmt::join(identity.log_patterns, ","));
 }
 
 Result<void> authorize_message(const Identity& sender, const Message& message) {
@@ -78,7 +97,29 @@ Result<void> authorize_message(const Identity& sender, const Message& message) {
     return make_error(ErrorCode::kPermissionDenied, "the sender is node={}, but its certificate has {}",
                       hello->sender.node, format_identity(sender));
   }
+  // A certificate without a list keeps the rights that it has had for its one log.
+  if (!sender.log_patterns.empty() && affects_all_logs(message))
+    return authorize_cluster_command({"", sender});
   return {};
+}
+
+Result<void> authorize_log(const ClientOrigin& sender, std::string_view log_name,
+                           std::string_view initial_log_name) {
+  if (!sender.identity || sender.covers_log(log_name, initial_log_name)) return {};
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "the certificate with {} does not cover log={:?}; issue one with `rwal certs issue --log`",
+      format_identity(*sender.identity), log_name);
+}
+
+Result<void> authorize_cluster_command(const ClientOrigin& sender) {
+  if (!sender.identity || (sender.has_role(AccessRole::kAdmin) && sender.identity->covers_all_logs()))
+    return {};
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "the operation requires a certificate from `rwal certs issue --role admin --log '*'`, but "
+      "this one has {}",
+      format_identity(*sender.identity));
 }
 
 }  // namespace rwal

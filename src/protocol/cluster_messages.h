@@ -31,11 +31,49 @@ struct LogLocation {
   LogId log_id;
   std::vector<NodeAddress> replicas;
   bool shares_connections = false;  ///< See `ReplicaOptions::shares_connections`.
+  uint64_t log_budget = 0;
+  std::string primary_rack;
 };
 
 struct LogLocations {
   std::vector<LogLocation> logs;
   std::vector<NodeAddress> nodes;  ///< Of the whole cluster.
+  uint64_t catalog_generation = 0;
+  std::map<std::string, std::string> racks;  ///< By node.
+  std::vector<std::string> draining_nodes;
+};
+
+/// The answer is the `NodeSummary` of the node that receives it.
+struct GetNodeSummary {
+  bool requires_all_logs = false;  ///< Fails unless the certificate is one for the whole cluster.
+};
+
+/// The few fields of a `NodeStatus` that a list of many logs shows.
+struct ReplicaSummary {
+  std::string log_name;
+  LogId log_id;
+  Role role = Role::kStarting;
+  std::optional<ActiveEpoch> active;
+  Lsn commit_lsn;
+  bool is_synchronized = false;
+  bool is_writable = false;
+  bool can_fail_over = false;
+  uint64_t used_bytes = 0;
+  uint64_t held_bytes = 0;
+  uint64_t confirmed_count = 0;
+  // Of the commits that this replica has confirmed in the last 5 to 10 s.
+  double commits_per_second = 0;
+  double bytes_per_second = 0;
+  Duration p99_latency{};
+  std::vector<Problem> problems;
+};
+
+struct NodeSummary {
+  std::string node;
+  std::string rack;
+  uint64_t catalog_generation = 0;
+  uint64_t node_budget = 0;
+  std::vector<ReplicaSummary> replicas;  ///< Of the logs that the client's certificate covers.
 };
 
 }  // namespace rwal

@@ -7,7 +7,16 @@ namespace rwal {
 
 RWAL_DEFINE_FIELDS(LocateLogs, (1, log_names));
 RWAL_DEFINE_FIELDS(CreateLogs, (1, log_names), (2, log_budget), (3, primary_rack));
-RWAL_DEFINE_FIELDS(LogLocation, (1, log_name), (2, log_id), (3, replicas), (4, shares_connections));
-RWAL_DEFINE_FIELDS(LogLocations, (1, logs), (2, nodes));
+RWAL_DEFINE_FIELDS(LogLocation, (1, log_name), (2, log_id), (3, replicas), (4, shares_connections),
+                   (5, log_budget), (6, primary_rack));
+RWAL_DEFINE_FIELDS(LogLocations, (1, logs), (2, nodes), (3, catalog_generation), (4, racks),
+                   (5, draining_nodes));
+RWAL_DEFINE_FIELDS(GetNodeSummary, (1, requires_all_logs));
+RWAL_DEFINE_FIELDS(ReplicaSummary, (1, log_name), (2, log_id), (3, role), (4, active), (5, commit_lsn),
+                   (6, is_synchronized), (7, is_writable), (8, can_fail_over), (9, used_bytes),
+                   (10, held_bytes), (11, confirmed_count), (12, commits_per_second), (13, bytes_per_second),
+                   (14, p99_latency), (15, problems));
+RWAL_DEFINE_FIELDS(NodeSummary, (1, node), (2, rack), (3, catalog_generation), (4, node_budget),
+                   (5, replicas));
 
 }  // namespace rwal

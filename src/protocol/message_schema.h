@@ -119,7 +119,8 @@ RWAL_DEFINE_FIELDS(AdvanceCheckpoint, (1, checkpoint), (2, writer_name), (3, wri
                    (5, engine), (40, may_rewind), (300, first_commit_prefix));
 RWAL_DEFINE_FIELDS(AdminHistory, (1, expired_change_count), (2, changes));
 // Releases through 0.4 send the numeric value of `role` as field 2, which no receiver uses.
-RWAL_DEFINE_FIELDS(Identity, (1, log_name), (0, role), (3, name), (4, serial_number), (5, expiry_time));
+RWAL_DEFINE_FIELDS(Identity, (1, log_name), (0, role), (3, name), (4, serial_number), (5, expiry_time),
+                   (200, log_patterns));
 RWAL_DEFINE_FIELDS(ClientStatus, (1, address), (2, identity), (3, process_id), (4, client_index),
                    (5, connection_count), (6, writer_count), (7, reader_count), (8, writer_names),
                    (9, commits_per_second), (10, write_bytes_per_second), (11, read_bytes_per_second));
@@ -135,13 +136,13 @@ RWAL_DEFINE_TYPES(RequestBody, (1, GetStatus), (2, GetHistory), (3, InjectFault)
                   (14, GetAdminHistory), (15, ListClients), (16, ListWriters), (17, ConsumerOwnerRecord),
                   (18, WriterRemovalRecord), (19, NodePurgeRecord), (20, ArchiveExpiryRecord),
                   (1000, UnknownType), (12, CheckPosition), (13, TimeResetRecord), (21, UpgradeFormat),
-                  (40, GetEngineInfo), (50, RetireEngine), (60, LocateLogs), (61, ListLogs),
-                  (62, CreateLogs));
+                  (40, GetEngineInfo), (50, RetireEngine), (60, LocateLogs), (61, ListLogs), (62, CreateLogs),
+                  (63, GetNodeSummary));
 RWAL_DEFINE_TYPES(ResponseBody, (1, std::monostate), (2, Error), (3, NodeStatus),
                   (4, std::vector<EpochHistoryEntry>), (5, Lsn), (6, std::vector<Consumer>), (7, Outcome),
                   (8, CheckpointAdvanced), (9, NodeAddress), (10, AdminHistory),
                   (11, std::vector<ClientStatus>), (12, std::vector<WriterName>), (13, FormatUpgraded),
-                  (40, EngineInfo), (60, LogLocations));
+                  (40, EngineInfo), (60, LogLocations), (61, NodeSummary));
 // Number 92 is kChannelTypeNumber.
 RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topology), (4, OpenWriter),
                   (5, WriterOpened), (6, SubmitCommits), (7, CommitsConfirmed), (8, CommitsRefused),

@@ -183,6 +183,10 @@ bool Replica::is_client(ConnectionId connection) const {
   return components_->clients.get_connections().contains(connection);
 }
 
+Result<void> Replica::authorize_client(const ClientOrigin& origin) const {
+  return components_->access.authorize_client(origin);
+}
+
 bool Replica::can_exit() const { return components_->policy.can_exit(); }
 
 Role Replica::get_role() const { return components_->epoch_change.get_role(); }

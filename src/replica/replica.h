@@ -58,6 +58,8 @@ class Replica {
   [[nodiscard]] TimePoint get_next_deadline() const;
   /// Returns true if the node has admitted `connection` as a client.
   [[nodiscard]] bool is_client(ConnectionId connection) const;
+  /// Fails with kPermissionDenied if the certificate is revoked, or is that of a removed node.
+  [[nodiscard]] Result<void> authorize_client(const ClientOrigin& origin) const;
   [[nodiscard]] bool can_exit() const;
   [[nodiscard]] Role get_role() const;
   [[nodiscard]] NodeStatus get_status() const;

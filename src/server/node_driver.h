@@ -10,8 +10,10 @@ namespace rwal {
 /// Confines a `Node` to the handler's loop of `transport`. Other threads reach it only through posted events.
 class NodeDriver {
  public:
-  NodeDriver(ReplicaOptions options, NodeEnvironment environment, Transport& transport)
-      : node_(std::move(options), std::move(environment)), transport_(transport) {}
+  NodeDriver(ReplicaOptions options, NodeEnvironment environment, ClusterOptions cluster_options,
+             Transport& transport)
+      : node_(std::move(options), std::move(environment), std::move(cluster_options)),
+        transport_(transport) {}
 
   /// Of the initial log. For use before the node starts, while there are no events.
   RecoveryHandler& get_recovery_handler() { return node_.get_recovery_handler(); }

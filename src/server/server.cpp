@@ -6,6 +6,7 @@
 #include "platform/thread.h"
 #include "replica/log/retention.h"
 #include "server/archive_service.h"
+#include "server/catalog_service.h"
 #include "server/certificate_monitor.h"
 #include "server/descriptor_budget.h"
 #include "server/fault_injector.h"
@@ -55,14 +56,13 @@ class Server final : private ReplicaObserver {
         disk_(std::move(resources.data_directory), config.disk_model.flush_delay,
               config.disk_model.bandwidth),
         storage_(driver_, logger, metrics_),
-        volume_(disk_,
-                {.node_budget =
-                     config.node_budget != 0 ? config.node_budget : derive_node_budget(config.log_budget),
-                 .random_seed = generate_random_seed()},
+        volume_(disk_, {.node_budget = get_node_budget(config), .random_seed = generate_random_seed()},
                 driver_, logger, metrics_),
+        catalog_({resources.etcd, config.get_cluster_name()}, disk_, resources.archive.get(), options_.log_id,
+                 driver_, logger),
         metadata_(std::move(resources.etcd), resources.archive.get(), driver_),
         archive_(create_archive_service(std::move(resources.archive))),
-        driver_(options_, create_environment(), *transport_) {}
+        driver_(options_, create_environment(), create_cluster_options(config), *transport_) {}
 
   /// Returns only if the node cannot start.
   Result<void> run(const NodeConfig& node, CertificateMonitor& certificates) {
@@ -129,7 +129,8 @@ class Server final : private ReplicaObserver {
             .initial_storage = storage_,
             .initial_archive = initial_archive_.get(),
             .volume = &volume_,
-            .archive = archive_.get()};
+            .archive = archive_.get(),
+            .catalog = &catalog_};
   }
 
   /// No commit waits for the handler of a spare.
@@ -190,6 +191,7 @@ class Server final : private ReplicaObserver {
   DiskModel disk_;
   StorageService storage_;
   VolumeService volume_;
+  CatalogService catalog_;
   MetadataService metadata_;
   const std::unique_ptr<ArchiveService> archive_;
   const std::unique_ptr<ArchivePort> initial_archive_ =

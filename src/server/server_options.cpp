@@ -3,6 +3,7 @@
 #include <random>
 
 #include "config/shared_settings.h"
+#include "storage/volume/space_manager.h"
 
 namespace rwal {
 namespace {
@@ -48,6 +49,18 @@ ReplicaOptions create_replica_options(const ClusterConfig& config, const NodeCon
   options.writer_certificates = config.writer_certificates;
   options.shared_settings = list_shared_settings(config);
   for (const NodeConfig& member : config.nodes) options.nodes.push_back({member.name, member.address});
+  return options;
+}
+
+uint64_t get_node_budget(const ClusterConfig& config) {
+  return config.node_budget != 0 ? config.node_budget : derive_node_budget(config.log_budget);
+}
+
+ClusterOptions create_cluster_options(const ClusterConfig& config) {
+  const uint64_t node_budget = get_node_budget(config);
+  ClusterOptions options{.node_budget = node_budget,
+                         .max_replicas_per_node = get_store_budget(node_budget) / kMinStoreBytes};
+  for (const NodeConfig& node : config.nodes) options.configured_nodes[node.name] = {node.rack, node.address};
   return options;
 }
 

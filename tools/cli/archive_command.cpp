@@ -9,7 +9,7 @@ class ArchiveInitCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml");
-    config_options_.declare_options(options);
+    config_options_.declare_log_options(options);
     options.add_flag("--abandon-archive", abandons_archive_,
                      "Give up the archived history from before a recovery or a restore");
   }

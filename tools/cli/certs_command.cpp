@@ -39,6 +39,23 @@ bool is_etcd_authority_directory(const std::filesystem::path& directory) {
          std::filesystem::exists(get_certificate_paths(directory / "..", {}).ca_file, ignored_error);
 }
 
+Result<void> validate_log_patterns(const CertificateRequest& request) {
+  constexpr size_t kMaxPatternCount = 64;
+  const size_t max_count = request.role == kEtcdRole || request.role == "node" ? 0 : kMaxPatternCount;
+  if (request.log_patterns.size() > max_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--log is given {} times, expected at most {} for --role {}",
+                      request.log_patterns.size(), max_count, request.role);
+  }
+  for (const std::string_view pattern : request.log_patterns) {
+    if (pattern != "*" &&
+        !validate_identifier(pattern.substr(0, pattern.size() - (pattern.ends_with('*') ? 1 : 0))))
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--log {:?} is not a log's name, or a prefix of one and *", pattern);
+  }
+  return {};
+}
+
 class IssueCertificateCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
@@ -56,8 +73,14 @@ class IssueCertificateCommand : public Command {
                     "Name of the node or client; creates or renews NAME.crt and NAME.key")
         .set_value_name("NAME")
         .set_required();
-    options.add_option("--log-name", request_.log_name, "The log that accepts the certificate")
+    options
+        .add_option("--log-name,--cluster-name", request_.log_name,
+                    "The cluster that accepts the certificate: its cluster_name, or else its log_name")
         .set_value_name("NAME");
+    options
+        .add_option("--log", request_.log_patterns,
+                    "A client's log: a name, or a prefix and *; repeatable (default: only the initial log)")
+        .set_value_name("PATTERN");
     options.add_option("--host", request_.hosts, "DNS name or IP address of an HTTPS server; repeatable")
         .set_value_name("HOST");
     options.add_option("--days", validity_days_, "Days until the certificate expires");
@@ -66,6 +89,7 @@ class IssueCertificateCommand : public Command {
   Result<ExitStatus> run() override {
     RWAL_RETURN_IF_ERROR(validate_identifier(request_.name));
     RWAL_RETURN_IF_ERROR(validate_identifier(request_.log_name));
+    RWAL_RETURN_IF_ERROR(validate_log_patterns(request_));
     if (validity_days_ == 0 || validity_days_ > kMaxValidityDays) {
       return make_error(ErrorCode::kInvalidArgument, "--days {} is outside the range 1 to {}", validity_days_,
                         kMaxValidityDays);

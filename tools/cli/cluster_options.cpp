@@ -25,13 +25,29 @@ void ConfigOptions::declare_options(OptionList& options) {
       .set_value_name("KEY=VALUE");
 }
 
+void ConfigOptions::declare_log_options(OptionList& options) {
+  declare_options(options);
+  declare_log_option(options, log_name_);
+}
+
 Result<ClusterConfig> ConfigOptions::load_config() const {
   if (config_path_.empty())
     return make_error(ErrorCode::kInvalidArgument, "--config is required unless RWAL_CONFIG is set");
-  return rwal::load_config(config_path_, overrides_);
+  RWAL_ASSIGN_OR_RETURN(ClusterConfig config, rwal::load_config(config_path_, overrides_));
+  if (log_name_.empty() || log_name_ == config.log_name) return config;
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "this command cannot act on --log {}, but only on the initial log, log_name={}; nothing was "
+      "changed",
+      log_name_, config.log_name);
 }
 
 void ConnectionOptions::declare_options(OptionList& options) {
+  declare_cluster_options(options);
+  declare_log_option(options, log_name_);
+}
+
+void ConnectionOptions::declare_cluster_options(OptionList& options) {
   add_config_option(options, config_path_);
   options.add_option("--servers", servers_, "Node addresses; overrides those of --config")
       .set_value_name("HOST:PORT,...");
@@ -52,6 +68,7 @@ Result<ClientOptions> ConnectionOptions::get_client_options() const {
   if (!config_path_.empty()) {
     RWAL_ASSIGN_OR_RETURN(options, load_client_options(config_path_));
   }
+  if (!log_name_.empty()) options.log_name = log_name_;
   if (!servers_.empty()) options.servers = split_list(servers_);
   if (options.servers.empty())
     return make_error(ErrorCode::kInvalidArgument,
@@ -79,6 +96,13 @@ Result<ClientOptions> ConnectionOptions::get_client_options() const {
     }
   }
   return options;
+}
+
+void declare_log_option(OptionList& options, std::string& log_name) {
+  Option& option =
+      options.add_option("--log", log_name, "The log; the default is log_name").set_value_name("NAME");
+  // An empty shell variable must not select the initial log.
+  option.assign = [&log_name](const std::string& text) { return validate_identifier(log_name = text); };
 }
 
 void declare_assume_stopped(OptionList& options, std::vector<std::string>& nodes) {

@@ -13,30 +13,41 @@ namespace rwal {
 class ConfigOptions {
  public:
   void declare_options(OptionList& options);
+  /// Also declares `--log`, for a command that can act only on the initial log.
+  void declare_log_options(OptionList& options);
   [[nodiscard]] Result<ClusterConfig> load_config() const;
 
  private:
+  std::string log_name_;
   std::string config_path_;
   std::vector<std::string> overrides_;
 };
 
-/// `--config`, `--servers`, `--tls-*` and `--timeout`, for a command that is a client of the nodes.
+/// `--config`, `--log`, `--servers`, `--tls-*` and `--timeout`, for a command that is a client of the nodes.
 class ConnectionOptions {
  public:
   explicit ConnectionOptions(Duration default_timeout = kDefaultTimeout) : timeout_(default_timeout) {}
 
   void declare_options(OptionList& options);
+  /// Omits `--log`, for a command that acts on the whole cluster.
+  void declare_cluster_options(OptionList& options);
   [[nodiscard]] Result<ClientOptions> get_client_options() const;
   /// Empty without `--config`.
   [[nodiscard]] const std::string& get_config_path() const { return config_path_; }
+  /// Empty without `--log`.
+  [[nodiscard]] const std::string& get_log_name() const { return log_name_; }
   [[nodiscard]] Duration get_timeout() const { return timeout_; }
 
  private:
   std::string config_path_;
+  std::string log_name_;
   std::string servers_;
   TlsOptions tls_;
   Duration timeout_;
 };
+
+/// Declares `--log`.
+void declare_log_option(OptionList& options, std::string& log_name);
 
 void declare_assume_stopped(OptionList& options, std::vector<std::string>& nodes);
 

@@ -18,6 +18,7 @@ void add_parser_option(CLI::App& parser, const Option& option) {
       ->type_name(option.value_name)
       ->default_str(option.is_required ? "" : option.default_text)
       ->required(option.is_required)
+      ->allow_extra_args(option.is_repeatable && !option.name.starts_with('-'))
       ->multi_option_policy(option.is_repeatable ? CLI::MultiOptionPolicy::TakeAll
                                                  : CLI::MultiOptionPolicy::Throw)
       ->each(assign);

@@ -18,7 +18,7 @@ class AddNodeCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml --node n4 --address d.example:7400");
-    connection_.declare_options(options);
+    connection_.declare_cluster_options(options);
     options.add_option("--node", record_.node, "Name of the node").set_value_name("NODE").set_required();
     options.add_option("--address", record_.address, "Address for clients and peers")
         .set_value_name("HOST:PORT")
@@ -155,7 +155,7 @@ class RemoveNodeCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml --node n4");
-    connection_.declare_options(options);
+    connection_.declare_cluster_options(options);
     options.add_option("--node", record_.node, "Name of the node").set_value_name("NODE").set_required();
   }
 

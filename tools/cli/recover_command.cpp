@@ -9,7 +9,7 @@ class RecoverCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml --node n1");
-    config_options_.declare_options(options);
+    config_options_.declare_log_options(options);
     options
         .add_option("--node", request_.node, "The local node, whose log is kept. All nodes must be stopped")
         .set_value_name("NODE")

@@ -9,7 +9,7 @@ class ReinstateCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml");
-    config_options_.declare_options(options);
+    config_options_.declare_log_options(options);
     options.add_option("--log-id", request_.log_id_text, "The archived log, if etcd has no record of it")
         .set_value_name("ID");
     declare_assume_stopped(options, request_.assumed_stopped);

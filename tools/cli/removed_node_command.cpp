@@ -28,7 +28,7 @@ class PurgeNodeCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml --node n4");
-    connection_.declare_options(options);
+    connection_.declare_cluster_options(options);
     options.add_option("--node", record_.node, "Name of the removed node")
         .set_value_name("NODE")
         .set_required();

@@ -15,7 +15,7 @@ class RestoreCommand : public Command {
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml --node n1 --dry-run");
     options.add_example("--config drill.toml --node n1 --source file:///mnt/archive --to-lsn 4420");
-    config_options_.declare_options(options);
+    config_options_.declare_log_options(options);
     options.add_option("--node", request_.node, "The local node, which becomes the first primary")
         .set_value_name("NODE")
         .set_required();

@@ -13,6 +13,11 @@ namespace rwal {
 /// Returns the RFC 3339 form with milliseconds.
 std::string format_utc_time(Duration unix_time);
 
+/// Returns "-" for a zero `duration`.
+inline std::string format_optional_milliseconds(Duration duration) {
+  return duration == Duration{} ? "-" : fmt::format("{:.1f}ms", 1000 * to_seconds(duration));
+}
+
 /// All `rows` have the same number of cells.
 std::string format_table(const std::vector<std::vector<std::string>>& rows);
 std::string format_status_table(const ClusterStatus& cluster);

@@ -8,7 +8,7 @@ class UpgradeCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml");
-    connection_.declare_options(options);
+    connection_.declare_cluster_options(options);
   }
 
   Result<ExitStatus> run() override {

@@ -48,7 +48,9 @@ Result<void> create_dev_certificates(const std::filesystem::path& directory, con
   RWAL_RETURN_IF_ERROR(issue(kEtcdAuthority, "etcd", "member"));
   RWAL_RETURN_IF_ERROR(
       issue_certificate(directory / kEtcdAuthority, {config.get_cluster_name(), "etcd", "client"}));
-  RWAL_RETURN_IF_ERROR(issue(kLogAuthority, "admin", "admin"));
+  CertificateRequest admin{config.get_cluster_name(), "admin", "admin", {"127.0.0.1"}};
+  admin.log_patterns = {"*"};
+  RWAL_RETURN_IF_ERROR(issue_certificate(directory / kLogAuthority, admin));
   for (const NodeConfig& node : config.nodes) RWAL_RETURN_IF_ERROR(issue(kLogAuthority, "node", node.name));
   return {};
 }

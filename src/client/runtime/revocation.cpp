@@ -35,6 +35,14 @@ Result<ExactRevocationCheck> reload_entries(const std::string& path, EffectiveDe
 
 }  // namespace
 
+Result<std::string> get_certificate_role(const x509_st* certificate, const std::string& log_name,
+                                         bool is_initial_log) {
+  RWAL_ASSIGN_OR_RETURN(const Identity identity, read_identity(certificate, ErrorCode::kPermissionDenied));
+  if (identity.covers_log(log_name, is_initial_log)) return std::string(get_access_role_name(identity.role));
+  return make_error(ErrorCode::kPermissionDenied, "the certificate with {} does not cover log={:?}",
+                    format_identity(identity), log_name);
+}
+
 Result<RevocationCheck> load_deny_list(const std::string& path) {
   RWAL_ASSIGN_OR_RETURN(DenyList list, read_deny_list(path));
   for (const auto& entry : list.expiry_times_by_serial_number) list.serial_numbers.insert(entry.first);

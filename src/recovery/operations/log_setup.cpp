@@ -7,7 +7,8 @@
 #include "archive/format/archive_marker.h"
 #include "archive/format/unmarked_logs.h"
 #include "client/runtime/admin_client.h"
-#include "metadata/etcd_store.h"
+#include "metadata/catalog_store.h"
+#include "platform/worker_pool.h"
 
 namespace rwal {
 namespace {
@@ -17,6 +18,17 @@ Result<void> write_marker(const ClusterConfig& config, LogId log_id) {
   // The marker of a recovered or restored log also names its parent, and must stay as it is.
   if (read_archive_marker(*store, log_id)) return {};
   return write_archive_marker(*store, {.log_id = log_id, .log_name = config.log_name});
+}
+
+Result<void> mark_catalog_logs(const ClusterConfig& config, const EtcdStore& etcd) {
+  CatalogStore catalog(etcd, config.get_cluster_name());
+  // The etcd user of a cluster with one log may be limited to that log's key.
+  if (Result<void> result = catalog.refresh_catalog(); !result)
+    return result.error().code == ErrorCode::kPermissionDenied ? Result<void>() : result;
+  std::vector<CatalogLog> logs;
+  for (const auto& [log_name, log] : catalog.get_catalog()->logs) logs.push_back(log);
+  RWAL_ASSIGN_OR_RETURN(const auto store, open_configured_archive(config));
+  return write_catalog_markers(*store, config.get_cluster_name(), logs);
 }
 
 /// A new log starts at lsn 1 and knows of no fork, so it would accept the lsns that engines have stored.
@@ -105,12 +117,29 @@ Result<EpochRecord> create_log(const ClusterConfig& config, uint32_t format_vers
                     reply->record.log_id);
 }
 
+Result<void> write_catalog_markers(ObjectStore& store, const std::string& cluster_name,
+                                   const std::vector<CatalogLog>& logs) {
+  constexpr size_t kMarkerThreadCount = 32;
+  std::vector<std::future<Result<void>>> calls;
+  WorkerPool pool("rwal-marker", kMarkerThreadCount);
+  calls.reserve(logs.size());
+  for (const CatalogLog& log : logs) {
+    calls.push_back(pool.submit_call([&] {
+      return write_archive_marker(
+          store, {.log_id = log.log_id, .log_name = format_record_name(cluster_name, log.log_name)});
+    }));
+  }
+  for (auto& call : calls) RWAL_RETURN_IF_ERROR(call.get());
+  return {};
+}
+
 Result<LogId> add_archive(const ClusterConfig& config, bool abandons_archive) {
   if (config.archive_url.empty()) return make_error(ErrorCode::kInvalidArgument, "archive_url is not set");
   RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
   RWAL_ASSIGN_OR_RETURN(const MetadataReply reply, etcd.read_record());
   if (!abandons_archive) RWAL_RETURN_IF_ERROR(check_no_inherited_archive(config, reply.record.log_id));
   RWAL_RETURN_IF_ERROR(write_marker(config, reply.record.log_id));
+  RWAL_RETURN_IF_ERROR(mark_catalog_logs(config, etcd));
   return reply.record.log_id;
 }
 

@@ -1,0 +1,79 @@
+#include "metadata/catalog_codec.h"
+
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/bytes.h"
+
+namespace rwal {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kCatalogFormatVersion = 1;
+
+template <typename Value>
+Result<Value> decode_catalog_value(std::string_view text, const auto& convert) {
+  try {
+    const json value = json::parse(text);
+    if (value.at("version") == kCatalogFormatVersion) return convert(value);
+    return make_error(ErrorCode::kUnsupportedVersion, "the value has version={}, expected {}",
+                      value.at("version").dump(), kCatalogFormatVersion);
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kCorruption, "the value is not part of a catalog: {}", exception.what());
+  }
+}
+
+}  // namespace
+
+std::string encode_catalog_head(const CatalogHead& head) {
+  json nodes = json::object();
+  for (const auto& [name, node] : head.nodes) {
+    nodes[name] = {
+        {"rack", node.rack}, {"address", node.address}, {"is_draining", node.state == NodeState::kDraining}};
+  }
+  return json{{"version", kCatalogFormatVersion},
+              {"generation", head.generation},
+              {"checksum", head.checksum},
+              {"nodes", nodes}}
+      .dump();
+}
+
+Result<CatalogHead> decode_catalog_head(std::string_view text) {
+  return decode_catalog_value<CatalogHead>(text, [](const json& value) {
+    CatalogHead head{value.at("generation"), value.at("checksum")};
+    for (const auto& [name, node] : value.at("nodes").items()) {
+      head.nodes[name] = {node.at("rack"), node.at("address"),
+                          node.at("is_draining") ? NodeState::kDraining : NodeState::kActive};
+    }
+    return head;
+  });
+}
+
+std::string encode_catalog_log(const CatalogLog& log) {
+  return json{{"version", kCatalogFormatVersion},
+              {"log_id", fmt::format("{:016x}", log.log_id)},
+              {"log_budget", log.settings.log_budget},
+              {"primary_rack", log.settings.primary_rack},
+              {"replicas", log.replicas}}
+      .dump();
+}
+
+Result<CatalogLog> decode_catalog_log(std::string log_name, std::string_view text) {
+  return decode_catalog_value<CatalogLog>(text, [&](const json& value) {
+    return CatalogLog{.log_name = std::move(log_name),
+                      .log_id = {std::stoull(value.at("log_id").get<std::string>(), nullptr, 16)},
+                      .settings = {value.at("log_budget"), value.at("primary_rack")},
+                      .replicas = value.at("replicas")};
+  });
+}
+
+uint64_t compute_logs_checksum(const std::map<std::string, CatalogLog>& logs) {
+  uint64_t sum = 0;
+  for (const auto& [log_name, log] : logs)
+    sum += compute_crc32c(fmt::format("{} {:016x} {}", log_name, log.log_id, fmt::join(log.replicas, " ")));
+  return sum;
+}
+
+}  // namespace rwal

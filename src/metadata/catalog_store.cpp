@@ -1,0 +1,175 @@
+#include "metadata/catalog_store.h"
+
+#include <nlohmann/json.hpp>
+
+#include "metadata/record_codec.h"
+#include "net/base64.h"
+
+namespace rwal {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kCatalogKeyRoot = "/rwal/logs/";
+/// The transport limits a response to 1 MiB.
+constexpr size_t kCatalogKeysPerPage = 512;
+/// etcd's default `--max-txn-ops` of 128 limits the sum of the widths of a transaction and of a nested one.
+constexpr size_t kPutsPerNestedTransaction = 64;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  int64_t revision = 0;
+};
+
+struct CatalogResponse {
+  int64_t revision = 0;
+  std::vector<KeyValue> entries;
+  bool has_more = false;
+  bool has_succeeded = false;
+};
+
+Result<CatalogResponse> post_catalog_request(EtcdSession& session, std::string_view path,
+                                             const json& request) {
+  RWAL_ASSIGN_OR_RETURN(const std::string text, session.post_request(path, request.dump(), kEtcdTimeout));
+  try {
+    const json document = json::parse(text);
+    CatalogResponse response{.revision = std::stoll(document.at("header").at("revision").get<std::string>()),
+                             .has_more = document.value("more", false),
+                             .has_succeeded = document.value("succeeded", false)};
+    for (const json& entry : document.value("kvs", json::array())) {
+      response.entries.push_back({decode_base64(entry.at("key").get<std::string>()).value_or(""),
+                                  decode_base64(entry.value("value", "")).value_or(""),
+                                  std::stoll(entry.at("mod_revision").get<std::string>())});
+    }
+    return response;
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kUnavailable, "etcd sent an invalid response: {}", exception.what());
+  }
+}
+
+/// Returns the first key after all keys with `prefix`, which ends with a slash.
+std::string encode_prefix_end(std::string prefix) {
+  ++prefix.back();
+  return encode_base64(prefix);
+}
+
+json create_put(const std::string& key, const std::string& value) {
+  return {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
+}
+
+json nest_puts(std::vector<json> puts) {
+  json transactions = json::array();
+  for (size_t index = 0; index < puts.size(); ++index)
+    transactions[index / kPutsPerNestedTransaction]["request_txn"]["success"].push_back(
+        std::move(puts[index]));
+  return transactions;
+}
+
+}  // namespace
+
+CatalogStore::CatalogStore(const EtcdStore& etcd, const std::string& cluster_name)
+    : session_(etcd.get_session().clone_for_checks()),
+      key_prefix_(fmt::format("{}{}/", kCatalogKeyRoot, cluster_name)),
+      catalog_(std::make_shared<Catalog>(Catalog{.cluster_name = cluster_name})) {}
+
+Result<void> CatalogStore::refresh_catalog() {
+  RWAL_ASSIGN_OR_RETURN(
+      const CatalogResponse response,
+      post_catalog_request(session_, "/v3/kv/range", {{"key", encode_base64(get_head_key())}}));
+  const KeyValue stored = response.entries.empty() ? KeyValue{} : response.entries.front();
+  if (stored.revision == head_revision_ && stored.value == head_text_) return {};
+
+  const Result<CatalogHead> head =
+      response.entries.empty() ? CatalogHead{} : decode_catalog_head(stored.value);
+  if (!head) return make_error(head.error().code, "etcd key {}: {}", stored.key, head.error().message);
+  Catalog catalog{catalog_->cluster_name, head->generation, head->nodes};
+  const auto matches_head = [&] { return compute_logs_checksum(catalog.logs) == head->checksum; };
+  // The changed keys do not suffice after a deletion, or if etcd was restored from a backup.
+  const bool reads_changes = head_revision_ > 0 && stored.revision > head_revision_;
+  if (reads_changes) {
+    catalog.logs = catalog_->logs;
+    RWAL_RETURN_IF_ERROR(read_logs(head_revision_, response.revision, catalog));
+  }
+  if (!reads_changes || !matches_head()) {
+    catalog.logs.clear();
+    RWAL_RETURN_IF_ERROR(read_logs(0, response.revision, catalog));
+  }
+  has_valid_checksum_ = matches_head();
+  catalog_ = std::make_shared<Catalog>(std::move(catalog));
+  head_text_ = stored.value;
+  head_revision_ = stored.revision;
+  return {};
+}
+
+Result<void> CatalogStore::read_logs(int64_t min_revision, int64_t revision, Catalog& catalog) {
+  const std::string prefix = get_log_key_prefix();
+  json request = {{"key", encode_base64(prefix)},
+                  {"range_end", encode_prefix_end(prefix)},
+                  {"revision", std::to_string(revision)},
+                  {"limit", kCatalogKeysPerPage}};
+  if (min_revision > 0) request["min_mod_revision"] = std::to_string(min_revision + 1);
+  for (;;) {
+    RWAL_ASSIGN_OR_RETURN(const CatalogResponse page,
+                          post_catalog_request(session_, "/v3/kv/range", request));
+    for (const KeyValue& entry : page.entries) {
+      // A damaged entry shows in the checksum, and must not hide the other logs.
+      if (const auto log = decode_catalog_log(entry.key.substr(prefix.size()), entry.value))
+        catalog.logs[log->log_name] = *log;
+    }
+    if (!page.has_more || page.entries.empty()) return {};
+    request["key"] = encode_base64(page.entries.back().key + '\0');
+  }
+}
+
+Result<void> CatalogStore::swap_catalog(const Catalog& target) {
+  RWAL_RETURN_IF_ERROR(check_integrity());
+  Catalog next{catalog_->cluster_name, catalog_->generation + 1, target.nodes, catalog_->logs};
+  std::vector<json> puts;
+  size_t changed_count = 0;
+  for (const auto& [log_name, log] : target.logs) {
+    if (changed_count == kMaxLogsPerSwap) break;
+    const CatalogLog previous = std::exchange(next.logs[log_name], log);
+    if (previous == log) continue;
+    ++changed_count;
+    puts.push_back(create_put(get_log_key_prefix() + log_name, encode_catalog_log(log)));
+    if (previous.log_id == log.log_id) continue;
+    const EpochRecord record{.log_id = log.log_id, .initial_format_version = kClusterFormatVersion};
+    puts.push_back(create_put(std::string(kCatalogKeyRoot) + format_record_name(next.cluster_name, log_name),
+                              encode_stored_record({record, /*write_id=*/log.log_id.value})));
+  }
+  std::string head_text =
+      encode_catalog_head({next.generation, compute_logs_checksum(next.logs), next.nodes});
+  puts.push_back(create_put(get_head_key(), head_text));
+
+  json comparison = {{"key", encode_base64(get_head_key())},
+                     {"target", "MOD"},
+                     {"result", "EQUAL"},
+                     {"mod_revision", std::to_string(head_revision_)}};
+  // If only the head is lost, a new catalog must not replace the epoch records of the old one.
+  if (head_revision_ == 0)
+    comparison.update({{"key", encode_base64(key_prefix_)}, {"range_end", encode_prefix_end(key_prefix_)}});
+  const json request = {{"compare", json::array({comparison})}, {"success", nest_puts(std::move(puts))}};
+  RWAL_ASSIGN_OR_RETURN(const CatalogResponse response,
+                        post_catalog_request(session_, "/v3/kv/txn", request));
+  if (response.has_succeeded) {
+    catalog_ = std::make_shared<Catalog>(std::move(next));
+    head_text_ = std::move(head_text);
+    head_revision_ = response.revision;
+    return {};
+  }
+  RWAL_RETURN_IF_ERROR(refresh_catalog());
+  if (head_revision_ > 0) return {};
+  return make_error(ErrorCode::kCorruption, "etcd has keys below {}, but not {}; run `rwal etcd rebuild`",
+                    key_prefix_, get_head_key());
+}
+
+Result<void> CatalogStore::check_integrity() const {
+  if (has_valid_checksum_) return {};
+  return make_error(
+      ErrorCode::kCorruption,
+      "the etcd keys below {} do not match the checksum of catalog_generation={}; run `rwal etcd rebuild`",
+      get_log_key_prefix(), catalog_->generation);
+}
+
+}  // namespace rwal

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata/catalog_codec.h"
+#include "metadata/etcd_session.h"
+#include "metadata/etcd_store.h"
+
+namespace rwal {
+
+/// The catalog of one cluster in etcd, and a cached copy of it. Each method blocks, and fails like those of
+/// `EtcdStore`. Not thread-safe.
+///
+/// All keys start with /rwal/logs/CLUSTER_NAME/, so the etcd permission of release 0.4 covers them.
+class CatalogStore {
+ public:
+  /// One swap changes at most this many logs, which keeps it below etcd's default `--max-request-bytes`.
+  static constexpr size_t kMaxLogsPerSwap = 1000;
+
+  /// Has its own connections, so another thread than that of `etcd` may use it.
+  CatalogStore(const EtcdStore& etcd, const std::string& cluster_name);
+
+  /// Makes the copy current, linearizably. An unchanged catalog costs the read of one key.
+  Result<void> refresh_catalog();
+  /// Stores the nodes of `target`, and the first `kMaxLogsPerSwap` of its logs that differ, as the next
+  /// generation. The same transaction creates the epoch record of each new log. If etcd no longer
+  /// has the copy, it only refreshes that. The caller then computes its `target` again.
+  Result<void> swap_catalog(const Catalog& target);
+
+  /// Empty before the first refresh, and while etcd has no catalog.
+  [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
+  /// Fails with kCorruption if somebody has deleted or changed a key of the catalog. The copy has the others.
+  [[nodiscard]] Result<void> check_integrity() const;
+
+ private:
+  /// Adds the logs that have changed after `min_revision`, as of `revision`.
+  Result<void> read_logs(int64_t min_revision, int64_t revision, Catalog& catalog);
+  [[nodiscard]] std::string get_head_key() const { return key_prefix_ + "catalog"; }
+  [[nodiscard]] std::string get_log_key_prefix() const { return key_prefix_ + "entries/"; }
+
+  EtcdSession session_;
+  std::string key_prefix_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::string head_text_;
+  int64_t head_revision_ = 0;
+  bool has_valid_checksum_ = true;
+};
+
+}  // namespace rwal

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+
+#include "placement/catalog_changes.h"
+
+namespace rwal {
+
+/// The settings of a node that concern the catalog.
+struct ClusterOptions {
+  std::map<std::string, CatalogNode> configured_nodes;  ///< The first catalog has them.
+  uint64_t node_budget = 0;
+  uint64_t max_replicas_per_node = UINT64_MAX;
+};
+
+struct CatalogRequest {
+  /// A generation that existed before this request. If etcd's is lower, etcd has lost changes.
+  uint64_t min_generation = 0;
+  CatalogChange change;  ///< Empty for a read. May run on another thread, and several times.
+};
+
+struct CatalogResult {
+  /// The newest that the node has: etcd's, or else the one in its data directory. Never null.
+  std::shared_ptr<const Catalog> catalog;
+  bool is_stored = false;      ///< The data directory has `catalog` durably.
+  bool is_etcd_stale = false;  ///< etcd has answered with an earlier generation than one that has existed.
+  Result<void> read_status;    ///< Succeeds if `catalog` is the result of a linearizable read.
+  Result<void> change_status;  ///< Includes `read_status`. After kUnavailable the change may still happen.
+};
+
+/// The catalog in etcd. Requests run in order, and each ends in `Node::handle_catalog_result`.
+class CatalogPort {
+ public:
+  virtual ~CatalogPort() = default;
+  virtual void submit_request(CatalogRequest request) = 0;
+};
+
+}  // namespace rwal

@@ -1,0 +1,51 @@
+#include "node/replica_summarizer.h"
+
+namespace rwal {
+namespace {
+
+constexpr size_t kSummariesPerRound = 8;
+
+}  // namespace
+
+void ReplicaSummarizer::advance() {
+  if (jobs_.empty()) return;
+  Job& job = jobs_.front();
+  const auto& replicas = context_.replicas.get_replicas();
+  size_t summary_count = 0;
+  for (auto entry = replicas.lower_bound(job.next_id); entry != replicas.end(); ++entry) {
+    if (!entry->second->is_started() || !job.filter(*entry->second)) continue;
+    if (summary_count++ == kSummariesPerRound) {
+      job.next_id = entry->first;
+      return;
+    }
+    job.summary.replicas.push_back(summarize_replica(*entry->second));
+  }
+  job.summary.node = context_.options.node;
+  job.summary.rack = context_.options.rack;
+  job.summary.catalog_generation = context_.catalog->generation;
+  job.summary.node_budget = options_.node_budget;
+  job.callback(std::move(job.summary));
+  jobs_.pop_front();
+}
+
+ReplicaSummary ReplicaSummarizer::summarize_replica(HostedReplica& hosted) {
+  NodeStatus status = context_.replicas.wake_replica(hosted).get_status();
+  const LogTraffic::Summary traffic = hosted.get_traffic().summarize_traffic(context_.now);
+  return {.log_name = hosted.get_log_name(),
+          .log_id = hosted.get_log_id(),
+          .role = status.role,
+          .active = std::move(status.active),
+          .commit_lsn = status.commit_lsn,
+          .is_synchronized = status.is_synchronized,
+          .is_writable = status.is_writable,
+          .can_fail_over = status.can_fail_over,
+          .used_bytes = status.used_bytes,
+          .held_bytes = status.held_bytes,
+          .confirmed_count = status.confirmed_count,
+          .commits_per_second = traffic.commits_per_second,
+          .bytes_per_second = traffic.bytes_per_second,
+          .p99_latency = traffic.p99_latency,
+          .problems = std::move(status.problems)};
+}
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_library(placement PUBLIC rwal_config)

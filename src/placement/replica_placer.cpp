@@ -1,0 +1,129 @@
+#include "placement/replica_placer.h"
+
+#include <algorithm>
+
+namespace rwal {
+namespace {
+
+/// In three racks, each node then has four partners.
+constexpr size_t kNodesPerGroup = 6;
+
+size_t count_racks(const auto& nodes) {
+  std::set<std::string_view> racks;
+  for (const auto* node : nodes) racks.insert(node->rack);
+  return racks.size();
+}
+
+}  // namespace
+
+ReplicaPlacer::ReplicaPlacer(const Catalog& catalog, PlacementLimits limits) : limits_(std::move(limits)) {
+  for (const auto& [name, node] : catalog.nodes) {
+    if (node.state != NodeState::kActive) continue;
+    nodes_[name] = {
+        .name = name, .rack = node.rack, .is_reachable = !limits_.unreachable_nodes.contains(name)};
+  }
+  assign_groups();
+  for (const auto& [log_name, log] : catalog.logs) count_log(find_nodes(log.replicas));
+}
+
+void ReplicaPlacer::assign_groups() {
+  NodeList nodes;
+  for (auto& [name, node] : nodes_) nodes.push_back(&node);
+  std::ranges::stable_sort(nodes, {}, &NodeLoad::rack);
+  rack_count_ = count_racks(nodes);
+  for (size_t group_count = nodes.size() / kNodesPerGroup; group_count > 1; --group_count) {
+    std::vector<NodeList> groups(group_count);
+    for (size_t index = 0; index < nodes.size(); ++index) groups[index % group_count].push_back(nodes[index]);
+    const auto lacks_rack = [&](const NodeList& group) {
+      return count_racks(group) < std::min(rack_count_, kReplicaCount);
+    };
+    if (std::ranges::any_of(groups, lacks_rack)) continue;
+    for (size_t index = 0; index < nodes.size(); ++index) nodes[index]->group_index = index % group_count;
+    return;
+  }
+}
+
+Result<std::vector<std::string>> ReplicaPlacer::place_log(const LogSettings& settings) {
+  if (rack_count_ < 2) {
+    return make_error(ErrorCode::kInvalidArgument, "the active nodes have rack_count={}, expected at least 2",
+                      rack_count_);
+  }
+  const auto is_in_primary_rack = [&](const auto& entry) {
+    return entry.second.rack == settings.primary_rack;
+  };
+  if (!settings.primary_rack.empty() && std::ranges::none_of(nodes_, is_in_primary_rack))
+    return make_error(ErrorCode::kInvalidArgument, "no active node is in primary_rack={}",
+                      settings.primary_rack);
+
+  NodeList selected;
+  while (selected.size() < std::min(kReplicaCount, nodes_.size())) {
+    NodeLoad* node = select_node(selected, selected.empty() ? settings.primary_rack : "");
+    if (node != nullptr) selected.push_back(node);
+    if (node == nullptr || count_racks(selected) < std::min(selected.size(), rack_count_)) {
+      return make_error(ErrorCode::kNoSpace,
+                        "the nodes of a rack have replica_count={}, which is the limit of their node_budget; "
+                        "raise node_budget or add nodes",
+                        limits_.max_replicas_per_node);
+    }
+  }
+  selected = assign_roles(std::move(selected), settings.primary_rack);
+  count_log(selected);
+  std::vector<std::string> names;
+  for (const NodeLoad* node : selected) names.push_back(node->name);
+  return names;
+}
+
+ReplicaPlacer::NodeLoad* ReplicaPlacer::select_node(const NodeList& selected, const std::string& rack) {
+  const auto rank_node = [&](const NodeLoad& node) {
+    uint64_t shared_log_count = 0;
+    for (const NodeLoad* other : selected) {
+      if (const auto entry = node.shared_log_counts.find(other); entry != node.shared_log_counts.end())
+        shared_log_count += entry->second;
+    }
+    // The last criterion spreads a node's logs over its partners, which then share its load after a failure.
+    return std::tuple(std::ranges::count(selected, node.rack, &NodeLoad::rack), !node.is_reachable,
+                      std::ranges::count(selected, node.group_index, &NodeLoad::group_index) == 0,
+                      node.replica_count, shared_log_count);
+  };
+  NodeLoad* best = nullptr;
+  for (auto& [name, node] : nodes_) {
+    if (node.replica_count >= limits_.max_replicas_per_node || std::ranges::count(selected, &node) > 0 ||
+        (!rack.empty() && node.rack != rack))
+      continue;
+    if (best == nullptr || rank_node(node) < rank_node(*best)) best = &node;
+  }
+  return best;
+}
+
+ReplicaPlacer::NodeList ReplicaPlacer::assign_roles(NodeList nodes, const std::string& primary_rack) {
+  const auto rank_order = [&](const NodeList& order) {
+    uint64_t role_count = 0;
+    for (size_t role = 0; role < order.size(); ++role) role_count += order[role]->role_counts.at(role);
+    return std::tuple(order[0]->rack == order[1]->rack, !order[0]->is_reachable || !order[1]->is_reachable,
+                      order[0]->rack != primary_rack, role_count);
+  };
+  std::ranges::sort(nodes, {}, &NodeLoad::name);
+  NodeList best = nodes;
+  while (std::ranges::next_permutation(nodes, {}, &NodeLoad::name).found) {
+    if (rank_order(nodes) < rank_order(best)) best = nodes;
+  }
+  return best;
+}
+
+void ReplicaPlacer::count_log(const NodeList& nodes) {
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    ++nodes[index]->replica_count;
+    ++nodes[index]->role_counts.at(std::min(index, kReplicaCount - 1));
+    for (const NodeLoad* other : nodes) ++nodes[index]->shared_log_counts[other];
+  }
+}
+
+ReplicaPlacer::NodeList ReplicaPlacer::find_nodes(const std::vector<std::string>& names) {
+  NodeList nodes;
+  for (const std::string& name : names) {
+    if (const auto node = nodes_.find(name); node != nodes_.end()) nodes.push_back(&node->second);
+  }
+  return nodes;
+}
+
+}  // namespace rwal

@@ -1,0 +1,1 @@
+rwal_add_test(placement rwal_placement)

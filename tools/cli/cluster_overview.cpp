@@ -1,0 +1,168 @@
+#include "cli/cluster_overview.h"
+
+#include <algorithm>
+
+#include "cli/json_line.h"
+#include "cli/text_output.h"
+#include "config/units.h"
+
+namespace rwal {
+namespace {
+
+using NodeIndex = std::map<std::string, NodeOverview*>;
+
+void add_to_problem_group(const Problem& problem, const std::string& node, const std::string& log_name,
+                          std::vector<ProblemGroup>& groups) {
+  auto group =
+      std::ranges::find(groups, problem.kind, [](const ProblemGroup& other) { return other.example.kind; });
+  if (group == groups.end()) group = groups.insert(group, {problem});
+  if (!node.empty()) group->nodes.insert(node);
+  if (!log_name.empty() && (group->log_names.empty() || group->log_names.back() != log_name))
+    group->log_names.push_back(log_name);
+}
+
+/// A new epoch needs synchronized replicas in two racks.
+bool survives_rack_loss(const SurveyedLog& log, const std::string& lost_rack, const NodeIndex& nodes) {
+  std::set<std::string> racks;
+  for (const auto& [node, replica] : log.replicas) {
+    if (replica.is_synchronized) racks.insert(nodes.at(node)->rack);
+  }
+  racks.erase(lost_rack);
+  return log.summary.is_writable && racks.size() >= 2;
+}
+
+void add_log_load(const SurveyedLog& log, const NodeIndex& nodes) {
+  for (const NodeAddress& replica : log.location.replicas) {
+    if (nodes.contains(replica.node)) ++nodes.at(replica.node)->replica_count;
+  }
+  for (const auto& [name, replica] : log.replicas) {
+    NodeOverview& node = *nodes.at(name);
+    node.used_bytes += replica.used_bytes;
+    node.bytes_per_second += log.summary.bytes_per_second;
+    if (replica.role == Role::kStandby) ++node.standby_count;
+    if (name != log.primary) continue;
+    ++node.primary_count;
+    node.commits_per_second += replica.commits_per_second;
+    node.p99_latency = std::max(node.p99_latency, replica.p99_latency);
+  }
+}
+
+void add_log_problems(const SurveyedLog& log, std::vector<ProblemGroup>& groups) {
+  const std::string& log_name = log.location.log_name;
+  if (log.primary.empty()) {
+    add_to_problem_group(
+        {"no primary has answered", "get etcd and two of the log's nodes running", "no_primary"}, "",
+        log_name, groups);
+  }
+  for (const auto& [node, replica] : log.replicas) {
+    for (const Problem& problem : replica.problems) add_to_problem_group(problem, node, log_name, groups);
+  }
+}
+
+std::string format_problem_group(const ProblemGroup& group) {
+  std::string subject;
+  if (!group.log_names.empty()) subject = "log " + group.log_names.front();
+  if (group.log_names.size() > 1) subject += fmt::format(" and {} more", group.log_names.size() - 1);
+  if (!group.nodes.empty())
+    subject += fmt::format("{}{}", subject.empty() ? "" : " on ", fmt::join(group.nodes, ", "));
+  return fmt::format("- {}: {}\n  Action: {}\n", subject, group.example.description, group.example.action);
+}
+
+std::string format_rack_line(const ClusterOverview& overview) {
+  std::vector<std::string> parts;
+  for (const auto& [rack, log_count] : overview.dependent_log_counts) {
+    if (log_count > 0) parts.push_back(fmt::format("{} without rack {}", log_count, rack));
+  }
+  if (parts.empty()) return "Every log survives the loss of any one rack.\n";
+  return fmt::format("Logs that would stop: {}.\n", fmt::join(parts, ", "));
+}
+
+}  // namespace
+
+ClusterOverview create_overview(const ClusterSurvey& survey) {
+  ClusterOverview overview{survey.catalog_generation, survey.logs.size()};
+  for (const SurveyedNode& node : survey.nodes) {
+    const char* reachable_state = node.is_draining ? "draining" : "active";
+    overview.nodes.push_back({.node = node.identity.node,
+                              .rack = node.rack,
+                              .address = node.identity.address,
+                              .state = node.summary ? reachable_state : "unreachable",
+                              .node_budget = node.summary ? node.summary->node_budget : 0});
+    if (!node.rack.empty()) overview.dependent_log_counts[node.rack] = 0;
+    if (node.summary) continue;
+    add_to_problem_group({"unreachable: " + node.summary.error().message,
+                          "check the machine, its network and its certificate, or start it with `rwal serve`",
+                          "node_unreachable"},
+                         node.identity.node, "", overview.problems);
+  }
+  NodeIndex nodes;
+  for (NodeOverview& node : overview.nodes) nodes[node.node] = &node;
+  for (const SurveyedLog& log : survey.logs) {
+    if (!log.summary.is_writable) ++overview.not_writable_count;
+    if (!log.summary.can_fail_over) ++overview.cannot_fail_over_count;
+    for (auto& [rack, log_count] : overview.dependent_log_counts) {
+      if (!survives_rack_loss(log, rack, nodes)) ++log_count;
+    }
+    add_log_load(log, nodes);
+    add_log_problems(log, overview.problems);
+  }
+  return overview;
+}
+
+std::string format_overview_json(const ClusterOverview& overview) {
+  auto nodes = nlohmann::ordered_json::array();
+  for (const NodeOverview& node : overview.nodes) {
+    nodes.push_back({{"node", node.node},
+                     {"rack", encode_optional_text(node.rack)},
+                     {"address", node.address},
+                     {"state", node.state},
+                     {"replica_count", node.replica_count},
+                     {"primary_count", node.primary_count},
+                     {"standby_count", node.standby_count},
+                     {"commits_per_second", node.commits_per_second},
+                     {"bytes_per_second", node.bytes_per_second},
+                     {"p99_ms", encode_optional_milliseconds(node.p99_latency)},
+                     {"used_bytes", node.used_bytes},
+                     {"node_budget", node.node_budget}});
+  }
+  auto racks = nlohmann::ordered_json::array();
+  for (const auto& [rack, log_count] : overview.dependent_log_counts)
+    racks.push_back({{"rack", rack}, {"dependent_log_count", log_count}});
+  auto problems = nlohmann::ordered_json::array();
+  for (const ProblemGroup& group : overview.problems) {
+    problems.push_back({{"kind", group.example.kind},
+                        {"description", group.example.description},
+                        {"action", group.example.action},
+                        {"nodes", group.nodes},
+                        {"logs", group.log_names}});
+  }
+  return format_line({{"catalog_generation", overview.catalog_generation},
+                      {"log_count", overview.log_count},
+                      {"not_writable_count", overview.not_writable_count},
+                      {"cannot_fail_over_count", overview.cannot_fail_over_count},
+                      {"nodes", nodes},
+                      {"racks", racks},
+                      {"problems", problems}});
+}
+
+std::string format_overview_text(const ClusterOverview& overview) {
+  std::vector<std::vector<std::string>> rows{{"NODE", "RACK", "STATE", "REPLICAS", "PRIMARIES", "STANDBYS",
+                                              "COMMITS/S", "WRITES/S", "P99", "USED", "BUDGET"}};
+  for (const NodeOverview& node : overview.nodes) {
+    rows.push_back({node.node, node.rack, node.state, fmt::to_string(node.replica_count),
+                    fmt::to_string(node.primary_count), fmt::to_string(node.standby_count),
+                    fmt::format("{:.0f}", node.commits_per_second),
+                    format_rounded_size(static_cast<uint64_t>(node.bytes_per_second)),
+                    format_optional_milliseconds(node.p99_latency), format_rounded_size(node.used_bytes),
+                    node.node_budget == 0 ? "-" : format_rounded_size(node.node_budget)});
+  }
+  std::string text =
+      fmt::format("Logs: {}. Not writable: {}. Cannot fail over: {}.\n{}\n{}\n", overview.log_count,
+                  overview.not_writable_count, overview.cannot_fail_over_count, format_rack_line(overview),
+                  format_table(rows));
+  text += overview.problems.empty() ? "No problems.\n" : "Problems:\n";
+  for (const ProblemGroup& group : overview.problems) text += format_problem_group(group);
+  return text;
+}
+
+}  // namespace rwal
