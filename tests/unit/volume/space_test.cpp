@@ -1,0 +1,223 @@
+#include <gtest/gtest.h>
+
+#include "storage/log/metadata_files.h"
+#include "unit/volume/volume_model.h"
+
+namespace rwal {
+namespace {
+
+/// What a primary requires before it admits a commit, and before it appends a checkpoint.
+constexpr uint64_t kCommitSpace = 5 * kSharedSpaceUnitBytes + 2 * kSharedCommitReserveBytes + 2 * kMaxFlushOverheadBytes;
+constexpr uint64_t kCheckpointSpace = 4 * kSharedSpaceUnitBytes + 2 * kMaxFlushOverheadBytes;
+
+class VolumeSpaceTest : public testing::Test, protected VolumeModel {
+ protected:
+  VolumeSpaceTest() : VolumeModel(1, 32 * kMiB) { options.journal_bytes = kMiB; }
+
+  void open_logs(uint64_t count) {
+    ASSERT_TRUE(open_volume());
+    for (uint64_t id = 1; id <= count; ++id) ASSERT_TRUE(open_log(id));
+    ASSERT_TRUE(flush_all());
+  }
+
+  bool admits_commit(uint64_t id) { return logs[id].state.get_writable_bytes() >= kCommitSpace; }
+  uint64_t get_used_bytes(uint64_t id) { return logs[id].state.capacity_bytes - logs[id].state.free_bytes; }
+  uint64_t get_file_bytes() { return files.get_bytes(kVolumeName).size(); }
+
+  void fill_log(uint64_t id) {
+    while (admits_commit(id)) {
+      append_batch(id, 60'000);
+      ASSERT_TRUE(flush_all());
+    }
+  }
+
+  void trim_log(uint64_t id) {
+    const uint64_t index = logs[id].get_submitted().end.batch_index.value;
+    save_snapshot(id, index, index);
+    ASSERT_TRUE(flush_all());
+  }
+
+  void expect_grants_within_file() {
+    uint64_t total_bytes = 0;
+    for (const auto& [id, log] : logs) total_bytes += get_used_bytes(id) + log.state.get_writable_bytes();
+    EXPECT_LE(total_bytes, get_file_bytes());
+    EXPECT_LE(get_file_bytes(), options.node_budget);
+  }
+};
+
+TEST_F(VolumeSpaceTest, GrowsOnlyAheadOfNeed) {
+  open_logs(2);
+  EXPECT_LT(get_file_bytes(), options.node_budget / 3);
+  EXPECT_TRUE(admits_commit(1));
+  EXPECT_FALSE(volume->needs_growth() || volume->has_pending_work());
+  EXPECT_EQ(volume->flush()->byte_count, 0);
+}
+
+TEST_F(VolumeSpaceTest, ALogBudgetIsACapThatLeavesTheControlReserve) {
+  ASSERT_TRUE(open_volume());
+  ASSERT_TRUE(open_log(1, 4 * kMiB));
+  ASSERT_TRUE(flush_all());
+  fill_log(1);
+  EXPECT_NEAR(get_used_bytes(1), 4 * kMiB, kCommitSpace);
+  volume->update_store(logs[1].handle, {LogId{1}, "log-1", "new entry"}, 2 * kMiB);
+  ASSERT_TRUE(flush_all());
+  EXPECT_FALSE(admits_commit(1));
+  EXPECT_GE(logs[1].state.get_writable_bytes(), kCheckpointSpace);
+  volume->update_store(logs[1].handle, {LogId{1}, "log-1", "new entry"}, 8 * kMiB);
+  ASSERT_TRUE(flush_all());
+  EXPECT_TRUE(admits_commit(1));
+  ASSERT_TRUE(open_volume());
+  EXPECT_EQ(volume->list_stores().at(0).catalog_entry, "new entry");
+}
+
+TEST_F(VolumeSpaceTest, OneLogCanUseItsBudgetWithTheDefaultNodeBudget) {
+  options = {derive_node_budget(256 * kMiB), 1};
+  ASSERT_TRUE(open_volume());
+  ASSERT_TRUE(open_log(1, 256 * kMiB));
+  EXPECT_EQ(logs[1].state.free_bytes, 256 * kMiB);
+}
+
+TEST_F(VolumeSpaceTest, ALowVolumeRequestsTrimsThenCheckpointsAndThenRefusesOnlyTheLargestLog) {
+  open_logs(8);
+  for (uint64_t id = 2; id <= 8; ++id) append_batch(id, 200'000);
+  uint64_t trim_step = 0;
+  uint64_t checkpoint_step = 0;
+  for (uint64_t step = 1; admits_commit(1); ++step) {
+    append_batch(1, 60'000);
+    ASSERT_TRUE(flush_all());
+    const StorageState& state = logs[1].state;
+    if (trim_step == 0 && state.requested_trim_bytes > 0) trim_step = step;
+    if (checkpoint_step == 0 && state.free_bytes < state.capacity_bytes / 2) checkpoint_step = step;
+    expect_grants_within_file();
+  }
+  EXPECT_GT(trim_step, 0);
+  EXPECT_GT(checkpoint_step, trim_step);
+  EXPECT_GT(get_used_bytes(1), options.node_budget / 2);
+  EXPECT_GE(logs[1].state.get_writable_bytes(), kCheckpointSpace);
+  for (uint64_t id = 2; id <= 8; ++id) {
+    // An idle log learns that it should trim.
+    EXPECT_GT(logs[id].state.requested_trim_bytes, 0);
+    EXPECT_GT(logs[id].state.free_bytes, 2 * kMiB);
+    EXPECT_FALSE(logs[id].state.is_file_system_full);
+  }
+}
+
+TEST_F(VolumeSpaceTest, EveryLogOfAFullVolumeKeepsItsControlReserveAndResumesAfterATrim) {
+  open_logs(8);
+  for (uint64_t id = 1; id <= 8; ++id) fill_log(id);
+  expect_grants_within_file();
+  for (const auto& [id, log] : logs) {
+    EXPECT_FALSE(admits_commit(id));
+    EXPECT_GE(log.state.get_writable_bytes(), kCheckpointSpace);
+  }
+  trim_log(1);
+  for (const auto& [id, log] : logs) EXPECT_TRUE(admits_commit(id)) << id;
+  expect_recovery();
+}
+
+TEST_F(VolumeSpaceTest, TheGrantFollowsTheLoad) {
+  open_logs(2);
+  const uint64_t idle_bytes = logs[1].state.get_writable_bytes();
+  append_batch(1, 200'000);
+  ASSERT_TRUE(flush_once());
+  EXPECT_GT(logs[1].state.get_writable_bytes(), idle_bytes + 500'000);
+}
+
+TEST_F(VolumeSpaceTest, IdleLogsPinNothingWhileAnotherOverwritesTheVolume) {
+  open_logs(21);
+  for (uint64_t id = 2; id <= 21; ++id) append_batch(id);
+  for (uint64_t byte_count = 0; byte_count < 5 * options.node_budget; byte_count += 400'000) {
+    ASSERT_TRUE(admits_commit(1));
+    append_batch(1, 400'000);
+    ASSERT_TRUE(flush_all());
+    if (logs[1].state.requested_trim_bytes > 0) trim_log(1);
+    const BatchIndex trimmed_index = logs[1].get_durable().trimmed.batch_index;
+    std::erase_if(logs[1].batches, [&](const auto& entry) { return entry.first.first < trimmed_index; });
+  }
+  EXPECT_LT(get_file_bytes(), options.node_budget * 3 / 4);
+  expect_power_loss_recovery();
+}
+
+TEST_F(VolumeSpaceTest, DeletingInterleavedLogsOfAFullVolumeReturnsTheirSpaceThroughCrashes) {
+  open_logs(20);
+  for (bool has_space = true; std::exchange(has_space, false);) {
+    for (const auto& [id, log] : logs) {
+      if (admits_commit(id)) append_batch(id, 20'000);
+      has_space |= admits_commit(id);
+    }
+    ASSERT_TRUE(flush_all());
+  }
+  for (uint64_t id = 3; id <= 20; ++id) logs.erase(id);
+  for (uint64_t crash_count = 0; volume->list_stores().size() > 2; ++crash_count) {
+    ASSERT_NO_FATAL_FAILURE(expect_power_loss_recovery());
+    files.fail_after(crash_count % 7);
+    for (uint64_t id = 3; id <= 20 && !files.has_failed(); ++id) {
+      if (id + volume->list_stores().size() < 22) continue;
+      volume->delete_store(LogId{id}, {});
+      flush_once();
+    }
+    ASSERT_NO_FATAL_FAILURE(expect_power_loss_recovery());
+  }
+  fill_log(1);
+  EXPECT_GT(get_used_bytes(1), options.node_budget / 2);
+  expect_grants_within_file();
+}
+
+TEST_F(VolumeSpaceTest, AFullFileSystemRefusesOnlyTheLargestLogUntilItHasSpaceAgain) {
+  files.set_capacity(12 * kMiB);
+  open_logs(3);
+  fill_log(1);
+  EXPECT_GT(get_used_bytes(1), 4 * kMiB);
+  EXPECT_TRUE(admits_commit(2));
+  EXPECT_FALSE(logs[2].state.is_file_system_full);
+  ASSERT_NO_FATAL_FAILURE(expect_power_loss_recovery());
+  ASSERT_TRUE(flush_all());
+  EXPECT_FALSE(admits_commit(1));
+  files.set_capacity(UINT64_MAX);
+  ASSERT_TRUE(flush_all());
+  EXPECT_TRUE(admits_commit(1));
+}
+
+TEST_F(VolumeSpaceTest, ACreationWithoutSpaceLeavesNoFileAndCanBeRepeated) {
+  files.set_capacity(kMiB / 2);
+  EXPECT_EQ(open_volume().error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(files.list_files().value(), std::vector<std::string>{kIdentityName});
+  files.set_capacity(UINT64_MAX);
+  EXPECT_TRUE(open_volume());
+}
+
+TEST_F(VolumeSpaceTest, ALogThatExceedsItsGrantWaitsWithoutTakingThatOfAnother) {
+  options.node_budget = 8 * kMiB;
+  open_logs(2);
+  for (int count = 0; count < 8; ++count) append_batch(1, kMiB);
+  ASSERT_TRUE(flush_all());
+  EXPECT_GT(logs[1].versions.size(), 1);
+  append_batch(2, 100'000);
+  ASSERT_TRUE(flush_all());
+  EXPECT_EQ(logs[2].versions.size(), 1);
+  expect_recovery();
+}
+
+TEST_F(VolumeSpaceTest, RefusesMoreStoresThanTheBudgetHolds) {
+  open_logs(28);
+  EXPECT_EQ(volume->open_store(100, {LogId{100}}, kGiB).error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(volume->open_store(100, {LogId{1}}, kGiB).error().code, ErrorCode::kAlreadyExists);
+  for (const auto& [id, log] : logs) EXPECT_TRUE(admits_commit(id));
+}
+
+TEST_F(VolumeSpaceTest, ABoundedFlushServesSmallLogsFirstAndLargeOnesInTurns) {
+  open_logs(4);
+  for (int count = 0; count < 12; ++count) {
+    for (const uint64_t id : {1, 2, 3}) append_batch(id, 60'000);
+  }
+  for (int count = 0; count < 6; ++count) {
+    append_batch(4);
+    ASSERT_TRUE(flush_once(100 * kKiB));
+    EXPECT_EQ(logs[4].versions.size(), 1);
+    EXPECT_LT(last_flush.byte_count, 200 * kKiB);
+  }
+  for (const uint64_t id : {1, 2, 3}) EXPECT_EQ(logs[id].state.durable_end.batch_index, BatchIndex{4});
+}
+
+}  // namespace
+}  // namespace rwal
