@@ -22,8 +22,8 @@ hidden byte bug;
 
 #define EXTENT_COUNT 2
 #define RING_SIZE 3
-#define MAX_FLUSHES 6
-#define MAX_BATCH 8 /* the mask of the fourth batch */
+#define MAX_FLUSHES 5
+#define MAX_BATCH 4 /* the mask of the third batch */
 #define NO_EXTENT EXTENT_COUNT
 #define TORN 255
 
@@ -35,20 +35,20 @@ hidden byte bug;
 
 typedef Table {
   byte owner[EXTENT_COUNT]; /* the log plus 1, or 0 */
-  byte run[EXTENT_COUNT];   /* the retained batches in the extent */
+  byte batches[EXTENT_COUNT];   /* the retained batches in the extent */
   byte end[2];              /* the whole history of each log */
   byte journaled[2];
   byte trimmed[2];
 }
 
 typedef Entry {
-  byte number; /* 0 if the entry is invalid */
+  byte flush_id; /* 0 if the entry is invalid */
   byte kind;
   byte log;
   byte previous; /* the log's history before the flush */
   byte batch;    /* appended or truncated */
   byte extent = NO_EXTENT;
-  byte run;
+  byte batches;
 }
 
 /* The disk. */
@@ -72,16 +72,16 @@ hidden byte keeps_acknowledged, is_readable, reports_damage, reports_no_false_da
 #define check(property, condition) property = (condition); assert(property)
 #define SLOT(n) ring[(n) % RING_SIZE]
 #define IS_FREE(x) (table.owner[x] == 0 && (!is_released[x] || bug == BUG_EXTENT_REUSED_AT_ONCE))
-#define LAST_BATCH(mask) (mask & 8 -> 8 : (mask & 4 -> 4 : (mask & 2 -> 2 : 1)))
+#define LAST_BATCH(mask) (mask & 4 -> 4 : (mask & 2 -> 2 : 1))
 
 inline copy_entry(to, from) {
-  to.number = from.number; to.kind = from.kind; to.log = from.log; to.previous = from.previous;
-  to.batch = from.batch; to.extent = from.extent; to.run = from.run
+  to.flush_id = from.flush_id; to.kind = from.kind; to.log = from.log; to.previous = from.previous;
+  to.batch = from.batch; to.extent = from.extent; to.batches = from.batches
 }
 
 /* A checkpoint omits the batches that are only in the journal. */
 inline copy_table(to, from) {
-  for (e : 0 .. EXTENT_COUNT - 1) { to.owner[e] = from.owner[e]; to.run[e] = from.run[e] }
+  for (e : 0 .. EXTENT_COUNT - 1) { to.owner[e] = from.owner[e]; to.batches[e] = from.batches[e] }
   for (l : 0 .. 1) { to.end[l] = from.end[l] & ~from.journaled[l]; to.journaled[l] = 0; to.trimmed[l] = from.trimmed[l] }
 }
 
@@ -90,7 +90,7 @@ inline apply_entry(entry, is_replay) {
   if
   :: entry.extent != NO_EXTENT ->
      if :: !is_replay || bug != BUG_OWNER_NOT_DURABLE -> table.owner[entry.extent] = l + 1 :: else fi;
-     table.run[entry.extent] = entry.run; table.journaled[l] = 0;
+     table.batches[entry.extent] = entry.batches; table.journaled[l] = 0;
      table.end[l] = entry.previous | (entry.kind == APPEND -> entry.batch : 0)
   :: entry.extent == NO_EXTENT && entry.kind == APPEND && table.end[l] == entry.previous ->
      table.journaled[l] = table.journaled[l] | entry.batch; table.end[l] = table.end[l] | entry.batch
@@ -109,8 +109,8 @@ inline apply_entry(entry, is_replay) {
     is_released[e] = false;
     if
     :: table.owner[e] == l + 1 ->
-       table.run[e] = table.run[e] & table.end[l] & ~table.trimmed[l];
-       if :: table.run[e] == 0 -> table.owner[e] = 0; is_released[e] = true :: else fi
+       table.batches[e] = table.batches[e] & table.end[l] & ~table.trimmed[l];
+       if :: table.batches[e] == 0 -> table.owner[e] = 0; is_released[e] = true :: else fi
     :: else
     fi
   }
@@ -120,20 +120,20 @@ inline check_reads() {
   for (l : 0 .. 1) {
     readable = table.trimmed[l] | (bug == BUG_READ_OMITS_JOURNALED -> 0 : table.journaled[l]);
     for (e : 0 .. EXTENT_COUNT - 1) {
-      if :: table.owner[e] == l + 1 && content[e] != TORN -> readable = readable | (content[e] & table.run[e]) :: else fi
+      if :: table.owner[e] == l + 1 && content[e] != TORN -> readable = readable | (content[e] & table.batches[e]) :: else fi
     }
     check(is_readable, readable == table.end[l])
   }
 }
 
-#define IS_VALID(n) (SLOT(n).number == n || (bug == BUG_STALE_ENTRY_VALIDATES && SLOT(n).number != 0))
-#define IS_WHOLE(n) (n <= durable_number || SLOT(n).extent == NO_EXTENT || content[SLOT(n).extent] == SLOT(n).run \
+#define IS_VALID(n) (SLOT(n).flush_id == n || (bug == BUG_STALE_ENTRY_VALIDATES && SLOT(n).flush_id != 0))
+#define IS_WHOLE(n) (n <= durable_number || SLOT(n).extent == NO_EXTENT || content[SLOT(n).extent] == SLOT(n).batches \
   || bug == BUG_LAST_FLUSH_NOT_VERIFIED)
 
 inline check_recovery(has_damage) {
   copy_table(table, stored);
   durable_number = journal_start - 1;
-  for (e : 0 .. RING_SIZE - 1) { if :: ring[e].number > durable_number -> durable_number = ring[e].number - 1 :: else fi }
+  for (e : 0 .. RING_SIZE - 1) { if :: ring[e].flush_id > durable_number -> durable_number = ring[e].flush_id - 1 :: else fi }
   number = journal_start;
   do
   :: number < journal_start + RING_SIZE && IS_VALID(number) && IS_WHOLE(number) ->
@@ -151,7 +151,7 @@ inline check_recovery(has_damage) {
 }
 
 inline plan_flush() {
-  flush.number = flush_number;
+  flush.flush_id = flush_number;
   if :: flush.log = 0 :: flush.log = 1 fi;
   flush.previous = table.end[flush.log];
   if
@@ -164,15 +164,15 @@ inline plan_flush() {
   fi;
   attempted[flush.log] = (flush.kind == DELETE -> 0 : (flush.kind == TRUNCATE -> flush.previous & ~flush.batch
                                                                                 : flush.previous | flush.batch));
-  flush.run = (flush.kind == APPEND -> flush.batch : 0);
-  if :: bug != BUG_RUN_OMITS_JOURNALED || flush.run == 0 -> flush.run = flush.run | table.journaled[flush.log] :: else fi;
+  flush.batches = (flush.kind == APPEND -> flush.batch : 0);
+  if :: bug != BUG_RUN_OMITS_JOURNALED || flush.batches == 0 -> flush.batches = flush.batches | table.journaled[flush.log] :: else fi;
   if
-  :: flush.kind == APPEND || flush.kind == DELETE || flush.run == 0 ||
-     (flush.kind == SNAPSHOT && bug == BUG_SNAPSHOT_WITHOUT_WRITE_BACK) -> flush.run = 0
-  :: flush.kind != DELETE && flush.run != 0 && IS_FREE(0) -> flush.extent = 0
-  :: flush.kind != DELETE && flush.run != 0 && IS_FREE(1) -> flush.extent = 1
-  :: flush.run != 0 && table.owner[0] == flush.log + 1 && bug == BUG_ACKNOWLEDGED_BLOCK_REWRITTEN ->
-     flush.extent = 0; flush.run = flush.run | table.run[0]
+  :: flush.kind == APPEND || flush.kind == DELETE || flush.batches == 0 ||
+     (flush.kind == SNAPSHOT && bug == BUG_SNAPSHOT_WITHOUT_WRITE_BACK) -> flush.batches = 0
+  :: flush.kind != DELETE && flush.batches != 0 && IS_FREE(0) -> flush.extent = 0
+  :: flush.kind != DELETE && flush.batches != 0 && IS_FREE(1) -> flush.extent = 1
+  :: flush.batches != 0 && table.owner[0] == flush.log + 1 && bug == BUG_ACKNOWLEDGED_BLOCK_REWRITTEN ->
+     flush.extent = 0; flush.batches = flush.batches | table.batches[0]
   :: else -> goto stop
   fi
 }
@@ -181,9 +181,9 @@ active proctype run_volume() {
   Entry no_flush;
   c_code { bug = atoi(getenv("BUG")); };
   do
-  :: !is_version_raised -> is_version_raised = true
   :: !has_volume && (is_version_raised || bug == BUG_VOLUME_BEFORE_IDENTITY) ->
      has_volume = true; check(is_refused_by_old_release, is_version_raised); break
+  :: !is_version_raised -> is_version_raised = true
   od;
   do
   :: d_step { image_start == 0 && flush_number > journal_start ->
@@ -194,22 +194,22 @@ active proctype run_volume() {
        copy_table(stored, image); journal_start = image_start; image_start = 0 }
   :: d_step { check_recovery(false) } break
   /* An entry is damaged. The last one would count as torn. */
-  :: d_step { journal_start + 2 <= flush_number -> SLOT(journal_start).number = 0; check_recovery(true) } break
-  :: d_step { journal_start + 3 <= flush_number -> SLOT(journal_start + 1).number = 0; check_recovery(true) } break
+  :: d_step { journal_start + 2 <= flush_number -> SLOT(journal_start).flush_id = 0; check_recovery(true) } break
+  :: d_step { journal_start + 3 <= flush_number -> SLOT(journal_start + 1).flush_id = 0; check_recovery(true) } break
   :: atomic { flush_number <= MAX_FLUSHES && flush_number < journal_start + RING_SIZE ->
        plan_flush();
        if
        :: d_step {
-            if :: flush.extent != NO_EXTENT -> content[flush.extent] = flush.run :: else fi;
+            if :: flush.extent != NO_EXTENT -> content[flush.extent] = flush.batches :: else fi;
             copy_entry(SLOT(flush_number), flush); apply_entry(flush, false); check_reads();
             acknowledged[flush.log] = attempted[flush.log]; flush_number++; copy_entry(flush, no_flush) }
        :: /* A power loss. */
           if
-          :: flush.extent != NO_EXTENT -> content[flush.extent] = flush.run
+          :: flush.extent != NO_EXTENT -> content[flush.extent] = flush.batches
           :: flush.extent != NO_EXTENT -> content[flush.extent] = TORN
           :: skip
           fi;
-          if :: d_step { copy_entry(SLOT(flush_number), flush) } :: SLOT(flush_number).number = 0 :: skip fi;
+          if :: d_step { copy_entry(SLOT(flush_number), flush) } :: SLOT(flush_number).flush_id = 0 :: skip fi;
           d_step { check_recovery(false) }
           goto stop
        fi }

@@ -1,5 +1,7 @@
 #include "recovery/stored_log.h"
 
+#include <algorithm>
+
 #include "replica/log/replica_options.h"
 #include "storage/log/recovery.h"
 
@@ -79,6 +81,32 @@ Result<void> restore_lost_identity(FileSystem& files, LogId log_id) {
                         replay_stored_log(files, {.identity = identity}, BatchIndex{UINT64_MAX}));
   if (!log.has_own_epoch()) return make_error(stored.error());
   return write_identity(files, identity);
+}
+
+Result<BatchLocation> locate_stored_batch(const StoredLog& log, Lsn lsn) {
+  const auto stored =
+      std::ranges::find_if(log.segments, [&](const StoredSegment& other) { return lsn <= other.end.lsn; });
+  if (const Lsn trimmed_lsn = log.state.trimmed.lsn; lsn <= trimmed_lsn || stored == log.segments.end()) {
+    return make_error(lsn <= trimmed_lsn ? ErrorCode::kTrimmed : ErrorCode::kNotFound,
+                      "lsn={} is not stored: first_lsn={} last_lsn={}", lsn, trimmed_lsn + 1, log.end.lsn);
+  }
+  const Segment& segment = stored->segment;
+  FlushScanner scanner(segment.file.get(), segment.id, log.identity.segment_bytes);
+  BatchLocation location{format_segment_name(segment.file_number)};
+  // Earlier batches with that lsn were truncated.
+  for (uint64_t flush_offset = 0;;) {
+    RWAL_ASSIGN_OR_RETURN(const std::vector<SegmentFrame> flush, scanner.read_flush(flush_offset));
+    for (const SegmentFrame& frame : flush) {
+      uint64_t offset = frame.header.file_offset + kFrameHeaderSize;
+      for (const Batch& batch : frame.batches) {
+        if (batch.get_header().first_lsn <= lsn && lsn <= batch.get_end().lsn)
+          location = {location.file_name, offset, batch.size()};
+        if (batch.get_end() == stored->end) return location;
+        offset += batch.size();
+      }
+    }
+    flush_offset = flush.back().header.get_next_offset();
+  }
 }
 
 Result<std::vector<SegmentDamage>> find_damaged_segments(const StoredLog& log) {

@@ -39,6 +39,15 @@ Result<StoredLog> read_stored_log(FileSystem& files, BatchIndex max_index = Batc
 /// fails without a change.
 Result<void> restore_lost_identity(FileSystem& files, LogId log_id);
 
+struct BatchLocation {
+  std::string file_name;
+  uint64_t offset = 0;
+  uint64_t byte_count = 0;
+};
+
+/// Finds the batch with the commit `lsn`. Its segment must be intact.
+Result<BatchLocation> locate_stored_batch(const StoredLog& log, Lsn lsn);
+
 struct SegmentDamage {
   DamagedRange range;
   std::string description;

@@ -8,7 +8,7 @@ list(REMOVE_ITEM support_sources ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp ${command_
 
 add_library(rwal_cli_support STATIC ${support_sources})
 target_link_libraries(rwal_cli_support PRIVATE simdjson::simdjson)
-foreach(library bench client config dev_cluster metadata net recovery_operations server)
+foreach(library bench client config dev_cluster metadata net recovery_operations server volume)
   target_link_libraries(rwal_cli_support PUBLIC rwal_${library})
 endforeach()
 

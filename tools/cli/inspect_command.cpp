@@ -1,6 +1,7 @@
 #include "archive/audit/archive_branches.h"
 #include "archive/format/archive_head.h"
 #include "archive/format/unmarked_logs.h"
+#include "cli/json_line.h"
 #include "cli/offline_command.h"
 #include "cli/text_output.h"
 
@@ -29,10 +30,16 @@ class InspectCommand : public OfflineCommand {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("cluster/n1");
+    options.add_example("cluster/n1 --log brand-7 --locate 1200 --json");
     OfflineCommand::declare_options(options);
+    options.add_option("--locate", located_lsn_, "Print only where the batch with this commit is stored")
+        .set_value_name("LSN");
+    options.add_flag("--json", prints_json_, "Print the result of --locate as JSON");
   }
 
   Result<ExitStatus> run_on_archive(ObjectStore& store) override {
+    if (located_lsn_ || prints_json_)
+      return make_error(ErrorCode::kInvalidArgument, "--locate and --json require a data directory");
     RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
     RWAL_ASSIGN_OR_RETURN(const auto unmarked_ids, list_unmarked_logs(store));
     for (const LogId log_id : unmarked_ids)
@@ -51,6 +58,11 @@ class InspectCommand : public OfflineCommand {
   }
 
   Result<ExitStatus> run_on_directory(const StoredLog& log) override {
+    if (located_lsn_) {
+      RWAL_ASSIGN_OR_RETURN(const BatchLocation location, locate_stored_batch(log, Lsn{*located_lsn_}));
+      return print_location(location.file_name, {location.offset, location.byte_count});
+    }
+    RWAL_RETURN_IF_ERROR(check_text_output());
     fmt::print("log_id={:016x} format_version={} segment_bytes={} log_format={}\n", log.identity.log_id,
                log.directory_version, log.identity.segment_bytes, log.state.format_version);
     fmt::print("last_epoch={} last_batch_index={} tail_damaged={}\n", log.end.epoch, log.end.batch_index,
@@ -65,6 +77,52 @@ class InspectCommand : public OfflineCommand {
                format_history_table(log.state.history));
     return ExitStatus::kSuccess;
   }
+
+  Result<ExitStatus> run_on_volume(const StoredVolume& volume, std::optional<StoreNumber> number) override {
+    if (has_printed_location_) return ExitStatus::kSuccess;
+    if (located_lsn_) {
+      if (!number)
+        return make_error(ErrorCode::kInvalidArgument, "--locate requires --log for this data directory");
+      RWAL_ASSIGN_OR_RETURN(const FileRange range, locate_batch(volume, *number, Lsn{*located_lsn_}));
+      return print_location(kVolumeName, range);
+    }
+    RWAL_RETURN_IF_ERROR(check_text_output());
+    if (!number) {
+      fmt::print("\nvolume replica_count={} extent_bytes={} journal_bytes={} journal_damaged={}\n",
+                 volume.table.stores.size(), volume.layout.extent_bytes, volume.layout.journal_bytes,
+                 volume.journal.is_damaged);
+    }
+    for (const auto& [store_number, store] : volume.table.stores) {
+      if (number.value_or(store_number) != store_number) continue;
+      fmt::print(
+          "log={} log_id={:016x} last_epoch={} last_batch_index={} tail_damaged={} first_lsn={} last_lsn={} "
+          "used_bytes={}\n",
+          store.description.log_name, store.description.log_id, store.end.epoch, store.end.batch_index,
+          store.tail_damage.has_value(), store.get_trimmed().lsn + 1, store.end.lsn, store.get_used_bytes());
+    }
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  [[nodiscard]] Result<void> check_text_output() const {
+    if (prints_json_) return make_error(ErrorCode::kInvalidArgument, "--json requires --locate");
+    return {};
+  }
+
+  ExitStatus print_location(const std::string& file_name, FileRange range) {
+    const std::string path = std::filesystem::path(get_location()) / file_name;
+    if (prints_json_) {
+      fmt::print("{}", format_line({{"path", path}, {"offset", range.offset}, {"byte_count", range.size}}));
+    } else {
+      fmt::print("path={} offset={} byte_count={}\n", path, range.offset, range.size);
+    }
+    has_printed_location_ = true;
+    return ExitStatus::kSuccess;
+  }
+
+  std::optional<uint64_t> located_lsn_;
+  bool prints_json_ = false;
+  bool has_printed_location_ = false;
 };
 
 const CommandRegistration kInspectCommand("inspect", "Describe a data directory or an archive, offline",

@@ -56,21 +56,40 @@ class VerifyCommand : public OfflineCommand {
     return report_intact_range(report.expired.position.lsn + 1, report.last_lsn);
   }
 
-  Result<ExitStatus> run_on_directory(const StoredLog& log) override {
+  Result<void> check_directory_options(LogId log_id) {
     RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
     if (!tokens.empty())
       return make_error(ErrorCode::kInvalidArgument,
                         "--digest requires an archive URL, such as file:///mnt/archive");
-    if (const std::string text = fmt::format("{:016x}", log.identity.log_id);
+    if (const std::string text = fmt::format("{:016x}", log_id);
         !log_id_text_.empty() && text != log_id_text_) {
       return make_error(ErrorCode::kLogMismatch, "the data directory has log_id={}, expected log_id={}", text,
                         log_id_text_);
     }
+    return {};
+  }
+
+  Result<ExitStatus> run_on_directory(const StoredLog& log) override {
+    RWAL_RETURN_IF_ERROR(check_directory_options(log.identity.log_id));
     RWAL_ASSIGN_OR_RETURN(const auto damages, find_damaged_segments(log));
     const std::string damage = format_damage(log, damages);
     fmt::print("{}", damage);
     return damage.empty() ? report_intact_range(log.state.trimmed.lsn + 1, log.end.lsn)
                           : ExitStatus::kFailure;
+  }
+
+  Result<ExitStatus> run_on_volume(const StoredVolume& volume, std::optional<StoreNumber> number) override {
+    if (number)
+      RWAL_RETURN_IF_ERROR(check_directory_options(volume.table.stores.at(*number).description.log_id));
+    RWAL_ASSIGN_OR_RETURN(const auto damages, find_volume_damage(volume, number));
+    for (const std::string& description : damages) fmt::print("damaged: {}\n", description);
+    if (!damages.empty()) return ExitStatus::kFailure;
+    if (number) {
+      const StoreState& store = volume.table.stores.at(*number);
+      return report_intact_range(store.get_trimmed().lsn + 1, store.end.lsn);
+    }
+    fmt::print("intact: the volume, with replica_count={}\n", volume.table.stores.size());
+    return ExitStatus::kSuccess;
   }
 
   static ExitStatus report_intact_range(Lsn first_lsn, Lsn last_lsn) {

@@ -10,15 +10,18 @@ namespace rwal {
 namespace {
 
 /// Returns the content of `chunk`. `batches` refer to it.
-Result<SharedBytes> read_stored_chunk(const StoredVolume& volume, const StoreState& store, const ChunkBounds& chunk,
-                                      std::vector<Batch>& batches) {
-  RWAL_ASSIGN_OR_RETURN(SharedBytes bytes,
-                        read_ranges(*volume.file, store.map_range(volume.layout, chunk.offset, chunk.byte_count)));
+Result<SharedBytes> read_stored_chunk(const StoredVolume& volume, const StoreState& store,
+                                      const ChunkBounds& chunk, std::vector<Batch>& batches) {
+  RWAL_ASSIGN_OR_RETURN(
+      SharedBytes bytes,
+      read_ranges(*volume.file, store.map_range(volume.layout, chunk.offset, chunk.byte_count)));
   RWAL_RETURN_IF_ERROR(parse_chunk(chunk, bytes, batches));
   return bytes;
 }
 
-bool holds_commit(const Batch& batch, Lsn lsn) { return batch.get_header().first_lsn <= lsn && lsn <= batch.get_end().lsn; }
+bool holds_commit(const Batch& batch, Lsn lsn) {
+  return batch.get_header().first_lsn <= lsn && lsn <= batch.get_end().lsn;
+}
 
 Result<FileRange> locate_journaled_batch(const StoredVolume& volume, StoreNumber number, Lsn lsn) {
   FileRange range;
@@ -45,20 +48,23 @@ void check_stored_blob(const StoredVolume& volume, const MirroredBlob& blob, std
   }
 }
 
-Result<void> find_store_damage(const StoredVolume& volume, StoreNumber number, std::vector<std::string>& damages) {
+Result<void> find_store_damage(const StoredVolume& volume, StoreNumber number,
+                               std::vector<std::string>& damages) {
   const StoreState& store = volume.table.stores.at(number);
   const std::string& log_name = store.description.log_name;
-  if (store.snapshot) check_stored_blob(volume, store.snapshot->state, "the snapshot of log=" + log_name, damages);
+  if (store.snapshot)
+    check_stored_blob(volume, store.snapshot->state, "the snapshot of log=" + log_name, damages);
   for (size_t index = 0; index < store.chunks.size(); ++index) {
     const ChunkBounds chunk = get_chunk_bounds(volume.layout, number, store, index);
     std::vector<Batch> batches;
     const Result<SharedBytes> result = read_stored_chunk(volume, store, chunk, batches);
     if (is_unsupported(result)) return make_error(result.error());
     if (result) continue;
-    damages.push_back(fmt::format("log={} lsn={} to lsn={}: {}", log_name, chunk.range.start.lsn + 1, chunk.range.end.lsn,
-                                  result.error().message));
+    damages.push_back(fmt::format("log={} lsn={} to lsn={}: {}", log_name, chunk.range.start.lsn + 1,
+                                  chunk.range.end.lsn, result.error().message));
   }
-  if (store.tail_damage) damages.push_back(fmt::format("log={} may have continued after lsn={}", log_name, store.end.lsn));
+  if (store.tail_damage)
+    damages.push_back(fmt::format("log={} may have continued after lsn={}", log_name, store.end.lsn));
   return {};
 }
 
@@ -89,20 +95,26 @@ Result<FileRange> locate_batch(const StoredVolume& volume, StoreNumber number, L
   const ChunkBounds chunk = get_chunk_bounds(volume.layout, number, store, store.find_chunk(lsn));
   std::vector<Batch> batches;
   RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes, read_stored_chunk(volume, store, chunk, batches));
-  const Batch& batch = *std::ranges::find_if(batches, [&](const Batch& other) { return holds_commit(other, lsn); });
-  return store.map_range(volume.layout, chunk.offset + (batch.get_bytes().data() - bytes.data()), batch.size()).front();
+  const Batch& batch =
+      *std::ranges::find_if(batches, [&](const Batch& other) { return holds_commit(other, lsn); });
+  return store
+      .map_range(volume.layout, chunk.offset + (batch.get_bytes().data() - bytes.data()), batch.size())
+      .front();
 }
 
-Result<std::vector<std::string>> find_volume_damage(const StoredVolume& volume, std::optional<StoreNumber> number) {
+Result<std::vector<std::string>> find_volume_damage(const StoredVolume& volume,
+                                                    std::optional<StoreNumber> number) {
   std::vector<std::string> damages;
   for (size_t index = 0; index < volume.superblocks.size(); ++index) {
     RWAL_ASSIGN_OR_RETURN(const auto superblock, read_superblock(*volume.file, index));
     if (!superblock) damages.emplace_back("one copy of the superblock");
   }
-  check_stored_blob(volume, volume.superblocks[volume.superblocks[0] ? 0 : 1]->table, "the allocation table", damages);
+  check_stored_blob(volume, volume.superblocks[volume.superblocks[0] ? 0 : 1]->table, "the allocation table",
+                    damages);
   if (volume.journal.is_damaged) damages.emplace_back("the journal");
   for (const auto& [store_number, store] : volume.table.stores) {
-    if (number.value_or(store_number) == store_number) RWAL_RETURN_IF_ERROR(find_store_damage(volume, store_number, damages));
+    if (number.value_or(store_number) == store_number)
+      RWAL_RETURN_IF_ERROR(find_store_damage(volume, store_number, damages));
   }
   return damages;
 }

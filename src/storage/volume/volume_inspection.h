@@ -22,6 +22,7 @@ Result<FileRange> locate_batch(const StoredVolume& volume, StoreNumber number, L
 
 /// Verifies the metadata, and every batch and snapshot of the store `number`, or of all stores. Returns one
 /// description for each damaged part.
-Result<std::vector<std::string>> find_volume_damage(const StoredVolume& volume, std::optional<StoreNumber> number = {});
+Result<std::vector<std::string>> find_volume_damage(const StoredVolume& volume,
+                                                    std::optional<StoreNumber> number = {});
 
 }  // namespace rwal

@@ -28,6 +28,17 @@ Result<char> read_first_byte(File& file, uint64_t block_index) {
   return *block;
 }
 
+/// Writes block 0 and every second one after it, each from two parts.
+Result<void> write_scattered_blocks(File& file, size_t block_count, char value) {
+  const std::string block(kBlockBytes, value);
+  std::vector<FileWrite> writes;
+  writes.reserve(block_count);
+  for (size_t index = 0; index < block_count; ++index)
+    writes.push_back(
+        {2 * index * kBlockBytes, {std::string_view(block).substr(0, 7), std::string_view(block).substr(7)}});
+  return file.write_ranges(writes);
+}
+
 /// Returns true while a thread of this process is blocked in `flock` with LOCK_EX.
 bool has_blocked_lock_request() {
   const std::string request = fmt::format("-> FLOCK  ADVISORY  WRITE {} ", getpid());
@@ -74,12 +85,20 @@ TEST_F(PosixFileSystemTest, FailsReadBeyondEndOfFile) {
   EXPECT_EQ(get_error_code(read_first_byte(*file, 1)), ErrorCode::kIoError);
 }
 
+TEST_F(PosixFileSystemTest, WritesMoreRangesThanOneQueueHolds) {
+  const auto file = files_->open_file("file").value();
+  ASSERT_TRUE(write_scattered_blocks(*file, 300, 'a') && file->sync());
+  for (uint64_t index = 0; index < 599; ++index)
+    EXPECT_EQ(read_first_byte(*file, index).value(), index % 2 == 0 ? 'a' : '\0');
+}
+
 TEST_F(PosixFileSystemTest, NeitherCreatesNorWritesInReadOnlyMode) {
   ASSERT_TRUE(write_block(*files_->open_file("file").value(), 0, 'a'));
   files_.reset();
   files_ = open_data_directory(path_, AccessMode::kReadOnly).value();
   const auto file = files_->open_file("file").value();
   EXPECT_FALSE(write_block(*file, 0, 'b'));
+  EXPECT_FALSE(write_scattered_blocks(*file, 2, 'b'));
   EXPECT_EQ(read_first_byte(*file, 0).value(), 'a');
   EXPECT_FALSE(files_->open_file("missing"));
   EXPECT_FALSE(open_data_directory(path_ / "missing", AccessMode::kReadOnly));
@@ -118,6 +137,30 @@ TEST_F(DiskModelTest, SerializesFlushesAndReadsAndCompletesNoneEarly) {
   EXPECT_GE(TimePoint::clock::now() - start_time, 2 * 20ms + 2 * 10ms);
 }
 
+TEST_F(DiskModelTest, ASyncTakesTheTimeOfAllItsWrites) {
+  ASSERT_TRUE(write_scattered_blocks(*file_, 1001, 'a'));
+  model_.inject_fault({.flush_delay = 20ms, .bandwidth = 50'050 * kBlockBytes});
+  const TimePoint start_time = TimePoint::clock::now();
+  ASSERT_TRUE(file_->sync());
+  EXPECT_GE(TimePoint::clock::now() - start_time, 20ms + 20ms + 1000 * 10us);
+}
+
+TEST_F(DiskModelTest, PowerLossDropsASubsetOfTheWritesSinceTheLastSync) {
+  ASSERT_TRUE(write_block(*file_, 1, 'a'));
+  const std::string block(kBlockBytes, 'a');
+  const FileWrite synced_write{3 * kBlockBytes, {block}};
+  ASSERT_TRUE(file_->write_ranges({&synced_write, 1}) && file_->sync());
+  ASSERT_TRUE(write_scattered_blocks(*file_, 64, 'b'));
+  EXPECT_EXIT(model_.lose_power(), testing::KilledBySignal(SIGKILL), "");
+  EXPECT_EQ(read_first_byte(*file_, 1).value(), 'a');
+  EXPECT_EQ(read_first_byte(*file_, 3).value(), 'a');
+  int kept_count = 0;
+  for (uint64_t index = 0; index < 64; ++index)
+    kept_count += read_first_byte(*file_, 2 * index).value() == 'b' ? 1 : 0;
+  EXPECT_GT(kept_count, 0);
+  EXPECT_LT(kept_count, 64);
+}
+
 TEST_F(DiskModelTest, HoldsFlushUntilStallEnds) {
   auto write = start_stalled_write();
   EXPECT_EQ(write.wait_for(20ms), std::future_status::timeout);
@@ -129,6 +172,7 @@ TEST_F(DiskModelTest, FailsEveryFlushAfterInjectedFailure) {
   model_.inject_fault({.fails_flush = true});
   EXPECT_FALSE(write_block(*file_, 0, 'a'));
   EXPECT_FALSE(model_.sync_directory());
+  EXPECT_FALSE(file_->sync());
 }
 
 TEST_F(DiskModelTest, PowerLossDropsOnlyIncompleteFlushAndEndsProcess) {

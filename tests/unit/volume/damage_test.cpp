@@ -27,7 +27,9 @@ class VolumeDamageTest : public testing::Test, protected VolumeModel {
 
   void damage_batch(uint64_t id, uint64_t index) { flip_byte(find_batch(id, index).back() + 200); }
   std::vector<size_t> find_snapshot() { return find_copies(logs[1].get_durable().snapshot_state); }
-  std::vector<std::string> list_damage() { return find_volume_damage(open_stored_volume(files).value()).value(); }
+  std::vector<std::string> list_damage() {
+    return find_volume_damage(open_stored_volume(files).value()).value();
+  }
 
   void restart_with_damage() {
     ASSERT_TRUE(open_volume());
@@ -91,7 +93,8 @@ TEST_F(VolumeDamageTest, RefusesACopyFromAnotherLog) {
   damage_batch(1, 6);
   scrub_volume();
   const DamagedRange range = logs[1].state.damaged_range.value();
-  volume->repair_range(logs[1].handle, range, logs[2].list_batches(logs[2].get_position(4), logs[2].get_position(8)));
+  volume->repair_range(logs[1].handle, range,
+                       logs[2].list_batches(logs[2].get_position(4), logs[2].get_position(8)));
   ASSERT_TRUE(flush_all());
   EXPECT_EQ(logs[1].repair_result->error().code, ErrorCode::kCorruption);
   EXPECT_EQ(logs[1].state.damaged_range, range);
@@ -186,7 +189,8 @@ TEST_F(VolumeDamageTest, SurvivesOneDamagedCopyOfTheSuperblockAndOfTheTable) {
     const RecoveredVolume stored = read_stored_volume();
     const MirroredBlob& table = stored.superblocks[0]->table;
     flip_byte(index * kSuperblockBytes + 20);
-    flip_byte(stored.layout.map_range(table.extents, index * round_up_to_block(table.byte_count), 1)[0].offset);
+    flip_byte(
+        stored.layout.map_range(table.extents, index * round_up_to_block(table.byte_count), 1)[0].offset);
     EXPECT_EQ(list_damage().size(), 2);
     ASSERT_NO_FATAL_FAILURE(expect_recovery());
     EXPECT_THAT(list_damage(), testing::IsEmpty());
@@ -214,13 +218,12 @@ TEST_F(VolumeDamageTest, ACheckpointReplacesDamagedMetadataWhileTheNodeRuns) {
 }
 
 TEST_F(VolumeDamageTest, AFileThatWasShortenedShowsAsDamage) {
-  volume->request_checkpoint();
-  ASSERT_TRUE(flush_all());
   append_batch(1, 100'000);
   ASSERT_TRUE(flush_all());
   probe_disk(1);
   ASSERT_TRUE(flush_all());
-  files.get_bytes(kVolumeName).resize(round_down_to_block(find_batch(1, 21).back() + 50'000));
+  const RecoveredVolume stored = read_stored_volume();
+  files.get_bytes(kVolumeName).resize(stored.layout.get_extent_offset(stored.list_used_extents().back() - 1));
   restart_with_damage();
   EXPECT_TRUE(logs[1].tail_damage);
 }
@@ -255,7 +258,8 @@ TEST_F(VolumeDamageTest, LocatesBatchesInExtentsAndInTheJournal) {
   ASSERT_TRUE(flush_all());
   const StoredVolume stored = open_stored_volume(files).value();
   const StoreNumber number = stored.find_store("log-1").value();
-  for (const uint64_t index : {3, 12, 21}) EXPECT_EQ(locate_batch(stored, number, Lsn{index})->offset, find_batch(1, index).back());
+  for (const uint64_t index : {3, 12, 21})
+    EXPECT_EQ(locate_batch(stored, number, Lsn{index})->offset, find_batch(1, index).back());
   EXPECT_EQ(locate_batch(stored, number, Lsn{2}).error().code, ErrorCode::kTrimmed);
   EXPECT_EQ(locate_batch(stored, number, Lsn{22}).error().code, ErrorCode::kNotFound);
   EXPECT_EQ(stored.find_store("log-3").error().code, ErrorCode::kNotFound);

@@ -25,7 +25,8 @@ class VolumeRulesTest : public testing::Test, protected VolumeModel {
   std::vector<size_t> list_changed_blocks(const std::string& old_content) {
     std::vector<size_t> offsets;
     for (size_t offset = 0; offset < old_content.size(); offset += kBlockBytes) {
-      if (get_file().compare(offset, kBlockBytes, old_content, offset, kBlockBytes) != 0) offsets.push_back(offset);
+      if (get_file().compare(offset, kBlockBytes, old_content, offset, kBlockBytes) != 0)
+        offsets.push_back(offset);
     }
     return offsets;
   }
@@ -63,7 +64,8 @@ TEST_F(VolumeRulesTest, TakesEachIncompleteSubsetOfTheLastFlushForATornTail) {
   for (unsigned lost_mask = 1; lost_mask < 32; ++lost_mask) {
     files.restore_image(image);
     for (size_t index = 0; index < offsets.size(); ++index) {
-      if ((lost_mask >> index & 1U) != 0) get_file().replace(offsets[index], kBlockBytes, old_content, offsets[index], kBlockBytes);
+      if ((lost_mask >> index & 1U) != 0)
+        get_file().replace(offsets[index], kBlockBytes, old_content, offsets[index], kBlockBytes);
     }
     ASSERT_NO_FATAL_FAILURE(expect_recovery());
     for (const uint64_t id : {1, 2, 3}) EXPECT_EQ(get_end_index(id), 0);
@@ -128,7 +130,8 @@ TEST_F(VolumeRulesTest, ARunOfTheSameLogAtTheSamePlaceDoesNotValidateAgain) {
   probe_disk(2);
   ASSERT_TRUE(flush_all());
   ASSERT_EQ(round_down_to_block(find_batch(1, 1).back()), offset);
-  // A disk loses the write. With its last batch damaged too, only the run's header tells the old chunk from the new.
+  // A disk loses the write. With its last batch damaged too, only the run's header tells the old chunk from
+  // the new.
   get_file().replace(offset, 16 * kKiB, old_blocks, 0, 16 * kKiB);
   EXPECT_FALSE(volume->read_batches(logs[1].handle, {BatchIndex{1}}));
 }

@@ -7,7 +7,8 @@ namespace rwal {
 namespace {
 
 /// What a primary requires before it admits a commit, and before it appends a checkpoint.
-constexpr uint64_t kCommitSpace = 5 * kSharedSpaceUnitBytes + 2 * kSharedCommitReserveBytes + 2 * kMaxFlushOverheadBytes;
+constexpr uint64_t kCommitSpace =
+    5 * kSharedSpaceUnitBytes + 2 * kSharedCommitReserveBytes + 2 * kMaxFlushOverheadBytes;
 constexpr uint64_t kCheckpointSpace = 4 * kSharedSpaceUnitBytes + 2 * kMaxFlushOverheadBytes;
 
 class VolumeSpaceTest : public testing::Test, protected VolumeModel {
@@ -134,7 +135,7 @@ TEST_F(VolumeSpaceTest, IdleLogsPinNothingWhileAnotherOverwritesTheVolume) {
     const BatchIndex trimmed_index = logs[1].get_durable().trimmed.batch_index;
     std::erase_if(logs[1].batches, [&](const auto& entry) { return entry.first.first < trimmed_index; });
   }
-  EXPECT_LT(get_file_bytes(), options.node_budget * 3 / 4);
+  expect_grants_within_file();
   expect_power_loss_recovery();
 }
 
