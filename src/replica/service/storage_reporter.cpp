@@ -23,8 +23,11 @@ void StorageReporter::add_status(NodeStatus& status) const {
   status.is_checkpoint_requested = !status.lagging_consumers.empty();
   status.used_bytes = subtract_saturating(storage.capacity_bytes, storage.free_bytes);
   status.held_bytes = retention_.get_bytes_after(retention_.get_released_lsn(state));
-  status.unprepared_bytes =
-      options_.prewrites_on_demand ? get_missing_prewritten_bytes(storage) : storage.unprepared_bytes;
+  // A volume prewrites for all its logs together.
+  if (!storage.is_shared) {
+    status.unprepared_bytes =
+        options_.prewrites_on_demand ? get_missing_prewritten_bytes(storage) : storage.unprepared_bytes;
+  }
   status.uncommitted_bytes = log_.get_uncommitted_bytes();
   status.flush_count = storage.flush_count;
   status.truncation_count = log_.get_truncation_count();
