@@ -27,6 +27,7 @@ class CatalogTracker {
 
   void advance();
   [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
   /// Returns true while etcd has an earlier generation than some node. Its epoch records may then name
   /// members that have long been replaced, without any remaining node that knows.
   [[nodiscard]] bool is_etcd_stale() const { return is_etcd_stale_; }

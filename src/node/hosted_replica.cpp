@@ -13,7 +13,8 @@ HostedReplica::HostedReplica(ReplicaId id, ReplicaOptions options, ReplicaPorts 
       observer_(observer),
       ports_(std::move(ports)),
       network_(connections, *this, /*sets_preferred_sources=*/id == kInitialReplicaId),
-      replica_(std::move(options), {network_, *ports_.storage, *ports_.metadata, *this, ports_.archive}) {}
+      replica_(std::move(options),
+               {network_, *ports_.storage, *ports_.metadata, *this, ports_.archive, &table.get_health()}) {}
 
 void HostedReplica::handle_message(ConnectionId connection, Message message) {
   table_.wake_replica(*this).handle_message(connection, std::move(message));

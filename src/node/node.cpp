@@ -88,6 +88,7 @@ void Node::handle_certificate_state(CertificateState state) {
 
 void Node::handle_shutdown_request() {
   is_shutting_down_ = true;
+  health_monitor_.handle_shutdown_request();
   for (const auto& [id, hosted] : replicas_.get_replicas()) {
     if (hosted->is_started()) replicas_.wake_replica(*hosted).handle_shutdown_request();
   }

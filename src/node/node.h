@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/cluster_service.h"
+#include "node/health_monitor.h"
 #include "node/hello_router.h"
 #include "node/replica_launcher.h"
 #include "replica/log/memory_budget.h"
@@ -64,15 +65,17 @@ class Node {
   bool is_shutting_down_ = false;
   ConnectionTable connections_{environment_.network};
   MetadataBatcher metadata_{now_, environment_.records, std::bind_front(&Node::wake_replica, this)};
-  ReplicaTable replicas_{now_, connections_, environment_};
+  NodeHealth health_{options_, now_};
+  ReplicaTable replicas_{now_, connections_, environment_, health_};
   const NodeContext context_{options_,  now_,      environment_, connections_,
                              metadata_, replicas_, catalog_,     certificates_};
   ReplicaLauncher launcher_{context_};
   CatalogTracker catalog_tracker_{context_, std::bind_front(&Node::handle_catalog, this)};
   ReplicaSummarizer summarizer_{context_, cluster_options_};
   ClusterService cluster_service_{context_, cluster_options_, catalog_tracker_, summarizer_};
+  HealthMonitor health_monitor_{context_, catalog_tracker_};
   /// Each service is a member above this line, and an element here.
-  const std::vector<NodeService*> services_{&cluster_service_};
+  const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_};
   HelloRouter hello_router_{context_, services_};
   HostedReplica& initial_replica_;
 };

@@ -37,8 +37,9 @@ HostedReplica* ReplicaTable::find_by_name(const std::string& log_name) const {
 }
 
 Replica& ReplicaTable::request_tick(HostedReplica& hosted) {
+  Replica& replica = wake_replica(hosted);
   hosted.tick_time_ = now_;
-  return wake_replica(hosted);
+  return replica;
 }
 
 void ReplicaTable::finish_events() {
@@ -65,24 +66,27 @@ void ReplicaTable::wake_due_replicas() {
   }
 }
 
-void ReplicaTable::finish_group(HostedReplica& hosted) {
-  Replica& replica = hosted.replica_;
-  if (hosted.tick_time_ <= now_) {
-    if (!unix_time_offset_) unix_time_offset_ = environment_.read_unix_time_offset();
-    replica.set_unix_time_offset(*unix_time_offset_);
-    replica.handle_tick();
-    hosted.tick_time_ = TimePoint::max();
-  }
-  replica.finish_events();
-  hosted.is_ready_ = false;
-  if (hosted.tick_time_ == TimePoint::max()) schedule_tick(hosted);
-  hosted.wakeup_time_ = std::min(hosted.tick_time_, replica.get_next_deadline());
-  update_timer(hosted);
+void ReplicaTable::resume_replica(HostedReplica& hosted) {
+  run_tick(hosted);
+  hosted.replica_.finish_events();
 }
 
-void ReplicaTable::schedule_tick(HostedReplica& hosted) const {
-  const Duration delay = hosted.replica_.get_tick_delay();
-  if (delay != Duration::max()) hosted.tick_time_ = now_ + delay;
+void ReplicaTable::run_tick(HostedReplica& hosted) {
+  if (!unix_time_offset_) unix_time_offset_ = environment_.read_unix_time_offset();
+  hosted.replica_.set_unix_time_offset(*unix_time_offset_);
+  hosted.replica_.handle_tick();
+  hosted.tick_time_ = TimePoint::max();
+}
+
+void ReplicaTable::finish_group(HostedReplica& hosted) {
+  Replica& replica = hosted.replica_;
+  if (hosted.tick_time_ <= now_) run_tick(hosted);
+  replica.finish_events();
+  hosted.is_ready_ = false;
+  if (const Duration delay = replica.get_tick_delay(); delay != Duration::max())
+    hosted.tick_time_ = std::min(hosted.tick_time_, now_ + delay);
+  hosted.wakeup_time_ = std::min(hosted.tick_time_, replica.get_next_deadline());
+  update_timer(hosted);
 }
 
 void ReplicaTable::update_timer(HostedReplica& hosted) {

@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "node/hosted_replica.h"
+#include "replica/failover/node_health.h"
 
 namespace rwal {
 
@@ -11,8 +12,9 @@ namespace rwal {
 /// an event or a due timer.
 class ReplicaTable {
  public:
-  ReplicaTable(const TimePoint& now, ConnectionTable& connections, const NodeEnvironment& environment)
-      : now_(now), connections_(connections), environment_(environment) {}
+  ReplicaTable(const TimePoint& now, ConnectionTable& connections, const NodeEnvironment& environment,
+               NodeHealth& health)
+      : now_(now), connections_(connections), environment_(environment), health_(health) {}
 
   /// The first result is `kInitialReplicaId`.
   ReplicaId allocate_id() { return ++last_id_; }
@@ -25,6 +27,7 @@ class ReplicaTable {
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] HostedReplica* find_replica(ReplicaId id) const;
   [[nodiscard]] HostedReplica* find_by_name(const std::string& log_name) const;
+  [[nodiscard]] NodeHealth& get_health() const { return health_; }
   /// In the order of their creation.
   [[nodiscard]] const std::map<ReplicaId, std::unique_ptr<HostedReplica>>& get_replicas() const {
     return replicas_;
@@ -34,6 +37,7 @@ class ReplicaTable {
   Replica& wake_replica(HostedReplica& hosted) {
     if (!std::exchange(hosted.is_ready_, true)) {
       hosted.replica_.begin_events(now_);
+      if (hosted.replica_.is_tick_overdue()) resume_replica(hosted);
       ready_replicas_.push_back(&hosted);
     }
     return hosted.replica_;
@@ -52,13 +56,16 @@ class ReplicaTable {
   using Timer = std::pair<TimePoint, ReplicaId>;
 
   void wake_due_replicas();
+  /// Brings the timers of an idle replica up to date, before the event that has woken it.
+  void resume_replica(HostedReplica& hosted);
+  void run_tick(HostedReplica& hosted);
   void finish_group(HostedReplica& hosted);
-  void schedule_tick(HostedReplica& hosted) const;
   void update_timer(HostedReplica& hosted);
 
   const TimePoint& now_;
   ConnectionTable& connections_;
   const NodeEnvironment& environment_;
+  NodeHealth& health_;
   ReplicaId last_id_ = 0;
   std::map<ReplicaId, std::unique_ptr<HostedReplica>> replicas_;
   std::unordered_map<ReplicaId, HostedReplica*> id_index_;

@@ -31,7 +31,7 @@ using Message =
                  ReadBatches, SubscriptionEnded, Request, Response, PeerHello, Heartbeat, Fence, Fenced,
                  StartStream, StreamStarted, InstallSnapshot, StreamBatches, StreamAck, FetchBatches,
                  FetchedBatches, ClientHello, LeaseRequest, LeaseState, LeaseRefused, SubscriptionStarted,
-                 WatchEngine, EngineState, SocketHello, SocketProbe, StartRelay>;
+                 WatchEngine, EngineState, NodeHeartbeat, LogProgress, SocketHello, SocketProbe, StartRelay>;
 
 template <typename... Types, typename Variant>
 bool holds_any_of(const Variant& variant) {

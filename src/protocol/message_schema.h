@@ -48,7 +48,7 @@ RWAL_DEFINE_FIELDS(ClosedGeneration, (1, last_sequence), (2, runs));
 RWAL_DEFINE_FIELDS(CheckpointAdvanced, (1, previous_released_lsn), (2, released_lsn));
 RWAL_DEFINE_FIELDS(LogReport, (1, end), (2, commit_batch_index), (3, is_tail_damaged));
 RWAL_DEFINE_FIELDS(DiskHealth, (1, is_stalled), (2, is_responsive), (3, has_space), (4, flush_latency),
-                   (50, time_without_flush));
+                   (50, time_without_flush), (220, recurring_stall));
 RWAL_DEFINE_FIELDS(PacketLoss, (1, fraction), (2, duration));
 RWAL_DEFINE_FIELDS(LinkHealth, (1, heartbeat_transit), (2, round_trip), (3, stream_delay),
                    (4, peak_stream_delay), (5, was_synchronized), (6, loss), (7, is_falling_behind));
@@ -93,7 +93,8 @@ RWAL_DEFINE_FIELDS(Request, (1, request_id), (2, log_id), (3, body), (4, token),
                    (6, unanswered_count), (7, deadline));
 RWAL_DEFINE_FIELDS(Response, (1, request_id), (2, body));
 RWAL_DEFINE_FIELDS(PeerHello, (1, log_id), (2, sender), (3, address), (4, rack), (5, receiver), (6, log_name),
-                   (0, origin), (7, shared_settings), (8, max_format_version), (9, purpose));
+                   (0, origin), (7, shared_settings), (8, max_format_version), (9, purpose),
+                   (220, node_incarnation), (221, is_node_scope));
 RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log), (5, disk),
                    (6, is_synchronized), (7, is_shutting_down), (8, has_leader), (9, reachable_nodes),
                    (10, handover), (11, archive), (14, unix_time), (15, send_time), (16, network),
@@ -102,6 +103,10 @@ RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log)
                    (80, unreached_peers));
 RWAL_DEFINE_FIELDS(SocketHello, (1, role), (2, purpose), (3, is_from_node), (4, receiver), (5, group_token),
                    (0, origin));
+RWAL_DEFINE_FIELDS(NodeHeartbeat, (1, send_time), (2, unix_time), (3, interval), (4, transit), (5, disk),
+                   (6, completion_age), (7, is_flush_late), (8, silent_nodes), (9, network),
+                   (10, is_shutting_down), (11, catalog_generation), (12, padding));
+RWAL_DEFINE_FIELDS(LogProgress, (1, log));
 RWAL_DEFINE_FIELDS(Fence, (1, epoch));
 RWAL_DEFINE_FIELDS(Fenced, (1, epoch), (2, sender), (3, log));
 RWAL_DEFINE_FIELDS(StartStream, (1, epoch), (2, stream_id), (3, history));
@@ -152,6 +157,7 @@ RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topo
                   (23, InstallSnapshot), (24, StreamBatches), (25, StreamAck), (26, FetchBatches),
                   (27, FetchedBatches), (28, ClientHello), (40, LeaseRequest), (41, LeaseState),
                   (42, LeaseRefused), (29, SubscriptionStarted), (50, WatchEngine), (51, EngineState),
-                  (90, SocketHello), (91, SocketProbe), (43, StartRelay));
+                  (80, NodeHeartbeat), (81, LogProgress), (90, SocketHello), (91, SocketProbe),
+                  (43, StartRelay));
 
 }  // namespace rwal

@@ -27,6 +27,8 @@ struct PeerHello {
   ClientOrigin origin;                              ///< Not sent: the receiver's network layer sets it.
   uint32_t max_format_version = kMinFormatVersion;  ///< Of the sender's release.
   ConnectionPurpose purpose = ConnectionPurpose::kControl;
+  uint64_t node_incarnation = 0;  ///< Of the sender's process. Zero if it sends no `NodeHeartbeat`.
+  bool is_node_scope = false;     ///< The connection carries `NodeHeartbeat`, and belongs to no log.
 };
 
 /// What a node knows about its own log.
@@ -34,14 +36,18 @@ struct LogReport {
   LogPosition end;
   BatchIndex commit_batch_index;  ///< Known to be committed. Above `end` if the node lacks committed batches.
   bool is_tail_damaged = false;   ///< The log once continued durably after `end`.
+
+  friend bool operator==(const LogReport&, const LogReport&) = default;
 };
 
 struct DiskHealth {
-  bool is_stalled = false;     ///< A flush has been pending for `failure_timeout`.
+  bool is_stalled = false;     ///< A flush is overdue: see `HealthMonitor`.
   bool is_responsive = false;  ///< A flush completed recently.
   bool has_space = true;       ///< False if the file system is full, or no record that frees space fits.
   Duration flush_latency{};
   Duration time_without_flush{};  ///< Since the last completed flush. Zero unless a flush is pending.
+  /// The third longest of the stalls within 3.5 s. Zero from 10 s after the last such series.
+  Duration recurring_stall{};
 };
 
 struct PacketLoss {
@@ -66,6 +72,24 @@ struct NetworkHealth {
   std::map<std::string, LinkHealth> links;  ///< For each peer whose address is known.
 };
 
+/// Periodic, from each node to each other node, for all logs.
+struct NodeHeartbeat {
+  Duration send_time{};  ///< On the sender's monotonic clock.
+  Duration unix_time{};  ///< The sender's clock.
+  Duration interval{};   ///< The next one follows within this time.
+  /// The `LinkHealth::heartbeat_transit` of the receiver's heartbeats. Absent unless they arrive.
+  std::optional<Duration> transit;
+  DiskHealth disk;             ///< Without `has_space`, which differs between logs.
+  Duration completion_age{};   ///< The time since the last completed flush.
+  bool is_flush_late = false;  ///< Asks the receiver to show that its own disk works.
+  /// The connected peers that have been silent for half of the sender's suspicion timeout.
+  std::vector<std::string> silent_nodes;
+  std::optional<NetworkHealth> network;  ///< Only in some heartbeats.
+  bool is_shutting_down = false;
+  uint64_t catalog_generation = 0;  ///< A hint that etcd has a newer catalog.
+  std::string padding;              ///< Tests that the path carries packets of the full MTU.
+};
+
 /// The last time that a member was to be replaced because of its link.
 struct LinkTrial {
   Epoch epoch;  ///< The one that was active.
@@ -81,6 +105,8 @@ struct Handover {
   std::string standby;  ///< Of the next epoch. If it is empty, the successor chooses.
 };
 
+/// The state of one replica. The initial log sends it periodically. A catalog log sends it as a *report*:
+/// when it changes, and without the fields that `NodeHeartbeat` has.
 struct Heartbeat {
   Role role = Role::kStarting;
   Epoch fence_epoch;
@@ -108,6 +134,11 @@ struct Heartbeat {
   bool is_tail_stale = false;  ///< The sender cannot exclude that a later epoch has replaced its own.
   /// The sender's connected peers from which the receiver gets no heartbeats.
   std::vector<NodeAddress> unreached_peers;
+};
+
+/// Replaces `log` in the sender's last report.
+struct LogProgress {
+  LogReport log;
 };
 
 struct Fence {

@@ -1,6 +1,7 @@
 #include "replica/replica.h"
 
 #include "replica/replica_components.h"
+#include "replica/tick_schedule.h"
 
 namespace rwal {
 
@@ -9,6 +10,7 @@ struct Replica::Components : ReplicaComponents {
 
   /// Everything that is not on the commit path.
   void advance_control_path() {
+    peers.refresh_node_times();
     replicator.update_synchronization();
     policy.evaluate(publisher.create_view());
     epoch_change.advance(policy.get_plan());
@@ -26,7 +28,72 @@ struct Replica::Components : ReplicaComponents {
     retention.set_min_checkpoint_lsn(
         replicator.is_primary() ? primary.find_services()->sequencer.find_min_checkpoint_lsn() : Lsn{});
     publisher.publish_changes();
+    if (options.sends_reports) schedule.set_activity(evaluate_activity());
   }
+
+  void handle_control_tick() {
+    for (const ConnectionClosure& closure : access.take_revoked_connections()) {
+      if (PrimaryServices* services = primary.find_services())
+        services->engines.leases.detach_holder(closure.connection);
+      router.close_connection(closure);
+    }
+    // An idle replica was synchronized until the last heartbeat of a node that is lost now.
+    if (options.sends_reports) replicator.update_synchronization();
+    peers.handle_tick();
+    if (!options.sends_reports) {
+      handshake_priority.handle_tick();
+      prove_disk_progress();
+    }
+    record_monitor.handle_tick();
+    if (StreamSet* streams = replicator.find_stream_set()) streams->report_delays(links);
+    links.handle_tick(log.get_committed_end());
+    publisher.handle_tick();
+    if (replicator.is_primary()) primary.record_skipped_ranges();
+    commit_reporter.handle_tick();
+    schedule.record_control_tick(log.get_end());
+    is_control_path_due = true;
+  }
+
+  /// With periodic heartbeats, the sender of an idle stream expects an acknowledgment for each probe.
+  void prove_disk_progress() {
+    const Duration interval = disk.get_probe_interval();
+    if (disk.is_idle_for(interval)) {
+      disk_queue.submit_command(ProbeDisk{});
+    } else if (disk_queue.is_idle_for(interval) && !disk.is_stalled()) {
+      replicator.request_acks();
+    }
+  }
+
+  [[nodiscard]] Activity evaluate_activity() const {
+    if (!replicator.has_started() || !record_monitor.is_idle()) return Activity::kChanging;
+    if (!replicator.is_running()) return policy.is_shutting_down() ? Activity::kChanging : Activity::kIdle;
+    if (!peers.is_settled() || !replicator.is_settled() || !epoch_change.is_idle() || !policy.is_idle() ||
+        progress.has_commit_waited())
+      return Activity::kChanging;
+    // No event reports that a disk has become responsive again.
+    const bool is_idle = log.get_committed_end() == log.get_end() && disk_queue.get_pending_count() == 0 &&
+                         disk.is_responsive() && peers.are_peers_idle(log.get_report()) &&
+                         repairer.is_idle() &&
+                         archiver.is_idle(retention.is_archive_required(log.get_state()));
+    return is_idle ? Activity::kIdle : Activity::kSteady;
+  }
+
+  /// Returns true if a service needs ticks at the shortest interval, although the control path may not.
+  [[nodiscard]] bool has_timed_service() const {
+    const PrimaryServices* services = primary.find_services();
+    const StorageState& state = log.get_storage();
+    return readers.has_due_keepalives(replicator.is_tail_current()) || state.has_unprepared_segment ||
+           state.needs_compaction || (services != nullptr && services->engines.has_clients());
+  }
+
+  /// An event that is not on the commit path.
+  void record_control_event() {
+    is_control_path_due = true;
+    schedule.record_event();
+  }
+
+  TickSchedule schedule{options, now};
+  TimePoint tick_time;  ///< Of the last tick.
 
   /// False while the current group has had only commit path events, which are frequent.
   bool is_control_path_due = true;
@@ -72,32 +139,30 @@ void Replica::set_unix_time_offset(Duration offset) { components_->clock.set_uni
 
 void Replica::handle_tick() {
   Components& parts = *components_;
-  for (const ConnectionClosure& closure : parts.access.take_revoked_connections()) {
-    if (PrimaryServices* services = parts.primary.find_services())
-      services->engines.leases.detach_holder(closure.connection);
-    parts.router.close_connection(closure);
-  }
-  parts.peers.handle_tick();
-  parts.handshake_priority.handle_tick();
-  parts.record_monitor.handle_tick();
-  if (StreamSet* streams = parts.replicator.find_stream_set()) streams->report_delays(parts.links);
-  parts.links.handle_tick(parts.log.get_committed_end());
-  parts.disk.probe_if_idle();
-  parts.publisher.handle_tick();
+  parts.tick_time = parts.now;
+  parts.peers.refresh_node_times();
+  if (!parts.options.sends_reports || parts.schedule.is_control_tick_due(parts.log.get_end()))
+    parts.handle_control_tick();
   if (PrimaryServices* services = parts.primary.find_services()) services->engines.handle_tick();
-  if (parts.replicator.is_primary()) parts.primary.record_skipped_ranges();
-  parts.commit_reporter.handle_tick();
   parts.readers.handle_tick();
   parts.scheduler.handle_tick(parts.log.get_storage());
-
-  parts.is_control_path_due = true;
 }
 
+void Replica::handle_health_change() { components_->schedule.record_change(); }
+
+void Replica::probe_disk() { components_->disk_queue.submit_command(ProbeDisk{}); }
+
 void Replica::handle_message(ConnectionId connection, Message message) {
-  components_->is_control_path_due |=
-      !holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit, OpenWriter, ReleaseWriter,
-                    LeaseRequest, WatchEngine>(message);
-  if (const auto* open = std::get_if<OpenWriter>(&message); open != nullptr && !open->name.empty())
+  if (!holds_any_of<GrantReadCredit, LeaseRequest, WatchEngine>(message)) {
+    components_->schedule.record_event();
+    components_->is_control_path_due |=
+        !holds_any_of<SubmitCommits, StreamBatches, StreamAck, LogProgress, OpenWriter, ReleaseWriter>(
+            message);
+  }
+  if (holds_any_of<StreamBatches, StreamAck, Heartbeat, LogProgress>(message))
+    components_->peers.record_message(connection, message);
+  if (const auto* open = std::get_if<OpenWriter>(&message);
+      open != nullptr && !open->name.empty() && !components_->options.sends_reports)
     components_->handshake_priority.record_name_holder(connection);
   if (const auto result = components_->router.route_message(connection, std::move(message)); !result) {
     components_->router.close_connection({connection, result.error()});
@@ -105,24 +170,28 @@ void Replica::handle_message(ConnectionId connection, Message message) {
 }
 
 void Replica::handle_disconnect(ConnectionId connection) {
+  components_->schedule.record_event();
   components_->request_router.handle_disconnect(connection);
   components_->is_control_path_due |= components_->router.handle_disconnect(connection);
 }
 
 void Replica::handle_certificate_state(CertificateState state) {
+  components_->schedule.record_change();
   components_->access.set_certificate_state(std::move(state));
 }
 
 void Replica::handle_storage_progress(uint64_t command_count, StorageState state, Duration flush_duration) {
+  components_->schedule.record_event();
   if (command_count > 0) {
-    components_->scheduler.record_flush(components_->now - components_->disk.get_flush_start_time());
-    components_->disk.record_flush_duration(flush_duration);
+    components_->scheduler.record_flush(components_->now - components_->disk_queue.get_flush_start_time());
+    components_->disk_queue.record_flush_duration(flush_duration);
   }
   components_->log.handle_storage_progress(command_count, std::move(state));
   components_->replicator.request_acks();
 }
 
 void Replica::handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches) {
+  components_->schedule.record_event();
   components_->scheduler.record_read_result(read_id, batches);
   components_->readers.handle_read_completion(
       components_->loader.handle_read_result(read_id, std::move(batches)));
@@ -135,42 +204,58 @@ void Replica::handle_maintenance_result(bool has_prewritten) {
 
 void Replica::handle_repair_result(const Result<void>& result) {
   components_->repairer.handle_repair_result(result);
-  components_->is_control_path_due = true;
+  components_->record_control_event();
 }
 
 void Replica::handle_metadata_result(uint64_t request_id, const Result<MetadataReply>& reply) {
   components_->epoch_change.handle_metadata_result(request_id, reply);
-  components_->is_control_path_due = true;
+  components_->record_control_event();
 }
 
 void Replica::handle_record_change() { components_->record_monitor.check_record(); }
 
 void Replica::handle_record_check_result(const Result<MetadataReply>& reply) {
   components_->record_monitor.handle_check_result(reply);
-  components_->is_control_path_due = true;
+  components_->record_control_event();
 }
 
 void Replica::handle_archive_mark_result(const Result<std::optional<Supersession>>& mark) {
   components_->record_monitor.handle_archive_mark_result(mark);
-  components_->is_control_path_due = true;
+  components_->record_control_event();
 }
 
 void Replica::handle_archive_result(uint64_t job_id, const ArchiveJobResult& result) {
   components_->archiver.handle_job_result(job_id, result);
-  components_->is_control_path_due = true;
+  components_->record_control_event();
 }
 
 void Replica::handle_shutdown_request() {
   components_->policy.start_shutdown();
-  components_->is_control_path_due = true;
+  components_->record_control_event();
 }
 
 Duration Replica::get_tick_delay() const {
   const Components& parts = *components_;
-  return std::min({parts.now + parts.options.get_tick_interval(), parts.peers.get_receive_deadline(),
-                   parts.disk.get_stall_deadline()}) -
-         parts.now;
+  const Duration interval = parts.options.get_tick_interval();
+  if (!parts.options.sends_reports) {
+    const TimePoint time =
+        std::min({parts.now + interval, parts.peers.get_receive_deadline(), parts.disk.get_stall_deadline()});
+    return std::max(time - parts.now, Duration{});
+  }
+  TimePoint time = parts.schedule.get_control_time(parts.log.get_end());
+  if (parts.has_timed_service()) time = std::min(time, parts.tick_time + interval);
+  return time == TimePoint::max() ? Duration::max() : std::max(time - parts.now, Duration{});
 }
+
+bool Replica::is_tick_overdue() const {
+  return components_->options.sends_reports && components_->schedule.is_overdue();
+}
+
+bool Replica::has_peer(const std::string& node) const {
+  return components_->peers.get_peers().contains(node);
+}
+
+AddressMap Replica::list_monitored_nodes() const { return components_->peers.list_monitored_nodes(); }
 
 TimePoint Replica::get_next_deadline() const {
   if (components_->readers.has_ready_reader() || components_->request_router.has_ready_query())

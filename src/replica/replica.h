@@ -32,6 +32,10 @@ class Replica {
   /// Replaces `ReplicaOptions::unix_time_offset`. Call it before each tick, because the clock can step.
   void set_unix_time_offset(Duration offset);
   void handle_tick();
+  /// The `NodeHealth` of this node or of a peer has changed. A tick must follow in the same group.
+  void handle_health_change();
+  /// Submits a flush that shows whether the idle disk works.
+  void probe_disk();
   void handle_message(ConnectionId connection, Message message);
   void handle_disconnect(ConnectionId connection);
   /// The next tick closes the connections of revoked certificates.
@@ -51,9 +55,15 @@ class Replica {
   /// Starts to hand this node's role over, with a deadline. The process may exit once `can_exit` is true.
   void handle_shutdown_request();
 
-  /// Returns the time from the last `handle_tick` to the next, which is shorter if a timeout is about to
-  /// expire.
+  /// Returns the longest time from this group to the next `handle_tick`, or `Duration::max()` for an idle
+  /// replica. Any group can shorten it.
   [[nodiscard]] Duration get_tick_delay() const;
+  /// Returns true if the replica has been idle. It then needs a group with only a tick before any other
+  /// event.
+  [[nodiscard]] bool is_tick_overdue() const;
+  [[nodiscard]] bool has_peer(const std::string& node) const;
+  /// See `PeerTable::list_monitored_nodes`.
+  [[nodiscard]] AddressMap list_monitored_nodes() const;
   /// The owner should run a group of events, possibly empty, by this time.
   [[nodiscard]] TimePoint get_next_deadline() const;
   /// Returns true if the node has admitted `connection` as a client.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/failover/disk_queue.h"
 #include "replica/routing/message_router.h"
 #include "replica/service/handshake_priority.h"
 
@@ -14,6 +15,7 @@ struct ReplicaComponents : ReplicaEnvironment {
 
   static ReplicaOptions complete_options(ReplicaOptions options, const ReplicaEnvironment& environment) {
     options.has_archive = environment.archive != nullptr;
+    options.sends_reports = options.shares_connections && environment.node_health != nullptr;
     return options;
   }
 
@@ -22,8 +24,13 @@ struct ReplicaComponents : ReplicaEnvironment {
   ProblemRegistry problems;
   Membership membership{options.get_self()};
   StorageScheduler scheduler{options, now, membership, storage};
-  DiskMonitor disk{options, now, scheduler};
-  LocalLog log{options, observer, disk};
+  const std::unique_ptr<NodeHealth> own_health =
+      node_health == nullptr ? std::make_unique<NodeHealth>(options, now) : nullptr;
+  NodeHealth& health = node_health != nullptr ? *node_health : *own_health;
+  DiskMonitor& disk = health.disk;
+  DiskQueue disk_queue{now, disk, options.shares_connections ? FlushGroup::kVolume : FlushGroup::kInitialLog,
+                       scheduler};
+  LocalLog log{options, observer, disk_queue};
   Retention retention{options, membership, log};
   BatchLoader loader{scheduler, archive};
   PeerTable peers{options,
@@ -32,8 +39,9 @@ struct ReplicaComponents : ReplicaEnvironment {
                   network,
                   observer,
                   log.get_state(),
-                  std::bind_front(&LocalLog::is_removal_pending, &log)};
-  LinkMonitor links{options, now, network, peers};
+                  std::bind_front(&LocalLog::is_removal_pending, &log),
+                  &health};
+  LinkMonitor links{options, now, network, peers, health};
   ClientTable clients{options, now, problems};
   HandshakePriority handshake_priority{network, peers, clients};
   AccessControl access{log.get_state(), peers, clients, problems};

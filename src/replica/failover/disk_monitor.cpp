@@ -1,5 +1,6 @@
 #include "replica/failover/disk_monitor.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/moving_average.h"
@@ -11,49 +12,129 @@ constexpr Duration kAveragingTime = std::chrono::milliseconds(150);
 constexpr Duration kMaxLatencySample = std::chrono::milliseconds(250);
 /// Well below the 3 s without a flush after which the log is not writable.
 constexpr Duration kMaxDiskProbeInterval = std::chrono::seconds(1);
+/// 250 MB/s. The delays of a slower disk lengthen its stall timeout.
+constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(4);
+
+constexpr size_t kRecurringStallCount = 3;
+constexpr Duration kRecurringStallWindow = std::chrono::milliseconds(3500);
+constexpr Duration kRecurringStallLifetime = std::chrono::seconds(10);
 
 }  // namespace
 
-void DiskMonitor::submit_command(StorageCommand command) {
-  if (pending_count_++ == 0) flush_start_time_ = now_;
-  storage_.submit_command(std::move(command));
+Duration DiskMonitor::Flush::get_transfer_time() const {
+  return static_cast<int64_t>(start_bytes) * kTransferTimePerByte;
 }
 
-void DiskMonitor::record_completions(uint64_t command_count) {
-  if (command_count == 0) return;
-  RWAL_ASSERT(command_count <= pending_count_, "command_count={} exceeds pending_count={}", command_count,
-              pending_count_);
-  pending_count_ -= command_count;
-  flush_start_time_ = completion_time_ = now_;
+void DiskMonitor::record_submission(FlushGroup group, uint64_t byte_count, bool has_commits) {
+  Flush& flush = get_flush(group);
+  if (flush.pending_count++ == 0) flush.start_time = now_;
+  flush.pending_bytes += byte_count;
+  if (flush.start_time == now_) flush.start_bytes = flush.pending_bytes;
+  if (has_commits) commit_time_ = now_;
 }
 
-void DiskMonitor::record_flush_duration(Duration duration) {
+void DiskMonitor::record_flush_duration(FlushGroup group, Duration duration) {
+  // Each replica with commands in a flush reports it.
+  if (now_ == completion_time_) return;
   const Duration sample = std::min(duration, kMaxLatencySample);
   const double weight = -std::expm1(-to_seconds(now_ - completion_time_) / to_seconds(kAveragingTime));
   update_moving_average(flush_latency_, sample, weight);
+  if (const Duration delay = duration - get_flush(group).get_transfer_time();
+      delay >= options_.failure_timeout / 10)
+    record_stall(delay);
 }
 
-void DiskMonitor::probe_if_idle() {
-  if (pending_count_ == 0 &&
-      now_ - completion_time_ >= std::min(options_.failure_timeout / 4, kMaxDiskProbeInterval)) {
-    submit_command(ProbeDisk{});
-  }
+void DiskMonitor::record_stall(Duration duration) {
+  // One stall of the disk ends a flush of each group.
+  if (!recent_stalls_.empty() && now_ - recent_stalls_.back().end_time < duration / 2) return;
+  std::erase_if(recent_stalls_,
+                [&](const Stall& stall) { return now_ - stall.end_time > kRecurringStallWindow; });
+  recent_stalls_.push_back({now_, duration});
+  if (recent_stalls_.size() < kRecurringStallCount) return;
+  std::vector<Stall> stalls = recent_stalls_;
+  std::ranges::sort(stalls, std::greater(), &Stall::duration);
+  recurring_stall_ = {now_, stalls[kRecurringStallCount - 1].duration};
+}
+
+void DiskMonitor::record_completions(FlushGroup group, uint64_t command_count, uint64_t byte_count) {
+  Flush& flush = get_flush(group);
+  const Duration elapsed = now_ - flush.start_time;
+  stall_timeout_.record_delay(elapsed - flush.get_transfer_time());
+  if (std::exchange(flush.is_stall_declared, false) && elapsed < options_.failure_timeout)
+    stall_timeout_.record_false_alarm();
+  discard_commands(group, command_count, byte_count);
+  flush.start_time = completion_time_ = now_;
+  flush.start_bytes = flush.pending_bytes;
+}
+
+void DiskMonitor::discard_commands(FlushGroup group, uint64_t command_count, uint64_t byte_count) {
+  Flush& flush = get_flush(group);
+  flush.pending_count -= command_count;
+  flush.pending_bytes -= byte_count;
+  flush.is_stall_declared &= flush.pending_count > 0;
+}
+
+void DiskMonitor::declare_stall() {
+  const std::optional<TimePoint> due_time = find_flush_due_time();
+  for (Flush& flush : flushes_)
+    flush.is_stall_declared |=
+        flush.pending_count > 0 && flush.start_time + flush.get_transfer_time() == due_time;
 }
 
 DiskHealth DiskMonitor::get_health() const {
+  const bool is_pending = find_flush_due_time().has_value();
+  const bool is_stall_recent = now_ - recurring_stall_.end_time < kRecurringStallLifetime;
+  DiskHealth health{.is_stalled = is_stalled(),
+                    .is_responsive = is_responsive(),
+                    .flush_latency = flush_latency_,
+                    .time_without_flush = is_pending ? now_ - completion_time_ : Duration{},
+                    .recurring_stall = is_stall_recent ? recurring_stall_.duration : Duration{}};
+  // The flushes of one group can continue while the other's is stalled.
+  for (const Flush& flush : flushes_) {
+    if (flush.pending_count > 0)
+      health.time_without_flush = std::max(health.time_without_flush, now_ - flush.start_time);
+  }
+  return health;
+}
+
+bool DiskMonitor::is_stalled() const {
+  return std::ranges::any_of(flushes_, [&](const Flush& flush) {
+    return flush.is_stall_declared ||
+           (flush.pending_count > 0 && now_ - flush.start_time >= options_.failure_timeout);
+  });
+}
+
+bool DiskMonitor::is_responsive() const {
+  // The gap to `failure_timeout` keeps disks that stall or recover together from replacing each other.
   const Duration timeout = options_.failure_timeout;
-  // The gap between the two thresholds keeps disks that stall or recover together from replacing each other.
-  return {.is_stalled = pending_count_ > 0 && now_ - flush_start_time_ >= timeout,
-          .is_responsive = now_ - completion_time_ < timeout * 3 / 5 &&
-                                   flush_latency_<timeout / 4, .flush_latency = flush_latency_,
-                                                  .time_without_flush = pending_count_> 0
-                               ? now_ - completion_time_
-                               : Duration{}};
+  return now_ - completion_time_ < timeout * 3 / 5 && flush_latency_ < timeout / 4 && !is_stalled();
+}
+
+bool DiskMonitor::is_idle_for(Duration interval) const {
+  return now_ - completion_time_ >= interval && !find_flush_due_time();
+}
+
+Duration DiskMonitor::get_probe_interval() const {
+  return std::min(options_.failure_timeout / 4, kMaxDiskProbeInterval);
+}
+
+std::optional<TimePoint> DiskMonitor::find_flush_due_time() const {
+  std::optional<TimePoint> time;
+  for (const Flush& flush : flushes_) {
+    if (flush.pending_count > 0)
+      time = std::min(time.value_or(TimePoint::max()), flush.start_time + flush.get_transfer_time());
+  }
+  return time;
 }
 
 TimePoint DiskMonitor::get_stall_deadline() const {
-  const TimePoint deadline = flush_start_time_ + options_.failure_timeout;
-  return pending_count_ > 0 && now_ < deadline ? deadline : TimePoint::max();
+  TimePoint deadline = TimePoint::max();
+  for (const Flush& flush : flushes_) {
+    if (const TimePoint time = flush.start_time + options_.failure_timeout;
+        flush.pending_count > 0 && now_ < time)
+      deadline = std::min(deadline, time);
+  }
+  return deadline;
 }
 
 }  // namespace rwal

@@ -1,40 +1,79 @@
 #pragma once
 
-#include "replica/log/command_queue.h"
+#include <array>
+#include <optional>
+
+#include "replica/failover/suspicion_timeout.h"
 #include "replica/log/environment.h"
 
 namespace rwal {
 
-/// Submits storage commands and derives the disk's health from their completion times.
-class DiskMonitor final : public CommandQueue {
- public:
-  DiskMonitor(const ReplicaOptions& options, const TimePoint& now, StoragePort& storage)
-      : options_(options), now_(now), storage_(storage) {}
+/// The stores of a node whose commands share flushes.
+enum class FlushGroup : uint8_t { kInitialLog, kVolume };
 
-  void submit_command(StorageCommand command) override;
-  void record_completions(uint64_t command_count) override;
+/// Derives the health of a node's disk from the completion times of the commands of all its replicas.
+class DiskMonitor {
+ public:
+  DiskMonitor(const ReplicaOptions& options, const TimePoint& now) : options_(options), now_(now) {}
+
+  void record_submission(FlushGroup group, uint64_t byte_count, bool has_commits);
   /// `duration` is measured where the flush runs, so it excludes the time that the node's loop needed to
   /// receive the completion. Call it before `record_completions`.
-  void record_flush_duration(Duration duration);
-  /// Submits `ProbeDisk` after `failure_timeout / 4`, at most 1 s, without a completed flush.
-  void probe_if_idle();
+  void record_flush_duration(FlushGroup group, Duration duration);
+  void record_completions(FlushGroup group, uint64_t command_count, uint64_t byte_count);
+  /// The commands of a destroyed replica, whose completion will not be reported.
+  void discard_commands(FlushGroup group, uint64_t command_count, uint64_t byte_count);
+  /// The oldest pending flush counts as stalled from now until it completes.
+  void declare_stall();
 
-  [[nodiscard]] uint64_t get_pending_count() const override { return pending_count_; }
-  /// Requires a pending command.
-  [[nodiscard]] TimePoint get_flush_start_time() const { return flush_start_time_; }
   [[nodiscard]] DiskHealth get_health() const;
-  /// Returns the future time at which the pending flush counts as stalled, or `TimePoint::max()`.
+  [[nodiscard]] bool is_stalled() const;
+  [[nodiscard]] bool is_responsive() const;
+  /// Returns true if nothing is pending, and no flush has completed for `interval`.
+  [[nodiscard]] bool is_idle_for(Duration interval) const;
+  /// `failure_timeout / 4`, at most 1 s.
+  [[nodiscard]] Duration get_probe_interval() const;
+  /// Returns when the oldest pending flush could have ended for its size, or nothing if none is pending.
+  [[nodiscard]] std::optional<TimePoint> find_flush_due_time() const;
+  /// Returns the future time at which a pending flush reaches `failure_timeout`, or `TimePoint::max()`.
   [[nodiscard]] TimePoint get_stall_deadline() const;
+  [[nodiscard]] TimePoint get_completion_time() const { return completion_time_; }
+  /// Returns when a replica last submitted a batch with commits.
+  [[nodiscard]] std::optional<TimePoint> find_commit_time() const { return commit_time_; }
+  /// Applies after `find_flush_due_time`.
+  [[nodiscard]] SuspicionTimeout& get_stall_timeout() { return stall_timeout_; }
 
  private:
+  struct Flush {
+    uint64_t pending_count = 0;
+    uint64_t pending_bytes = 0;
+    TimePoint start_time;
+    uint64_t start_bytes = 0;  ///< `pending_bytes` at `start_time`. Later commands wait for the next flush.
+    bool is_stall_declared = false;
+
+    [[nodiscard]] Duration get_transfer_time() const;
+  };
+  struct Stall {
+    TimePoint end_time;
+    Duration duration{};
+  };
+
+  [[nodiscard]] Flush& get_flush(FlushGroup group) { return flushes_.at(static_cast<size_t>(group)); }
+  [[nodiscard]] const Flush& get_flush(FlushGroup group) const {
+    return flushes_.at(static_cast<size_t>(group));
+  }
+  void record_stall(Duration duration);
+
   const ReplicaOptions& options_;
   const TimePoint& now_;
-  StoragePort& storage_;
-  uint64_t pending_count_ = 0;
-  TimePoint flush_start_time_;
+  std::array<Flush, 2> flushes_;
   TimePoint completion_time_;
+  std::optional<TimePoint> commit_time_;
   /// An average weighted by time, so that a single stall is forgotten within a second.
   Duration flush_latency_{};
+  SuspicionTimeout stall_timeout_{now_, options_.failure_timeout};
+  std::vector<Stall> recent_stalls_;  ///< The oldest first.
+  Stall recurring_stall_;
 };
 
 }  // namespace rwal

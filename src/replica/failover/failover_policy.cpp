@@ -311,7 +311,8 @@ std::optional<FailoverPolicy::Proposal> FailoverPolicy::propose_link_trial(const
     const bool is_shedding = feed_policy_.is_shedding(spare->member.node);
     if (!is_shedding && spare->rack != self.rack && has_slower_link(self, standby, *spare) &&
         spare->state.is_synchronized && standby_backoff_.allows_trial(epoch) &&
-        allows_probe(describe_cause(standby))) {
+        (allows_probe(describe_cause(standby)) ||
+         (has_two_slow_links(self, standby, *spare) && switchover_backoff_.allows_trial(epoch)))) {
       // After a switchover that did not help, the unmeasured link to the spare may be as slow.
       const bool is_congestion_suspected = !switchover_backoff_.allows_trial(epoch);
       const Duration probe_duration =

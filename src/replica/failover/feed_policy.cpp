@@ -106,7 +106,8 @@ SpareFeed FeedPolicy::select_feed(const ClusterView& view, const NodeView& stand
 std::string_view FeedPolicy::find_relay_fault(const NodeView& primary, const NodeView& standby,
                                               const NodeView& node) const {
   const Spare& spare = spares_.at(node.member.node);
-  if (now_ - spare.progress_time >= options_.failure_timeout) return "has stalled";
+  if (now_ - spare.progress_time >= options_.failure_timeout + 2 * options_.get_report_interval())
+    return "has stalled";
   const bool is_falling_behind =
       !node.state.is_synchronized && primary.get_link(node.member.node).is_falling_behind;
   // Only a stream from the primary can show which member has the slow link.

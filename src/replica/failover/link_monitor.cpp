@@ -1,27 +1,19 @@
 #include "replica/failover/link_monitor.h"
 
 namespace rwal {
-namespace {
-
-/// Three of TCP's shortest retransmission timeouts, of 200 ms each, span this much. Two do not.
-constexpr Duration kSustainedDuration = 13 * LatencyWindow::kInterval;
-/// One retransmission timeout spans this much.
-constexpr Duration kPeakDuration = 4 * LatencyWindow::kInterval;
-
-}  // namespace
 
 void LinkMonitor::record_stream_delay(const std::string& node, Duration delay) {
-  links_[node].stream_delays.record_sample(delay, /*duration=*/delay);
+  if (!options_.sends_reports) estimators_[node].record_stream_delay(delay);
 }
 
 void LinkMonitor::handle_tick(const LogPosition& committed_end) {
-  const TimePoint previous_time = std::exchange(tick_time_, now_).value_or(now_);
-  const size_t interval_count = now_.time_since_epoch() / LatencyWindow::kInterval -
-                                previous_time.time_since_epoch() / LatencyWindow::kInterval;
-  tick_delays_.advance(interval_count);
-  tick_delays_.record_sample(now_ - previous_time - options_.get_tick_interval());
-  health_ = {.scheduling_delay = tick_delays_.get_sustained(LatencyWindow::kInterval)};
-  std::erase_if(links_, [&](const auto& entry) { return !peers_.get_peers().contains(entry.first); });
+  const size_t interval_count = ticks_.record_tick(now_, options_.get_tick_interval());
+  health_.scheduling_delay =
+      options_.sends_reports ? node_health_.network.scheduling_delay : ticks_.get_scheduling_delay();
+  const auto is_removed = [&](const auto& entry) { return !peers_.get_peers().contains(entry.first); };
+  std::erase_if(links_, is_removed);
+  std::erase_if(estimators_, is_removed);
+  std::erase_if(health_.links, is_removed);
   for (const auto& [node, peer] : peers_.get_peers()) {
     sample_lag(peer, committed_end);
     health_.links[node] = update_link(peer, interval_count);
@@ -43,28 +35,29 @@ void LinkMonitor::sample_lag(const Peer& peer, const LogPosition& committed_end)
 
 LinkHealth LinkMonitor::update_link(const Peer& peer, size_t interval_count) {
   Link& link = links_[peer.member.node];
-  link.round_trips.advance(interval_count);
-  link.stream_delays.advance(interval_count);
-  link.losses.record_totals(interval_count, read_segment_counts(peer));
   link.synchronized_intervals <<= interval_count;
   // A standby has every committed batch, even if a slow link delays the news that they are committed.
   const bool is_synchronized = peer.state.is_synchronized || peer.state.role == Role::kStandby;
   for (size_t index = 0; index < std::min(interval_count, LatencyWindow::kIntervalCount); ++index)
     link.synchronized_intervals[index] = is_synchronized && peer.is_connected;
 
-  LinkHealth health{
-      .stream_delay = link.stream_delays.get_sustained(kSustainedDuration),
-      .peak_stream_delay = link.stream_delays.get_sustained(kPeakDuration),
-      .was_synchronized = (link.synchronized_intervals >> (LatencyWindow::kIntervalCount * 3 / 4)).any(),
-      .loss = link.losses.get_loss(),
-      .is_falling_behind = link.is_falling_behind};
-  if (peer.heartbeat_connection != 0) {
-    health.heartbeat_transit = peer.heartbeat_transit;
-    // The offset between the two clocks cancels out in the sum.
-    if (const auto outbound_transit = peer.get_link(options_.node).heartbeat_transit)
-      link.round_trips.record_sample(*outbound_transit + peer.heartbeat_transit);
+  LinkHealth health = measure_link(peer, interval_count);
+  health.was_synchronized = (link.synchronized_intervals >> (LatencyWindow::kIntervalCount * 3 / 4)).any();
+  health.is_falling_behind = link.is_falling_behind;
+  return health;
+}
+
+LinkHealth LinkMonitor::measure_link(const Peer& peer, size_t interval_count) {
+  if (options_.sends_reports) {
+    const auto link = node_health_.network.links.find(peer.member.node);
+    return link != node_health_.network.links.end() ? link->second : LinkHealth{};
   }
-  health.round_trip = link.round_trips.get_minimum(kSustainedDuration);
+  LinkEstimator& estimator = estimators_[peer.member.node];
+  estimator.advance(interval_count, read_segment_counts(peer));
+  if (peer.heartbeat_connection == 0) return estimator.compute_health();
+  estimator.record_transits(peer.heartbeat_transit, peer.get_link(options_.node).heartbeat_transit);
+  LinkHealth health = estimator.compute_health();
+  health.heartbeat_transit = peer.heartbeat_transit;
   return health;
 }
 

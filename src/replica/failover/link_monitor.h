@@ -2,17 +2,17 @@
 
 #include <bitset>
 
-#include "replica/failover/loss_window.h"
 #include "replica/failover/peer_table.h"
 
 namespace rwal {
 
-/// Derives the health of the links to the peers from the timestamps of heartbeats and streams, and from TCP's
-/// counters.
+/// The health of the links to a replica's peers. With periodic heartbeats it measures their delay and loss.
+/// Otherwise it takes those of the node, and adds only the progress of this log.
 class LinkMonitor {
  public:
-  LinkMonitor(const ReplicaOptions& options, const TimePoint& now, Network& network, const PeerTable& peers)
-      : options_(options), now_(now), network_(network), peers_(peers) {}
+  LinkMonitor(const ReplicaOptions& options, const TimePoint& now, Network& network, const PeerTable& peers,
+              const NodeHealth& node_health)
+      : options_(options), now_(now), network_(network), peers_(peers), node_health_(node_health) {}
 
   /// `delay` is the longest round trip of a batch since the last call, without its time on the follower.
   void record_stream_delay(const std::string& node, Duration delay);
@@ -23,9 +23,6 @@ class LinkMonitor {
 
  private:
   struct Link {
-    LatencyWindow round_trips;
-    LatencyWindow stream_delays;
-    LossWindow losses;
     TimePoint lag_time;
     std::optional<uint64_t> lag_bytes;  ///< At `lag_time`, if the peer has been connected since.
     bool is_falling_behind = false;
@@ -34,15 +31,17 @@ class LinkMonitor {
 
   void sample_lag(const Peer& peer, const LogPosition& committed_end);
   [[nodiscard]] LinkHealth update_link(const Peer& peer, size_t interval_count);
+  [[nodiscard]] LinkHealth measure_link(const Peer& peer, size_t interval_count);
   [[nodiscard]] std::map<ConnectionId, SegmentCounts> read_segment_counts(const Peer& peer) const;
 
   const ReplicaOptions& options_;
   const TimePoint& now_;
   Network& network_;
   const PeerTable& peers_;
-  std::optional<TimePoint> tick_time_;
-  LatencyWindow tick_delays_;
+  const NodeHealth& node_health_;
+  TickMonitor ticks_;
   std::map<std::string, Link> links_;
+  std::map<std::string, LinkEstimator> estimators_;  ///< Only with periodic heartbeats.
   NetworkHealth health_;
 };
 

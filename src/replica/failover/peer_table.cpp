@@ -5,9 +5,6 @@
 namespace rwal {
 namespace {
 
-constexpr size_t kMinPaddingBytes = 1500;
-constexpr size_t kMaxPaddingBytes = 9000;
-constexpr Duration kPaddingInterval = std::chrono::seconds(2);
 /// A rejected process keeps connecting.
 constexpr Duration kDuplicateTimeout = 2 * ReconnectBackoff::kMaxRetryDelay;
 
@@ -25,15 +22,6 @@ bool has_address_in_last_epoch(const LogState& state, const std::string& node, c
   return !state.history.empty() && has_node_address(state.history.back().start.addresses, node, address);
 }
 
-/// The heartbeats of each direction bound the offset from one side. The previous value is kept while it is
-/// within these bounds, so that a delayed heartbeat does not change it.
-void update_monotonic_offset(Peer& peer, const std::string& own_node, bool is_new_process) {
-  const Duration min_offset = -peer.heartbeat_transit;
-  const Duration max_offset = peer.get_link(own_node).heartbeat_transit.value_or(Duration::max());
-  peer.monotonic_offset =
-      is_new_process ? min_offset : std::max(min_offset, std::min(peer.monotonic_offset, max_offset));
-}
-
 }  // namespace
 
 LinkHealth NodeView::get_link(const std::string& node) const {
@@ -43,6 +31,11 @@ LinkHealth NodeView::get_link(const std::string& node) const {
 
 bool NodeView::receives_from(const std::string& node) const {
   return std::ranges::count(state.reachable_nodes, node) > 0;
+}
+
+bool Peer::has_connection(ConnectionId connection) const {
+  return control_connection == connection || stream_connection == connection ||
+         spare_stream_connection == connection || std::ranges::count(parallel_connections, connection) > 0;
 }
 
 std::vector<ConnectionId> Peer::list_connections() const {
@@ -55,14 +48,15 @@ std::vector<ConnectionId> Peer::list_connections() const {
 
 PeerTable::PeerTable(const ReplicaOptions& options, const TimePoint& now, const Membership& membership,
                      Network& network, ReplicaObserver& observer, const LogState& state,
-                     RemovalCheck is_removal_pending)
+                     RemovalCheck is_removal_pending, NodeHealth* node_health)
     : options_(options),
       now_(now),
       membership_(membership),
       network_(network),
       observer_(observer),
       state_(state),
-      is_removal_pending_(std::move(is_removal_pending)) {
+      is_removal_pending_(std::move(is_removal_pending)),
+      node_health_(node_health) {
   for (const auto& [node, address] : options.nodes) {
     if (node == options.node) {
       own_address_ = address;
@@ -73,31 +67,20 @@ PeerTable::PeerTable(const ReplicaOptions& options, const TimePoint& now, const 
 }
 
 void PeerTable::handle_tick() {
-  const Duration timeout = options_.failure_timeout;
   // While this node itself was paused, its peers were not silent.
   const Duration pause = options_.compute_pause(now_ - std::exchange(tick_time_, now_));
   apply_node_records();
   add_unlisted_members();
   has_reached_active_epoch_ |= state_.end.epoch >= membership_.get_active_epoch() && has_continuous_member();
   for (auto& [node, peer] : peers_) {
-    peer.heartbeat_time = std::min(now_, peer.heartbeat_time + pause);
     if (peer.duplicate && now_ - peer.duplicate->last_time > kDuplicateTimeout) peer.duplicate.reset();
-    if (peer.heartbeat_connection != 0 && now_ - peer.heartbeat_time >= timeout) {
-      observer_.log(Severity::kWarning, "node={} sent no heartbeat for failure_timeout={}s", node,
-                    to_seconds(timeout));
-      // Seconds after a partition, it could deliver stale heartbeats and then its end, which counts as a
-      // failure.
-      network_.close(peer.heartbeat_connection);
-      hellos_.erase(peer.heartbeat_connection);
-      mark_unreachable(peer);
+    if (options_.sends_reports) {
+      follow_session(peer);
+    } else {
+      detect_silence(peer, pause);
     }
-    peer.reconnect_time = std::min(peer.reconnect_time + pause, now_ + 2 * timeout);
-    if (peer.is_connected) peer.backoff = {};
-    if (peer.is_connected || now_ >= peer.reconnect_time) {
-      // After a partition, an old connection can wait many seconds for its next retransmission.
-      if (!peer.is_connected) close_idle_connections(peer);
-      peer.reconnect_time = now_ + 2 * timeout;
-    }
+    apply_node_health(peer);
+    if (peer.is_connected) peer.backoff.reset_delays();
     if (peer.widened_connection != peer.stream_connection &&
         peer.widened_connection != peer.spare_stream_connection)
       close_parallel_connections(peer);
@@ -105,17 +88,24 @@ void PeerTable::handle_tick() {
   }
 }
 
-void PeerTable::close_idle_connections(Peer& peer) {
-  // New connections do not help a paused or busy process, and their handshakes delay its recovery.
-  const bool is_host_responsive =
-      network_.get_idle_time(peer.control_connection) == Duration{} ||
-      network_.is_host_responsive(peer.control_connection, options_.failure_timeout);
-  if (is_host_responsive && !peer.backoff.check_replacement(options_, now_, random_())) return;
-  for (ConnectionId* connection :
-       {&peer.control_connection, &peer.stream_connection, &peer.spare_stream_connection}) {
-    if (*connection != 0 && network_.get_idle_time(*connection) >= 2 * options_.failure_timeout)
-      network_.close(std::exchange(*connection, 0));
+void PeerTable::detect_silence(Peer& peer, Duration pause) {
+  const Duration timeout = options_.failure_timeout;
+  peer.heartbeat_time = std::min(now_, peer.heartbeat_time + pause);
+  if (peer.heartbeat_connection != 0 && now_ - peer.heartbeat_time >= timeout) {
+    observer_.log(Severity::kWarning, "node={} sent no heartbeat for failure_timeout={}s", peer.member.node,
+                  to_seconds(timeout));
+    // Seconds after a partition, it could deliver stale heartbeats and then its end, which counts as a
+    // failure.
+    network_.close(peer.heartbeat_connection);
+    hellos_.erase(peer.heartbeat_connection);
+    mark_unreachable(peer);
   }
+  if (!peer.backoff.check_reconnection(options_, now_, pause, peer.is_connected, network_,
+                                       peer.control_connection, random_))
+    return;
+  for (ConnectionId* connection :
+       {&peer.control_connection, &peer.stream_connection, &peer.spare_stream_connection})
+    close_if_idle(options_, network_, *connection);
 }
 
 Result<void> PeerTable::handle_hello(ConnectionId connection, const PeerHello& hello) {
@@ -135,6 +125,11 @@ Result<void> PeerTable::handle_hello(ConnectionId connection, const PeerHello& h
   if (is_excluded(node)) {
     return make_error(ErrorCode::kPermissionDenied, "node={} was removed; `rwal node add` admits it again",
                       node);
+  }
+  // The session may have changed in this round, and `connection` does not belong to the previous one.
+  if (const auto peer = peers_.find(node); options_.sends_reports && peer != peers_.end()) {
+    follow_session(peer->second);
+    apply_node_health(peer->second);
   }
   RWAL_RETURN_IF_ERROR(check_incarnation(hello));
   RWAL_RETURN_IF_ERROR(check_sender_address(hello));
@@ -187,10 +182,15 @@ void PeerTable::handle_heartbeat(ConnectionId connection, const PeerHello& hello
   peer.rack = hello.rack;
   peer.state = std::move(heartbeat);
   peer.heartbeat_connection = connection;
-  peer.heartbeat_time = now_;
-  peer.heartbeat_transit = now_.time_since_epoch() - peer.state.send_time;
-  update_monotonic_offset(peer, options_.node, is_new_process);
-  peer.is_connected = peer.receives_from(options_.node);
+  peer.node_incarnation = hello.node_incarnation;
+  if (!options_.sends_reports) {
+    peer.heartbeat_time = now_;
+    peer.heartbeat_transit = now_.time_since_epoch() - peer.state.send_time;
+    peer.monotonic_offset =
+        estimate_monotonic_offset(is_new_process ? std::nullopt : std::optional(peer.monotonic_offset),
+                                  peer.heartbeat_transit, peer.get_link(options_.node).heartbeat_transit);
+  }
+  apply_node_health(peer);
   for (const NodeAddress& node : peer.state.unreached_peers) add_unlisted_peer(node);
 }
 
@@ -221,7 +221,8 @@ bool PeerTable::handle_disconnect(ConnectionId connection) {
   bool is_peer_connection = hellos_.erase(connection) > 0;
   for (auto& [node, peer] : peers_) {
     if (peer.heartbeat_connection == connection) {
-      if (peer.is_connected) observer_.log(Severity::kWarning, "node={} closed its connection", node);
+      if (peer.is_connected && !options_.sends_reports)
+        observer_.log(Severity::kWarning, "node={} closed its connection", node);
       mark_unreachable(peer);
     }
     if (peer.control_connection == connection) peer.backoff.record_failure(options_, now_, random_());
@@ -245,18 +246,9 @@ void PeerTable::broadcast_heartbeat(Heartbeat heartbeat) {
   Message message = std::move(heartbeat);
   for (auto& [node, peer] : peers_) {
     if (peer.control_connection == 0) continue;
-    // A path that drops large packets carries no batches, so it must not carry heartbeats either.
-    const bool is_padded =
-        std::exchange(peer.padded_connection, peer.control_connection) != peer.control_connection ||
-        now_ - peer.padding_time >= kPaddingInterval;
-    if (is_padded) {
-      peer.padding_time = now_;
-      peer.max_segment_bytes = std::max<size_t>(
-          peer.max_segment_bytes, network_.get_segment_counts(peer.control_connection).max_segment_bytes);
-    }
     std::get<Heartbeat>(message).unreached_peers = list_unreached_peers(peer);
     std::get<Heartbeat>(message).padding.resize(
-        is_padded ? std::clamp(peer.max_segment_bytes, kMinPaddingBytes, kMaxPaddingBytes) : 0);
+        peer.padding.select_size(network_, peer.control_connection, now_));
     network_.send(peer.control_connection, message);
   }
 }
@@ -292,11 +284,8 @@ const PeerHello* PeerTable::find_hello(ConnectionId connection) const {
 }
 
 bool PeerTable::is_outbound(ConnectionId connection) const {
-  return std::any_of(peers_.begin(), peers_.end(), [&](const auto& entry) {
-    return entry.second.control_connection == connection || entry.second.stream_connection == connection ||
-           entry.second.spare_stream_connection == connection ||
-           std::ranges::count(entry.second.parallel_connections, connection) > 0;
-  });
+  return std::ranges::any_of(peers_,
+                             [&](const auto& entry) { return entry.second.has_connection(connection); });
 }
 
 TimePoint PeerTable::get_receive_deadline() const {
@@ -310,7 +299,7 @@ TimePoint PeerTable::get_receive_deadline() const {
 std::vector<std::string> PeerTable::list_reachable_nodes() const {
   std::vector<std::string> nodes;
   for (const auto& [node, peer] : peers_) {
-    if (peer.heartbeat_connection != 0) nodes.push_back(node);
+    if (peer.is_reachable()) nodes.push_back(node);
   }
   return nodes;
 }
@@ -385,7 +374,7 @@ bool PeerTable::is_record_confirmed(const NodeRecord& record) const {
 }
 
 void PeerTable::open_connections(Peer& peer) {
-  if (peer.address.empty()) return;
+  if (peer.address.empty() || (options_.sends_reports && peer.session_id == 0)) return;
   for (const auto& [connection, purpose] :
        {std::pair(&peer.control_connection, ConnectionPurpose::kControl),
         std::pair(&peer.stream_connection, ConnectionPurpose::kStream),
@@ -401,6 +390,7 @@ ConnectionId PeerTable::open_connection(const Peer& peer, ConnectionPurpose purp
                   options_.log_name, options_.shared_settings};
   hello.max_format_version = kMaxFormatVersion;
   hello.purpose = purpose;
+  hello.node_incarnation = node_health_ != nullptr ? node_health_->incarnation : 0;
   network_.send(connection, std::move(hello));
   return connection;
 }

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "replica/failover/heartbeat_path.h"
+#include "replica/failover/node_health.h"
 #include "replica/failover/reconnect_backoff.h"
 #include "replica/log/environment.h"
 #include "replica/log/log_state.h"
@@ -40,27 +42,34 @@ struct Peer : NodeView {
   /// Further connections for the stream on `widened_connection`, which is one of the two above or zero.
   std::vector<ConnectionId> parallel_connections;
   ConnectionId widened_connection = 0;
-  /// The connection from the peer that delivers its heartbeats; zero while none arrive.
+  /// The connection from the peer that delivers its heartbeats or reports; zero while none arrive.
   ConnectionId heartbeat_connection = 0;
   bool is_connected = false;  ///< Heartbeats arrive in both directions.
   TimePoint heartbeat_time;
   Duration heartbeat_transit{};  ///< See `LinkHealth`.
   /// The peer's monotonic clock minus this node's, less the shortest delay of a heartbeat.
   Duration monotonic_offset{};
-  TimePoint reconnect_time;
   std::optional<DuplicateProcess> duplicate;
   std::string recorded_address;  ///< Of the last node record that was applied to this peer.
   ReconnectBackoff backoff;
-  ConnectionId padded_connection = 0;  ///< The last one on which a padded heartbeat was sent.
-  TimePoint padding_time;
-  /// The largest of its connections so far, because a connection that is still opening reports a small one.
-  size_t max_segment_bytes = 0;
+  HeartbeatPadding padding;
+  uint64_t node_incarnation = 0;  ///< See `PeerHello`.
+  bool is_suspected = false;      ///< The node's failure detector does not consider its process connected.
+  // Only with `ReplicaOptions::sends_reports`.
+  uint64_t session_id = 0;             ///< The `PeerNode::session_id` to which the connections belong.
+  ConnectionId report_connection = 0;  ///< The last one on which a report was sent.
+  LogReport reported_log;
 
+  /// Returns true if its heartbeats arrive.
+  [[nodiscard]] bool is_reachable() const { return heartbeat_connection != 0 && !is_suspected; }
+  /// Returns true if this node opened `connection` to the peer.
+  [[nodiscard]] bool has_connection(ConnectionId connection) const;
   /// Returns the open connections to the peer.
   [[nodiscard]] std::vector<ConnectionId> list_connections() const;
 };
 
-/// The other nodes, the connections to them, and the failure detector.
+/// The other replicas of a log, and the connections to them. With periodic heartbeats it detects their
+/// failure after `failure_timeout`, or when the node does. With reports it relies on the node alone.
 class PeerTable {
  public:
   /// Returns true if a batch after `state` removes the node. May be empty.
@@ -68,10 +77,15 @@ class PeerTable {
 
   PeerTable(const ReplicaOptions& options, const TimePoint& now, const Membership& membership,
             Network& network, ReplicaObserver& observer, const LogState& state,
-            RemovalCheck is_removal_pending = {});
+            RemovalCheck is_removal_pending = {}, NodeHealth* node_health = nullptr);
 
   /// Detects silent peers, applies node records and opens missing connections.
   void handle_tick();
+  /// Extends each peer's last report to its node's last heartbeat, without noticing a lost session.
+  void refresh_node_times();
+  /// Each message shows that the sender's node runs.
+  void record_message(ConnectionId connection, const Message& message);
+  void handle_progress(ConnectionId connection, const PeerHello& hello, const LogReport& log);
   Result<void> handle_hello(ConnectionId connection, const PeerHello& hello);
   /// Fails while the heartbeats of another process with the sender's name arrive.
   Result<void> check_incarnation(const PeerHello& hello);
@@ -80,6 +94,8 @@ class PeerTable {
   bool handle_disconnect(ConnectionId connection);
 
   void broadcast_heartbeat(Heartbeat heartbeat);
+  /// Sends `report` to the peers that lack it. A change of `log` alone is sent only with `includes_progress`.
+  void publish_report(Heartbeat report, bool includes_progress);
   /// Takes the addresses that etcd's current `record` has for the nodes.
   void set_etcd_addresses(const EpochRecord& record);
   /// Applies to all later heartbeats.
@@ -109,8 +125,23 @@ class PeerTable {
   [[nodiscard]] std::vector<NodeAddress> list_addresses() const;
   /// Includes a removal that is not known to be committed since this node's restart.
   [[nodiscard]] bool is_node_removed(const std::string& node) const;
+  /// Returns the peers with whose nodes this node should exchange heartbeats.
+  [[nodiscard]] AddressMap list_monitored_nodes() const;
+  /// With reports: returns true if each peer is connected and synchronized, or its node is lost.
+  [[nodiscard]] bool is_settled() const;
+  /// Returns true if each connected peer has a responsive disk, and has reported the same positions as `log`.
+  [[nodiscard]] bool are_peers_idle(const LogReport& log) const;
 
  private:
+  /// Returns null unless the node has heartbeats of the process of `peer`.
+  [[nodiscard]] PeerNode* find_peer_node(const Peer& peer) const;
+  [[nodiscard]] uint64_t find_session_id(const Peer& peer) const;
+  /// Closes the connections of an ended session.
+  void follow_session(Peer& peer);
+  void detect_silence(Peer& peer, Duration pause);
+  /// Recomputes `is_connected`, and the part of the peer's state that its node sends.
+  void apply_node_health(Peer& peer);
+  void copy_node_state(const PeerNode& node, Peer& peer) const;
   /// Has no effect if the node has an address or is removed.
   void add_unlisted_peer(const NodeAddress& node);
   void add_unlisted_members();
@@ -127,7 +158,6 @@ class PeerTable {
   void open_connections(Peer& peer);
   ConnectionId open_connection(const Peer& peer, ConnectionPurpose purpose);
   void close_connections(Peer& peer);
-  void close_idle_connections(Peer& peer);
   void close_parallel_connections(Peer& peer);
   [[nodiscard]] bool is_excluded(const std::string& node) const;
 
@@ -138,7 +168,9 @@ class PeerTable {
   ReplicaObserver& observer_;
   const LogState& state_;
   const RemovalCheck is_removal_pending_;
+  NodeHealth* const node_health_;
   std::string own_address_;
+  std::string report_encoding_;  ///< Of the last report, without its `log`.
   std::map<std::string, Peer> peers_;
   std::map<ConnectionId, PeerHello> hellos_;
   std::vector<std::string> name_holder_addresses_;

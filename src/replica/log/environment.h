@@ -98,12 +98,15 @@ class ReplicaObserver {
   }
 };
 
+struct NodeHealth;
+
 struct ReplicaEnvironment {
   Network& network;
   DiskPort& storage;
   MetadataPort& metadata;
   ReplicaObserver& observer;
-  ArchivePort* archive = nullptr;  ///< Null without `archive_url`.
+  ArchivePort* archive = nullptr;     ///< Null without `archive_url`.
+  NodeHealth* node_health = nullptr;  ///< Null for a replica without a `Node`.
 };
 
 }  // namespace rwal

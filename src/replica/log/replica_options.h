@@ -49,6 +49,9 @@ struct ReplicaOptions {
 
   /// Peers and clients use `Network::open_channel`. False for the initial log, which release 0.4 may share.
   bool shares_connections = false;
+  /// The node's heartbeats show which peers run, so the replica sends its state only when it changes, and
+  /// gets no tick while it is idle. `Replica` sets it for a catalog log whose environment has `node_health`.
+  bool sends_reports = false;
   uint64_t network_thread_count = 1;
   bool allows_start_without_archive = false;
   /// The certificate names that may open a writer name, by writer name.
@@ -69,6 +72,11 @@ struct ReplicaOptions {
   /// The longest period of heartbeats and of `Replica::handle_tick`.
   [[nodiscard]] Duration get_tick_interval() const {
     return std::min<Duration>(failure_timeout / 5, std::chrono::milliseconds(50));
+  }
+  /// The longest time for which peers do not learn of the progress of a log, beyond one tick. It is also the
+  /// period of the control path while the log has only commits. Zero with periodic heartbeats.
+  [[nodiscard]] Duration get_report_interval() const {
+    return sends_reports ? 10 * get_tick_interval() : Duration{};
   }
   /// Returns for how long this node did not run, if `elapsed` has passed since its previous tick.
   [[nodiscard]] Duration compute_pause(Duration elapsed) const {

@@ -37,6 +37,7 @@ class ArchiveJobTable {
   /// of `task`.
   bool poll_progress(ArchiveTask& task) const;
 
+  [[nodiscard]] bool is_empty() const { return running_counts_ == decltype(running_counts_){}; }
   /// Includes the jobs of canceled tasks, which still use memory.
   template <typename Job>
   [[nodiscard]] size_t get_running_count() const {

@@ -76,6 +76,18 @@ void Archiver::request_recycling_check(BatchIndex index) {
       std::max(report_.requested_check_index, std::min(index, log_.get_state().archived.batch_index));
 }
 
+bool Archiver::is_idle(bool is_archive_required) const {
+  if (archive_ == nullptr && !is_archive_required) return true;
+  const LogState& state = log_.get_state();
+  if (!jobs_.is_empty() || state.archived.lsn < state.end.lsn ||
+      state.archive.last_change_index > state.archived.batch_index ||
+      report_.requested_check_index > state.trimmed.batch_index)
+    return false;
+  std::vector<Problem> problems;
+  add_problems(problems);
+  return problems.empty();
+}
+
 void Archiver::discard_outdated_results() {
   const uint64_t rewind_count = log_.get_state().archive.rewind_count;
   if (std::exchange(report_.rewind_count, rewind_count) == rewind_count) return;

@@ -30,6 +30,8 @@ class Archiver {
   void request_recycling_check(BatchIndex index);
   void handle_job_result(uint64_t job_id, const ArchiveJobResult& result);
 
+  /// Returns true if everything is archived and checked, and no job runs or waits for its retry.
+  [[nodiscard]] bool is_idle(bool is_archive_required) const;
   void fill_heartbeat(Heartbeat& heartbeat) const { heartbeat.archive = report_; }
   [[nodiscard]] const ArchiveCoordinator& get_coordinator() const { return coordinator_; }
 

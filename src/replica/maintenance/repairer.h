@@ -29,6 +29,7 @@ class Repairer {
   void handle_batches(std::vector<Batch> batches);
   void handle_repair_result(const Result<void>& result);
 
+  [[nodiscard]] bool is_idle() const { return !repair_ && peer_fetches_.empty(); }
   [[nodiscard]] uint64_t get_repair_count() const { return repair_count_; }
 
  private:

@@ -139,7 +139,9 @@ bool OutboundStream::check_timeout(unsigned timeout_count) {
   const bool is_fully_acknowledged = ack_ && !has_unacknowledged_batch() && ack_->barrier == sent_barrier_;
   // A follower also acknowledges each disk probe. Otherwise a half-open stream would go unnoticed while the
   // follower's last report leaves no space to send into.
-  if (is_fully_acknowledged) progress_time_ = std::max(progress_time_, ack_time_);
+  // With reports, the node's heartbeats take the place of those acknowledgments.
+  if (is_fully_acknowledged)
+    progress_time_ = options_.sends_reports ? now_ : std::max(progress_time_, ack_time_);
   const bool is_handshake_pending = !ack_ && network_.get_idle_time(connection_) == Duration{};
   if (is_handshake_pending) progress_time_ = now_;
   const Duration timeout = (2U << std::min(timeout_count, kMaxTimeoutDoublings)) * options_.failure_timeout;

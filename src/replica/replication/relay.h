@@ -16,6 +16,7 @@ class Relay {
   void send_batches();
 
   [[nodiscard]] StreamSet& get_stream_set() { return streams_; }
+  [[nodiscard]] const auto& get_streams() const { return streams_.get_streams(); }
 
  private:
   StreamSet streams_;

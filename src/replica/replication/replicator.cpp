@@ -18,6 +18,10 @@ TimePoint get_heartbeat_send_time(const Peer& peer) {
   return TimePoint(peer.state.send_time - peer.monotonic_offset);
 }
 
+bool have_started(const std::map<std::string, OutboundStream>& streams) {
+  return std::ranges::all_of(streams, [](const auto& entry) { return entry.second.get_ack().has_value(); });
+}
+
 }  // namespace
 
 void Replicator::start_at_fence(Epoch reserved_epoch) {
@@ -156,7 +160,7 @@ void Replicator::advance_follower() {
 }
 
 void Replicator::update_synchronization() {
-  const Duration tolerance = 2 * options_.failure_timeout;
+  const Duration tolerance = 2 * options_.failure_timeout + options_.get_report_interval();
   const Peer* leader = find_leader();
   if (is_primary()) {
     // A primary without a standby may have been replaced.
@@ -195,6 +199,14 @@ Role Replicator::get_role() const {
 }
 
 bool Replicator::is_synchronized() const { return is_running() && now_ < synchronized_until_; }
+
+bool Replicator::is_settled() const {
+  if (fence_ != membership_.get_active_epoch() || (!is_primary() && find_leader() == nullptr) ||
+      std::min(synchronized_until_, tail_current_until_) <= now_ + options_.get_report_interval())
+    return false;
+  if (shipper_) return shipper_->has_standby_stream() && have_started(shipper_->get_streams());
+  return !relay_ || have_started(relay_->get_streams());
+}
 
 Result<void> Replicator::check_readable() const {
   if (is_running() && has_synchronized_) return {};

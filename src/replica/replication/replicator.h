@@ -82,6 +82,9 @@ class Replicator {
   /// standby. Otherwise a later epoch may have commits of any age, so readers must not take its end for the
   /// log's.
   [[nodiscard]] bool is_tail_current() const { return is_synchronized() && now_ < tail_current_until_; }
+  /// Returns true if the node is synchronized in the active epoch until its next report, and all its streams
+  /// have started.
+  [[nodiscard]] bool is_settled() const;
   /// Fails until the node has been synchronized once, because its disk may be old.
   [[nodiscard]] Result<void> check_readable() const;
   [[nodiscard]] Error create_not_primary_error() const;

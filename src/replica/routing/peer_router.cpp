@@ -16,6 +16,8 @@ Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello&
     RWAL_RETURN_IF_ERROR(peers_.check_incarnation(sender));
     replicator_.learn_active_epoch(heartbeat->active);
     peers_.handle_heartbeat(connection, sender, std::move(*heartbeat));
+  } else if (const auto* progress = std::get_if<LogProgress>(&message)) {
+    peers_.handle_progress(connection, sender, progress->log);
   } else if (const auto* fence = std::get_if<Fence>(&message)) {
     replicator_.handle_fence(connection, *fence);
   } else if (const auto* start = std::get_if<StartStream>(&message)) {

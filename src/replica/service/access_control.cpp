@@ -71,11 +71,7 @@ std::vector<ConnectionClosure> AccessControl::take_revoked_connections() {
 }
 
 Result<void> AccessControl::check_deny_list(const ClientOrigin& origin) const {
-  if (!origin.identity || !certificates_.deny_list || !certificates_.deny_list->contains(*origin.identity))
-    return {};
-  return make_error(ErrorCode::kPermissionDenied,
-                    "deny_list_file has revoked the certificate with name={} serial={}",
-                    origin.identity->name, origin.identity->serial_number);
+  return certificates_.check_deny_list(origin);
 }
 
 }  // namespace rwal

@@ -18,6 +18,8 @@ class DiscoveryService {
   /// Sends the state of `engine` to its watchers, if it has changed.
   void publish_change(const std::string& engine);
 
+  [[nodiscard]] bool has_watches() const { return !watches_.empty(); }
+
  private:
   struct Watch {
     EngineState state;  ///< As last sent.

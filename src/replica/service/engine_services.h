@@ -44,6 +44,11 @@ struct EngineServices {
     monitor.handle_tick();
   }
 
+  /// Returns true while a client renews or watches a lease, or watches an engine.
+  [[nodiscard]] bool has_clients() const {
+    return !instances.get_instances().empty() || discovery.has_watches();
+  }
+
   Network& client_network;
   LeaseService leases;
   InstanceTable instances;

@@ -21,6 +21,7 @@ void update_wait(std::optional<TimePoint>& start_time, TimePoint now, bool is_wa
 }  // namespace
 
 void ProgressMonitor::handle_tick(bool is_synchronized, bool is_commit_waiting) {
+  tick_time_ = now_;
   sample_space(is_synchronized);
   const LogState& state = log_.get_state();
   update_wait(commit_wait_time_, now_, is_commit_waiting,

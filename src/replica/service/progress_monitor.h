@@ -19,6 +19,10 @@ class ProgressMonitor {
   /// Returns true if commits have waited for longer than it takes to replace a member.
   /// A member has completed no flush for `time_without_flush`, so a commit could have waited that long.
   [[nodiscard]] bool are_commits_stalled(Duration time_without_flush) const;
+  /// Returns true if commits have waited from one tick to the next, and none was confirmed.
+  [[nodiscard]] bool has_commit_waited() const {
+    return commit_wait_time_ && *commit_wait_time_ < tick_time_;
+  }
   [[nodiscard]] bool is_archive_stalled() const;
 
  private:
@@ -37,6 +41,7 @@ class ProgressMonitor {
   TimePoint rate_sample_time_;
   double bytes_per_second_ = 0;
 
+  TimePoint tick_time_;
   BatchIndex commit_index_;
   std::optional<TimePoint> commit_wait_time_;
   Lsn archived_lsn_;

@@ -26,14 +26,17 @@ void StatePublisher::handle_tick() {
 }
 
 void StatePublisher::publish_changes() {
-  Heartbeat heartbeat = create_heartbeat();
-  if (heartbeat.role != Role::kStarting &&
-      (std::exchange(is_heartbeat_due_, false) ||
-       get_urgent_fields(heartbeat) != get_urgent_fields(sent_heartbeat_))) {
-    peers_.broadcast_heartbeat(heartbeat);
-    sent_heartbeat_ = std::move(heartbeat);
-  }
+  if (epoch_change_.get_role() != Role::kStarting) publish_heartbeat();
   broadcaster_.publish_topology(create_topology());
+}
+
+void StatePublisher::publish_heartbeat() {
+  const bool is_due = std::exchange(is_heartbeat_due_, false);
+  if (options_.sends_reports) return peers_.publish_report(create_report(), /*includes_progress=*/is_due);
+  Heartbeat heartbeat = create_heartbeat();
+  if (!is_due && get_urgent_fields(heartbeat) == get_urgent_fields(sent_heartbeat_)) return;
+  peers_.broadcast_heartbeat(heartbeat);
+  sent_heartbeat_ = std::move(heartbeat);
 }
 
 ClusterView StatePublisher::create_view() const {
@@ -41,18 +44,26 @@ ClusterView StatePublisher::create_view() const {
 }
 
 Heartbeat StatePublisher::create_heartbeat() const {
+  Heartbeat heartbeat = create_report();
+  const bool has_space = heartbeat.disk.has_space;
+  heartbeat.disk = disk_.get_health();
+  heartbeat.disk.has_space = has_space;
+  heartbeat.network = links_.get_health();
+  heartbeat.unix_time = clock_.get_unix_time();
+  heartbeat.trial_switchover = policy_.get_trial_switchover();
+  return heartbeat;
+}
+
+Heartbeat StatePublisher::create_report() const {
   Heartbeat heartbeat{.role = epoch_change_.get_role(),
                       .fence_epoch = replicator_.get_fence(),
                       .active = membership_.active,
                       .log = log_.get_report(),
-                      .disk = disk_.get_health(),
                       .is_synchronized = replicator_.is_synchronized(),
                       .is_shutting_down = policy_.is_shutting_down(),
                       .has_leader = replicator_.find_leader() != nullptr,
                       .reachable_nodes = peers_.list_reachable_nodes(),
                       .handover = policy_.get_handover(),
-                      .network = links_.get_health(),
-                      .trial_switchover = policy_.get_trial_switchover(),
                       .blocking_problem = blocking_problem_,
                       .supports_relay = true,
                       .relayed_spares = policy_.list_relayed_spares()};
@@ -61,7 +72,6 @@ Heartbeat StatePublisher::create_heartbeat() const {
       !storage.is_file_system_full && retention_.has_space_for(SpaceClass::kRelease, storage.free_bytes);
   heartbeat.timeout_counts = epoch_change_.get_timeout_counts();
   archiver_.fill_heartbeat(heartbeat);
-  heartbeat.unix_time = clock_.get_unix_time();
   heartbeat.is_tail_stale = !replicator_.is_tail_current();
   return heartbeat;
 }

@@ -42,7 +42,10 @@ class StatePublisher {
   [[nodiscard]] ClusterView create_view() const;
 
  private:
+  void publish_heartbeat();
   [[nodiscard]] Heartbeat create_heartbeat() const;
+  /// Omits the fields that describe the node, and those that change with time alone.
+  [[nodiscard]] Heartbeat create_report() const;
   [[nodiscard]] Topology create_topology() const;
 
   const ReplicaOptions& options_;

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "replica/failover/node_health.h"
+
+namespace rwal {
+
+/// Suspects a silent node, and declares this node's disk stalled, before `failure_timeout` has expired. Any
+/// decision is safe, but a wrong one costs an epoch change for each log. See journal/derived-suspicion.md.
+class FailureDetector {
+ public:
+  FailureDetector(const ReplicaOptions& options, const TimePoint& now, ReplicaObserver& observer,
+                  NodeHealth& health)
+      : options_(options), now_(now), observer_(observer), health_(health) {}
+
+  /// Call at each tick.
+  void update_timeouts();
+  /// A heartbeat has arrived `delay` after the interval that its predecessor announced.
+  void record_heartbeat_delay(Duration delay) { timeout_.record_delay(delay); }
+  /// A timer of this node has run `delay` after its time. Call it before `evaluate`.
+  void record_timer_delay(Duration delay);
+  /// Updates `PeerNode::is_suspected`, the stall of the disk, and the values below.
+  void evaluate();
+
+  /// Returns true if this node has recently stored commits. Otherwise an early failover would gain nothing.
+  [[nodiscard]] bool has_traffic() const;
+  /// Returns true while any event can end a suspicion.
+  [[nodiscard]] bool has_suspect() const { return !suspicion_times_.empty(); }
+  /// The next time at which the result of `evaluate` can change without an event.
+  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+  /// The silence after which a node with a second witness is suspected, beyond its heartbeat interval.
+  [[nodiscard]] Duration get_timeout() const { return timeout_.get_timeout(); }
+  /// See `NodeHeartbeat`.
+  [[nodiscard]] const std::vector<std::string>& get_silent_nodes() const { return silent_nodes_; }
+  [[nodiscard]] bool is_flush_late() const { return is_flush_late_; }
+
+ private:
+  void clear_suspicions();
+  void evaluate_peers();
+  void evaluate_disk();
+  /// Returns true if a node that is not silent itself reports that `node` is.
+  [[nodiscard]] bool has_witness(const std::string& node) const;
+  /// Returns true if at least half of the connected peers have completed a flush since `time`.
+  [[nodiscard]] bool have_peers_flushed_since(TimePoint time) const;
+  /// Returns true if `time` has passed. Otherwise it limits `deadline_`.
+  bool check_deadline(TimePoint time);
+
+  const ReplicaOptions& options_;
+  const TimePoint& now_;
+  ReplicaObserver& observer_;
+  NodeHealth& health_;
+  SuspicionTimeout timeout_{now_, options_.failure_timeout};
+  /// The end of the last pause of this node, or of most other nodes. Every wait starts again from it.
+  TimePoint restart_time_;
+  TimePoint deadline_ = TimePoint::max();
+  std::vector<std::string> silent_nodes_;
+  std::map<std::string, TimePoint> suspicion_times_;
+  bool is_flush_late_ = false;
+  TimePoint witnessed_due_time_;  ///< Identifies the late flush that other disks were last seen to overtake.
+  TimePoint witness_time_;        ///< When that was first seen.
+};
+
+}  // namespace rwal

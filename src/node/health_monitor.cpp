@@ -1,0 +1,310 @@
+#include "node/health_monitor.h"
+
+#include <algorithm>
+
+namespace rwal {
+namespace {
+
+/// While a node has traffic, its peers should notice a silence soon. The heartbeats of idle nodes are most of
+/// their CPU time.
+constexpr int kBusyHeartbeatsPerTimeout = 25;
+/// The links of 12 nodes take most of a heartbeat, and their measurements span 30 ticks.
+constexpr uint64_t kTicksPerNetworkReport = 4;
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(const NodeContext& context, CatalogTracker& catalog_tracker)
+    : context_(context),
+      options_(context.options),
+      now_(context.now),
+      health_(context.replicas.get_health()),
+      catalog_tracker_(catalog_tracker) {
+  health_.incarnation = options_.get_self().incarnation;
+}
+
+bool HealthMonitor::accepts_hello(const Message& hello) const {
+  const auto* peer = std::get_if<PeerHello>(&hello);
+  return peer != nullptr && peer->is_node_scope;
+}
+
+void HealthMonitor::handle_message(ConnectionId connection, Message message) {
+  if (const Result<void> result = route_message(connection, std::move(message)); !result) {
+    if (hellos_.contains(connection)) network_.send(connection, ConnectionRejected{result.error()});
+    network_.close(connection);
+    handle_disconnect(connection);
+  }
+}
+
+Result<void> HealthMonitor::route_message(ConnectionId connection, Message message) {
+  const auto sender = hellos_.find(connection);
+  if (auto* heartbeat = std::get_if<NodeHeartbeat>(&message);
+      heartbeat != nullptr && sender != hellos_.end()) {
+    handle_heartbeat(connection, sender->second, std::move(*heartbeat));
+    return {};
+  }
+  // Only an accepted connection has its sender's certificate attached to a hello.
+  const bool is_outbound =
+      std::ranges::any_of(links_, [&](const auto& entry) { return entry.second.outbound == connection; });
+  if (auto* hello = std::get_if<PeerHello>(&message);
+      hello != nullptr && sender == hellos_.end() && !is_outbound)
+    return check_hello(hellos_[connection] = std::move(*hello));
+  return make_error(ErrorCode::kProtocolViolation,
+                    "node={} expected a heartbeat, but received message_index={}", options_.node,
+                    message.index());
+}
+
+Result<void> HealthMonitor::check_hello(const PeerHello& hello) const {
+  if (hello.receiver != options_.node || hello.log_name != options_.log_name) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node={} expected node={} with log_name={} at the address of node={} with log_name={}",
+                      hello.sender.node, hello.receiver, hello.log_name, options_.node, options_.log_name);
+  }
+  return context_.certificates.check_deny_list(hello.origin);
+}
+
+void HealthMonitor::handle_heartbeat(ConnectionId connection, const PeerHello& hello,
+                                     NodeHeartbeat heartbeat) {
+  // This node may learn of the sender later. With another address, it belongs to a copy of the cluster.
+  const std::string& node = hello.sender.node;
+  const auto entry = links_.find(node);
+  if (entry == links_.end() || entry->second.address != hello.address) return;
+  catalog_tracker_.handle_peer_generation(heartbeat.catalog_generation);
+  Link& link = entry->second;
+  PeerNode& peer = health_.peers.at(node);
+  if (link.inbound == connection) {
+    detector_.record_heartbeat_delay(now_ - peer.heartbeat_time - peer.heartbeat.interval);
+  } else {
+    // A connection that the sender has replaced can still deliver older heartbeats.
+    if (link.inbound != 0 && hello.node_incarnation == peer.incarnation &&
+        heartbeat.send_time < peer.heartbeat.send_time)
+      return;
+    close_inbound(node, link);
+    link.inbound = connection;
+    open_connection(node, link);
+    heartbeat_time_ = now_;
+  }
+  link.expiry_time = now_ + options_.failure_timeout;
+  link.transit = now_.time_since_epoch() - heartbeat.send_time;
+  const bool is_new_process =
+      std::exchange(peer.incarnation, hello.node_incarnation) != hello.node_incarnation;
+  peer.monotonic_offset = estimate_monotonic_offset(
+      is_new_process ? std::nullopt : std::optional(peer.monotonic_offset), link.transit, heartbeat.transit);
+  if (!heartbeat.network) heartbeat.network = std::move(peer.heartbeat.network);
+  heartbeat.interval = std::clamp(heartbeat.interval, Duration{}, options_.failure_timeout);
+  peer.heartbeat = std::move(heartbeat);
+  peer.heartbeat_time = peer.receive_time = now_;
+  if (!peer.heartbeat.transit) {
+    peer.session_id = 0;
+    peer.is_suspected = false;
+  } else if (peer.session_id == 0) {
+    peer.session_id = ++last_session_id_;
+    link.backoff.reset_delays();
+  }
+  is_probe_requested_ |= peer.heartbeat.is_flush_late;
+  has_event_ = true;
+}
+
+void HealthMonitor::handle_disconnect(ConnectionId connection) {
+  for (auto& [node, link] : links_) {
+    if (link.inbound == connection) {
+      context_.environment.observer.log(Severity::kInfo, "node={} closed the connection of its heartbeats",
+                                        node);
+      close_inbound(node, link);
+    } else if (link.outbound == connection) {
+      link.outbound = 0;
+      link.backoff.record_failure(options_, now_, random_());
+    }
+  }
+  hellos_.erase(connection);
+}
+
+void HealthMonitor::handle_certificate_state() {
+  std::vector<ConnectionId> connections;
+  for (const auto& [connection, hello] : hellos_) {
+    if (!check_hello(hello)) connections.push_back(connection);
+  }
+  for (const ConnectionId connection : connections) {
+    network_.close(connection);
+    handle_disconnect(connection);
+  }
+}
+
+void HealthMonitor::advance() {
+  if (now_ < deadline_ && now_ < tick_time_ && !has_event_ && !detector_.has_suspect() && !was_stalled_ &&
+      (had_traffic_ || !detector_.has_traffic()))
+    return;
+  const Duration delay = tick_count_ > 0 ? std::max(Duration{}, now_ - deadline_) : Duration{};
+  detector_.record_timer_delay(delay);
+  // While this node itself was paused, its peers were not silent.
+  for (auto& [node, link] : links_)
+    link.expiry_time = std::min(link.expiry_time + delay, now_ + options_.failure_timeout);
+  const bool is_tick = now_ >= tick_time_;
+  if (is_tick) handle_tick(delay);
+  const TimePoint expiry_time = expire_silent_links();
+  detector_.evaluate();
+  if (std::exchange(is_probe_requested_, false)) probe_disk_if_idle({});
+  if (is_tick) probe_disk_if_idle(health_.disk.get_probe_interval());
+  const bool has_traffic = detector_.has_traffic();
+  if (std::exchange(had_traffic_, has_traffic) != has_traffic || now_ >= heartbeat_time_ ||
+      sent_heartbeat_.disk.is_stalled != health_.disk.is_stalled() ||
+      (detector_.is_flush_late() && !sent_heartbeat_.is_flush_late) ||
+      !std::ranges::includes(sent_heartbeat_.silent_nodes, detector_.get_silent_nodes()))
+    send_heartbeats();
+  wake_affected_replicas();
+  has_event_ = false;
+  deadline_ = std::min({tick_time_, heartbeat_time_, expiry_time, detector_.get_deadline()});
+}
+
+void HealthMonitor::handle_tick(Duration pause) {
+  tick_time_ = now_ + options_.get_tick_interval();
+  heartbeat_time_ = now_;
+  detector_.update_timeouts();
+  update_peer_list();
+  for (auto& [node, link] : links_) {
+    const bool is_connected = health_.peers.at(node).session_id != 0;
+    if (link.backoff.check_reconnection(options_, now_, pause, is_connected, network_, link.outbound,
+                                        random_))
+      close_if_idle(options_, network_, link.outbound);
+    if (is_connected) link.backoff.reset_delays();
+    if (link.backoff.allows_retry(now_)) open_connection(node, link);
+  }
+  is_network_due_ |= tick_count_++ % kTicksPerNetworkReport == 0;
+  measure_links(ticks_.record_tick(now_, options_.get_tick_interval()));
+}
+
+void HealthMonitor::update_peer_list() {
+  // A node of release 0.4 shares only the initial log, and has no such heartbeats.
+  AddressMap addresses;
+  if (const HostedReplica* initial = context_.replicas.find_replica(kInitialReplicaId);
+      initial != nullptr && initial->is_started())
+    addresses = initial->get_replica().list_monitored_nodes();
+  for (const auto& [node, entry] : context_.catalog->nodes) {
+    if (node != options_.node) addresses[node] = entry.address;
+  }
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    auto& [node, link] = *entry;
+    if (const auto address = addresses.find(node);
+        address != addresses.end() && address->second == link.address) {
+      ++entry;
+      continue;
+    }
+    close_inbound(node, link);
+    if (link.outbound != 0) network_.close(link.outbound);
+    wake_replicas(node);
+    health_.peers.erase(node);
+    health_.network.links.erase(node);
+    entry = links_.erase(entry);
+  }
+  for (const auto& [node, address] : addresses) {
+    if (!health_.peers.try_emplace(node).second) continue;
+    links_[node].address = address;
+  }
+}
+
+void HealthMonitor::measure_links(size_t interval_count) {
+  if (is_network_due_) health_.network.scheduling_delay = ticks_.get_scheduling_delay();
+  for (auto& [node, peer] : health_.peers) {
+    const Link& link = links_.at(node);
+    std::map<ConnectionId, SegmentCounts> totals;
+    for (const ConnectionId connection : {link.outbound, peer.stream_connection}) {
+      if (connection != 0) totals[connection] = network_.get_segment_counts(connection);
+    }
+    if (peer.stream_connection != 0 && totals[peer.stream_connection].sent_count == 0)
+      peer.stream_connection = 0;
+    peer.link.advance(interval_count, std::move(totals));
+    if (link.inbound != 0) peer.link.record_transits(link.transit, peer.heartbeat.transit);
+    if (is_network_due_) health_.network.links[node] = peer.link.compute_health();
+  }
+}
+
+void HealthMonitor::open_connection(const std::string& node, Link& link) {
+  if (link.outbound != 0) return;
+  link.outbound = network_.open_channel(link.address, ConnectionPurpose::kControl);
+  network_.send(link.outbound, PeerHello{.sender = options_.get_self(),
+                                         .address = options_.get_address(),
+                                         .rack = options_.rack,
+                                         .receiver = node,
+                                         .log_name = options_.log_name,
+                                         .max_format_version = kMaxFormatVersion,
+                                         .node_incarnation = health_.incarnation,
+                                         .is_node_scope = true});
+}
+
+void HealthMonitor::close_inbound(const std::string& node, Link& link) {
+  if (link.inbound == 0) return;
+  PeerNode& peer = health_.peers.at(node);
+  peer.session_id = 0;
+  peer.is_suspected = false;
+  // Seconds after a partition, it could deliver stale heartbeats.
+  network_.close(link.inbound);
+  hellos_.erase(std::exchange(link.inbound, 0));
+  heartbeat_time_ = now_;
+  has_event_ = true;
+}
+
+TimePoint HealthMonitor::expire_silent_links() {
+  TimePoint next_time = TimePoint::max();
+  for (auto& [node, link] : links_) {
+    if (link.inbound == 0) continue;
+    if (now_ < link.expiry_time) {
+      next_time = std::min(next_time, link.expiry_time);
+      continue;
+    }
+    context_.environment.observer.log(Severity::kWarning, "node={} is lost after failure_timeout={}s", node,
+                                      to_seconds(options_.failure_timeout));
+    close_inbound(node, link);
+  }
+  return next_time;
+}
+
+void HealthMonitor::probe_disk_if_idle(Duration interval) {
+  if (!health_.disk.is_idle_for(interval)) return;
+  // The first is the initial log, which has periodic ticks anyway.
+  for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
+    if (hosted->is_started()) return context_.replicas.wake_replica(*hosted).probe_disk();
+  }
+}
+
+void HealthMonitor::send_heartbeats() {
+  Duration interval = tick_time_ - now_;
+  if (had_traffic_) interval = std::min(interval, options_.failure_timeout / kBusyHeartbeatsPerTimeout);
+  heartbeat_time_ = now_ + interval;
+  sent_heartbeat_ = {.send_time = now_.time_since_epoch(),
+                     .unix_time = now_.time_since_epoch() + context_.environment.read_unix_time_offset(),
+                     .interval = interval,
+                     .disk = health_.disk.get_health(),
+                     .completion_age = now_ - health_.disk.get_completion_time(),
+                     .is_flush_late = detector_.is_flush_late(),
+                     .silent_nodes = detector_.get_silent_nodes(),
+                     .is_shutting_down = is_shutting_down_,
+                     .catalog_generation = catalog_tracker_.get_highest_generation()};
+  Message message = sent_heartbeat_;
+  auto& heartbeat = std::get<NodeHeartbeat>(message);
+  if (std::exchange(is_network_due_, false)) heartbeat.network = health_.network;
+  for (auto& [node, link] : links_) {
+    if (link.outbound == 0) continue;
+    heartbeat.transit = link.inbound != 0 ? std::optional(link.transit) : std::nullopt;
+    heartbeat.padding.resize(link.padding.select_size(network_, link.outbound, now_));
+    network_.send(link.outbound, message);
+  }
+}
+
+void HealthMonitor::wake_affected_replicas() {
+  if (const bool is_stalled = health_.disk.is_stalled();
+      std::exchange(was_stalled_, is_stalled) != is_stalled)
+    wake_replicas({});
+  for (auto& [node, link] : links_) {
+    const PeerNode& peer = health_.peers.at(node);
+    const Condition condition{peer.session_id, peer.is_suspected, peer.heartbeat.disk.is_stalled};
+    if (std::exchange(link.condition, condition) != condition) wake_replicas(node);
+  }
+}
+
+void HealthMonitor::wake_replicas(const std::string& node) {
+  for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
+    if (hosted->is_started() && (node.empty() || hosted->get_replica().has_peer(node)))
+      context_.replicas.request_tick(*hosted).handle_health_change();
+  }
+}
+
+}  // namespace rwal

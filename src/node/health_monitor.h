@@ -1,0 +1,94 @@
+#pragma once
+
+#include "node/catalog_tracker.h"
+#include "node/failure_detector.h"
+#include "node/node_service.h"
+#include "replica/failover/heartbeat_path.h"
+#include "replica/failover/reconnect_backoff.h"
+
+namespace rwal {
+
+/// Exchanges one heartbeat for all logs with each other node, and maintains `NodeHealth` from it. When a node
+/// is lost, suspected or stalled, or recovers, it wakes the replicas of the logs that have that node.
+class HealthMonitor final : public NodeService {
+ public:
+  HealthMonitor(const NodeContext& context, CatalogTracker& catalog_tracker);
+
+  [[nodiscard]] bool accepts_hello(const Message& hello) const override;
+  void handle_message(ConnectionId connection, Message message) override;
+  void handle_disconnect(ConnectionId connection) override;
+  void handle_catalog() override { tick_time_ = std::min(tick_time_, now_); }
+  void handle_certificate_state() override;
+  void handle_shutdown_request() { is_shutting_down_ = true; }
+  void advance() override;
+  [[nodiscard]] TimePoint get_next_deadline() const override { return deadline_; }
+
+  [[nodiscard]] const FailureDetector& get_detector() const { return detector_; }
+
+ private:
+  /// What the replicas react to.
+  struct Condition {
+    uint64_t session_id = 0;
+    bool is_suspected = false;
+    bool is_stalled = false;
+
+    friend bool operator==(const Condition&, const Condition&) = default;
+  };
+
+  /// The connections with one node.
+  struct Link {
+    std::string address;
+    ConnectionId outbound = 0;
+    ConnectionId inbound = 0;  ///< Zero while no heartbeats arrive.
+    TimePoint expiry_time;     ///< Of `inbound`, unless another heartbeat arrives.
+    Duration transit{};        ///< Of the last heartbeat.
+    ReconnectBackoff backoff;
+    HeartbeatPadding padding;
+    Condition condition;  ///< When the replicas were last woken.
+  };
+
+  Result<void> route_message(ConnectionId connection, Message message);
+  [[nodiscard]] Result<void> check_hello(const PeerHello& hello) const;
+  void handle_heartbeat(ConnectionId connection, const PeerHello& hello, NodeHeartbeat heartbeat);
+  void handle_tick(Duration pause);
+  void update_peer_list();
+  void measure_links(size_t interval_count);
+  void open_connection(const std::string& node, Link& link);
+  /// Ends the session with `node`.
+  void close_inbound(const std::string& node, Link& link);
+  /// Returns the time of the next expiry.
+  TimePoint expire_silent_links();
+  void probe_disk_if_idle(Duration interval);
+  void send_heartbeats();
+  void wake_affected_replicas();
+  /// An empty `node` selects all replicas.
+  void wake_replicas(const std::string& node);
+
+  const NodeContext& context_;
+  const ReplicaOptions& options_;
+  const TimePoint& now_;
+  NodeHealth& health_;
+  CatalogTracker& catalog_tracker_;
+  OwnerNetwork network_{context_.connections, *this};
+  FailureDetector detector_{options_, now_, context_.environment.observer, health_};
+  std::mt19937_64 random_{options_.random_seed};
+
+  std::map<std::string, Link> links_;  ///< Has the keys of `NodeHealth::peers`.
+  std::map<ConnectionId, PeerHello> hellos_;
+  uint64_t last_session_id_ = 0;
+  bool is_shutting_down_ = false;
+
+  TickMonitor ticks_;
+  uint64_t tick_count_ = 0;
+  TimePoint tick_time_;       ///< Of the next tick.
+  TimePoint heartbeat_time_;  ///< Of the next heartbeat.
+  TimePoint deadline_;
+  NodeHeartbeat sent_heartbeat_;
+  bool has_event_ = false;           ///< Since the last evaluation.
+  bool had_traffic_ = false;         ///< At the last evaluation.
+  bool was_stalled_ = false;         ///< When the replicas were last woken.
+  bool is_network_due_ = false;      ///< The next heartbeat carries `NodeHealth::network`.
+  bool is_probe_requested_ = false;  ///< By a node whose flush is late.
+};
+
+}  // namespace rwal

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "replica/failover/disk_monitor.h"
+#include "replica/failover/link_estimator.h"
+
+namespace rwal {
+
+/// What a node knows about another node, for all logs.
+struct PeerNode {
+  uint64_t incarnation = 0;  ///< Of the process that sent `heartbeat`.
+  NodeHeartbeat heartbeat;   ///< The last one. Its `network` is the last one that was sent.
+  TimePoint heartbeat_time;
+  /// The peer's monotonic clock minus this node's, less the shortest delay of a heartbeat.
+  Duration monotonic_offset{};
+  /// Nonzero while heartbeats arrive in both directions within `failure_timeout`, and never used again after
+  /// an interruption. What a replica has received in an earlier session may be outdated.
+  uint64_t session_id = 0;
+  bool is_suspected = false;  ///< It has been silent for longer than the derived timeout.
+  TimePoint receive_time;     ///< Of its last message to this node or to any replica.
+  LinkEstimator link;
+  ConnectionId stream_connection = 0;  ///< One that carries batches to it, for the counters of its socket.
+
+  [[nodiscard]] bool is_connected() const { return session_id != 0 && !is_suspected; }
+};
+
+/// The health of a node's disk, of its links and of the other nodes. The replicas record their flushes and
+/// messages here, and the node's `HealthMonitor` maintains the rest.
+struct NodeHealth {
+  NodeHealth(const ReplicaOptions& options, const TimePoint& now) : disk(options, now) {}
+
+  [[nodiscard]] PeerNode* find_peer(const std::string& node) {
+    const auto peer = peers.find(node);
+    return peer != peers.end() ? &peer->second : nullptr;
+  }
+  [[nodiscard]] const PeerNode* find_peer(const std::string& node) const {
+    const auto peer = peers.find(node);
+    return peer != peers.end() ? &peer->second : nullptr;
+  }
+
+  uint64_t incarnation = 0;  ///< Of this process. Zero without a `HealthMonitor`.
+  DiskMonitor disk;
+  NetworkHealth network;
+  std::map<std::string, PeerNode> peers;
+};
+
+}  // namespace rwal

@@ -1,0 +1,162 @@
+// The part of `PeerTable` that combines the node's health with the reports of the peers.
+
+#include "replica/failover/peer_table.h"
+
+namespace rwal {
+namespace {
+
+void copy_node_times(const PeerNode& node, Peer& peer) {
+  peer.heartbeat_time = node.heartbeat_time;
+  peer.monotonic_offset = node.monotonic_offset;
+  peer.state.send_time = node.heartbeat.send_time;
+  peer.state.unix_time = node.heartbeat.unix_time;
+}
+
+}  // namespace
+
+PeerNode* PeerTable::find_peer_node(const Peer& peer) const {
+  PeerNode* node = node_health_ != nullptr ? node_health_->find_peer(peer.member.node) : nullptr;
+  return node != nullptr && node->incarnation == peer.node_incarnation && node->incarnation != 0 ? node
+                                                                                                 : nullptr;
+}
+
+uint64_t PeerTable::find_session_id(const Peer& peer) const {
+  const PeerNode* node = node_health_->find_peer(peer.member.node);
+  return node != nullptr ? node->session_id : 0;
+}
+
+void PeerTable::refresh_node_times() {
+  if (!options_.sends_reports) return;
+  for (auto& [name, peer] : peers_) {
+    // A report stays valid until the end of the session in which it arrived.
+    const PeerNode* node = find_peer_node(peer);
+    if (node != nullptr && peer.heartbeat_connection != 0 && peer.session_id != 0 &&
+        (node->session_id == peer.session_id || node->session_id == 0))
+      copy_node_times(*node, peer);
+  }
+}
+
+void PeerTable::follow_session(Peer& peer) {
+  const uint64_t session_id = find_session_id(peer);
+  const uint64_t previous_id = std::exchange(peer.session_id, session_id);
+  if (previous_id == session_id) return;
+  peer.backoff.reset_delays();
+  if (previous_id != 0) close_connections(peer);
+  // A hello that arrived before this node saw the start of the session belongs to that session.
+  const PeerNode* node = node_health_->find_peer(peer.member.node);
+  std::erase_if(hellos_, [&](const auto& entry) {
+    const auto& [connection, hello] = entry;
+    if (hello.sender.node != peer.member.node ||
+        (previous_id == 0 && hello.node_incarnation == node->incarnation))
+      return false;
+    network_.close(connection);
+    if (connection == peer.heartbeat_connection) peer.heartbeat_connection = 0;
+    return true;
+  });
+}
+
+void PeerTable::apply_node_health(Peer& peer) {
+  const PeerNode* node = find_peer_node(peer);
+  if (!options_.sends_reports) {
+    peer.is_suspected = node != nullptr && node->is_suspected;
+  } else {
+    peer.is_suspected = node == nullptr || !node->is_connected() || node->session_id != peer.session_id;
+    if (node != nullptr && peer.heartbeat_connection != 0 && peer.session_id != 0)
+      copy_node_state(*node, peer);
+  }
+  peer.is_connected = peer.is_reachable() && peer.receives_from(options_.node);
+}
+
+void PeerTable::copy_node_state(const PeerNode& node, Peer& peer) const {
+  copy_node_times(node, peer);
+  const bool has_space = peer.state.disk.has_space;
+  peer.state.disk = node.heartbeat.disk;
+  peer.state.disk.has_space = has_space;
+  if (!node.heartbeat.network) return;
+  const NetworkHealth& network = *node.heartbeat.network;
+  peer.state.network.scheduling_delay = network.scheduling_delay;
+  const auto copy_link = [&](const std::string& name) {
+    if (const auto link = network.links.find(name); link != network.links.end())
+      peer.state.network.links[name] = link->second;
+  };
+  copy_link(options_.node);
+  for (const auto& entry : peers_) copy_link(entry.first);
+}
+
+void PeerTable::record_message(ConnectionId connection, const Message& message) {
+  if (node_health_ == nullptr) return;
+  const PeerHello* hello = find_hello(connection);
+  for (const auto& [name, peer] : peers_) {
+    if (hello != nullptr ? hello->sender != peer.member : !peer.has_connection(connection)) continue;
+    PeerNode* node = find_peer_node(peer);
+    if (node == nullptr) return;
+    node->receive_time = now_;
+    // The delay of a spare's stream includes the queue of its catch-up.
+    if (const auto* ack = std::get_if<StreamAck>(&message);
+        ack != nullptr && ack->echoed_time && connection == peer.stream_connection) {
+      node->link.record_stream_delay(now_.time_since_epoch() - *ack->echoed_time);
+      if (node->stream_connection == 0) node->stream_connection = connection;
+    }
+    return;
+  }
+}
+
+void PeerTable::handle_progress(ConnectionId connection, const PeerHello& hello, const LogReport& log) {
+  if (Peer& peer = peers_.at(hello.sender.node); peer.heartbeat_connection == connection)
+    peer.state.log = log;
+}
+
+void PeerTable::publish_report(Heartbeat report, bool includes_progress) {
+  const LogReport log = std::exchange(report.log, {});
+  report.name_holder_addresses = name_holder_addresses_;
+  Message message = std::move(report);
+  // Comparing the encodings covers every field.
+  std::string encoding = encode_frame(message);
+  const bool is_changed = encoding != report_encoding_;
+  report_encoding_ = std::move(encoding);
+  std::get<Heartbeat>(message).log = log;
+  for (auto& [name, peer] : peers_) {
+    if (peer.control_connection == 0) continue;
+    if (std::exchange(peer.report_connection, peer.control_connection) != peer.control_connection ||
+        is_changed) {
+      std::get<Heartbeat>(message).unreached_peers = list_unreached_peers(peer);
+      network_.send(peer.control_connection, message);
+    } else if (includes_progress && peer.reported_log != log) {
+      network_.send(peer.control_connection, LogProgress{log});
+    } else {
+      continue;
+    }
+    peer.reported_log = log;
+  }
+}
+
+bool PeerTable::is_settled() const {
+  return std::ranges::all_of(peers_, [](const auto& entry) {
+    const Peer& peer = entry.second;
+    // The node wakes this replica when a session starts or a suspicion ends.
+    if (peer.session_id == 0 || peer.address.empty()) return true;
+    return peer.control_connection != 0 && peer.stream_connection != 0 && peer.spare_stream_connection != 0 &&
+           peer.is_connected && !peer.duplicate &&
+           (peer.state.is_synchronized || peer.state.role == Role::kStopped);
+  });
+}
+
+bool PeerTable::are_peers_idle(const LogReport& log) const {
+  return std::ranges::all_of(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return !peer.is_connected || peer.state.role == Role::kStopped ||
+           (peer.state.log == log && peer.state.disk.is_responsive);
+  });
+}
+
+AddressMap PeerTable::list_monitored_nodes() const {
+  AddressMap addresses;
+  for (const auto& [name, peer] : peers_) {
+    if (options_.sends_reports ? !peer.address.empty()
+                               : peer.heartbeat_connection != 0 && peer.node_incarnation != 0)
+      addresses[name] = peer.address;
+  }
+  return addresses;
+}
+
+}  // namespace rwal

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <algorithm>
+
+#include "replica/log/replica_options.h"
+
+namespace rwal {
+
+/// What the control path of a replica last found.
+enum class Activity : uint8_t {
+  kChanging,  ///< Roles, connections or streams are changing, or a timeout is running.
+  kSteady,    ///< Only commits and background work proceed.
+  kIdle,      ///< Nothing changes until the next event.
+};
+
+/// Decides when a replica with `ReplicaOptions::sends_reports` needs a *control tick*, which runs its control
+/// path. The cost of a log thus follows its traffic. See journal/idle-logs.md.
+class TickSchedule {
+ public:
+  TickSchedule(const ReplicaOptions& options, const TimePoint& now) : options_(options), now_(now) {}
+
+  /// A replica becomes idle only after a whole period without an event, so that delayed output has left.
+  void record_event() {
+    has_event_ = true;
+    activity_ = std::min(activity_, Activity::kSteady);
+  }
+  /// Makes the next tick a control tick.
+  void record_change() { activity_ = Activity::kChanging; }
+  void record_control_tick(const LogPosition& end) {
+    control_time_ = now_;
+    control_offset_ = end.offset;
+    had_event_ = std::exchange(has_event_, false);
+  }
+  void set_activity(Activity activity) {
+    activity_ = has_event_ || had_event_ ? std::min(activity, Activity::kSteady) : activity;
+  }
+
+  [[nodiscard]] Activity get_activity() const { return activity_; }
+  /// Returns true if a tick at this time is a control tick.
+  [[nodiscard]] bool is_control_tick_due(const LogPosition& end) const {
+    return activity_ == Activity::kChanging || now_ >= get_control_time(end) || is_overdue();
+  }
+  /// Returns true if the timers of the components are too old to judge an event.
+  [[nodiscard]] bool is_overdue() const { return now_ > control_time_ + options_.get_report_interval(); }
+
+  /// Returns the time of the next control tick, or `TimePoint::max()`.
+  [[nodiscard]] TimePoint get_control_time(const LogPosition& end) const {
+    if (activity_ == Activity::kIdle) return TimePoint::max();
+    if (activity_ == Activity::kChanging || end.offset >= control_offset_ + kMaxBytesPerControlTick)
+      return control_time_ + options_.get_tick_interval();
+    // A random phase spreads the ticks of the replicas that one failure has woken together.
+    const Duration period = options_.get_report_interval();
+    const Duration phase(options_.random_seed % static_cast<uint64_t>(period.count()));
+    return control_time_ + period - (control_time_.time_since_epoch() + phase) % period;
+  }
+
+ private:
+  /// Checkpoint requests and uploads must keep up with a log that fills quickly.
+  static constexpr uint64_t kMaxBytesPerControlTick = kMiB;
+
+  const ReplicaOptions& options_;
+  const TimePoint& now_;
+  Activity activity_ = Activity::kChanging;
+  TimePoint control_time_;
+  uint64_t control_offset_ = 0;
+  bool has_event_ = false;  ///< Since the last control tick.
+  bool had_event_ = false;  ///< Between the last two control ticks.
+};
+
+}  // namespace rwal
