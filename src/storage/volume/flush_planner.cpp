@@ -11,7 +11,7 @@ Volume::FlushPlanner::FlushPlanner(Volume& volume, uint64_t max_bytes)
       max_bytes_(max_bytes),
       max_record_bytes_(layout_.journal_bytes / 16),
       builder_(layout_, flush_number_),
-      write_back_bytes_(max_bytes / 16) {}
+      write_back_share_(max_bytes / 16) {}
 
 bool Volume::FlushPlanner::plan_flush() {
   start_checkpoint_if_due();
@@ -66,6 +66,7 @@ void Volume::FlushPlanner::add_pending_changes() {
 }
 
 void Volume::FlushPlanner::add_turns() {
+  // Smaller turns would spend the flush on the fixed cost of their writes.
   constexpr uint64_t kMinTurnBytes = 64 * kKiB;
   const uint64_t max_small_bytes = std::min(max_bytes_ / 2, max_record_bytes_);
   std::vector<StoreSession*> large_sessions;
@@ -74,11 +75,16 @@ void Volume::FlushPlanner::add_turns() {
                           session->pending_edit_count == 0;
     if (!is_small) {
       large_sessions.push_back(session);
-    } else if (turns_.empty() || builder_.get_byte_count() < max_small_bytes) {
+    } else if (turns_.empty() || builder_.get_record_bytes() < max_small_bytes) {
       add_turn(*session, UINT64_MAX);
     }
   }
-  // Smaller turns would spend the flush on the fixed cost of their writes.
+  // What a store leaves of its equal share goes to the larger ones.
+  const uint64_t share_bytes =
+      subtract_saturating(max_bytes_, builder_.get_byte_count()) / std::max<size_t>(large_sessions.size(), 1);
+  std::ranges::stable_partition(large_sessions, [&](const StoreSession* session) {
+    return session->pending_bytes <= share_bytes && session->pending_edit_count == 0;
+  });
   for (size_t index = 0; index < large_sessions.size(); ++index) {
     const uint64_t remaining_bytes = subtract_saturating(max_bytes_, builder_.get_byte_count());
     if (index > 0 && (remaining_bytes == 0 || builder_.get_record_bytes() >= 3 * max_record_bytes_ / 2))
@@ -105,7 +111,7 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
   } else {
     for (Batch& batch : batches_) builder_.add_record(session.number, JournalBatch{std::move(batch)});
     // Write-backs must keep up with the journal.
-    write_back_bytes_ += turn.batch_bytes;
+    write_back_share_ += turn.batch_bytes;
   }
   if (turn.snapshot != nullptr) add_snapshot(session.number, *turn.snapshot);
   if (turn.truncation != nullptr) builder_.add_record(session.number, TruncateStore{turn.truncation->end});
@@ -209,8 +215,8 @@ bool Volume::FlushPlanner::holds_journal(const StoreState& store) const {
 bool Volume::FlushPlanner::charge_write_back(const StoreState& store) {
   // A write takes as long as this many more bytes would.
   constexpr uint64_t kWriteCostBytes = 10 * kKiB;
-  if (write_back_bytes_ == 0) return false;
-  write_back_bytes_ = subtract_saturating(write_back_bytes_, store.journaled_bytes.size() + kWriteCostBytes);
+  if (write_back_bytes_ >= write_back_share_) return false;
+  write_back_bytes_ += store.journaled_bytes.size() + kWriteCostBytes;
   return true;
 }
 

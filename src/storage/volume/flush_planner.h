@@ -43,7 +43,7 @@ class Volume::FlushPlanner {
   void add_write_backs();
   /// Returns true if the checkpoint in progress waits for a write-back of `store`.
   [[nodiscard]] bool holds_journal(const StoreState& store) const;
-  /// Returns true and reduces the share for write-backs if some of it is left.
+  /// Returns true and counts the write-back if the flush has room for it.
   bool charge_write_back(const StoreState& store);
   void add_repairs();
   void complete_turn(const Turn& turn);
@@ -54,7 +54,8 @@ class Volume::FlushPlanner {
   const uint64_t max_bytes_;
   const uint64_t max_record_bytes_;
   FlushBuilder builder_;
-  uint64_t write_back_bytes_;  ///< What remains of the share for write-backs.
+  uint64_t write_back_share_;  ///< No write-back starts once `write_back_bytes_` has reached it.
+  uint64_t write_back_bytes_ = 0;
   bool has_work_ = false;
   size_t change_count_ = 0;
   std::vector<Turn> turns_;

@@ -61,6 +61,12 @@ bool SpaceManager::take_change() {
   const auto shared_bytes = static_cast<double>(std::max<uint64_t>(get_shared_bytes(), 1));
   const double used_fraction = 1 - static_cast<double>(pool_bytes) / shared_bytes;
   trim_threshold_bytes_ = static_cast<uint64_t>(shared_bytes * std::exp2(-24 * (used_fraction - 0.25)));
+  // Fast growth delays the flushes, so released extents replace it. They need no write.
+  if (const double urgency = get_growth_urgency(); urgency > 0.125) {
+    const auto target_bytes = static_cast<double>(get_target_ungranted_count() * layout_.extent_bytes);
+    trim_threshold_bytes_ =
+        std::min(trim_threshold_bytes_, static_cast<uint64_t>(target_bytes * std::exp2(-8 * urgency)));
+  }
   return true;
 }
 
@@ -87,10 +93,13 @@ void SpaceManager::raise_grant(SpaceAccount& account, const StoreState& store, u
   const uint64_t burst_count = std::min(
       std::min(kDemandMultiple * demand_bytes, 128 * kMiB) / layout_.extent_bytes, max_count - base_count);
   const uint64_t ungranted_count = get_ungranted_count();
-  const uint64_t missing_base_count = subtract_saturating(base_count, account.granted_count);
+
   const uint64_t missing_count = subtract_saturating(base_count + burst_count, account.granted_count);
-  const uint64_t count = std::min({missing_count, missing_base_count + ungranted_count / 4, ungranted_count});
-  needs_review_ |= count < missing_base_count;
+  // While the file grows too slowly for one store, the others must still find extents.
+  const uint64_t urgent_count =
+      subtract_saturating(layout_.count_extents(kMinBaseGrantBytes), account.granted_count);
+  const uint64_t count = std::min({missing_count, urgent_count + ungranted_count / 4, ungranted_count});
+  needs_review_ |= count < std::min(urgent_count, missing_count);
   account.granted_count += count;
   granted_count_ += count;
 }
@@ -126,16 +135,24 @@ void SpaceManager::describe_space(const SpaceAccount& account, const StoreState&
 uint64_t SpaceManager::select_growth_bytes(bool is_busy) const {
   constexpr uint64_t kMinStepBytes = 32 * kKiB;
   constexpr uint64_t kMaxStepBytes = kMiB;
-  const uint64_t target_count =
-      std::max(layout_.count_extents(std::min(node_budget_ / 8, 512 * kMiB)), 2 * base_grant_count_);
-  const uint64_t missing_count =
-      subtract_saturating(target_count, get_ungranted_count() + allocator_.get_released_count());
+  const double urgency = get_growth_urgency();
   // On a full file system, the attempt shows when it has space again.
-  if (extent_count_ >= max_extent_count_ || (missing_count == 0 && !is_file_system_full_)) return 0;
+  if (urgency == 0 && !is_file_system_full_) return 0;
   if (!is_busy) return kMaxStepBytes;
-  const double urgency = static_cast<double>(missing_count) / static_cast<double>(target_count);
   return round_up_to_block(kMinStepBytes +
                            static_cast<uint64_t>(urgency * urgency * (kMaxStepBytes - kMinStepBytes)));
+}
+
+uint64_t SpaceManager::get_target_ungranted_count() const {
+  return std::max(layout_.count_extents(std::min(node_budget_ / 8, 512 * kMiB)), 2 * base_grant_count_);
+}
+
+double SpaceManager::get_growth_urgency() const {
+  if (extent_count_ >= max_extent_count_) return 0;
+  const uint64_t target_count = get_target_ungranted_count();
+  return static_cast<double>(
+             subtract_saturating(target_count, get_ungranted_count() + allocator_.get_released_count())) /
+         static_cast<double>(target_count);
 }
 
 uint64_t SpaceManager::get_ungranted_count() const {

@@ -54,6 +54,10 @@ class SpaceManager {
 
  private:
   [[nodiscard]] uint64_t get_ungranted_count() const;
+  /// The file grows while fewer extents are ungranted.
+  [[nodiscard]] uint64_t get_target_ungranted_count() const;
+  /// Returns the missing fraction of that target, or 0 if the file has its largest size.
+  [[nodiscard]] double get_growth_urgency() const;
   /// Returns the size of the pool if no store held anything.
   [[nodiscard]] uint64_t get_shared_bytes() const;
   [[nodiscard]] uint64_t get_pool_bytes() const;
