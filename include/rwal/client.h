@@ -229,7 +229,8 @@ class Client {
   /// once.
   Result<LogId> get_log_id(Timeout timeout = kDefaultTimeout);
 
-  /// Fails with kLogMismatch unless this log has the commits that branch `log_id` had through `lsn`.
+  /// Fails with kLogMismatch unless this log has the commits that branch `log_id` had through `lsn`. A zero
+  /// `log_id` is treated as in `advance_checkpoint`.
   Result<void> check_position(Lsn lsn, LogId log_id, Timeout timeout = kDefaultTimeout);
 
   /// Linearizable: the result is at least the lsn of every commit confirmed or read before the call.
@@ -245,7 +246,8 @@ class Client {
   /// Errors:
   ///   kInvalidArgument  `lsn` is above commit_lsn or below the consumer's position.
   ///   kTrimmed          Commits above `lsn` are no longer retained.
-  ///   kLogMismatch      The commit at `lsn` may belong to another branch.
+  ///   kLogMismatch      The commit at `lsn` may belong to another branch or log. On a log from `rwal log
+  ///                     create`, a position needs its `log_id` unless this client has read or committed it.
   Result<ReleasedRange> advance_checkpoint(const std::string& consumer, Lsn lsn,
                                            Timeout timeout = kDefaultTimeout);
   Result<ReleasedRange> advance_checkpoint(const std::string& consumer, Lsn lsn, LogId log_id,

@@ -40,6 +40,7 @@ ReplicaOptions ReplicaLauncher::create_options(const CatalogLog& log) {
   options.record_name = format_record_name(context_.catalog->cluster_name, log.log_name);
   options.log_budget = log.settings.log_budget;
   options.shares_connections = true;
+  options.requires_position_log_id = true;
   // With one incarnation for the process, a replica that is created again on an empty store would count as
   // continuous.
   options.random_seed = random_();

@@ -61,6 +61,7 @@ struct Topology {
       send_time;  ///< On the node's monotonic clock. Only in an answer to `WatchTopology`.
   /// `lagging_consumers` is long and was left out. The node sends each change of it at a limited rate.
   bool omits_consumer_list = false;
+  bool requires_position_log_id = false;  ///< Of a checkpoint, also if the log has no fork.
 };
 
 /// Starts a new generation on this connection. The answer is `WriterOpened`, once the record is committed,
@@ -249,6 +250,8 @@ struct ListConsumers {};  ///< Returns `std::vector<Consumer>`.
 struct CheckPosition {
   Lsn lsn;
   LogId position_log_id;
+  bool is_checkpoint =
+      false;  ///< The application has stored the position, and may release the log through it.
 };
 
 /// Returns `Outcome`.

@@ -65,7 +65,8 @@ RWAL_DEFINE_FIELDS(WatchTopology, (1, retains_consumer_list), (2, ignores_consum
 RWAL_DEFINE_FIELDS(Topology, (1, log_id), (2, node), (3, role), (4, is_synchronized),
                    (5, is_checkpoint_requested), (6, epoch), (7, primary), (8, nodes), (9, max_commit_bytes),
                    (10, log_name), (11, stopped_log_id), (12, is_unforked), (13, min_result_index),
-                   (14, lagging_consumers), (15, omits_consumer_list), (20, send_time));
+                   (14, lagging_consumers), (15, omits_consumer_list), (20, send_time),
+                   (300, requires_position_log_id));
 RWAL_DEFINE_FIELDS(OpenWriter, (1, log_id), (2, writer_id), (3, previous_generation), (4, name),
                    (5, open_token), (10, expected_holder), (11, commit_prefix), (20, deadline),
                    (21, min_result_index), (22, unanswered_count), (40, reservation_duration));
@@ -118,7 +119,7 @@ RWAL_DEFINE_FIELDS(StreamAck, (1, stream_id), (2, epoch), (3, durable_end), (4, 
 RWAL_DEFINE_FIELDS(FetchBatches, (1, first_batch_index));
 RWAL_DEFINE_FIELDS(InjectFault, (1, flush_delay), (2, bandwidth), (3, stall), (4, fails_flush),
                    (5, loses_power));
-RWAL_DEFINE_FIELDS(CheckPosition, (1, lsn), (2, position_log_id));
+RWAL_DEFINE_FIELDS(CheckPosition, (1, lsn), (2, position_log_id), (300, is_checkpoint));
 RWAL_DEFINE_FIELDS(ResolveCommit, (1, commit_id), (2, position_log_id));
 RWAL_DEFINE_FIELDS(AdvanceCheckpoint, (1, checkpoint), (2, writer_name), (3, writer_id), (4, position_log_id),
                    (5, engine), (40, may_rewind), (300, first_commit_prefix));

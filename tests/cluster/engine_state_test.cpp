@@ -129,6 +129,24 @@ TEST_F(EngineHostTest, PrimaryRecordsOnlyOneOfTwoConcurrentFirstPrefixes) {
   EXPECT_EQ(client_.list_consumers(kTimeout).value().size(), 2);
 }
 
+// test_checkpoint_log_id.py gives these tests a cluster that has the log `log-1`.
+using EngineHostOnCreatedLogTest = EngineHostTest;
+
+TEST_F(EngineHostOnCreatedLogTest, RefusesCheckpointWithoutLogId) {
+  ClientOptions client_options = load_client_options(config_path_).value();
+  client_options.log_name = "log-1";
+  const auto start_with_new_client = [&](Engine& engine) {
+    return EngineHost::start(Client::connect(client_options, kTimeout).value(), engine, options_);
+  };
+  options_.instance = "a";
+  BlockingEngine engine;
+  EngineHost host = start_with_new_client(engine).value();
+  ASSERT_TRUE(host.take_over() && commit_value(host, "payout") && host.stop());
+  EXPECT_TRUE(start_with_new_client(engine));
+  engine.checkpoint.log_id = {};
+  EXPECT_EQ(get_error_code(start_with_new_client(engine)), ErrorCode::kLogMismatch);
+}
+
 // The log must have lsn 1 and keep its primary, so test_engine_host.py gives these tests their own cluster.
 using UntrimmedLogTest = EngineHostTest;
 

@@ -6,8 +6,9 @@ from deployment import BUILD_DIRECTORY
 def test_engine_host_on_running_cluster(deployment, monkeypatch):
     deployment.start_cluster()
     monkeypatch.setenv("RWAL_CONFIG", str(deployment.config_path))
-    subprocess.run([BUILD_DIRECTORY / "bin/engine_host_test", "--gtest_filter=-UntrimmedLogTest.*"],
-                   check=True, timeout=600)
+    test_filter = "-UntrimmedLogTest.*:EngineHostOnCreatedLogTest.*"
+    subprocess.run([BUILD_DIRECTORY / "bin/engine_host_test", f"--gtest_filter={test_filter}"], check=True,
+                   timeout=600)
 
 
 def test_engine_host_on_untrimmed_log(deployment, monkeypatch):

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/commit_line.h"
 #include "cli/line_reader.h"
+#include "cli/log_id_output.h"
 #include "cli/outcome_printer.h"
 #include "cli/read_ahead_window.h"
 
@@ -25,12 +26,13 @@ class AppendCommand : public Command {
         .add_option("--writer", writer_name_,
                     "Fence this name's holder, and commit nothing after a failed commit")
         .set_value_name("NAME");
+    log_id_output_.declare_options(options);
   }
 
   Result<ExitStatus> run() override {
     OutcomePrinter printer;
     ReadAheadWindow window(connection_.get_timeout());
-    Result<Writer> writer = open_writer();
+    Result<Writer> writer = open_writer(printer);
     if (!writer) {
       if (writer.error().code == ErrorCode::kInvalidArgument) return make_error(writer.error());
       report_failure(writer.error());
@@ -47,10 +49,14 @@ class AppendCommand : public Command {
   }
 
  private:
-  [[nodiscard]] Result<Writer> open_writer() const {
+  [[nodiscard]] Result<Writer> open_writer(OutcomePrinter& printer) const {
     RWAL_ASSIGN_OR_RETURN(ClientOptions options, connection_.get_client_options());
     options.max_buffered_bytes = kMaxBufferedBytes;
     RWAL_ASSIGN_OR_RETURN(Client client, Client::connect(options, connection_.get_timeout()));
+    if (log_id_output_.is_enabled()) {
+      RWAL_ASSIGN_OR_RETURN(const LogId log_id, client.get_log_id(connection_.get_timeout()));
+      printer.set_log_id_member(log_id_output_.format_member(log_id));
+    }
     // An anonymous writer finishes opening within the timeout of its first commit.
     return client.open_writer({.name = writer_name_, .progress_timeout = connection_.get_timeout()},
                               writer_name_.empty() ? Timeout{} : connection_.get_timeout());
@@ -66,7 +72,7 @@ class AppendCommand : public Command {
       if (!line) return {};
       RWAL_ASSIGN_OR_RETURN(const uint64_t index, printer.reserve_index());
       if (!writer && writer_name_.empty() && TimePoint::clock::now() >= retry_time) {
-        writer = open_writer();
+        writer = open_writer(printer);
         retry_time = TimePoint::clock::now() + kReconnectInterval;
       }
       if (!writer) {
@@ -93,6 +99,7 @@ class AppendCommand : public Command {
 
   ConnectionOptions connection_;
   std::string writer_name_;
+  LogIdOutput log_id_output_;
 };
 
 const CommandRegistration kAppendCommand("append",

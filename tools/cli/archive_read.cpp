@@ -42,7 +42,7 @@ Result<void> print_lsns(ArchiveReader& reader, const ReadRange& range, const Lsn
   if (lsns.last < std::max(lsns.first, Lsn{1})) return {};
   RWAL_ASSIGN_OR_RETURN(const auto first, reader.read_batches({lsns.first}));
   RWAL_ASSIGN_OR_RETURN(const auto last, reader.read_batches({lsns.last}));
-  CommitPrinter printer(range, lsns.last);
+  CommitPrinter printer(range, lsns.last, reader.get_log_id());
   CommitDecoder decoder;
   Lsn next_lsn = first.front().get_header().first_lsn;
   const auto print_chunk = [&](const LocatedObject&, const Chunk& chunk) -> Result<void> {
@@ -100,7 +100,7 @@ Result<void> print_proved_range(ArchiveReader& reader, const ReadRange& range,
   RWAL_ASSIGN_OR_RETURN(const RangeProof proof, prove_range(reader, tokens, query));
   const DigestToken token = select_last_token(tokens);
   fmt::print(stderr, "branch: log_id={:016x}, proved through lsn={}\n", token.log_id, token.lsn);
-  CommitPrinter printer(range, token.lsn);
+  CommitPrinter printer(range, token.lsn, token.log_id);
   RWAL_RETURN_IF_ERROR(
       read_proved_commits(reader, proof, std::bind_front(&CommitPrinter::print_commits, &printer)));
   RWAL_RETURN_IF_ERROR(proof.completeness);

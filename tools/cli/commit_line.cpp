@@ -22,7 +22,7 @@ Result<simdjson::dom::key_value_pair> find_records_field(simdjson::dom::element 
   }
   std::optional<simdjson::dom::key_value_pair> records_field;
   for (const simdjson::dom::key_value_pair field : object) {
-    if (field.key == "lsn" || field.key == "time") continue;
+    if (field.key == "log_id" || field.key == "lsn" || field.key == "time") continue;
     if (records_field || (field.key != kTextKey && field.key != kBase64Key)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "unexpected key {:?}; expected exactly one of {:?} and {:?}", field.key.substr(0, 64),
@@ -133,11 +133,12 @@ Result<std::span<const Record>> CommitLineParser::parse_line(std::string_view li
   return std::span<const Record>(records);
 }
 
-void append_commit_line(const Commit& commit, bool shows_time, std::string& output) {
+void append_commit_line(const Commit& commit, bool shows_time, std::string& output,
+                        std::string_view log_id_member) {
   const std::span<const Record> records = commit.records;
   const bool is_text =
       std::ranges::all_of(records, [](Record record) { return simdjson::validate_utf8(record); });
-  fmt::format_to(std::back_inserter(output), R"({{"lsn":{},{}"{}":[)", commit.lsn,
+  fmt::format_to(std::back_inserter(output), R"({{{}"lsn":{},{}"{}":[)", log_id_member, commit.lsn,
                  shows_time ? format_time_field(commit) : "", is_text ? kTextKey : kBase64Key);
   for (size_t index = 0; index < records.size(); ++index) {
     output += index == 0 ? "\"" : ",\"";

@@ -20,8 +20,8 @@ class CommitLineParser {
   CommitLineParser();
   ~CommitLineParser();
 
-  /// Parses an object with either "records" or "records_base64". Ignores "lsn" and "time", and rejects other
-  /// keys. The records are valid until the next call. Fails with kInvalidArgument or kTooLarge.
+  /// Parses an object with either "records" or "records_base64". Ignores "log_id", "lsn" and "time", and
+  /// rejects other keys. The records are valid until the next call. Fails with kInvalidArgument or kTooLarge.
   Result<std::span<const Record>> parse_line(std::string_view line);
 
  private:
@@ -30,7 +30,9 @@ class CommitLineParser {
 };
 
 /// Appends one line to `output`. It has "records" if all are UTF-8, and otherwise "records_base64".
-/// With `shows_time` it has "time", which is null for a commit without one.
-void append_commit_line(const Commit& commit, bool shows_time, std::string& output);
+/// With `shows_time` it has "time", which is null for a commit without one. `log_id_member` is from
+/// `LogIdOutput`.
+void append_commit_line(const Commit& commit, bool shows_time, std::string& output,
+                        std::string_view log_id_member = {});
 
 }  // namespace rwal

@@ -7,7 +7,7 @@
 namespace rwal {
 namespace {
 
-class ListConsumersCommand : public ListCommand {
+class ListConsumersCommand : public PositionListCommand {
  public:
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(Client client, connect_operator_client(connection_));
@@ -16,8 +16,9 @@ class ListConsumersCommand : public ListCommand {
     RWAL_ASSIGN_OR_RETURN(auto status, AdminClient(client).get_primary_status(timeout));
     // Unlike those of a status, these positions are linearizable.
     status.consumers = std::move(consumers);
-    fmt::print("{}", prints_json_ ? format_consumers_json(status)
-                                  : format_consumers_table(status.consumers, status.consumer_owners));
+    fmt::print("{}", prints_json_ ? format_consumers_json(status, log_id_output_)
+                                  : log_id_output_.format_heading(status.log_id) +
+                                        format_consumers_table(status.consumers, status.consumer_owners));
     return ExitStatus::kSuccess;
   }
 };

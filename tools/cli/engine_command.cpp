@@ -10,7 +10,7 @@
 namespace rwal {
 namespace {
 
-class ListEnginesCommand : public ListCommand {
+class ListEnginesCommand : public PositionListCommand {
  public:
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
@@ -23,8 +23,9 @@ class ListEnginesCommand : public ListCommand {
       return make_error(ErrorCode::kUnavailable, "node={} has role={}, expected primary; repeat the command",
                         status.node, get_role_name(status.role));
     }
-    fmt::print("{}", prints_json_ ? format_line(encode_engines(status.engines))
-                                  : format_engines_table(status.engines));
+    fmt::print("{}", prints_json_ ? log_id_output_.format_rows(encode_engines(status.engines), status.log_id)
+                                  : log_id_output_.format_heading(status.log_id) +
+                                        format_engines_table(status.engines));
     return ExitStatus::kSuccess;
   }
 };

@@ -1,6 +1,7 @@
 #include "cli/admin_calls.h"
 #include "cli/command.h"
 #include "cli/listing.h"
+#include "cli/log_id_output.h"
 #include "cli/text_output.h"
 
 namespace rwal {
@@ -48,6 +49,7 @@ class HistoryCommand : public Command {
     connection_.declare_options(options);
     options.add_option("--node", node_, "Node to query (default: the primary)").set_value_name("NODE");
     options.add_flag("--json", prints_json_, "Print one JSON array");
+    log_id_output_.declare_options(options);
   }
 
   Result<ExitStatus> run() override {
@@ -58,8 +60,10 @@ class HistoryCommand : public Command {
                           extract_response<std::vector<EpochHistoryEntry>>(send_query(admin, GetHistory{})));
     if (history.expired_change_count > 0)
       fmt::print(stderr, "the oldest {} changes are no longer listed\n", history.expired_change_count);
-    fmt::print("{}", prints_json_ ? format_line(encode_epochs(epochs, history.changes))
-                                  : format_history_table(epochs) + format_changes_table(history.changes));
+    const LogId log_id = epochs.empty() ? LogId{} : epochs.back().start.log_id;
+    fmt::print("{}", prints_json_ ? log_id_output_.format_rows(encode_epochs(epochs, history.changes), log_id)
+                                  : log_id_output_.format_heading(log_id) + format_history_table(epochs) +
+                                        format_changes_table(history.changes));
     return ExitStatus::kSuccess;
   }
 
@@ -73,6 +77,7 @@ class HistoryCommand : public Command {
   ConnectionOptions connection_;
   std::string node_;
   bool prints_json_ = false;
+  LogIdOutput log_id_output_;
 };
 
 const CommandRegistration kHistoryCommand("history",

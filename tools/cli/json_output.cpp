@@ -63,9 +63,10 @@ Json encode_node(const NodeReport& report) {
 
 }  // namespace
 
-void append_outcome_line(const Outcome& outcome, std::string& output) {
+void append_outcome_line(const Outcome& outcome, std::string_view log_id_member, std::string& output) {
   if (outcome.is_confirmed()) {  // The frequent case allocates no JSON value.
-    fmt::format_to(std::back_inserter(output), "{{\"outcome\":\"confirmed\",\"lsn\":{}}}\n", outcome.lsn);
+    fmt::format_to(std::back_inserter(output), "{{\"outcome\":\"confirmed\",{}\"lsn\":{}}}\n", log_id_member,
+                   outcome.lsn);
     return;
   }
   Json value = {{"outcome", outcome.kind == OutcomeKind::kRefused ? "refused" : "unknown"}};
@@ -106,7 +107,9 @@ std::string format_status_json(const ClusterStatus& cluster) {
                       {"archive_overridden", log.is_archive_overridden}});
 }
 
-std::string format_consumers_json(const NodeStatus& status) { return format_line(encode_consumers(status)); }
+std::string format_consumers_json(const NodeStatus& status, const LogIdOutput& log_id_output) {
+  return log_id_output.format_rows(encode_consumers(status), status.log_id);
+}
 
 std::string format_checkpoint_json(const Consumer& consumer, const ReleasedRange& released) {
   const Json range = {{"first_lsn", released.first_lsn.value}, {"last_lsn", released.last_lsn.value}};

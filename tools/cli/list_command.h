@@ -2,6 +2,7 @@
 
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "cli/log_id_output.h"
 
 namespace rwal {
 
@@ -17,6 +18,18 @@ class ListCommand : public Command {
  protected:
   ConnectionOptions connection_;
   bool prints_json_ = false;
+};
+
+/// For a list whose rows have lsns.
+class PositionListCommand : public ListCommand {
+ public:
+  void declare_options(OptionList& options) override {
+    ListCommand::declare_options(options);
+    log_id_output_.declare_options(options);
+  }
+
+ protected:
+  LogIdOutput log_id_output_;
 };
 
 }  // namespace rwal

@@ -16,6 +16,11 @@ OutcomePrinter::~OutcomePrinter() {
   if (thread_.joinable()) join_thread();
 }
 
+void OutcomePrinter::set_log_id_member(std::string member) {
+  const std::lock_guard lock(mutex_);
+  log_id_member_ = std::move(member);
+}
+
 Result<uint64_t> OutcomePrinter::reserve_index() {
   std::unique_lock lock(mutex_);
   space_available_.wait(lock, [this] { return pending_outcomes_.size() < kMaxPendingOutcomes; });
@@ -55,7 +60,7 @@ void OutcomePrinter::print_outcomes() {
     for (; !pending_outcomes_.empty(); pending_outcomes_.pop_front(), ++first_pending_index_) {
       const std::optional<Outcome>& outcome = pending_outcomes_.front();
       if (!outcome) break;
-      append_outcome_line(*outcome, lines);
+      append_outcome_line(*outcome, log_id_member_, lines);
       if (!outcome->is_confirmed()) ++unconfirmed_count_;
     }
     if (lines.empty()) {

@@ -18,6 +18,8 @@ class OutcomePrinter {
   OutcomePrinter();
   ~OutcomePrinter();
 
+  /// Sets the result of `LogIdOutput::format_member` for later confirmations.
+  void set_log_id_member(std::string member);
   /// Returns the index of the next outcome. Blocks while too many outcomes are not printed yet.
   /// Fails after a write to standard output has failed.
   Result<uint64_t> reserve_index();
@@ -33,6 +35,7 @@ class OutcomePrinter {
   std::condition_variable outcome_available_;
   std::condition_variable space_available_;
   std::deque<std::optional<Outcome>> pending_outcomes_;
+  std::string log_id_member_;
   uint64_t first_pending_index_ = 0;
   uint64_t unconfirmed_count_ = 0;
   Result<void> write_result_;

@@ -72,6 +72,12 @@ class ReadCommand : public Command {
     return result;
   }
 
+  /// Returns zero without `--show-log-id`.
+  Result<LogId> find_shown_log_id(Client& client) const {
+    if (!range_.log_id_output.is_enabled()) return LogId{};
+    return retry_during_outage(is_following_, [&] { return client.get_log_id(connection_.get_timeout()); });
+  }
+
   static Result<void> make_discarded_range_error(Lsn last_lsn) {
     return make_error(ErrorCode::kTrimmed, "every commit through lsn={} is trimmed", last_lsn);
   }
@@ -126,7 +132,7 @@ class ReadCommand : public Command {
     options.to_lsn = last_lsn;
     RWAL_ASSIGN_OR_RETURN(Reader reader,
                           retry_during_outage(is_following_, [&] { return client.open_reader(options); }));
-    CommitPrinter printer(range_, last_lsn);
+    CommitPrinter printer(range_, last_lsn, status.log_id);
     for (EndDeadline deadline = create_end_deadline(); !printer.is_finished();) {
       RWAL_RETURN_IF_ERROR(check_end_deadline(client, printer, last_lsn, deadline));
       RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, last_lsn));
@@ -149,7 +155,8 @@ class ReadCommand : public Command {
       return make_late_start_error(end.lsn);
     }
     RWAL_RETURN_IF_ERROR(check_to_time(client, end));
-    CommitPrinter printer(range_, end.lsn);
+    RWAL_ASSIGN_OR_RETURN(const LogId log_id, find_shown_log_id(client));
+    CommitPrinter printer(range_, end.lsn, log_id);
     for (EndDeadline deadline = create_end_deadline(); !printer.is_finished() && !reader.is_finished();) {
       RWAL_RETURN_IF_ERROR(check_end_deadline(client, printer, end.lsn, deadline));
       RWAL_RETURN_IF_ERROR(print_next_commits(reader, printer, end.lsn));

@@ -14,6 +14,7 @@ void ReadRange::declare_options(OptionList& options) {
                      "End at the last commit with this RFC 3339 time or an earlier one");
   options.add_option("--log-id", log_id, "The branch that the lsns belong to (default: $RWAL_LOG_ID)");
   options.add_flag("--show-time", shows_time, "Print the time of each commit");
+  log_id_output.declare_options(options);
 }
 
 Result<void> ReadRange::validate_options() const {
@@ -37,7 +38,8 @@ Result<void> CommitPrinter::print_commits(std::span<const Commit> commits) {
     if (commit.lsn > last_lsn_) break;
     has_passed_to_time_ |= range_.to_time && commit.time > range_.to_time;
     if (has_passed_to_time_) break;
-    if (commit.time >= range_.from_time) append_commit_line(commit, range_.shows_time, lines_);
+    if (commit.time >= range_.from_time)
+      append_commit_line(commit, range_.shows_time, lines_, log_id_member_);
     printed_lsn_ = commit.lsn;
   }
   return write_output(lines_);

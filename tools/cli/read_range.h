@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/options.h"
+#include "cli/log_id_output.h"
 #include "rwal/client.h"
 
 namespace rwal {
@@ -13,6 +13,7 @@ struct ReadRange {
   std::optional<UtcTime> to_time;
   LogId log_id;
   bool shows_time = false;
+  LogIdOutput log_id_output;
 
   void declare_options(OptionList& options);
   [[nodiscard]] Result<void> validate_options() const;
@@ -22,8 +23,9 @@ struct ReadRange {
 class CommitPrinter {
  public:
   /// The output ends at `last_lsn`, or before the first commit that is after `range.to_time`. Each run of
-  /// times therefore needs its own printer.
-  CommitPrinter(const ReadRange& range, Lsn last_lsn) : range_(range), last_lsn_(last_lsn) {}
+  /// times therefore needs its own printer. `log_id` is the branch of the commits.
+  CommitPrinter(const ReadRange& range, Lsn last_lsn, LogId log_id)
+      : range_(range), log_id_member_(range.log_id_output.format_member(log_id)), last_lsn_(last_lsn) {}
 
   /// Fails with kTrimmed if `commits` start after `last_lsn`.
   Result<void> print_commits(std::span<const Commit> commits);
@@ -34,6 +36,7 @@ class CommitPrinter {
 
  private:
   const ReadRange& range_;
+  std::string log_id_member_;
   Lsn last_lsn_;
   Lsn printed_lsn_;
   bool has_passed_to_time_ = false;

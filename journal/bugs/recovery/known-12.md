@@ -28,3 +28,5 @@ So any rule gives both runs the same answer. Refusing both, by requiring a `log_
 `RWAL_LOG_ID`, because that variable labels the drill's lsn as P's too. Only a `log_id` that is stored with the lsn helps, and that is checked.
 
 **Test.** `known-bare-lsn-of-drill` and `known-bare-lsn-of-replaced-log --compacted` in `tests/reproductions` still show it.
+
+**Logs from `rwal log create`** have no earlier programs, so they [refuse that checkpoint](../../checkpoint-log-id.md). The scripts use the log of `rwal init`, and still show it.

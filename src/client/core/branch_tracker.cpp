@@ -11,7 +11,8 @@ LogId BranchTracker::bind_log_id(LogId log_id) {
 
 void BranchTracker::record_range(Lsn first_lsn, Lsn last_lsn) {
   // Skips the mutex where no recorded range could change a node's answer.
-  if (default_log_id_ == LogId{} ? is_unforked_.load() : default_log_id_ == get_log_id()) return;
+  if (default_log_id_ == LogId{} ? is_unforked_ && !requires_log_id_ : default_log_id_ == get_log_id())
+    return;
   const std::scoped_lock lock(mutex_);
   const auto first = std::ranges::lower_bound(ranges_, first_lsn - 1, {}, &Range::last_lsn);
   const auto end = std::ranges::upper_bound(first, ranges_.end(), last_lsn + 1, {}, &Range::first_lsn);

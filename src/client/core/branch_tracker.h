@@ -34,6 +34,8 @@ class BranchTracker {
 
   /// Call when the branch is known to have no fork. Positions then need no log_id, and are not recorded.
   void mark_unforked() { is_unforked_ = true; }
+  /// Call before `mark_unforked` if a checkpoint always needs a log_id. Positions are then still recorded.
+  void require_log_id() { requires_log_id_ = true; }
   /// Records that the client has read or committed `first_lsn` through `last_lsn`.
   void record_range(Lsn first_lsn, Lsn last_lsn);
 
@@ -63,6 +65,7 @@ class BranchTracker {
   const LogId default_log_id_;
   std::atomic<LogId> log_id_;
   std::atomic<bool> is_unforked_ = false;
+  std::atomic<bool> requires_log_id_ = false;
   GenerationCache generation_cache_;
   mutable std::mutex mutex_;
   std::vector<Range> ranges_;  ///< Sorted, and neither overlapping nor adjacent. Guarded by `mutex_`.

@@ -39,6 +39,7 @@ class TopologyWatcher::WatchSession final : public Session {
     if (const Result<void> result = watcher_.check_same_cluster(address_, topology); !result)
       return fail_connection(result.error());
     stopped_log_id_ = topology.stopped_log_id;
+    if (topology.requires_position_log_id) get_branch().require_log_id();
     if (topology.is_unforked) get_branch().mark_unforked();
     reset_backoff();
     watcher_.record_topology(address_, topology);

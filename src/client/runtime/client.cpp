@@ -48,7 +48,7 @@ void Client::send_commits() {
 Result<LogId> Client::get_log_id(Timeout timeout) { return impl_->wait_for_log_id(timeout); }
 
 Result<void> Client::check_position(Lsn lsn, LogId log_id, Timeout timeout) {
-  RWAL_RETURN_IF_ERROR(impl_->send_request({}, CheckPosition{lsn, log_id}, timeout));
+  RWAL_RETURN_IF_ERROR(impl_->send_request({}, CheckPosition{lsn, log_id, /*is_checkpoint=*/true}, timeout));
   return {};
 }
 

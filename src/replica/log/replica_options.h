@@ -52,6 +52,9 @@ struct ReplicaOptions {
   /// The node's heartbeats show which peers run, so the replica sends its state only when it changes, and
   /// gets no tick while it is idle. `Replica` sets it for a catalog log whose environment has `node_health`.
   bool sends_reports = false;
+  /// A checkpoint needs the `log_id` of its position. False for the initial log, whose programs may store
+  /// only an lsn.
+  bool requires_position_log_id = false;
   uint64_t network_thread_count = 1;
   bool allows_start_without_archive = false;
   /// The certificate names that may open a writer name, by writer name.

@@ -66,7 +66,18 @@ Result<ResponseBody> RequestService::execute_request(const RequestBody& body, co
                     body);
 }
 
+Result<void> RequestService::check_log_id_is_named(LogId position_log_id, Lsn lsn) const {
+  if (!options_.requires_position_log_id || position_log_id != LogId{} || lsn == Lsn{}) return {};
+  // The message omits this log's log_id, because pasting that would defeat the check.
+  return make_error(ErrorCode::kLogMismatch,
+                    "lsn={} has no log_id, so it may belong to another log than log_name={}; pass the log_id "
+                    "that came with the lsn, from get_log_id or --show-log-id, as log_id or --log-id",
+                    lsn, options_.log_name);
+}
+
 Result<ResponseBody> RequestService::check_position(const CheckPosition& request) const {
+  if (request.is_checkpoint)
+    RWAL_RETURN_IF_ERROR(check_log_id_is_named(request.position_log_id, request.lsn));
   RWAL_RETURN_IF_ERROR(
       log_.get_state().lineage.check_position(options_.log_id, request.position_log_id, request.lsn));
   const Lsn commit_lsn = log_.get_committed_end().lsn;
@@ -120,6 +131,7 @@ Result<ResponseBody> RequestService::advance_checkpoint(const AdvanceCheckpoint&
     RWAL_RETURN_IF_ERROR(validate_name_size("writer", request.writer_name));
     RWAL_RETURN_IF_ERROR(tail.writers.check_name_holder(request.writer_name, request.writer_id));
   }
+  RWAL_RETURN_IF_ERROR(check_log_id_is_named(request.position_log_id, lsn));
   RWAL_RETURN_IF_ERROR(tail.lineage.check_position(options_.log_id, request.position_log_id, lsn));
   RWAL_ASSIGN_OR_RETURN(const auto adoption, plan_consumer_adoption(tail, request));
   if (!request.engine.empty())

@@ -30,6 +30,7 @@ class RequestService {
  private:
   void answer_oldest_request(ResponseBody body);
   Result<ResponseBody> execute_request(const RequestBody& body, const ClientHello& client);
+  [[nodiscard]] Result<void> check_log_id_is_named(LogId position_log_id, Lsn lsn) const;
   [[nodiscard]] Result<ResponseBody> check_position(const CheckPosition& request) const;
   Result<ResponseBody> reset_time(const TimeResetRecord& record);
   Result<ResponseBody> resolve_commit(const ResolveCommit& request);

@@ -91,7 +91,8 @@ Topology StatePublisher::create_topology() const {
           .stopped_log_id = replicator_.get_role() == Role::kStopped ? options_.log_id : LogId{},
           .is_unforked = replicator_.is_synchronized() && log_.get_state().lineage.branches.empty(),
           .min_result_index = log_.get_state().requests.get_min_result_index(),
-          .lagging_consumers = retention_.list_lagging_consumers()};
+          .lagging_consumers = retention_.list_lagging_consumers(),
+          .requires_position_log_id = options_.requires_position_log_id};
 }
 
 }  // namespace rwal
