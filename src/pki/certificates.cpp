@@ -142,7 +142,7 @@ Result<void> write_credentials(const Credentials& credentials, const TlsOptions&
 
 /// Serializes the commands that check and then write the files of `directory`, until the result is destroyed.
 Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
-  const FileDescriptor descriptor(open((directory / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  FileDescriptor descriptor(open((directory / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_open()) {
     return make_error(ErrorCode::kInvalidArgument, "cannot open directory={}: {}", directory.string(),
                       std::generic_category().message(errno));
