@@ -31,6 +31,10 @@ constexpr Duration kSegmentPreparationTimeout = 20s;
 constexpr uint64_t kMaxDevLogCount = 100'000;
 constexpr timespec kPollInterval{.tv_nsec = 20'000'000};
 
+bool is_log_full(const NodeStatus& status) {
+  return std::ranges::count(status.problems, "log_full", &Problem::kind) > 0;
+}
+
 /// The lock is held until the process exits.
 Result<void> lock_directory(const std::filesystem::path& directory) {
   const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -159,9 +163,7 @@ class DevCluster {
              (node.status->unprepared_bytes == 0 || elapsed > kSegmentPreparationTimeout);
     };
     // A full log has a primary but is not writable. It must stay up, so that a checkpoint can release space.
-    const bool is_serving =
-        cluster.log.is_writable || (!cluster.primary.empty() &&
-                                    std::ranges::count(cluster.log.problems, "log_full", &Problem::kind) > 0);
+    const bool is_serving = cluster.log.is_writable || (!cluster.primary.empty() && is_log_full(cluster.log));
     if (is_serving && std::ranges::all_of(cluster.nodes, is_ready)) return {};
     return make_error({ErrorCode::kUnavailable, format_status_table(cluster)});
   }
@@ -197,7 +199,7 @@ class DevCluster {
       const auto status = extract_response<NodeStatus>(std::move(responses[position++]));
       const bool is_settled =
           status && status->unprepared_bytes == 0 && (status->can_fail_over || status->nodes.size() < 3);
-      if (status && (status->is_writable || status->is_checkpoint_requested) &&
+      if (status && (status->is_writable || is_log_full(*status)) &&
           (is_settled || elapsed > kSegmentPreparationTimeout))
         continue;
       waiting_indexes.push_back(index);
