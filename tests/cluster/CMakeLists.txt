@@ -38,6 +38,9 @@ add_executable(engine_host_test engine_calls_test.cpp engine_discovery_test.cpp 
 target_include_directories(engine_host_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(engine_host_test PRIVATE rwal_engine GTest::gmock GTest::gtest_main)
 
+add_executable(cluster_client_test cluster_client_test.cpp)
+target_link_libraries(cluster_client_test PRIVATE rwal_shared GTest::gmock GTest::gtest_main)
+
 add_executable(rwal-interrupted-caller interrupted_caller.cpp)
 target_include_directories(rwal-interrupted-caller PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rwal-interrupted-caller PRIVATE rwal_shared rwal_base GTest::gtest)

@@ -57,9 +57,11 @@ Error ReaderSession::get_unavailable_error() const {
 }
 
 bool ReaderSession::is_receiving_message() const {
-  // The bytes on a shared socket may be those of other logs. The receive timeout counts them as progress.
-  if (find_link() != nullptr && is_at_tail_) return false;
   if (!message_time_ || get_time() - *message_time_ < kMinTransferDuration) return false;
+  // The bytes on a shared socket may be those of other logs, so they count only while commits are due.
+  if (find_link() != nullptr &&
+      (is_at_tail_ || credit_bytes_ <= 0 || get_time() - *message_time_ >= delivery_timeout_))
+    return false;
   const Duration idle_time = get_idle_time();
   const Duration transfer_duration = get_time() - *message_time_ - idle_time;
   // The timeout grows with the work that a new connection would repeat.
@@ -97,7 +99,11 @@ void ReaderSession::handle_connection_failure(const Error& cause) {
 TimePoint ReaderSession::advance() {
   if (error_ || is_range_complete()) return kNoDeadline;
   // A transfer that fills the link also delays the topology's probes, so the node may appear to have failed.
-  if (is_receiving_message()) return get_time() + kReadKeepaliveInterval;
+  if (is_receiving_message()) {
+    // Only commits take that long to arrive, so the node has some that the reader lacks.
+    if (get_time() - *message_time_ >= kReaderPolicy.receive_timeout) is_at_tail_ = false;
+    return get_time() + kReadKeepaliveInterval;
+  }
   fail_on_receive_timeout();
   check_first_answer();
   if (!is_in_backoff()) subscribe_to_best_node();

@@ -54,6 +54,14 @@ TEST_F(HandshakingReaderTest, WaitsForNodeThatAnswersProbes) {
   EXPECT_TRUE(messages.empty());
 }
 
+TEST_F(HandshakingReaderTest, IsNotAtTailDuringLongTransfer) {
+  deliver_commit(Lsn{4});
+  ASSERT_TRUE(reader.is_at_tail());
+  advance_time(500ms);
+  EXPECT_TRUE(reader.is_receiving_message());
+  EXPECT_FALSE(reader.is_at_tail());
+}
+
 TEST_F(ReaderSessionTest, LeavesNodeThatIsNotSynchronized) {
   topologies.at("n3").is_synchronized = false;
   publish_topology("n3");
