@@ -24,8 +24,17 @@ hidden byte bug;
 #define BUG_REBUILD_FROM_ONE_REPORT 15
 #define BUG_REBUILD_FROM_COMMITTED_EPOCH 16
 #define BUG_REBUILD_TRUSTS_RESTARTED_NODE 17
+#define BUG_REMOVE_MEMBER 18
+#define BUG_REMOVE_DURING_EPOCH_CHANGE 19
+#define BUG_REMOVE_WITHOUT_SECOND_CHECK 20
+#define BUG_REMOVE_WITHOUT_MEMBER_REPORTS 21
 
+/* A move adds a fourth node, and may then remove any. */
+#if MAX_REMOVALS
+#define REPLICA_COUNT 4
+#else
 #define REPLICA_COUNT 3
+#endif
 #define MAX_LENGTH (MAX_EPOCH + MAX_APPENDS)
 #define BIT(n) (1 << (n))
 #define HAS(mask, n) (((mask) & BIT(n)) != 0)
@@ -45,7 +54,7 @@ typedef Node {
   bool is_leading;    /* candidate or primary of fence_epoch */
   bool is_primary;    /* has learned that fence_epoch is active */
   bool is_following;  /* log is a prefix of fence_epoch's stream */
-  bool is_blocked;    /* has restarted while the record is lost */
+  bool is_blocked;    /* has restarted while the record is lost, or is stopped for its removal */
 }
 
 typedef Epoch {
@@ -80,7 +89,7 @@ hidden byte i, k;
 
 /* The properties. Each has a variable, so that a failure prints its name. */
 hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified, keeps_earlier_epochs,
-  keeps_known_commits, keeps_active_epoch;
+  keeps_known_commits, keeps_active_epoch, keeps_last_copy;
 #define check(property, condition) property = (condition); assert(property)
 
 /* Two lost disks can hold both copies of a commit. Only the stop rules are checked from then on. */
@@ -98,13 +107,15 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
   || HAS(OWN(n).fenced_continuous, s) || HAS(OWN(n).fenced_continuous, OLD(n).primary) \
   || (HAS(OWN(n).fenced, s) && HAS(OWN(n).fenced, OLD(n).primary)))
 #define IS_FENCING(n) (node[n].is_leading && OWN(n).length == 0)
-#define IS_SELECTED(n) (IS_FENCING(n) && IS_PAIR_FENCED(n, 0) && IS_PAIR_FENCED(n, 1) && IS_PAIR_FENCED(n, 2))
+#define IS_SELECTED(n) \
+  (IS_FENCING(n) && IS_PAIR_FENCED(n, 0) && IS_PAIR_FENCED(n, 1) && IS_PAIR_FENCED(n, 2) && IS_PAIR_FENCED(n, 3))
 #define LACKS_COMMIT_OF(n, peer) (E(peer) <= E(n) && node[n].length < node[peer].commit_length)
 #define ENDS_BEFORE_START(n) (RANK(n) < TO_RANK(OWN(n).predecessor, OLD(n).start_length))
 /* A candidate may not have heard of the commit position of a peer, so LACKS_COMMIT_OF prevents no start. */
 #define CAN_START(n) (IS_SELECTED(n) && (!ENDS_BEFORE_START(n) || bug == BUG_SELECT_LOG_BEFORE_START))
 #define CAN_STOP(n) \
-  (IS_SELECTED(n) && (ENDS_BEFORE_START(n) || LACKS_COMMIT_OF(n, left) || LACKS_COMMIT_OF(n, right)))
+  (IS_SELECTED(n) && (ENDS_BEFORE_START(n) || LACKS_COMMIT_OF(n, left) || LACKS_COMMIT_OF(n, right) \
+                      || LACKS_COMMIT_OF(n, last)))
 #define IS_SYNCED(n, s) (!HAS(OWN(n).standby_bit, s) || OWN(n).acked[s] >= OWN(n).start_length \
   || bug == BUG_ACTIVATE_BEFORE_SYNC)
 #define IS_ACK_DUE(n) (node[n].is_following && HAS(OWN(n).standby_bit, n) && OWN(n).acked[n] < node[n].length)
@@ -118,10 +129,17 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
   for (i : 1 .. node[n].commit_length) { \
     check(reads_confirmed, node[n].log[i - 1] == confirmed[i - 1] || MAY_HAVE_LOST_DATA) }
 
+/* An acknowledgment can arrive after a later epoch has copied the entry, and its sender was removed. */
+#define HAS_COPY(n, m) (m != n && node[m].durable_length >= k && node[m].log[k - 1] == node[n].log[k - 1])
+#if MAX_REMOVALS
+#define HAS_SECOND_COPY(n, peer) (HAS_COPY(n, 0) || HAS_COPY(n, 1) || HAS_COPY(n, 2) || HAS_COPY(n, 3))
+#else
+#define HAS_SECOND_COPY(n, peer) HAS_COPY(n, peer)
+#endif
+
 /* Primary n confirms the first k entries, which peer has acknowledged. */
 #define confirm_entries(n, peer) \
-  check(is_on_two_disks, node[n].durable_length >= k && (rollback_count > 0 \
-    || (node[peer].durable_length >= k && node[peer].log[k - 1] == node[n].log[k - 1]))); \
+  check(is_on_two_disks, node[n].durable_length >= k && (rollback_count > 0 || HAS_SECOND_COPY(n, peer))); \
   for (i : confirmed_length + 1 .. k) { confirmed[i - 1] = node[n].log[i - 1]; confirmed_length = i } \
   OWN(n).commit_length = k; \
   serve_readers(n, k); \
@@ -142,6 +160,7 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
   :: node[n].is_leading -> \
        clear_fence_replies(n); \
        OWN(n).standby_bit = 0; OWN(n).acked[0] = 0; OWN(n).acked[1] = 0; OWN(n).acked[2] = 0; \
+       OWN(n).acked[REPLICA_COUNT - 1] = 0; \
        if \
        :: OWN(n).proposed_standby_bit == 0 -> OWN(n).joined = 0; OWN(n).restarted = 0 \
        :: else \
@@ -178,8 +197,8 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
   clear_fence_replies(n)
 
 /* The check of reserved_epoch is a stop rule that only a rollback of etcd justifies. */
-#define restart_node(n, surviving_length) \
-  restart_count++; \
+#define restart_node(n, surviving_length) restart_count++; start_incarnation(n, surviving_length)
+#define start_incarnation(n, surviving_length) \
   k = surviving_length; \
   truncate_log(n); \
   check(is_stop_justified, LAST_EPOCH(n) <= reserved_epoch); \
@@ -226,18 +245,27 @@ hidden byte is_on_two_disks, keeps_confirmed, reads_confirmed, is_stop_justified
             truncate_log(n) \
        fi; skip }
 
+/* `remove_replicas` restarts the node that it has stopped. */
+#define CAN_RESTART(n) (restart_count < MAX_RESTARTS && (!node[n].is_blocked || is_record_lost))
+
 /* Node n restarts with a disk that lost everything after its first `count` entries. */
 #define ROLLBACK_STEP(n, count) \
-  :: d_step { restart_count < MAX_RESTARTS && rollback_count < MAX_ROLLBACKS \
+  :: d_step { CAN_RESTART(n) && rollback_count < MAX_ROLLBACKS \
               && count < node[n].durable_length -> rollback_count++; restart_node(n, count) }
 
-proctype run_node(byte n; byte left; byte right) {
+/* With three nodes, `last` equals `right`. */
+proctype run_node(byte n; byte left; byte right; byte last) {
 end:
   do
   PEER_STEPS(n, left)
   PEER_STEPS(n, right)
+#if MAX_REMOVALS
+  PEER_STEPS(n, last)
+#endif
   FOLLOW_STEP(n, 1)
+#if MAX_EPOCH >= 2
   FOLLOW_STEP(n, 2)
+#endif
 #if MAX_EPOCH >= 3
   FOLLOW_STEP(n, 3)
 #endif
@@ -248,7 +276,8 @@ end:
   :: d_step { CAN_STOP(n) -> check_stop() }
   /* Send the activation request. */
   :: d_step { node[n].is_leading && OWN(n).length > 0 && OWN(n).proposed_standby_bit == 0 &&
-              node[n].durable_length >= OWN(n).start_length && IS_SYNCED(n, left) && IS_SYNCED(n, right) ->
+              node[n].durable_length >= OWN(n).start_length && IS_SYNCED(n, left) && IS_SYNCED(n, right) &&
+              IS_SYNCED(n, last) ->
        OWN(n).proposed_standby_bit = OWN(n).standby_bit }
   /* Append a commit or, before the activation, a control record. */
   :: d_step { node[n].is_leading && OWN(n).length > 0 && append_count < MAX_APPENDS ->
@@ -267,7 +296,7 @@ end:
   :: d_step { (node[n].is_following || bug == BUG_COMMIT_WITHOUT_MATCHING) &&
               node[n].commit_length < READABLE_LENGTH(n) -> serve_readers(n, READABLE_LENGTH(n)); skip }
   /* etcd reserves an epoch. The node continues in its old role until the reply arrives. */
-  :: d_step { reserved_epoch < MAX_EPOCH && !is_record_lost ->
+  :: d_step { reserved_epoch < MAX_EPOCH && !is_record_lost && !node[n].is_blocked ->
        reserved_epoch++;
        node[n].reserving = reserved_epoch;
        epoch[reserved_epoch].predecessor = active_epoch }
@@ -278,7 +307,7 @@ end:
        node[n].is_leading = true;
        OWN(n).primary = n;
        record_fence_reply(n, n); skip }
-  :: d_step { restart_count < MAX_RESTARTS -> restart_node(n, node[n].durable_length) }
+  :: d_step { CAN_RESTART(n) -> restart_node(n, node[n].durable_length) }
   ROLLBACK_STEP(n, 0)
   ROLLBACK_STEP(n, 1)
   ROLLBACK_STEP(n, 2)
@@ -343,6 +372,54 @@ end:
   od
 }
 
+/* The catalog may drop any node at any time, which includes every choice of the controller. The node stops its
+ * replica, reads the record, asks both members, and deletes its data. It may then get a new, empty replica. */
+#define IS_RECORD_WITHOUT(n) ((reserved_epoch == active_epoch || bug == BUG_REMOVE_DURING_EPOCH_CHANGE) \
+  && (!IS_MEMBER(active_epoch, n) || bug == BUG_REMOVE_MEMBER))
+/* Entries of one epoch and position have the same predecessors. */
+#define HAS_PREFIX(m) (length == 0 || (node[m].durable_length >= length && node[m].log[length - 1] == last_entry))
+#define REMOVAL_STEPS(m) \
+  :: d_step { step == 0 && removal_count < MAX_REMOVALS \
+              && (bug != BUG_REMOVE_WITHOUT_SECOND_CHECK || IS_RECORD_WITHOUT(m)) -> \
+       removal_count++; n = m; step = 1 } \
+  :: d_step { step == 3 && HAS(unreported, m) && (HAS_PREFIX(m) || bug == BUG_REMOVE_WITHOUT_MEMBER_REPORTS) -> \
+       unreported = unreported & ~BIT(m) }
+
+#if MAX_REMOVALS
+proctype remove_replicas() {
+  byte step, n, length, last_entry, unreported, removal_count, earlier_rollback_count;
+end:
+  do
+  REMOVAL_STEPS(0)
+  REMOVAL_STEPS(1)
+  REMOVAL_STEPS(2)
+  REMOVAL_STEPS(3)
+  /* Stop. */
+  :: d_step { step == 1 ->
+       length = MIN(node[n].commit_length, node[n].durable_length);
+       last_entry = (length == 0 -> 0 : node[n].log[length - 1]);
+       start_incarnation(n, node[n].durable_length);
+       node[n].is_blocked = true;
+       step = 2 }
+  /* Read the record. */
+  :: d_step { step == 2 && (IS_RECORD_WITHOUT(n) || bug == BUG_REMOVE_WITHOUT_SECOND_CHECK) ->
+       unreported = (BIT(epoch[active_epoch].primary) | epoch[active_epoch].proposed_standby_bit) & ~BIT(n);
+       earlier_rollback_count = rollback_count;
+       step = 3 }
+  /* Delete. */
+  :: d_step { step == 3 && unreported == 0 ->
+       start_incarnation(n, 0);
+       check(keeps_last_copy, rollback_count > earlier_rollback_count
+         || HAS_PREFIX(0) || HAS_PREFIX(1) || HAS_PREFIX(2) || HAS_PREFIX(3));
+       step = 0; n = 0; length = 0; last_entry = 0; earlier_rollback_count = 0 }
+  /* A check fails, and the replica restarts. */
+  :: d_step { step >= 2 ->
+       start_incarnation(n, node[n].durable_length);
+       step = 0; n = 0; length = 0; last_entry = 0; earlier_rollback_count = 0; unreported = 0 }
+  od
+}
+#endif
+
 init {
   atomic {
     c_code { bug = atoi(getenv("BUG")); };
@@ -359,7 +436,13 @@ init {
       k = 1; confirm_entries(0, 1); serve_readers(1, 1); skip
     }
 #endif
-    run run_node(0, 1, 2); run run_node(1, 0, 2); run run_node(2, 0, 1); run run_etcd();
+#if MAX_REMOVALS
+    run run_node(0, 1, 2, 3); run run_node(1, 0, 2, 3); run run_node(2, 0, 1, 3); run run_node(3, 0, 1, 2);
+    run remove_replicas();
+#else
+    run run_node(0, 1, 2, 2); run run_node(1, 0, 2, 2); run run_node(2, 0, 1, 1);
+#endif
+    run run_etcd();
 #if LOSES_RECORD
     run rebuild_record()
 #endif
