@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape all nodes of one log in one job whose name starts with "rwal".
+# Prometheus alert rules. Scrape all nodes of one cluster in one job whose name starts with "rwal".
 # docs/operations.md says what to do for each alert.
 groups:
   - name: rwal
@@ -8,6 +8,20 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: The log confirms no commits.}
+      - alert: RwalCatalogLogNotWritable
+        expr: count by (job, log) (rwal_replica_synchronized) unless on (job, log) (rwal_primary_writable == 1 or rwal_replica_synchronized{initial="true"})
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "The log {{ $labels.log }} confirms no commits."}
+      - alert: RwalCatalogLogNearlyFull
+        expr: max by (job, log) (rwal_primary_held_bytes{initial=""} / rwal_primary_budget_bytes) > 0.8
+        labels: {severity: critical}
+        annotations: {summary: "A consumer or the archive holds most of the budget of the log {{ $labels.log }}."}
+      - alert: RwalNodeNearlyFull
+        expr: rwal_node_used_bytes / rwal_node_budget_bytes > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The logs of a node use most of its node_budget.}
       - alert: RwalNodeStopped
         expr: max by (job, instance) (rwal_node_info{role="stopped"})
         labels: {severity: critical}

@@ -169,3 +169,23 @@ tests:
           - {labels: '{alertname="RwalEngineInactive", engine="dead"}', value: 1}
           - {labels: '{alertname="RwalEngineNoFollower", engine="single"}', value: 1}
           - {labels: '{alertname="RwalEngineDuplicateInstance", engine="copied"}', value: 1}
+  - name: a cluster with many logs
+    interval: 15s
+    input_series:
+      - {series: 'rwal_replica_synchronized{job="rwal", instance="a", log="default", initial="true"}', values: 1+0x40}
+      - {series: 'rwal_replica_synchronized{job="rwal", instance="a", log="healthy"}', values: 1+0x40}
+      - {series: 'rwal_primary_writable{job="rwal", instance="a", log="healthy"}', values: 1+0x40}
+      - {series: 'rwal_primary_held_bytes{job="rwal", instance="a", log="healthy"}', values: 10+0x40}
+      - {series: 'rwal_primary_budget_bytes{job="rwal", instance="a", log="healthy"}', values: 100+0x40}
+      - {series: 'rwal_replica_synchronized{job="rwal", instance="b", log="without-primary"}', values: 0+0x40}
+      - {series: 'rwal_primary_held_bytes{job="rwal", instance="a", log="held"}', values: 90+0x40}
+      - {series: 'rwal_primary_budget_bytes{job="rwal", instance="a", log="held"}', values: 100+0x40}
+      - {series: 'rwal_node_used_bytes{job="rwal", instance="a"}', values: 85+0x40}
+      - {series: 'rwal_node_budget_bytes{job="rwal", instance="a"}', values: 100+0x40}
+    promql_expr_test:
+      - expr: count by (alertname, log) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="RwalCatalogLogNotWritable", log="without-primary"}', value: 1}
+          - {labels: '{alertname="RwalCatalogLogNearlyFull", log="held"}', value: 1}
+          - {labels: '{alertname="RwalNodeNearlyFull"}', value: 1}

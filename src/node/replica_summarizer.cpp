@@ -18,7 +18,8 @@ void ReplicaSummarizer::advance() {
       job.next_id = entry->first;
       return;
     }
-    job.summary.replicas.push_back(summarize_replica(*entry->second));
+    const ReplicaSummary& replica = job.summary.replicas.emplace_back(summarize_replica(*entry->second));
+    if (!replica.is_initial_log) job.summary.used_bytes += replica.used_bytes;
   }
   job.summary.node = context_.options.node;
   job.summary.rack = context_.options.rack;
@@ -45,7 +46,11 @@ ReplicaSummary ReplicaSummarizer::summarize_replica(HostedReplica& hosted) {
           .commits_per_second = traffic.commits_per_second,
           .bytes_per_second = traffic.bytes_per_second,
           .p99_latency = traffic.p99_latency,
-          .problems = std::move(status.problems)};
+          .problems = std::move(status.problems),
+          .is_initial_log = hosted.get_id() == kInitialReplicaId,
+          .log_budget = status.log_budget,
+          .fence_epoch = status.fence_epoch,
+          .last_stored_epoch = std::move(status.last_stored_epoch)};
 }
 
 }  // namespace rwal

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,13 @@ struct Catalog {
 /// not that of an initial log, or of a log of another cluster.
 inline std::string format_record_name(std::string_view cluster_name, std::string_view log_name) {
   return fmt::format("{}/records/{}", cluster_name, log_name);
+}
+
+/// Returns the `log_name` in a result of `format_record_name`, or nothing for that of an initial log.
+inline std::optional<std::string_view> parse_record_name(std::string_view record_name) {
+  const size_t separator = record_name.rfind('/');
+  if (separator == std::string_view::npos) return std::nullopt;
+  return record_name.substr(separator + 1);
 }
 
 }  // namespace rwal

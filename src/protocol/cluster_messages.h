@@ -66,6 +66,11 @@ struct ReplicaSummary {
   double bytes_per_second = 0;
   Duration p99_latency{};
   std::vector<Problem> problems;
+  bool is_initial_log = false;
+  uint64_t log_budget = 0;
+  // For `rwal etcd rebuild`.
+  Epoch fence_epoch;
+  std::optional<ActiveEpoch> last_stored_epoch;
 };
 
 struct NodeSummary {
@@ -74,6 +79,7 @@ struct NodeSummary {
   uint64_t catalog_generation = 0;
   uint64_t node_budget = 0;
   std::vector<ReplicaSummary> replicas;  ///< Of the logs that the client's certificate covers.
+  uint64_t used_bytes = 0;               ///< By those of `replicas` that count toward `node_budget`.
 };
 
 }  // namespace rwal

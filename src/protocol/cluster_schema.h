@@ -15,8 +15,9 @@ RWAL_DEFINE_FIELDS(GetNodeSummary, (1, requires_all_logs));
 RWAL_DEFINE_FIELDS(ReplicaSummary, (1, log_name), (2, log_id), (3, role), (4, active), (5, commit_lsn),
                    (6, is_synchronized), (7, is_writable), (8, can_fail_over), (9, used_bytes),
                    (10, held_bytes), (11, confirmed_count), (12, commits_per_second), (13, bytes_per_second),
-                   (14, p99_latency), (15, problems));
+                   (14, p99_latency), (15, problems), (16, is_initial_log), (17, log_budget),
+                   (18, fence_epoch), (19, last_stored_epoch));
 RWAL_DEFINE_FIELDS(NodeSummary, (1, node), (2, rack), (3, catalog_generation), (4, node_budget),
-                   (5, replicas));
+                   (5, replicas), (6, used_bytes));
 
 }  // namespace rwal

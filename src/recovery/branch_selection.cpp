@@ -11,6 +11,7 @@
 #include "archive/format/completion_mark.h"
 #include "archive/format/supersession_mark.h"
 #include "archive/format/unmarked_logs.h"
+#include "placement/catalog.h"
 
 namespace rwal {
 namespace {
@@ -72,8 +73,8 @@ Result<bool> is_abandoned_init(ObjectStore& store, const ArchiveMarker& marker,
 }
 
 /// Omits the markers that failed commands have left.
-Result<std::vector<ArchiveMarker>> list_created_logs(ObjectStore& store) {
-  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(store));
+Result<std::vector<ArchiveMarker>> list_created_logs(ObjectStore& store,
+                                                     const std::vector<ArchiveMarker>& markers) {
   std::vector<ArchiveMarker> created;
   for (const ArchiveMarker& marker : markers) {
     const bool is_parent = std::ranges::any_of(markers, [&](const ArchiveMarker& other) {
@@ -114,12 +115,22 @@ Result<void> check_no_hidden_commits(ObjectStore& store, LogId log_id,
 
 }  // namespace
 
-Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text) {
+Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text,
+                                  const std::string& log_name) {
   if (log_id_text.empty())
     RWAL_RETURN_IF_ERROR(
         check_no_unmarked_log(store, "pass --log-id to select another log without its commits"));
-  RWAL_ASSIGN_OR_RETURN(const auto markers,
-                        log_id_text.empty() ? list_created_logs(store) : list_archive_markers(store));
+  RWAL_ASSIGN_OR_RETURN(auto markers, list_archive_markers(store));
+  std::erase_if(markers, [&](const ArchiveMarker& marker) {
+    const auto catalog_name = parse_record_name(marker.log_name);
+    return log_name.empty() ? log_id_text.empty() && catalog_name
+                            : catalog_name.value_or(marker.log_name) != log_name;
+  });
+  if (markers.empty() && !log_name.empty())
+    return make_error(ErrorCode::kNotFound, "the archive holds no log with log_name={}", log_name);
+  if (log_id_text.empty()) {
+    RWAL_ASSIGN_OR_RETURN(markers, list_created_logs(store, markers));
+  }
   if (markers.empty())
     return make_error(ErrorCode::kNotFound, "the archive holds no log; check its URL and its mount");
   std::vector<LogId> matches;

@@ -7,8 +7,9 @@ namespace rwal {
 /// Returns the log that `log_id_text` names or, if that is empty, the only log that no other has replaced. A
 /// log that has archived commits since its successor was created is not replaced: the history has forked.
 /// A log whose creation has failed replaces no other. Without `log_id_text`, fails with kCorruption if a log
-/// has lost its marker.
-Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text);
+/// has lost its marker. Only the logs named `log_name` count, or without both arguments the initial logs.
+Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text,
+                                  const std::string& log_name = "");
 
 /// Fails with kInvalidArgument if a log that has replaced `log_id`, directly or through others, has an
 /// object, and with kCorruption if a log has lost its marker.

@@ -158,7 +158,36 @@ MetricFamily collect_refusals(std::map<ErrorCode, uint64_t> counts) {
   return family;
 }
 
+/// A log has one series on each replica, and six more on its primary.
+Families collect_replicas(const NodeSummary& summary) {
+  Families families{
+      {"rwal_replica_synchronized", "1 if the replica keeps up with its primary.", MetricType::Gauge},
+      {"rwal_primary_writable", "1 if the log would confirm a commit now.", MetricType::Gauge},
+      {"rwal_primary_can_fail_over", "1 if the log survives the loss of any node.", MetricType::Gauge},
+      {"rwal_primary_commit_lsn", "The last lsn that the log has confirmed.", MetricType::Gauge},
+      {"rwal_primary_held_bytes", "The part of the log that may not be recycled.", MetricType::Gauge},
+      {"rwal_primary_budget_bytes", "The log's log_budget.", MetricType::Gauge},
+      {"rwal_primary_p99_latency_seconds", "Of the log's commits in the last 5 to 10 s.", MetricType::Gauge}};
+  for (const ReplicaSummary& replica : summary.replicas) {
+    Labels labels{{"log", replica.log_name}};
+    if (replica.is_initial_log) labels.push_back({"initial", "true"});
+    auto family = families.begin();
+    const auto add_samples = [&](auto... values) {
+      (family++->metric.push_back(make_sample(values, labels)), ...);
+    };
+    add_samples(replica.is_synchronized);
+    if (replica.role != Role::kPrimary) continue;
+    add_samples(replica.is_writable, replica.can_fail_over, replica.commit_lsn.value, replica.held_bytes,
+                replica.log_budget, to_seconds(replica.p99_latency));
+  }
+  return families;
+}
+
 }  // namespace
+
+std::string format_replica_metrics(const NodeSummary& summary) {
+  return prometheus::TextSerializer().Serialize(collect_replicas(summary));
+}
 
 void LockFreeHistogram::record_value(uint64_t value) {
   const size_t index = value == 0 ? 0 : std::bit_width((value - 1) / first_bound_);
@@ -190,8 +219,17 @@ void NodeMetrics::record_stage(CommitStage stage, Duration latency) {
   stages_.at(static_cast<size_t>(stage)).latency.record_value(latency.count());
 }
 
-std::string NodeMetrics::format_metrics(const NodeStatus& status) const {
+std::string NodeMetrics::format_metrics(NodeStatus status, const NodeSummary& summary) const {
+  for (const ReplicaSummary& replica : summary.replicas) {
+    if (!replica.is_initial_log) std::ranges::copy(replica.problems, std::back_inserter(status.problems));
+  }
   Families families = collect_unlabeled_metrics(status);
+  families.insert(
+      families.end(),
+      {make_gauge("rwal_catalog_generation", "The generation of this node's catalog.",
+                  summary.catalog_generation),
+       make_gauge("rwal_node_budget_bytes", "The node_budget setting.", summary.node_budget),
+       make_gauge("rwal_node_used_bytes", "The part of node_budget that replicas use.", summary.used_bytes)});
   families.insert(families.end(),
                   {collect_node_info(status), collect_consumers(status), collect_problems(status),
                    collect_certificates(status), collect_refusals(status.refusal_counts)});
@@ -211,7 +249,7 @@ std::string NodeMetrics::format_metrics(const NodeStatus& status) const {
       "rwal_stage_latency_seconds", "The duration of a stage of the commit path.", MetricType::Histogram});
   for (const auto& [name, latency] : stages_)
     stages.metric.emplace_back(latency.collect_metric(Duration::period::den)).label = {{"stage", name}};
-  return prometheus::TextSerializer().Serialize(families);
+  return prometheus::TextSerializer().Serialize(families) + format_replica_metrics(summary);
 }
 
 }  // namespace rwal

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <string>
 
-#include "protocol/node_status.h"
+#include "protocol/cluster_messages.h"
 #include "replica/log/environment.h"
 
 namespace prometheus {
@@ -31,6 +31,9 @@ class LockFreeHistogram {
   std::atomic<uint64_t> sum_ = 0;
 };
 
+/// Returns only the series of each replica, for a client without rights in the initial log.
+std::string format_replica_metrics(const NodeSummary& summary);
+
 /// The Prometheus metrics of one node. All methods are thread-safe and take no lock.
 class NodeMetrics {
  public:
@@ -38,8 +41,8 @@ class NodeMetrics {
   void record_flush(Duration latency);
   void record_stage(CommitStage stage, Duration latency);
 
-  /// Returns the recorded samples and `status` in the Prometheus text format.
-  [[nodiscard]] std::string format_metrics(const NodeStatus& status) const;
+  /// Returns the recorded samples, the initial log's `status` and `summary` in the Prometheus text format.
+  [[nodiscard]] std::string format_metrics(NodeStatus status, const NodeSummary& summary) const;
 
  private:
   static constexpr Duration kFirstLatencyBound = std::chrono::microseconds(125);

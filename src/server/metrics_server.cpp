@@ -45,8 +45,12 @@ HttpResponse make_response(http::status status, std::string body) {
 /// Each connection carries one request.
 class BeastMetricsServer final : public MetricsServer {
  public:
-  BeastMetricsServer(TlsSource get_tls_context, const NodeMetrics& metrics, StatusSource get_status)
-      : get_tls_context_(std::move(get_tls_context)), metrics_(metrics), get_status_(std::move(get_status)) {}
+  BeastMetricsServer(TlsSource get_tls_context, const NodeMetrics& metrics, StatusSource get_status,
+                     SummarySource get_summary)
+      : get_tls_context_(std::move(get_tls_context)),
+        metrics_(metrics),
+        get_status_(std::move(get_status)),
+        get_summary_(std::move(get_summary)) {}
 
   ~BeastMetricsServer() override {
     context_.stop();
@@ -90,14 +94,19 @@ class BeastMetricsServer final : public MetricsServer {
   asio::awaitable<void> serve_connection(beast::tcp_stream& stream) {
     stream.expires_after(kConnectionTimeout);
     const std::optional<TlsContext> tls = get_tls_context_();
-    if (!tls) co_return co_await serve_request(stream, true);
+    if (!tls) {
+      const std::optional<ClientOrigin> anonymous_sender(std::in_place);
+      co_return co_await serve_request(stream, anonymous_sender);
+    }
     asio::ssl::stream<beast::tcp_stream&> tls_stream(stream, SSL_new(tls->handle.get()));
     co_await tls_stream.async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
     const auto identity =
         read_identity(SSL_get0_peer_certificate(tls_stream.native_handle()), ErrorCode::kPermissionDenied);
     const bool is_authorized =
         identity && identity->log_name == tls->identity.log_name && !is_removed_node(*identity);
-    co_await serve_request(tls_stream, is_authorized);
+    std::optional<ClientOrigin> sender;
+    if (is_authorized) sender.emplace().identity = *identity;
+    co_await serve_request(tls_stream, sender);
     co_await tls_stream.async_shutdown(asio::use_awaitable);
   }
 
@@ -106,18 +115,19 @@ class BeastMetricsServer final : public MetricsServer {
            std::ranges::count(get_status_().removed_nodes, identity.name) > 0;
   }
 
+  /// `sender` is absent for an unauthorized client.
   template <typename Stream>
-  asio::awaitable<void> serve_request(Stream& stream, bool is_authorized) {
+  asio::awaitable<void> serve_request(Stream& stream, std::optional<ClientOrigin> sender) {
     beast::flat_buffer buffer(kMaxRequestBufferBytes);
     HttpRequest request;
     co_await http::async_read(stream, buffer, request, asio::use_awaitable);
     const HttpResponse response =
-        is_authorized ? handle_request(request)
-                      : make_response(http::status::forbidden, "the certificate has no role in this log\n");
+        sender ? handle_request(request, *sender)
+               : make_response(http::status::forbidden, "the certificate has no role in this log\n");
     co_await http::async_write(stream, response, asio::use_awaitable);
   }
 
-  [[nodiscard]] HttpResponse handle_request(const HttpRequest& request) const {
+  [[nodiscard]] HttpResponse handle_request(const HttpRequest& request, const ClientOrigin& sender) const {
     if (request.method() != http::verb::get)
       return make_response(http::status::method_not_allowed, "expected GET\n");
     const auto path = request.target().substr(0, request.target().find('?'));
@@ -125,15 +135,26 @@ class BeastMetricsServer final : public MetricsServer {
       return make_response(http::status::not_found, "expected /metrics, /livez or /readyz\n");
     }
     const NodeStatus status = get_status_();
-    if (path == "/metrics") return make_response(http::status::ok, metrics_.format_metrics(status));
+    if (path == "/metrics") return make_response(http::status::ok, format_metrics(status, sender));
     return make_response(
         path == "/livez" || status.is_ready ? http::status::ok : http::status::service_unavailable,
         fmt::format("role={} synchronized={}\n", get_role_name(status.role), status.is_synchronized));
   }
 
+  [[nodiscard]] std::string format_metrics(const NodeStatus& status, const ClientOrigin& sender) const {
+    NodeSummary summary = get_summary_();
+    std::erase_if(summary.replicas, [&](const ReplicaSummary& replica) {
+      return sender.identity && !sender.identity->covers_log(replica.log_name, replica.is_initial_log);
+    });
+    return std::ranges::any_of(summary.replicas, &ReplicaSummary::is_initial_log)
+               ? metrics_.format_metrics(status, summary)
+               : format_replica_metrics(summary);
+  }
+
   TlsSource get_tls_context_;
   const NodeMetrics& metrics_;
   StatusSource get_status_;
+  SummarySource get_summary_;
   asio::io_context context_;
   std::map<uint64_t, std::shared_ptr<beast::tcp_stream>> streams_;  ///< In the order of their acceptance.
   uint64_t next_stream_index_ = 0;
@@ -146,9 +167,10 @@ class BeastMetricsServer final : public MetricsServer {
 Result<std::unique_ptr<MetricsServer>> MetricsServer::create(const std::string& address,
                                                              TlsSource get_tls_context,
                                                              const NodeMetrics& metrics,
-                                                             StatusSource get_status) {
-  auto server =
-      std::make_unique<BeastMetricsServer>(std::move(get_tls_context), metrics, std::move(get_status));
+                                                             StatusSource get_status,
+                                                             SummarySource get_summary) {
+  auto server = std::make_unique<BeastMetricsServer>(std::move(get_tls_context), metrics,
+                                                     std::move(get_status), std::move(get_summary));
   RWAL_RETURN_IF_ERROR(server->listen(address));
   return server;
 }

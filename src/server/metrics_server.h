@@ -10,6 +10,7 @@ namespace rwal {
 
 /// Blocks while the node handles events, so the probes of a hung node time out.
 using StatusSource = std::function<NodeStatus()>;
+using SummarySource = std::function<NodeSummary()>;
 /// Called for each connection, so that reloaded certificates apply.
 using TlsSource = std::function<std::optional<TlsContext>()>;
 
@@ -19,9 +20,11 @@ using TlsSource = std::function<std::optional<TlsContext>()>;
 ///   /readyz   200 if the node is also synchronized.
 class MetricsServer {
  public:
-  /// With TLS, a client needs a certificate of this log, with any role. `metrics` must outlive the server.
+  /// With TLS, a client needs a certificate of this cluster, with any role, and sees only the logs that it
+  /// covers. `metrics` must outlive the server.
   static Result<std::unique_ptr<MetricsServer>> create(const std::string& address, TlsSource get_tls_context,
-                                                       const NodeMetrics& metrics, StatusSource get_status);
+                                                       const NodeMetrics& metrics, StatusSource get_status,
+                                                       SummarySource get_summary);
   virtual ~MetricsServer() = default;
 
   /// Connections wait in the backlog until this call.

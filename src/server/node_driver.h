@@ -41,6 +41,16 @@ class NodeDriver {
     return future.get();
   }
 
+  /// Like `get_status`, for all replicas.
+  NodeSummary get_summary() {
+    const auto promise = std::make_shared<std::promise<NodeSummary>>();
+    std::future<NodeSummary> future = promise->get_future();
+    post_event([promise](Node& node) {
+      node.request_summary([promise](NodeSummary summary) { promise->set_value(std::move(summary)); });
+    });
+    return future.get();
+  }
+
   /// Only for the handler. Delivers the posted events and calls `deliver(Node&)`, as one round.
   const Node& run_round(const auto& deliver) {
     node_.begin_events(TimePoint::clock::now());

@@ -80,7 +80,8 @@ class Server final : private ReplicaObserver {
                                                    return store ? std::optional(store->get_context())
                                                                 : std::nullopt;
                                                  },
-                                                 metrics_, [this] { return driver_.get_status(); }));
+                                                 metrics_, [this] { return driver_.get_status(); },
+                                                 [this] { return driver_.get_summary(); }));
     }
     log_event(Severity::kInfo,
               fmt::format("serving log_id={:016x} on address={}", options_.log_id, node.listen_address));

@@ -8,7 +8,8 @@ from etcd_control import run_etcdctl
 
 
 def create_logs(deployment: Deployment, *arguments: str, expected_status: int = 0) -> str:
-    return deployment.run_command("log", "create", "--timeout=60s", *arguments, expected_status=expected_status)
+    return deployment.run_command("log", "create", "--timeout=60s", *arguments,
+                                  expected_status=expected_status)
 
 
 def list_logs(deployment: Deployment, *options: str) -> dict[str, JsonObject]:

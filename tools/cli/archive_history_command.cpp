@@ -21,7 +21,8 @@ class ArchiveDigestCommand : public LiveArchiveCommand {
       return make_error(ErrorCode::kInvalidArgument, "--log-id requires --archive");
     if (!is_offline()) return LiveArchiveCommand::run();
     RWAL_ASSIGN_OR_RETURN(const auto store, open_store());
-    RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, DigestOption().open_reader(*store, log_id_text_));
+    RWAL_ASSIGN_OR_RETURN(ArchiveReader reader,
+                          DigestOption().open_reader(*store, log_id_text_, get_log_name()));
     RWAL_ASSIGN_OR_RETURN(const DigestToken token, create_store_token(reader));
     RWAL_RETURN_IF_ERROR(write_output(format_digest_token(token) + "\n"));
     return ExitStatus::kSuccess;

@@ -128,13 +128,14 @@ void ArchiveRead::declare_options(OptionList& options) {
   digest_.declare_options(options, "Print only commits that this token proves, from its branch");
 }
 
-Result<void> ArchiveRead::print_range(const ReadRange& range) const {
+Result<void> ArchiveRead::print_range(const ReadRange& range, const std::string& log_name) const {
   if (url_.empty()) return make_error(ErrorCode::kInvalidArgument, "--digest requires --archive");
   RWAL_ASSIGN_OR_RETURN(const auto store, open_object_store(url_, allows_insecure_network_));
   RWAL_ASSIGN_OR_RETURN(const LogId log_id,
                         digest_.is_given() ? range.log_id : select_default_log_id(range.log_id));
-  RWAL_ASSIGN_OR_RETURN(ArchiveReader reader,
-                        digest_.open_reader(*store, log_id == LogId{} ? "" : format_log_id(log_id)));
+  RWAL_ASSIGN_OR_RETURN(
+      ArchiveReader reader,
+      digest_.open_reader(*store, log_id == LogId{} ? "" : format_log_id(log_id), log_name));
   RWAL_ASSIGN_OR_RETURN(const auto tokens, digest_.parse_tokens());
   if (!tokens.empty() || range.to_lsn)
     RWAL_RETURN_IF_ERROR(

@@ -10,7 +10,7 @@ class ArchiveRead {
  public:
   void declare_options(OptionList& options);
   [[nodiscard]] bool is_selected() const { return !url_.empty() || digest_.is_given(); }
-  Result<void> print_range(const ReadRange& range) const;
+  Result<void> print_range(const ReadRange& range, const std::string& log_name) const;
 
  private:
   std::string url_;

@@ -36,13 +36,14 @@ Result<std::vector<DigestToken>> DigestOption::parse_tokens() const {
   return tokens;
 }
 
-Result<ArchiveReader> DigestOption::open_reader(ObjectStore& store, std::string log_id_text) const {
+Result<ArchiveReader> DigestOption::open_reader(ObjectStore& store, std::string log_id_text,
+                                                const std::string& log_name) const {
   // Bounds the memory of a scan to 16 times twice kMaxChunkBytes.
   constexpr unsigned kMaxScanConcurrency = 16;
   RWAL_ASSIGN_OR_RETURN(const auto tokens, parse_tokens());
   const auto token = tokens.empty() ? std::nullopt : std::optional(select_last_token(tokens));
   if (token && log_id_text.empty()) log_id_text = format_log_id(select_token_log(store, *token));
-  RWAL_ASSIGN_OR_RETURN(const LogId log_id, select_archived_log(store, log_id_text));
+  RWAL_ASSIGN_OR_RETURN(const LogId log_id, select_archived_log(store, log_id_text, log_name));
   ArchiveReader reader(store, log_id);
   reader.set_scan_concurrency(std::min(2 * get_core_count(), kMaxScanConcurrency));
   if (token) RWAL_RETURN_IF_ERROR(select_archive_branch(reader, *token));

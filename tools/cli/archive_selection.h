@@ -14,8 +14,9 @@ class DigestOption {
   [[nodiscard]] bool is_given() const { return !texts_.empty(); }
   [[nodiscard]] Result<std::vector<DigestToken>> parse_tokens() const;
   /// Returns a reader of the log `log_id_text`, or of the last token's log, or of the only log that no other
-  /// continues.
-  [[nodiscard]] Result<ArchiveReader> open_reader(ObjectStore& store, std::string log_id_text) const;
+  /// continues. A nonempty `log_name` must be that log's.
+  [[nodiscard]] Result<ArchiveReader> open_reader(ObjectStore& store, std::string log_id_text,
+                                                  const std::string& log_name = "") const;
   /// Proves the end of `point` if a token is given, and prints how far the tokens cover it.
   [[nodiscard]] Result<void> prove_restore_point(ArchiveReader& reader, const RestoreTarget& target,
                                                  const RestorePoint& point) const;

@@ -37,7 +37,6 @@ void add_log_load(const SurveyedLog& log, const NodeIndex& nodes) {
   }
   for (const auto& [name, replica] : log.replicas) {
     NodeOverview& node = *nodes.at(name);
-    node.used_bytes += replica.used_bytes;
     node.bytes_per_second += log.summary.bytes_per_second;
     if (replica.role == Role::kStandby) ++node.standby_count;
     if (name != log.primary) continue;
@@ -87,6 +86,7 @@ ClusterOverview create_overview(const ClusterSurvey& survey) {
                               .rack = node.rack,
                               .address = node.identity.address,
                               .state = node.summary ? reachable_state : "unreachable",
+                              .used_bytes = node.summary ? node.summary->used_bytes : 0,
                               .node_budget = node.summary ? node.summary->node_budget : 0});
     if (!node.rack.empty()) overview.dependent_log_counts[node.rack] = 0;
     if (node.summary) continue;

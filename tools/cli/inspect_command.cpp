@@ -4,6 +4,7 @@
 #include "cli/json_line.h"
 #include "cli/offline_command.h"
 #include "cli/text_output.h"
+#include "placement/catalog.h"
 
 namespace rwal {
 namespace {
@@ -48,6 +49,9 @@ class InspectCommand : public OfflineCommand {
     if (markers.empty())
       return make_error(ErrorCode::kNotFound, "the archive holds no log; check the URL and its mount");
     for (const ArchiveMarker& marker : markers) {
+      if (!get_log_name().empty() &&
+          parse_record_name(marker.log_name).value_or(marker.log_name) != get_log_name())
+        continue;
       const LogId log_id = marker.log_id;
       RWAL_ASSIGN_OR_RETURN(std::string text, describe_archived_range(store, log_id));
       if (const auto& parent = marker.parent)

@@ -46,6 +46,7 @@ class LiveArchiveCommand : public Command {
     return client.get_primary_status(get_timeout());
   }
   [[nodiscard]] Duration get_timeout() const { return connection_.get_timeout(); }
+  [[nodiscard]] const std::string& get_log_name() const { return connection_.get_log_name(); }
   [[nodiscard]] bool is_offline() const { return !url_.empty(); }
 
  private:

@@ -17,15 +17,12 @@ class OfflineCommand : public Command {
     options.add_option("location", location_, "The data directory of a stopped node, or an archive URL")
         .set_value_name("DIRECTORY|URL")
         .set_required();
-    options.add_option("--log", log_name_, "A log of `rwal log create` in the data directory")
-        .set_value_name("NAME");
+    options.add_option("--log", log_name_, "A log of `rwal log create`").set_value_name("NAME");
     options.add_flag("--allow-insecure-network", allows_insecure_network_, "Allow an http:// S3 endpoint");
   }
 
   Result<ExitStatus> run() final {
     if (location_.find("://") != std::string::npos) {
-      if (!log_name_.empty())
-        return make_error(ErrorCode::kInvalidArgument, "--log requires a data directory");
       RWAL_ASSIGN_OR_RETURN(const auto store, open_object_store(location_, allows_insecure_network_));
       return run_on_archive(*store);
     }
@@ -55,6 +52,7 @@ class OfflineCommand : public Command {
 
  protected:
   [[nodiscard]] const std::string& get_location() const { return location_; }
+  [[nodiscard]] const std::string& get_log_name() const { return log_name_; }
 
  private:
   virtual Result<ExitStatus> run_on_archive(ObjectStore& store) = 0;

@@ -39,7 +39,8 @@ class ReadCommand : public Command {
     RWAL_RETURN_IF_ERROR(range_.validate_options());
     if (archive_.is_selected() && (is_following_ || !node_.empty()))
       return make_error(ErrorCode::kInvalidArgument, "--archive excludes --follow and --node");
-    RWAL_RETURN_IF_ERROR(archive_.is_selected() ? archive_.print_range(range_) : read_cluster());
+    RWAL_RETURN_IF_ERROR(archive_.is_selected() ? archive_.print_range(range_, connection_.get_log_name())
+                                                : read_cluster());
     return ExitStatus::kSuccess;
   }
 

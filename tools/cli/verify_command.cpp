@@ -21,7 +21,7 @@ class VerifyCommand : public OfflineCommand {
  private:
   Result<ExitStatus> run_on_archive(ObjectStore& store) override {
     RWAL_ASSIGN_OR_RETURN(const auto supplied_tokens, digest_.parse_tokens());
-    RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(store, log_id_text_));
+    RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(store, log_id_text_, get_log_name()));
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
     // Without --log-id, all tokens must match one history.
     RWAL_ASSIGN_OR_RETURN(const AuditOptions options, log_id_text_.empty()

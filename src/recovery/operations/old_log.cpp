@@ -9,6 +9,7 @@
 #include "archive/format/supersession_mark.h"
 #include "archive/format/unmarked_logs.h"
 #include "archive/read/archive_reader.h"
+#include "placement/catalog.h"
 #include "recovery/archived_state.h"
 #include "recovery/operations/node_probe.h"
 #include "recovery/restore_point.h"
@@ -109,6 +110,14 @@ Result<void> OldLog::read_archive_state(ObjectStore& archive, bool is_successor)
   if (const auto marker = std::ranges::find(markers, log_id_, &ArchiveMarker::log_id);
       marker != markers.end())
     marker_ = *marker;
+  // Its nodes answer with their initial log, so they would count as stopped while it runs.
+  if (marker_ && parse_record_name(marker_->log_name)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "log_id={:016x} is the catalog log {}, which cannot be replaced in place; `rwal restore "
+        "--source` makes an independent copy",
+        log_id_, marker_->log_name);
+  }
   RWAL_ASSIGN_OR_RETURN(const bool is_created, marker_ ? is_log_created(archive, *marker_)
                                                        : has_creation_evidence(archive, log_id_));
   if (is_created && marker_ && marker_->parent) initial_addresses_ = marker_->addresses;
