@@ -53,7 +53,6 @@ RWAL_DEFINE_FIELDS(PacketLoss, (1, fraction), (2, duration));
 RWAL_DEFINE_FIELDS(LinkHealth, (1, heartbeat_transit), (2, round_trip), (3, stream_delay),
                    (4, peak_stream_delay), (5, was_synchronized), (6, loss), (7, is_falling_behind));
 RWAL_DEFINE_FIELDS(NetworkHealth, (1, scheduling_delay), (2, links));
-RWAL_DEFINE_FIELDS(LinkTrial, (1, epoch), (2, suspect), (3, trial_count), (4, age));
 RWAL_DEFINE_FIELDS(Handover, (1, successor), (2, cause), (3, standby));
 RWAL_DEFINE_FIELDS(EpochBoundary, (1, epoch), (2, start_batch_index));
 RWAL_DEFINE_FIELDS(SpaceReport, (1, free_bytes), (2, writable_bytes), (3, oldest_segment_end),
@@ -96,12 +95,13 @@ RWAL_DEFINE_FIELDS(Response, (1, request_id), (2, body));
 RWAL_DEFINE_FIELDS(PeerHello, (1, log_id), (2, sender), (3, address), (4, rack), (5, receiver), (6, log_name),
                    (0, origin), (7, shared_settings), (8, max_format_version), (9, purpose),
                    (220, node_incarnation), (221, is_node_scope));
+// Release 0.4 also sends field 17.
 RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log), (5, disk),
                    (6, is_synchronized), (7, is_shutting_down), (8, has_leader), (9, reachable_nodes),
                    (10, handover), (11, archive), (14, unix_time), (15, send_time), (16, network),
-                   (17, trial_switchover), (18, blocking_problem), (30, supports_relay), (31, relayed_spares),
+                   (18, blocking_problem), (30, supports_relay), (31, relayed_spares),
                    (40, name_holder_addresses), (70, timeout_counts), (71, padding), (50, is_tail_stale),
-                   (80, unreached_peers));
+                   (80, unreached_peers), (260, accepts_commits));
 RWAL_DEFINE_FIELDS(SocketHello, (1, role), (2, purpose), (3, is_from_node), (4, receiver), (5, group_token),
                    (0, origin));
 RWAL_DEFINE_FIELDS(NodeHeartbeat, (1, send_time), (2, unix_time), (3, interval), (4, transit), (5, disk),

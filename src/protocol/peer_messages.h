@@ -90,14 +90,6 @@ struct NodeHeartbeat {
   std::string padding;              ///< Tests that the path carries packets of the full MTU.
 };
 
-/// The last time that a member was to be replaced because of its link.
-struct LinkTrial {
-  Epoch epoch;  ///< The one that was active.
-  std::string suspect;
-  uint64_t trial_count = 0;  ///< Consecutive trials that were not shown to have helped.
-  Duration age{};
-};
-
 /// Asks the standby `successor` to lead the next epoch.
 struct Handover {
   std::string successor;
@@ -122,7 +114,6 @@ struct Heartbeat {
   Duration unix_time{};  ///< The sender's clock.
   Duration send_time{};  ///< On the sender's monotonic clock.
   NetworkHealth network;
-  LinkTrial trial_switchover;
   std::string blocking_problem;  ///< The `kind` of a problem of the sender that prevents a failover.
   bool supports_relay = false;   ///< The sender knows `StartRelay` and parallel connections.
   std::vector<std::string> relayed_spares;  ///< From the primary: the spares that the standby should feed.
@@ -134,6 +125,7 @@ struct Heartbeat {
   bool is_tail_stale = false;  ///< The sender cannot exclude that a later epoch has replaced its own.
   /// The sender's connected peers from which the receiver gets no heartbeats.
   std::vector<NodeAddress> unreached_peers;
+  bool accepts_commits = false;  ///< Only without `disk.has_space`: the log still has room for commits.
 };
 
 /// Replaces `log` in the sender's last report.

@@ -20,6 +20,7 @@ struct Replica::Components : ReplicaComponents {
     retention.set_archive_health(archiver.get_coordinator().evaluate_health());
     if (replicator.is_primary()) {
       Sequencer& sequencer = primary.find_services()->sequencer;
+      sequencer.set_pair_latency(policy.get_base_latency());
       archiver.request_recycling_check(sequencer.find_requested_trim().batch_index);
       // A refused record is selected again.
       if (const auto record = archiver.get_coordinator().select_record(sequencer.get_tail_state()))
@@ -227,6 +228,12 @@ void Replica::handle_archive_mark_result(const Result<std::optional<Supersession
 void Replica::handle_archive_result(uint64_t job_id, const ArchiveJobResult& result) {
   components_->archiver.handle_job_result(job_id, result);
   components_->record_control_event();
+}
+
+Result<void> Replica::restore_preferred_pair() {
+  components_->record_control_event();
+  components_->peers.refresh_node_times();
+  return components_->policy.restore_preferred_pair(components_->publisher.create_view());
 }
 
 void Replica::handle_shutdown_request() {

@@ -52,6 +52,8 @@ class Replica {
   void handle_record_check_result(const Result<MetadataReply>& reply);
   void handle_archive_mark_result(const Result<std::optional<Supersession>>& mark);
   void handle_archive_result(uint64_t job_id, const ArchiveJobResult& result);
+  /// See `FailoverPolicy::restore_preferred_pair`.
+  Result<void> restore_preferred_pair();
   /// Starts to hand this node's role over, with a deadline. The process may exit once `can_exit` is true.
   void handle_shutdown_request();
 

@@ -63,15 +63,14 @@ std::string describe_link(const NodeView& primary, const NodeView& node) {
 
 std::optional<Problem> find_slow_link(const NodeView& primary, const NodeView& first,
                                       const NodeView& second) {
-  const bool is_slower = has_slower_link(primary, first, second);
-  const bool is_congested = first.state.role == Role::kStandby && are_connected(first, second) &&
-                            are_primary_links_slow(primary, first, second);
-  if (!primary.get_link(first.member.node).was_synchronized || !(is_slower || is_congested))
+  const bool is_slower = has_slower_link({&primary, &first}, {&primary, &second});
+  // The idle link to a relayed spare does not show whether the primary lacks bandwidth.
+  const bool may_primary_be_slow = first.state.role == Role::kStandby && are_connected(first, second) &&
+                                   has_slower_link({&primary, &first}, {&first, &second});
+  if (!primary.get_link(first.member.node).was_synchronized || !(is_slower || may_primary_be_slow))
     return std::nullopt;
   std::string suspects = (is_slower ? first : primary).member.node;
-  // The idle link to a relayed spare does not show whether the primary lacks bandwidth.
-  if (is_slower && std::ranges::count(primary.state.relayed_spares, second.member.node) > 0)
-    suspects += " and of " + primary.member.node;
+  if (is_slower && may_primary_be_slow) suspects += " and of " + primary.member.node;
   return Problem{
       fmt::format("the link to {} is slow, with {}; the link to {} has {}", first.member.node,
                   describe_link(primary, first), second.member.node, describe_link(primary, second)),
@@ -106,6 +105,19 @@ void append_link_problems(const ClusterView& view, std::vector<Problem>& problem
         slow_link = find_slow_link(view.get_self(), *first, *second);
     }
     if (slow_link) problems.push_back(std::move(*slow_link));
+  }
+}
+
+void append_stall_problems(const ClusterView& view, std::vector<Problem>& problems) {
+  for (const NodeView* node : view.get_nodes()) {
+    const DiskHealth& disk = node->state.disk;
+    if (disk.recurring_stall <= 2 * disk.flush_latency ||
+        std::ranges::none_of(view.get_nodes(),
+                             [&](const NodeView* other) { return has_slower_disk(*node, *other); }))
+      continue;
+    problems.push_back({fmt::format("the disk of {} stalls repeatedly, for {:.0f}ms", node->member.node,
+                                    1000 * to_seconds(disk.recurring_stall)),
+                        "check that disk, and the other programs that use it", "disk_stalls_repeatedly"});
   }
 }
 

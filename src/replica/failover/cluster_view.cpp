@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "replica/failover/slowness.h"
 #include "replica/log/selection.h"
 
 namespace rwal {
@@ -11,16 +10,6 @@ namespace {
 
 /// A new standby copies this much within a fraction of `failure_timeout`.
 constexpr uint64_t kMaxCaughtUpLagBytes = 16 * kMiB;
-/// A candidate or a standby that is only slow succeeds in its second attempt, which has twice the timeout.
-constexpr uint64_t kAttemptsPerTurn = 2;
-
-/// Sorts by descending `get_key`, then by name.
-template <typename GetKey>
-void sort_best_first(std::vector<const NodeView*>& nodes, GetKey get_key) {
-  std::sort(nodes.begin(), nodes.end(), [&](const NodeView* left, const NodeView* right) {
-    return std::pair(get_key(*right), left->member.node) < std::pair(get_key(*left), right->member.node);
-  });
-}
 
 }  // namespace
 
@@ -62,59 +51,31 @@ bool ClusterView::can_serve(const NodeView& node) const {
          !node.state.is_shutting_down && !state_.is_node_removed(node.member.node);
 }
 
-bool ClusterView::meets_requirement(const NodeView& node, StandbyRequirement requirement) const {
-  if (!can_serve(node)) return false;
-  if (requirement == StandbyRequirement::kResponsive) return node.state.disk.is_responsive;
-  if (requirement == StandbyRequirement::kHealthy)
-    return node.state.is_synchronized && node.state.disk.is_responsive;
-  if (requirement == StandbyRequirement::kRunning) return true;
-  if (node.state.disk.is_stalled) return false;
-  return requirement == StandbyRequirement::kNotStalled || node.state.is_synchronized ||
-         node.state.log.end.offset + kMaxCaughtUpLagBytes >= state_.end.offset;
+bool ClusterView::meets_requirement(const NodeView& node, MemberRequirement requirement) const {
+  using enum MemberRequirement;
+  const Heartbeat& state = node.state;
+  if (!can_serve(node) || (requirement != kRunning && state.disk.is_stalled)) return false;
+  if (requirement == kRunning || requirement == kNotStalled) return true;
+  if (requirement == kResponsive || requirement == kHealthy)
+    return state.disk.is_responsive && state.disk.has_space &&
+           (requirement == kResponsive || state.is_synchronized);
+  return state.is_synchronized || state.log.end.offset + kMaxCaughtUpLagBytes >= state_.end.offset ||
+         (requirement == kCaughtUpOrFenced && state.fence_epoch > self_.state.fence_epoch);
 }
 
-std::vector<const NodeView*> ClusterView::rank_partners(const NodeView& primary,
-                                                        StandbyRequirement requirement,
-                                                        const std::string& excluded_node) const {
-  std::vector<const NodeView*> partners = nodes_;
-  std::erase_if(partners, [&](const NodeView* node) {
-    return node->rack == primary.rack || node->member.node == excluded_node ||
-           !meets_requirement(*node, requirement);
-  });
-  sort_best_first(partners, [&](const NodeView& node) {
-    bool has_fast_disk = true;
-    bool has_fast_link = true;
-    for (const NodeView* other : nodes_) {
-      if (other == &primary || !meets_requirement(*other, StandbyRequirement::kHealthy)) continue;
-      has_fast_disk &= !has_slower_disk(node, *other);
-      has_fast_link &= !has_slower_link(primary, node, *other);
-    }
-    return std::tuple(!node.state.disk.is_stalled, node.state.disk.has_space,
-                      meets_requirement(node, StandbyRequirement::kCaughtUp),
-                      meets_requirement(node, StandbyRequirement::kHealthy), has_fast_disk, has_fast_link,
-                      can_change_epoch(node), is_continuous(node), node.state.log.end.offset);
-  });
-  return partners;
+std::optional<NodePair> ClusterView::find_members() const {
+  const std::optional<ActiveEpoch>& active = self_.state.active;
+  if (!active || active->standbys.empty()) return std::nullopt;
+  const NodePair pair{find_node(active->primary.node), find_node(active->get_standby().node)};
+  const auto is_running = [&](const NodeView* node) { return node != nullptr && is_continuous(*node); };
+  return is_running(pair.primary) && is_running(pair.standby) ? std::optional(pair) : std::nullopt;
 }
 
-const NodeView* ClusterView::find_spare(const NodeView& primary) const {
-  for (const NodeView* partner : rank_partners(primary, StandbyRequirement::kHealthy)) {
-    if (!is_continuous(*partner) && partner->state.disk.has_space) return partner;
-  }
-  return nullptr;
+bool ClusterView::are_connected(const NodeView& first, const NodeView& second) const {
+  return &first == &self_ || &second == &self_ || rwal::are_connected(first, second);
 }
 
-const NodeView* ClusterView::select_takeover_partner() const {
-  const auto partners = rank_partners(self_, StandbyRequirement::kRunning);
-  if (partners.empty()) return nullptr;
-  return *std::ranges::min_element(partners, {}, [&](const NodeView* node) {
-    const auto entry = self_.state.timeout_counts.find(node->member.node);
-    const uint64_t count = entry == self_.state.timeout_counts.end() ? 0 : entry->second;
-    return std::pair(node->state.disk.is_stalled, (count + count_timeouts(*node)) / kAttemptsPerTurn);
-  });
-}
-
-std::vector<const NodeView*> ClusterView::rank_candidates() const {
+std::vector<const NodeView*> ClusterView::rank_candidates(const ReplicaOptions& options) const {
   const std::optional<ActiveEpoch>& active = self_.state.active;
   std::vector<Fenced> expected_replies;
   for (const NodeView* node : nodes_) {
@@ -129,11 +90,14 @@ std::vector<const NodeView*> ClusterView::rank_candidates() const {
            (active && active->find_member(node->member.node) == nullptr) ||
            !is_log_selectable(active, node->state.log.end, expected_replies);
   });
-  sort_best_first(candidates, [&](const NodeView& node) {
-    return std::tuple(can_serve(node), !node.state.disk.is_stalled,
-                      -static_cast<int64_t>(count_timeouts(node) / kAttemptsPerTurn), is_continuous(node),
-                      active && active->primary.node == node.member.node);
-  });
+  const auto create_key = [&](const NodeView* node) {
+    const std::string& name = node->member.node;
+    return std::tuple(!can_serve(*node), node->state.disk.is_stalled,
+                      count_timeouts(*node) / kAttemptsPerTurn, !is_continuous(*node),
+                      !active || active->primary.node != name, options.get_placement_index(name),
+                      std::string_view(name));
+  };
+  std::ranges::sort(candidates, {}, create_key);
   return candidates;
 }
 
@@ -147,6 +111,10 @@ bool ClusterView::has_foreign_epoch_change() const {
 
 bool ClusterView::needs_reseed(const NodeView& node) const {
   return node.state.log.end.batch_index < state_.trimmed.batch_index;
+}
+
+bool ClusterView::is_active_primary(const NodeView& node) const {
+  return self_.state.active && self_.state.active->primary == node.member;
 }
 
 bool ClusterView::is_continuous(const NodeView& node) const {

@@ -3,17 +3,24 @@
 #include <string>
 #include <vector>
 
-#include "replica/failover/peer_table.h"
+#include "replica/failover/slowness.h"
 
 namespace rwal {
 
-/// How good a node must be to become a standby.
-enum class StandbyRequirement : uint8_t {
+/// A candidate or a standby that is only slow succeeds in its second attempt, which has twice the timeout.
+inline constexpr uint64_t kAttemptsPerTurn = 2;
+
+/// How good a node must be to become a member.
+enum class MemberRequirement : uint8_t {
   kRunning,     ///< There is no primary: any node is better than none.
   kNotStalled,  ///< A member's disk is stalled: any disk that completes flushes is better.
-  kCaughtUp,    ///< The pair is broken, and the primary can still bring a spare up to date first.
-  kResponsive,  ///< The primary cannot bring a spare up to date, but its successor can.
-  kHealthy,     ///< The pair works, however slowly: only a synchronized node with a responsive disk will do.
+  /// A node that is fenced above the active epoch accepts no stream of it, so it catches up only in an epoch
+  /// change.
+  kCaughtUpOrFenced,
+  kCaughtUp,    ///< The primary can still bring a spare up to date first.
+  kResponsive,  ///< It has space and a recent flush. The primary cannot bring it up to date, but its
+                ///< successor can.
+  kHealthy,     ///< The pair works, however slowly: only a responsive and synchronized node will do.
 };
 
 /// This node and its connected peers at one moment, as the failover policy sees them.
@@ -24,30 +31,26 @@ class ClusterView {
   ClusterView& operator=(const ClusterView&) = delete;
 
   [[nodiscard]] const NodeView& get_self() const { return self_; }
-  /// Includes this node.
+  /// This node, and then the others by name.
   [[nodiscard]] const std::vector<const NodeView*>& get_nodes() const { return nodes_; }
   [[nodiscard]] const NodeView* find_node(const std::string& node) const;
   [[nodiscard]] bool is_complete() const { return is_complete_; }
 
   /// Returns false for a node that is stopped, removed or shutting down.
   [[nodiscard]] bool can_serve(const NodeView& node) const;
-  [[nodiscard]] bool meets_requirement(const NodeView& node, StandbyRequirement requirement) const;
-  /// Returns the nodes outside the rack of `primary` that could be its standby, best first.
-  [[nodiscard]] std::vector<const NodeView*> rank_partners(const NodeView& primary,
-                                                           StandbyRequirement requirement,
-                                                           const std::string& excluded_node = {}) const;
-  /// Returns the best healthy partner for `primary` that is not a member, or null.
-  [[nodiscard]] const NodeView* find_spare(const NodeView& primary) const;
-  /// Returns the best partner for this node, which is not the primary, or null. After timeouts it returns
-  /// another.
-  [[nodiscard]] const NodeView* select_takeover_partner() const;
+  [[nodiscard]] bool meets_requirement(const NodeView& node, MemberRequirement requirement) const;
+  /// Returns the active pair, if both of its processes run and are in this view.
+  [[nodiscard]] std::optional<NodePair> find_members() const;
+  /// Like the free function, but this node's view alone decides about its own connections.
+  [[nodiscard]] bool are_connected(const NodeView& first, const NodeView& second) const;
   /// Returns the nodes whose log would be selected, in the order in which they should try.
-  [[nodiscard]] std::vector<const NodeView*> rank_candidates() const;
+  [[nodiscard]] std::vector<const NodeView*> rank_candidates(const ReplicaOptions& options) const;
   /// Returns true if a peer leads or follows an epoch change that can still succeed.
   [[nodiscard]] bool has_foreign_epoch_change() const;
   /// Returns true if the next batch of `node` is trimmed.
   [[nodiscard]] bool needs_reseed(const NodeView& node) const;
   [[nodiscard]] bool is_continuous(const NodeView& node) const;
+  [[nodiscard]] bool is_active_primary(const NodeView& node) const;
 
  private:
   const NodeView self_;

@@ -11,7 +11,7 @@ namespace rwal {
 enum class SpareFeed : uint8_t {
   kDirect,    ///< It sends every committed batch.
   kRelayed,   ///< The standby sends them instead.
-  kWithheld,  ///< It sends nothing, because its link is full or to measure that link with a burst.
+  kWithheld,  ///< It sends nothing, because its link is full.
 };
 
 using SpareFeeds = std::map<std::string, SpareFeed>;

@@ -2,34 +2,47 @@
 
 #include "replica/failover/peer_table.h"
 
-// Compares the disks and the links of nodes. See journal/slow-links.md.
+// Estimates the commit latency of a pair of nodes, and compares pairs. See journal/pair-selection.md.
 
 namespace rwal {
 
-/// Returns true if the disk of `node` is stalled and that of `other` is not.
-bool has_only_stalled_disk(const NodeView& node, const NodeView& other);
-/// Returns true if the flushes of `node` are so much slower than those of `other` that `other` should replace
-/// it.
+struct NodePair {
+  const NodeView* primary = nullptr;
+  const NodeView* standby = nullptr;
+
+  [[nodiscard]] bool contains(const NodeView& node) const { return primary == &node || standby == &node; }
+  [[nodiscard]] LinkHealth get_link() const { return primary->get_link(standby->member.node); }
+  friend bool operator==(const NodePair&, const NodePair&) = default;
+};
+
+/// Which measurements of a link an estimate uses.
+enum class Evidence : uint8_t {
+  kRoundTrip,  ///< The minimum round trip, which varies little.
+  kSustained,  ///< Also the queueing and the packet loss that have lasted.
+  kPeak,       ///< Also brief queueing and loss.
+};
+
+/// Returns the latency of a slow commit: two flushes of the slower disk with its recurring stalls, and the
+/// link.
+Duration estimate_commit_latency(NodePair pair, Evidence evidence = Evidence::kSustained);
+/// Returns the lasting round trip from `primary` to `node`, with queueing and retransmissions.
+Duration get_link_delay(const NodeView& primary, const NodeView& node);
+
+/// Returns true if `alternative` would commit at least twice as fast as `pair`, and the difference of their
+/// disks or their links is beyond the noise of the measurements.
+bool is_pair_slower(NodePair pair, NodePair alternative);
 bool has_slower_disk(const NodeView& node, const NodeView& other);
+bool has_slower_link(NodePair pair, NodePair alternative);
+/// Returns false if `has_slower_link` is false for any alternative.
+bool may_link_be_slow(NodePair pair);
+/// Returns true if queueing or packet loss makes the link much slower than its round trip.
+bool is_link_congested(NodePair pair);
+/// Returns true if the process of `node` has recently paused for much longer than that of `other`.
+bool has_longer_pauses(const NodeView& node, const NodeView& other);
 
 /// Returns the part of `elapsed` that does not count toward the timeout of a stream to `node`, because its
 /// disk may be the cause of the delay.
 Duration compute_disk_allowance(const NodeView& node, Duration elapsed);
-
-/// Returns the lasting round trip from `primary` to `node`, with queueing and retransmissions.
-Duration get_link_delay(const NodeView& primary, const NodeView& node);
-/// Returns true if the links of `node` to `primary` and `other` are both slow, and the third link is not.
-/// That identifies `node` without a probe.
-bool has_two_slow_links(const NodeView& primary, const NodeView& node, const NodeView& other);
-/// Returns true if the link from `primary` to `node` is so much slower than that to `other` that `other`
-/// should replace it.
-bool has_slower_link(const NodeView& primary, const NodeView& node, const NodeView& other);
-/// Returns true if the link from `primary` to `standby` is much slower than that from `standby` to `spare`.
-bool is_standby_link_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare);
-/// Returns true if the links from `primary` to both `standby` and `spare` are much slower than the link
-/// between those two. That link carries only what the first one has delivered, so only a trial shows whether
-/// it is faster.
-bool are_primary_links_slow(const NodeView& primary, const NodeView& standby, const NodeView& spare);
 /// Returns true if batches queue on the links from `primary` to both `standby` and `spare`.
 bool is_primary_link_full(const NodeView& primary, const NodeView& standby, const NodeView& spare);
 /// Returns true if the link from `standby` to `spare` is much slower than both links of `primary`, and those

@@ -6,6 +6,8 @@ namespace rwal {
 namespace {
 
 constexpr int kMaxTimeoutMultiplier = 16;
+/// A new attempt takes longer than the transfer of this much.
+constexpr uint64_t kMinCatchUpBytes = 256 * kKiB;
 constexpr Duration kRateSampleInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -19,6 +21,8 @@ void EpochChange::advance(const std::optional<EpochPlan>& plan) {
     if (attempt_->step == Step::kSynchronize && is_overdue()) handle_synchronization_timeout();
     if (const std::string abort_reason = find_abort_reason(); !abort_reason.empty())
       return abandon_attempt(abort_reason);
+    if (plan && is_catch_up_avoidable(plan->standby))
+      return abandon_attempt(fmt::format("node={} lacks less of the log", plan->standby.node));
     if (attempt_->step == Step::kSynchronize) activate_if_synchronized();
     return;
   }
@@ -186,6 +190,7 @@ void EpochChange::select_log() {
   if (!is_log_selectable(attempt_->record.active, log_.get_end(), attempt_->replies)) return;
   if (const auto result = check_selected_log(); !result) return replicator_.stop_node(result.error().message);
   attempt_->step = Step::kSynchronize;
+  attempt_->synchronization_time = now_;
   attempt_->progress_time = now_;
   replicator_.lead_epoch(attempt_->record.reserved_epoch, attempt_->plan.standby, attempt_->plan.cause,
                          attempt_->record);
@@ -267,6 +272,18 @@ std::string EpochChange::find_abort_reason() const {
   if (!is_overdue()) return {};
   return attempt_->step == Step::kFence ? "the fence replies do not select this log"
                                         : "synchronization timed out";
+}
+
+bool EpochChange::is_catch_up_avoidable(const Member& alternative) const {
+  // The peers report their logs once in each tick.
+  if (attempt_->step != Step::kSynchronize ||
+      now_ - attempt_->synchronization_time < 2 * options_.get_tick_interval())
+    return false;
+  const auto get_lag_bytes = [&](const Member& member) {
+    return subtract_saturating(log_.get_end().offset,
+                               peers_.get_peers().at(member.node).state.log.end.offset);
+  };
+  return get_lag_bytes(attempt_->plan.standby) > kMinCatchUpBytes + 4 * get_lag_bytes(alternative);
 }
 
 bool EpochChange::is_overdue() const {

@@ -59,6 +59,7 @@ class EpochChange {
     Step step = Step::kReserve;
     std::vector<Fenced> replies;
     BatchIndex synchronized_index;
+    TimePoint synchronization_time;  ///< When that step began.
     TimePoint progress_time;
   };
 
@@ -82,6 +83,8 @@ class EpochChange {
 
   /// Returns why the attempt cannot succeed, or an empty string.
   [[nodiscard]] std::string find_abort_reason() const;
+  /// Returns true if commits wait for the standby's catch-up, and `alternative` needs a much shorter one.
+  [[nodiscard]] bool is_catch_up_avoidable(const Member& alternative) const;
   [[nodiscard]] bool is_overdue() const;
   [[nodiscard]] bool is_in_own_rack(const Member& standby) const;
   /// Extends an overdue synchronization while a batch is in transit, and otherwise counts the timeout.

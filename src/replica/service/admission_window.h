@@ -22,7 +22,7 @@ class AdmissionWindow {
         bytes_ == min_bytes_ && byte_count <= 4 * min_bytes_ && drain_time > get_target_time();
     slow_drain_count_ = is_slow ? slow_drain_count_ + 1 : 0;
     const bool is_latency_bound = slow_drain_count_ >= kMinSlowDrainCount;
-    base_latency_ = std::min(drain_time, is_latency_bound ? kMaxBaseLatency : base_latency_);
+    base_latency_ = std::min(drain_time, is_latency_bound ? max_base_latency_ : base_latency_);
     const double scale = to_seconds(get_target_time()) / to_seconds(std::max(drain_time, kMinLatency));
     const uint64_t target_bytes =
         std::clamp(static_cast<uint64_t>(static_cast<double>(byte_count) * scale), min_bytes_, max_bytes_);
@@ -32,6 +32,9 @@ class AdmissionWindow {
     // One stall at most halves the estimate.
     if (scale < 1 || drain_rate_ > 0) drain_rate_ = std::max(rate, scale < 1 ? drain_rate_ / 2 : drain_rate_);
   }
+
+  /// `latency` is what the members' flushes and their round trip take. The window may cover that much.
+  void set_pair_latency(Duration latency) { max_base_latency_ = kMaxUnexplainedLatency + latency; }
 
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
 
@@ -44,7 +47,8 @@ class AdmissionWindow {
 
  private:
   static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(20);
-  static constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(100);
+  /// A longer drain of the smallest window shows a lack of bandwidth, unless the pair's latency explains it.
+  static constexpr Duration kMaxUnexplainedLatency = std::chrono::milliseconds(100);
   static constexpr Duration kMinLatency = std::chrono::microseconds(1);
   /// After a stall, the first drains still have the bytes that a larger window admitted.
   static constexpr uint64_t kMinSlowDrainCount = 4;
@@ -56,6 +60,7 @@ class AdmissionWindow {
   uint64_t bytes_;
   /// The latency without queueing. A disk or network with a long latency needs a larger window.
   Duration base_latency_{};
+  Duration max_base_latency_ = kMaxUnexplainedLatency;
   uint64_t slow_drain_count_ = 0;  ///< Consecutive ones at `min_bytes_`.
   double drain_rate_ = 0;          ///< Bytes per second.
 };

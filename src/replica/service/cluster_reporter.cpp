@@ -20,6 +20,7 @@ void ClusterReporter::add_failover_status(NodeStatus& status) const {
   if (failover_problem && replicator_.find_shipper()->has_standby_stream())
     status.problems.push_back(*failover_problem);
   append_link_problems(view, status.problems);
+  append_stall_problems(view, status.problems);
 }
 
 void ClusterReporter::add_follower_status(NodeStatus& status) const {
@@ -42,7 +43,7 @@ void ClusterReporter::add_peer_problems(std::vector<Problem>& problems) const {
 
 void ClusterReporter::add_missing_primary_problem(NodeStatus& status) const {
   const ClusterView view = publisher_.create_view();
-  if (view.rank_candidates().empty() && membership_.active) {
+  if (view.rank_candidates(options_).empty() && membership_.active) {
     const ActiveEpoch& active = *membership_.active;
     status.problems.push_back(
         {fmt::format("no primary: waiting for the members of epoch={}, primary={} and standbys={}; a "
@@ -50,7 +51,7 @@ void ClusterReporter::add_missing_primary_problem(NodeStatus& status) const {
                      "cannot continue alone",
                      active.epoch, active.primary.node, fmt::join(active.list_standby_names(), ",")),
          "start or reconnect them; if one is lost permanently, run `rwal recover`", "no_primary"});
-  } else if (view.rank_partners(view.get_self(), StandbyRequirement::kRunning).empty()) {
+  } else if (!select_pair(view, options_, {&view.get_self()})) {
     status.problems.push_back(
         {fmt::format("no primary: no standby is reachable outside rack={}", options_.rack),
          "start or reconnect a node in another rack", "no_primary"});

@@ -72,6 +72,7 @@ class Sequencer {
   [[nodiscard]] Duration estimate_commit_time() const {
     return window_.estimate_drain_time(log_.get_uncommitted_bytes() + builder_.size());
   }
+  void set_pair_latency(Duration latency) { window_.set_pair_latency(latency); }
   [[nodiscard]] uint64_t get_window_bytes() const { return window_.get_bytes(); }
 
  private:

@@ -50,7 +50,6 @@ Heartbeat StatePublisher::create_heartbeat() const {
   heartbeat.disk.has_space = has_space;
   heartbeat.network = links_.get_health();
   heartbeat.unix_time = clock_.get_unix_time();
-  heartbeat.trial_switchover = policy_.get_trial_switchover();
   return heartbeat;
 }
 
@@ -70,6 +69,8 @@ Heartbeat StatePublisher::create_report() const {
   const StorageState& storage = log_.get_storage();
   heartbeat.disk.has_space =
       !storage.is_file_system_full && retention_.has_space_for(SpaceClass::kRelease, storage.free_bytes);
+  heartbeat.accepts_commits =
+      !heartbeat.disk.has_space && retention_.has_space_for(SpaceClass::kCommit, storage.free_bytes);
   heartbeat.timeout_counts = epoch_change_.get_timeout_counts();
   archiver_.fill_heartbeat(heartbeat);
   heartbeat.is_tail_stale = !replicator_.is_tail_current();

@@ -183,6 +183,61 @@ TEST(FencedSpareTest, PrimaryPairsWithADistantSpareThatALostCandidateHasFenced) 
   EXPECT_TRUE(simulation.wait_for_confirmation(10s));
 }
 
+TEST(LaggingSpareTest, ReturningPrimaryEndsTheWaitForTheCatchUp) {
+  for (const bool is_restarted : {false, true}) {
+    HealthyCluster simulation(1, /*commit_interval=*/2ms, 3, /*record_bytes=*/7000,
+                              /*log_budget=*/128 * kMiB);
+    NodeHost& primary = simulation.get_host(Role::kPrimary);
+    NodeHost& spare = simulation.get_host(Role::kSpare);
+    simulation.cluster.consumer.hold_checkpoint(kFaultDuration);
+    for (const Role role : {Role::kPrimary, Role::kStandby})
+      set_fault_between(simulation, role, Role::kSpare, {.bytes_per_second = 500'000});
+    spare.cut_power(3s);
+    simulation.world.scheduler.run_for(4s);
+    is_restarted ? primary.kill_process(800ms) : primary.pause_process(800ms);
+    simulation.world.scheduler.run_for(1s);
+    EXPECT_TRUE(simulation.wait_for_confirmation(1s));
+  }
+}
+
+TEST(RecurringStallTest, StandbyThatStallsOrPausesInEachSecondIsReplaced) {
+  for (const bool is_disk : {true, false}) {
+    HealthyCluster simulation(1, /*commit_interval=*/4ms);
+    NodeHost& standby = simulation.get_host(Role::kStandby);
+    for (int second = 0; second < 15; ++second) {
+      if (second == 8) simulation.writer.take_max_latency();
+      is_disk ? standby.get_disk().stall_for(150ms) : standby.pause_process(150ms);
+      simulation.world.scheduler.run_for(1s);
+    }
+    EXPECT_LT(simulation.writer.take_max_latency(), 20ms);
+    EXPECT_EQ(simulation.world.counters["epoch.changed"], 1);
+    EXPECT_EQ(simulation.has_problem("disk_stalls_repeatedly"), is_disk);
+  }
+}
+
+TEST(RecurringStallTest, PrimaryThatPausesInEachSecondIsReportedOrReplaced) {
+  HealthyCluster simulation(1, /*commit_interval=*/4ms);
+  NodeHost& primary = simulation.get_host(Role::kPrimary);
+  for (int second = 0; second < 8; ++second) {
+    primary.pause_process(150ms);
+    simulation.world.scheduler.run_for(1s);
+  }
+  EXPECT_EQ(simulation.has_problem("node_pauses"), primary.get_status().role == Role::kPrimary);
+}
+
+TEST(SlowEtcdTest, LateAnswersAreReportedAndAFailoverWaitsForTwo) {
+  HealthyCluster simulation(1, kLowRateInterval);
+  // A request then takes two to six times as long.
+  simulation.world.etcd.set_latency(250ms);
+  simulation.world.scheduler.run_for(6s);
+  EXPECT_TRUE(simulation.has_problem("etcd_slow"));
+  simulation.get_host(Role::kPrimary).kill_process(kFaultDuration);
+  EXPECT_TRUE(simulation.wait_for_confirmation(3100ms));
+  simulation.world.etcd.set_latency(1ms);
+  simulation.world.scheduler.run_for(3s);
+  EXPECT_FALSE(simulation.has_problem("etcd_slow"));
+}
+
 TEST(DroppedFrameTest, PathThatDropsLargePacketsIsReportedUntilItIsRepaired) {
   HealthyCluster simulation(1, /*commit_interval=*/kFaultDuration);
   simulation.cluster.consumer.terminate();

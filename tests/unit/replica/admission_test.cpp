@@ -152,6 +152,15 @@ TEST(AdmissionWindowTest, DoesNotTakeTheTransferTimeOfASmallWindowForTheBaseLate
   EXPECT_LT(window.get_bytes(), 600'000);
 }
 
+TEST(AdmissionWindowTest, CoversTwoFlushesOfAnyMeasuredLength) {
+  for (const bool is_flush_slow : {false, true}) {
+    AdmissionWindow window(4 * kGiB);
+    window.set_pair_latency(milliseconds(is_flush_slow ? 300 : 1));
+    for (int round = 0; round < 200; ++round) window.record_drain(window.get_bytes(), milliseconds(300));
+    EXPECT_EQ(window.get_bytes(), is_flush_slow ? 32 * kMiB : 256 * kKiB);
+  }
+}
+
 TEST(AdmissionWindowTest, GrowsForAHighLatencyDisk) {
   for (const int latency_ms : {21, 40})
     EXPECT_GT(saturate_window(milliseconds(latency_ms), 1000e6).second, 300e6);

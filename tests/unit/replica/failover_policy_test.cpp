@@ -19,19 +19,23 @@ class FailoverPolicyTest : public testing::Test, public NullEnvironment {
   }
 
   void receive_heartbeat(const std::string& node, Role role, const LogPosition& end,
-                         const DiskHealth& disk = {}) {
+                         const DiskHealth& disk = {}, bool is_synchronized = true) {
     peers_.handle_heartbeat(1, {.sender = {node, 1}, .rack = node},
                             {.role = role,
                              .log = {end},
                              .disk = disk,
-                             .is_synchronized = disk.is_responsive,
+                             .is_synchronized = is_synchronized && disk.is_responsive,
                              .reachable_nodes = {"n1"}});
   }
 
   [[nodiscard]] ClusterView create_view() const {
     return {{membership_.self,
              "n1",
-             {.role = Role::kPrimary, .active = membership_.active, .log = own_log_, .disk = own_disk_}},
+             {.role = Role::kPrimary,
+              .active = membership_.active,
+              .log = own_log_,
+              .disk = own_disk_,
+              .is_synchronized = is_self_synchronized_}},
             peers_,
             state_};
   }
@@ -58,6 +62,7 @@ class FailoverPolicyTest : public testing::Test, public NullEnvironment {
   LogState state_{.end = {.offset = kGiB}};
   LogReport own_log_;
   DiskHealth own_disk_;
+  bool is_self_synchronized_ = false;
   PeerTable peers_{options_, now_, membership_, *this, *this, state_};
   FailoverPolicy policy_{options_, now_, membership_, *this};
 };
@@ -93,7 +98,7 @@ TEST_F(FailoverPolicyTest, NodeWithoutSpaceOutranksAndReplacesAStalledNode) {
   receive_heartbeat("n2", Role::kStandby, state_.end, {.is_stalled = true});
   receive_heartbeat("n3", Role::kSpare, state_.end, {.is_responsive = true, .has_space = false});
   const ClusterView view = create_view();
-  EXPECT_EQ(view.rank_partners(view.get_self(), StandbyRequirement::kRunning).front()->member.node, "n3");
+  EXPECT_EQ(select_pair(view, options_, {&view.get_self()}).value().standby->member.node, "n3");
   policy_.evaluate(view);
   now_ += 1s;
   policy_.evaluate(view);
@@ -131,6 +136,42 @@ TEST_F(FailoverPolicyTest, StandbyReplacesAPrimaryWithoutSpaceOnlyIfThatDoesNotR
   }
 }
 
+TEST_F(FailoverPolicyTest, PrimaryWithoutSpaceThatStillAcceptsCommitsIsNotReplacedByALaggingSpare) {
+  membership_.active = ActiveEpoch{.primary = {"n2", 1}, .standbys = {membership_.self}};
+  receive_heartbeat("n3", Role::kSpare, LogPosition{}, {.is_responsive = true}, /*is_synchronized=*/false);
+  for (const bool accepts_commits : {true, false}) {
+    peers_.handle_heartbeat(1, {.sender = {"n2", 1}, .rack = "n2"},
+                            {.role = Role::kPrimary,
+                             .disk = {.is_responsive = true, .has_space = false},
+                             .reachable_nodes = {"n1"},
+                             .accepts_commits = accepts_commits});
+    for (const Duration step : {0s, 2s}) {
+      now_ += step;
+      policy_.evaluate(
+          {{membership_.self, "n1", {.role = Role::kStandby, .active = membership_.active}}, peers_, state_});
+    }
+    EXPECT_NE(policy_.get_plan().has_value(), accepts_commits);
+  }
+}
+
+TEST_F(FailoverPolicyTest, StandbyWithRecurringStallsIsReplaced) {
+  EXPECT_EQ(run_until_replaced({.is_responsive = true, .recurring_stall = 150ms}), 1s);
+}
+
+TEST_F(FailoverPolicyTest, RestoresThePreferredPairOnlyAfterItsDiskHasRecovered) {
+  membership_.active->standbys = {{"n3", 1}};
+  own_disk_ = {.is_responsive = true};
+  is_self_synchronized_ = true;
+  receive_heartbeat("n3", Role::kStandby, state_.end, own_disk_);
+  for (const bool has_stalls : {true, false}) {
+    receive_heartbeat("n2", Role::kSpare, state_.end,
+                      {.is_responsive = true, .recurring_stall = has_stalls ? 50ms : 0ms});
+    EXPECT_NE(policy_.restore_preferred_pair(create_view()).has_value(), has_stalls);
+    policy_.evaluate(create_view());
+    EXPECT_EQ(policy_.get_plan().value_or(EpochPlan{}).standby.node, has_stalls ? "" : "n2");
+  }
+}
+
 TEST_F(FailoverPolicyTest, FailingEtcdEndpointAloneDoesNotDisqualifyANode) {
   for (const auto& [problem, expected_node] :
        {std::pair("etcd_endpoint_failing", "n2"), std::pair("etcd_full", "n3")}) {
@@ -140,8 +181,7 @@ TEST_F(FailoverPolicyTest, FailingEtcdEndpointAloneDoesNotDisqualifyANode) {
                              .reachable_nodes = {"n1"},
                              .blocking_problem = problem});
     const ClusterView view = create_view();
-    EXPECT_EQ(view.rank_partners(view.get_self(), StandbyRequirement::kRunning).front()->member.node,
-              expected_node);
+    EXPECT_EQ(select_pair(view, options_, {&view.get_self()}).value().standby->member.node, expected_node);
   }
 }
 

@@ -2,27 +2,32 @@
 
 #include "replica/failover/loss_window.h"
 #include "replica/failover/slowness.h"
-#include "replica/failover/trial_backoff.h"
+#include "replica/failover/symptom_backoff.h"
 
 namespace rwal {
 namespace {
 
 using namespace std::chrono_literals;
 
-TEST(TrialBackoffTest, AllowsAtMostThreeTrialsInAnyTenMinutes) {
-  for (Duration congestion_period = 1s; congestion_period < 30min; congestion_period += 7s) {
+TEST(SymptomBackoffTest, AllowsAtMostThreeChangesForSlowLinksInAnyTenMinutes) {
+  const ReplicaOptions options;
+  const std::array symptoms{Symptom{.kind = SymptomKind::kSlowLink, .remedy = NodePair{}}};
+  // Each congestion lasts for half of its period.
+  for (Duration period = 2s; period < 60min; period += 97s) {
     TimePoint now;
-    TrialBackoff backoff(now);
-    std::vector<TimePoint> trial_times;
-    for (; now < TimePoint(3h); now += congestion_period) {
-      const Epoch epoch{trial_times.size() + 1};
-      if (!backoff.allows_trial(epoch)) continue;
-      backoff.record_trial(epoch, "n1");
-      trial_times.push_back(now);
+    SymptomBackoff backoff(options, now);
+    ActiveEpoch active{.primary = {"n1"}, .standbys = {{"n2"}}};
+    std::vector<TimePoint> change_times;
+    for (; now < TimePoint(2h); now += 500ms) {
+      const bool is_congested = now.time_since_epoch() % period < period / 2;
+      backoff.record_symptoms(active, std::span(symptoms).first(is_congested ? 1 : 0));
+      if (!is_congested || !backoff.is_due(symptoms[0])) continue;
+      std::swap(active.primary, active.standbys[0]);
+      change_times.push_back(now);
     }
-    ASSERT_GE(trial_times.size(), 4);
-    for (size_t index = 3; index < trial_times.size(); ++index)
-      ASSERT_GT(trial_times[index] - trial_times[index - 3], 10min);
+    ASSERT_GE(change_times.size(), period > 1100s ? 4 : 1);
+    for (size_t index = 3; index < change_times.size(); ++index)
+      ASSERT_GT(change_times[index] - change_times[index - 3], 10min);
   }
 }
 
@@ -34,7 +39,9 @@ bool is_standby_slower(std::initializer_list<uint32_t> lost_totals) {
     window.record_totals(1, {{1, {sent_count += 100, lost_count}}});
   NodeView primary;
   primary.state.network.links["standby"].loss = window.get_loss();
-  return has_slower_link(primary, {.member = {"standby"}}, {.member = {"spare"}});
+  const NodeView standby{.member = {"standby"}};
+  const NodeView spare{.member = {"spare"}};
+  return has_slower_link({&primary, &standby}, {&primary, &spare});
 }
 
 TEST(PacketLossTest, CountsOnlyIfItLasts) {
@@ -59,8 +66,8 @@ class SlownessTest : public testing::Test {
     return {.round_trip = 5ms, .stream_delay = stream_delay, .peak_stream_delay = peak_stream_delay};
   }
   [[nodiscard]] std::string_view find_suspect() const {
-    if (are_primary_links_slow(primary_, standby_, spare_)) return "primary";
-    return has_slower_link(primary_, standby_, spare_) ? "standby" : "";
+    if (has_slower_link({&primary_, &standby_}, {&primary_, &spare_})) return "standby";
+    return has_slower_link({&primary_, &standby_}, {&standby_, &spare_}) ? "primary" : "";
   }
 
   NodeView primary_{.member = {"primary"}};
@@ -70,7 +77,7 @@ class SlownessTest : public testing::Test {
   LinkHealth& relay_link_ = standby_.state.network.links["spare"];
 };
 
-TEST_F(SlownessTest, ProbeSelectsThePrimaryOnlyIfItsBurstDrainsSlowly) {
+TEST_F(SlownessTest, SelectsThePrimaryOnlyIfABurstToTheSpareDrainsSlowly) {
   EXPECT_EQ(find_suspect(), "standby");
   spare_link_.peak_stream_delay = 150ms;
   EXPECT_EQ(find_suspect(), "primary");
