@@ -25,9 +25,9 @@ std::span<char> FrameReader::select_buffer(std::span<char> scratch) const {
 
 Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& input,
                                                               size_t max_frame_bytes) {
-  if (!has_preamble_) RWAL_RETURN_IF_ERROR(consume_preamble(input));
+  if (!has_preamble()) RWAL_RETURN_IF_ERROR(consume_preamble(input));
   if (!body_) {
-    if (!has_preamble_ || !fill_header(input, kFrameHeaderBytes)) return std::nullopt;
+    if (!has_preamble() || !fill_header(input, kFrameHeaderBytes)) return std::nullopt;
     body_size_ = decode_uint32(header_);
     header_.clear();
     if (body_size_ == 0 || body_size_ > max_frame_bytes) {
@@ -66,8 +66,7 @@ Result<void> FrameReader::consume_preamble(std::string_view& input) {
     return make_error(ErrorCode::kProtocolViolation, "the connection does not start with the bytes \"RWAL\"");
   }
   if (!is_complete) return {};
-  RWAL_RETURN_IF_ERROR(negotiate_protocol_version(preamble));
-  has_preamble_ = true;
+  RWAL_ASSIGN_OR_RETURN(protocol_version_, negotiate_protocol_version(preamble));
   header_.clear();
   return {};
 }

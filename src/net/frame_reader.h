@@ -25,14 +25,16 @@ class FrameReader {
   /// These two describe the incomplete frame.
   [[nodiscard]] size_t get_received_bytes() const { return body_size_ - missing_.size(); }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
-  [[nodiscard]] bool has_preamble() const { return has_preamble_; }
+  [[nodiscard]] bool has_preamble() const { return protocol_version_ != 0; }
+  /// Returns zero before the preamble.
+  [[nodiscard]] uint16_t get_protocol_version() const { return protocol_version_; }
 
  private:
   /// Moves bytes from `input` to `header_`, and returns true once that has `size` bytes.
   bool fill_header(std::string_view& input, size_t size);
   Result<void> consume_preamble(std::string_view& input);
 
-  bool has_preamble_ = false;
+  uint16_t protocol_version_ = 0;
   std::string header_;
   std::shared_ptr<char[]> body_;  // NOLINT(*-avoid-c-arrays): the only uninitialized standard buffer.
   size_t body_size_ = 0;

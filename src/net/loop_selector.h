@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
 #include <vector>
 
 #include "net/transport_options.h"
@@ -9,14 +8,13 @@
 
 namespace rwal {
 
-/// Assigns each new connection to an event loop. Loop 0 is the handler's. The socket loops follow, and then
+/// Assigns each new connection to its *home* loop. Loop 0 is the handler's. The socket loops follow, and then
 /// the background loops.
 class LoopSelector {
  public:
   explicit LoopSelector(const TransportOptions& options)
       : handler_connection_count_(options.handler_connection_count),
         first_background_index_(1 + options.socket_loop_count),
-        stream_index_(options.has_stream_loop ? 1 : 0),
         counts_(first_background_index_ + options.background_loop_count) {}
 
   /// Returns the index of the loop.
@@ -28,12 +26,6 @@ class LoopSelector {
 
   void remove_connection(size_t index, ConnectionPurpose purpose) { count_connection(index, purpose, -1); }
 
-  /// A saturated handler serves no writer's connection. Returns true if that changes.
-  bool set_handler_saturated(bool is_saturated) {
-    return std::exchange(is_handler_saturated_, is_saturated) != is_saturated;
-  }
-
-  [[nodiscard]] bool is_handler_saturated() const { return is_handler_saturated_; }
   [[nodiscard]] size_t get_loop_count() const { return counts_.size(); }
   [[nodiscard]] bool is_background(size_t index) const { return index >= first_background_index_; }
   [[nodiscard]] size_t get_reader_count() const { return reader_count_; }
@@ -42,14 +34,11 @@ class LoopSelector {
   [[nodiscard]] size_t select_loop(ConnectionPurpose purpose) const {
     switch (purpose) {
       case ConnectionPurpose::kCommits:
-        return !is_handler_saturated_ && counts_.front() < handler_connection_count_
-                   ? 0
-                   : find_least_loaded(stream_index_ + 1, first_background_index_);
+        return counts_.front() < handler_connection_count_ ? 0
+                                                           : find_least_loaded(1, first_background_index_);
       case ConnectionPurpose::kReads:
       case ConnectionPurpose::kSpareStream:
         return find_least_loaded(first_background_index_, counts_.size());
-      case ConnectionPurpose::kStream:  // A node uses only one at a time.
-        return stream_index_;
       default:
         return 0;
     }
@@ -69,10 +58,8 @@ class LoopSelector {
 
   const size_t handler_connection_count_;
   const size_t first_background_index_;
-  const size_t stream_index_;
   std::vector<size_t> counts_;  ///< The connections of writers and readers in each loop.
   size_t reader_count_ = 0;
-  bool is_handler_saturated_ = false;
 };
 
 }  // namespace rwal

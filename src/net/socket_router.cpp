@@ -24,6 +24,23 @@ constexpr int64_t kBulkOutputSpaceBytes = kMiB;
 }  // namespace
 
 void SocketRouter::start_loops() {
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    if (index == 0 || selector_.is_background(index) || options_.handler_connection_count == 0)
+      create_loop(index);
+  }
+}
+
+bool SocketRouter::start_loop(size_t index) {
+  try {
+    if (!loops_[index].loop) create_loop(index);
+  } catch (const std::system_error& error) {
+    loops_[index].loop.reset();
+    options_.log_warning(fmt::format("cannot start the thread of loop_index={}: {}", index, error.what()));
+  }
+  return loops_[index].loop != nullptr;
+}
+
+void SocketRouter::create_loop(size_t index) {
   const size_t loop_count = selector_.get_loop_count();
   ClientLimits limits = options_.client_limits;
   limits.max_partial_frame_bytes =
@@ -42,14 +59,13 @@ void SocketRouter::start_loops() {
           request_wakeup({});
         });
       }};
-  for (size_t index = 0; index < loop_count; ++index)
-    loops_.emplace_back(selector_.is_background(index) ? Duration{} : options_.poll_duration, options_,
-                        limits, callbacks);
-  for (size_t index = 0; index < loop_count; ++index)
-    loops_[index].thread.start(fmt::format("rwal-loop-{}", index),
-                               std::bind_front(&SocketRouter::run_round, this, index),
-                               select_loop_urgency(selector_.is_background(index) || is_background_thread(),
-                                                   options_.poll_duration));
+  const bool is_background = selector_.is_background(index);
+  auto& loop = loops_[index].loop;
+  loop = std::make_unique<Loop>(is_background ? Duration{} : options_.poll_duration, options_, limits,
+                                callbacks);
+  loop->thread.start(fmt::format("rwal-loop-{}", index),
+                     std::bind_front(&SocketRouter::run_round, this, index),
+                     select_loop_urgency(is_background || is_background_, options_.poll_duration));
 }
 
 ConnectionId SocketRouter::connect(const std::string& address) {
@@ -78,7 +94,11 @@ SocketRouter::Route* SocketRouter::find_route(ConnectionId id) {
 }
 
 Encoder* SocketRouter::start_output(ConnectionId id, const Route& route, SendPriority priority) {
-  Loop& loop = loops_[route.loop_index];
+  if (const auto transfer = transfers_.find(id); transfer != transfers_.end()) {
+    transfer->second.output.priority = priority;
+    return &transfer->second.output.frames;
+  }
+  Loop& loop = *loops_[route.loop_index].loop;
   if (route.loop_index == 0) return loop.sockets.start_output(id, priority);
   if (loop.staged_output.empty() || loop.staged_output.back().connection != id)
     loop.staged_output.push_back({id, priority});
@@ -88,19 +108,21 @@ Encoder* SocketRouter::start_output(ConnectionId id, const Route& route, SendPri
 
 void SocketRouter::send_with_priority(ConnectionId id, const Message& message, SendPriority priority) {
   if (const auto entry = new_sockets_.extract(id)) assign_socket(entry.mapped(), message);
-  const Route* route = find_route(id);
+  Route* route = find_route(id);
   Encoder* encoder = route != nullptr ? start_output(id, *route, priority) : nullptr;
   if (encoder == nullptr) return;
   const size_t previous_size = encoder->get_size();
   encode_frame(message, *encoder);
   route->gauge->unsent_bytes += static_cast<int64_t>(encoder->get_size() - previous_size);
+  record_frames(id, *route, encoder->get_size() - previous_size);
 }
 
 void SocketRouter::send_frames(ConnectionId id, Encoder& frames, SendPriority priority) {
-  const Route* route = find_route(id);
+  Route* route = find_route(id);
   Encoder* encoder = route != nullptr ? start_output(id, *route, priority) : nullptr;
   if (encoder == nullptr) return frames.clear();
   route->gauge->unsent_bytes += static_cast<int64_t>(frames.get_size());
+  record_frames(id, *route, frames.get_size());
   encoder->append(frames);
 }
 
@@ -165,13 +187,18 @@ bool SocketRouter::is_host_responsive(ConnectionId id, Duration duration) {
 
 void SocketRouter::set_preferred_sources(const std::vector<std::string>& addresses) {
   if (!options_.certificates) return;
-  run_on_loop(loops_.size() - 1,
+  run_on_loop(get_acceptor_index(),
               [addresses](SocketSet& sockets) { sockets.set_preferred_sources(addresses); });
 }
 
 void SocketRouter::close(ConnectionId id) {
   new_sockets_.erase(id);
-  if (const auto loop_index = remove_route(id))
+  const std::optional<size_t> loop_index = remove_route(id);
+  if (const auto transfer = transfers_.find(id); transfer != transfers_.end()) {
+    transfer->second.is_closed = true;
+    return;
+  }
+  if (loop_index)
     run_on_loop(*loop_index, [id](SocketSet& sockets) {
       sockets.close_socket(id, {ErrorCode::kClosed, "closed locally"});
     });
@@ -183,43 +210,52 @@ Result<uint16_t> SocketRouter::listen(const std::string& address) {
 }
 
 void SocketRouter::start_accepting() {
-  loops_.back().thread.post_task([this] { accept_time_ = {}; });
+  loops_[get_acceptor_index()].loop->thread.post_task([this] { accept_time_ = {}; });
 }
 
 bool SocketRouter::try_run_task(const std::function<void()>& task) {
-  return loops_.front().thread.try_run_task([&] {
+  return get_handler_loop().thread.try_run_task([&] {
     task();
     route_output();
-    return std::min(loops_.front().sockets.write_sockets(), wakeup_time_);
+    return std::min(get_handler_loop().sockets.write_sockets(), wakeup_time_);
   });
 }
 
 void SocketRouter::stop() {
   std::call_once(stop_flag_, [this] {
-    for (Loop& loop : loops_) loop.thread.stop();
-    for (Loop& loop : loops_) loop.sockets.write_remaining_output();
+    // The handler's loop starts the others, so it stops first.
+    for (const LoopSlot& slot : loops_) {
+      if (slot.loop) slot.loop->thread.stop();
+    }
+    for (const LoopSlot& slot : loops_) {
+      if (slot.loop) slot.loop->sockets.write_remaining_output();
+    }
   });
 }
 
 TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready) {
-  Loop& loop = loops_[index];
-  const TimePoint accept_deadline = &loop == &loops_.back() ? accept_sockets(ready) : TimePoint::max();
+  Loop& loop = *loops_[index].loop;
+  const TimePoint start_time = get_time();
+  const TimePoint accept_deadline = index == get_acceptor_index() ? accept_sockets(ready) : TimePoint::max();
   if (loop.forwarded_round_count < kMaxForwardedRounds) {
     loop.sockets.read_sockets(ready, /*has_completion=*/index == 0 && wakeup_time_ == TimePoint{});
   } else {
     std::this_thread::sleep_for(kFullHandlerDelay);
   }
-  if (index == 0) {
-    run_handler();
-  } else {
+  if (index != 0) {
     forward_events(loop);
+    return std::min(loop.sockets.write_sockets(), accept_deadline);
   }
-  return std::min(
-      {loop.sockets.write_sockets(), accept_deadline, index == 0 ? wakeup_time_ : TimePoint::max()});
+  run_handler();
+  const TimePoint deadline = std::min({loop.sockets.write_sockets(), accept_deadline, wakeup_time_});
+  const Duration duration = get_time() - start_time;
+  busy_time_ += duration;
+  if (duration >= LoopBalancer::kLongRoundDuration) long_round_time_ += duration;
+  return deadline;
 }
 
 void SocketRouter::run_handler() {
-  std::vector<NetworkEvent>& events = loops_.front().sockets.get_events();
+  std::vector<NetworkEvent>& events = get_handler_loop().sockets.get_events();
   if (!events.empty() || wakeup_time_ <= TimePoint::clock::now()) {
     wakeup_time_ = TimePoint::max();
     group_.swap(events);
@@ -227,60 +263,32 @@ void SocketRouter::run_handler() {
     group_.clear();
     next_event_index_ = 0;
   }
+  if (loops_.size() > 1) balance_loops(get_time());
   route_output();
-  if (options_.handler_connection_count > 0 && options_.socket_loop_count > 0) balance_loops();
-}
-
-void SocketRouter::balance_loops() {
-  uint64_t input_bytes = 0;
-  for (size_t index = 0; index <= options_.socket_loop_count; ++index)
-    input_bytes += loops_[index].sockets.get_input_bytes();
-  const bool is_saturated = options_.detect_saturation(
-      TimePoint::clock::now(), loops_.front().sockets.get_input_backlog(), input_bytes);
-  const bool has_changed = selector_.set_handler_saturated(is_saturated);
-  if (!is_saturated) {
-    std::erase_if(moved_ids_, std::bind_front(&SocketRouter::try_reassign_socket, this));
-  } else if (has_changed) {
-    for (const auto& [id, route] : routes_) {
-      if (route.loop_index == 0 && route.purpose == ConnectionPurpose::kCommits && try_reassign_socket(id))
-        moved_ids_.push_back(id);
-    }
-  }
-}
-
-bool SocketRouter::try_reassign_socket(ConnectionId id) {
-  Route& route = routes_.at(id);
-  Loop& loop = loops_[route.loop_index];
-  std::optional<std::shared_ptr<Socket>> socket;
-  const auto take_socket = [&] {
-    if (loop.forwarded_round_count == 0 && loop.sockets.get_events().empty())
-      socket = loop.sockets.take_socket(id);
-    return TimePoint::max();
-  };
-  if (route.loop_index == 0) {
-    socket = loop.sockets.take_socket(id);
-  } else {
-    loop.thread.try_run_task(take_socket);
-  }
-  if (socket && *socket) {
-    selector_.remove_connection(route.loop_index, route.purpose);
-    route.loop_index = selector_.add_connection(route.purpose);
-    run_on_loop(route.loop_index, [socket = *socket](SocketSet& sockets) { sockets.add_socket(socket); });
-  }
-  return socket.has_value();
 }
 
 void SocketRouter::route_output() {
   for (const auto& [id, socket] : std::exchange(new_sockets_, {})) assign_socket(socket, {});
-  for (Loop& loop : loops_) post_output(loop);
+  for (const LoopSlot& slot : loops_) {
+    if (slot.loop) post_output(*slot.loop);
+  }
 }
 
 NetworkEvent* SocketRouter::take_event() {
   while (next_event_index_ < group_.size()) {
     NetworkEvent& event = group_[next_event_index_++];
     const bool is_disconnect = !event.message && event.header.kind == FrameKind::kPlain;
-    if (is_disconnect ? remove_route(event.connection).has_value() : routes_.contains(event.connection))
+    Route* route = find_route(event.connection);
+    if (route == nullptr) continue;
+    if (is_disconnect) {
+      remove_route(event.connection);
       return &event;
+    }
+    route->is_established = true;
+    if (!route->role && event.message && std::holds_alternative<SocketHello>(*event.message))
+      route->role = SocketRole::kDedicated;
+    record_frames(event.connection, *route, event.frame_bytes);
+    return &event;
   }
   return nullptr;
 }
@@ -295,7 +303,7 @@ void SocketRouter::forward_events(Loop& loop) {
 }
 
 void SocketRouter::add_events(std::vector<NetworkEvent>& events) {
-  std::ranges::move(events, std::back_inserter(loops_.front().sockets.get_events()));
+  std::ranges::move(events, std::back_inserter(get_handler_loop().sockets.get_events()));
 }
 
 void SocketRouter::post_output(Loop& loop) {
@@ -308,14 +316,14 @@ void SocketRouter::post_output(Loop& loop) {
 }
 
 void SocketRouter::run_on_loop(size_t index, std::function<void(SocketSet&)> function) {
-  Loop& loop = loops_[index];
+  Loop& loop = *loops_[index].loop;
   if (index == 0) return function(loop.sockets);
   post_output(loop);
   loop.thread.post_task([&loop, function = std::move(function)] { function(loop.sockets); });
 }
 
 TimePoint SocketRouter::accept_sockets(std::span<const EventLoop::ReadyDescriptor> ready) {
-  Loop& loop = loops_.back();
+  Loop& loop = *loops_[get_acceptor_index()].loop;
   const auto retry_later = [&](const Error& error) {
     options_.log_warning(error.message);
     loop.thread.remove_descriptor(listener_.descriptor);
@@ -350,7 +358,7 @@ void SocketRouter::admit_socket(const std::shared_ptr<Socket>& socket,
   const bool is_client = socket->connection.get_kind() == ConnectionKind::kClient;
   if (const uint64_t max_connections = options_.client_limits.max_connections;
       is_client && client_count_ >= max_connections) {
-    SocketSet& sockets = loops_.front().sockets;
+    SocketSet& sockets = get_handler_loop().sockets;
     sockets.add_socket(socket);
     return sockets.reject_socket(
         id, format_error(ErrorCode::kOverloaded, "the node is at max_connections={}", max_connections));
@@ -363,25 +371,34 @@ void SocketRouter::admit_socket(const std::shared_ptr<Socket>& socket,
 void SocketRouter::assign_socket(const std::shared_ptr<Socket>& socket, const Message& first_message) {
   const HelloSummary hello = summarize_hello(first_message);
   ConnectionPurpose purpose = hello.purpose;
-  // Only its sender has more urgent work.
-  if (purpose == ConnectionPurpose::kSpareStream && socket->connection.get_kind() == ConnectionKind::kPeer)
+  const auto* socket_hello = std::get_if<SocketHello>(&first_message);
+  const bool is_outgoing = socket->connection.get_kind() == ConnectionKind::kOutgoing;
+  // The receiver has more urgent work only if it hosts other logs.
+  if (purpose == ConnectionPurpose::kSpareStream && !is_outgoing && socket_hello == nullptr)
     purpose = ConnectionPurpose::kStream;
   const bool is_client = socket->connection.get_kind() == ConnectionKind::kClient;
-  const size_t loop_index = selector_.add_connection(purpose);
-  if (purpose == ConnectionPurpose::kCommits && selector_.is_handler_saturated() &&
-      moved_ids_.size() < options_.handler_connection_count)
-    moved_ids_.push_back(socket->connection.get_id());
+  const size_t home_index = selector_.add_connection(purpose);
+  // The handler is busy, so another loop runs the handshake of a bulk socket.
+  const bool is_bulk = socket_hello != nullptr && socket_hello->role == SocketRole::kBulk;
+  size_t loop_index = home_index == 0 && is_bulk && is_outgoing && purpose != ConnectionPurpose::kControl
+                          ? std::min<size_t>(options_.socket_loop_count, 1)
+                          : home_index;
+  if (!start_loop(loop_index)) loop_index = 0;
   client_count_ += is_client ? 1 : 0;
   socket->purpose = purpose;
   socket->is_between_nodes = hello.is_from_node;
-  if (socket->is_between_nodes && socket->connection.get_kind() == ConnectionKind::kOutgoing)
-    socket->connection.set_expected_name(hello.receiver);
+  if (hello.is_from_node && is_outgoing) socket->connection.set_expected_name(hello.receiver);
   socket->is_connect_limited = options_.certificates && (purpose == ConnectionPurpose::kCommits ||
                                                          purpose == ConnectionPurpose::kReads);
-  const auto* socket_hello = std::get_if<SocketHello>(&first_message);
-  routes_[socket->connection.get_id()] = {
-      loop_index, purpose, is_client,
-      socket_hello != nullptr ? std::optional(socket_hello->role) : std::nullopt, socket->gauge};
+  Route& route = routes_[socket->connection.get_id()];
+  route = {home_index, loop_index, purpose, is_client, std::nullopt, socket->gauge};
+  if (socket_hello != nullptr) {
+    route.role = socket_hello->role;
+  } else if (is_outgoing && loops_.size() > 1) {
+    route.destination = std::make_unique<std::pair<std::string, HelloSummary>>(
+        socket->connection.get_remote_address(), hello);
+    route.light_time = get_time();
+  }
   run_on_loop(loop_index, [socket](SocketSet& sockets) { sockets.add_socket(socket); });
 }
 
@@ -389,9 +406,8 @@ std::optional<size_t> SocketRouter::remove_route(ConnectionId id) {
   const auto entry = routes_.extract(id);
   if (!entry) return std::nullopt;
   const Route& route = entry.mapped();
-  std::erase(moved_ids_, id);
   client_count_ -= route.is_client ? 1 : 0;
-  selector_.remove_connection(route.loop_index, route.purpose);
+  selector_.remove_connection(route.home_index, route.purpose);
   return route.loop_index;
 }
 

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "channel/socket_network.h"
+#include "net/loop_balancer.h"
 #include "net/loop_selector.h"
 #include "net/segment_counts.h"
 #include "net/socket_set.h"
@@ -17,11 +18,17 @@ class SocketRouter final : public SocketNetwork {
     /// Must call `take_event` until it returns null.
     std::function<void()> run_handler;
     std::function<void(ConnectionId)> on_output_space;
+    /// Called once for an outgoing connection that should get bulk sockets, with its address and hello.
+    std::function<void(ConnectionId, const std::string&, const HelloSummary&)> on_busy_connection;
   };
 
   /// `options` must outlive the router.
   SocketRouter(const TransportOptions& options, Callbacks callbacks)
-      : options_(options), callbacks_(std::move(callbacks)), selector_(options) {}
+      : options_(options),
+        callbacks_(std::move(callbacks)),
+        selector_(options),
+        balancer_(options.socket_loop_count, options.background_loop_count),
+        loops_(selector_.get_loop_count()) {}
   ~SocketRouter() override { stop(); }
 
   /// Throws std::system_error without a thread or a descriptor.
@@ -32,10 +39,10 @@ class SocketRouter final : public SocketNetwork {
   // See `Transport`.
   Result<uint16_t> listen(const std::string& address);
   void start_accepting();
-  void post_task(std::function<void()> task) { loops_.front().thread.post_task(std::move(task)); }
+  void post_task(std::function<void()> task) { get_handler_loop().thread.post_task(std::move(task)); }
   bool try_run_task(const std::function<void()>& task);
   void request_wakeup(TimePoint deadline) { wakeup_time_ = std::min(wakeup_time_, deadline); }
-  void expect_event(const DueEvent& event) { loops_.front().thread.expect_event(event); }
+  void expect_event(const DueEvent& event) { get_handler_loop().thread.expect_event(event); }
   void stop();
 
   ConnectionId connect(const std::string& address) override;
@@ -58,8 +65,8 @@ class SocketRouter final : public SocketNetwork {
  private:
   struct Output {
     ConnectionId connection;
-    SendPriority priority;
-    Encoder frames;
+    SendPriority priority = SendPriority::kCommitPath;
+    Encoder frames{};
   };
 
   struct Loop {
@@ -73,40 +80,73 @@ class SocketRouter final : public SocketNetwork {
     std::vector<Output> staged_output;  ///< Used only on the handler's loop.
   };
 
+  struct LoopSlot {
+    std::unique_ptr<Loop> loop;  ///< Null until it has started.
+    uint64_t interval_bytes = 0;
+    double load = 0;
+  };
+
+  /// A socket between two loops.
+  struct Transfer {
+    size_t target_index = 0;
+    Output output;
+    bool is_closed = false;
+  };
+
   /// What the handler's loop knows about an open socket.
   struct Route {
+    size_t home_index = 0;
     size_t loop_index = 0;
     ConnectionPurpose purpose = ConnectionPurpose::kControl;
     bool is_client = false;
-    std::optional<SocketRole> role;  ///< Absent unless its first message was a `SocketHello`.
+    std::optional<SocketRole> role;  ///< Present if the socket carries channels.
     std::shared_ptr<ConnectionGauge> gauge;
     SendProgress send_progress{};
+    /// Of an outgoing connection without channels: the address and the hello.
+    std::unique_ptr<std::pair<std::string, HelloSummary>> destination{};
+
+    bool is_established = false;  ///< A frame has arrived.
+    bool is_tracked = false;      ///< It is in `tracked_ids_`.
+    uint64_t interval_bytes = 0;
+    double load = 0;
+    TimePoint light_time{};  ///< When `load` was last too low for bulk sockets.
   };
 
+  /// Does nothing if it runs. Returns false without a thread or a descriptor.
+  bool start_loop(size_t index);
+  void create_loop(size_t index);
+  [[nodiscard]] Loop& get_handler_loop() const { return *loops_.front().loop; }
+  [[nodiscard]] size_t get_acceptor_index() const {
+    return options_.background_loop_count > 0 ? loops_.size() - 1 : 0;
+  }
   [[nodiscard]] Route* find_route(ConnectionId id);
   /// Returns the encoder for the next frames of `id`, or null if it is closed.
   Encoder* start_output(ConnectionId id, const Route& route, SendPriority priority);
   TimePoint run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready);
   void run_handler();
-  /// Moves the writers' connections of a saturated handler to the socket loops, and later back.
-  void balance_loops();
-  /// Returns false while the connection's loop is running, or a message is between it and the handler.
-  bool try_reassign_socket(ConnectionId id);
   void route_output();
   void forward_events(Loop& loop);
   void add_events(std::vector<NetworkEvent>& events);
   static void post_output(Loop& loop);
   void run_on_loop(size_t index, std::function<void(SocketSet&)> function);
-  /// Runs on the last loop. Returns when it must run again.
+  /// Runs on the acceptor's loop. Returns when it must run again.
   TimePoint accept_sockets(std::span<const EventLoop::ReadyDescriptor> ready);
   void admit_socket(const std::shared_ptr<Socket>& socket, std::vector<NetworkEvent>& first_events);
   void assign_socket(const std::shared_ptr<Socket>& socket, const Message& first_message);
   /// Returns the socket's loop index, if it was open.
   std::optional<size_t> remove_route(ConnectionId id);
 
+  void record_frames(ConnectionId id, Route& route, uint64_t byte_count);
+  void track_socket(ConnectionId id, Route& route);
+  void balance_loops(TimePoint now);
+  void place_sockets(TimePoint now, std::vector<double> loop_loads);
+  void move_socket(ConnectionId id, size_t target_index);
+  /// `socket` is null if its loop had closed it.
+  void finish_transfer(ConnectionId id, const std::shared_ptr<Socket>& socket);
+
   const TransportOptions& options_;
   const Callbacks callbacks_;
-  std::deque<Loop> loops_;  ///< The handler's is the first. The last one accepts connections.
+  const bool is_background_ = is_background_thread();
   std::once_flag stop_flag_;
   std::atomic<uint64_t> client_count_ = 0;
   ListeningSocket listener_;
@@ -114,7 +154,14 @@ class SocketRouter final : public SocketNetwork {
 
   // Used only on the handler's loop.
   LoopSelector selector_;
-  std::vector<ConnectionId> moved_ids_;  ///< They return to the handler when it is no longer saturated.
+  LoopBalancer balancer_;
+  std::vector<LoopSlot> loops_;  ///< Other threads use only the `loop` of the handler and their own.
+  std::vector<ConnectionId> tracked_ids_;  ///< Recently active, or away from the handler.
+  std::unordered_map<ConnectionId, Transfer> transfers_;
+  TimePoint interval_start_time_;
+  Duration busy_time_{};  ///< Of the handler, in this interval.
+  Duration long_round_time_{};
+  Duration start_cpu_time_{};
   std::unordered_map<ConnectionId, Route> routes_;
   std::map<ConnectionId, std::shared_ptr<Socket>> new_sockets_;  ///< Outgoing, and without a message so far.
   std::vector<NetworkEvent> group_;

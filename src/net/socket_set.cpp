@@ -95,6 +95,15 @@ void SocketSet::add_socket(const std::shared_ptr<Socket>& socket) {
     reject_socket(id, added.error());
 }
 
+void SocketSet::add_established_socket(const std::shared_ptr<Socket>& socket) {
+  const ConnectionId id = socket->connection.get_id();
+  sockets_.emplace(id, socket);
+  if (socket->is_between_nodes) peer_ids_.insert(id);
+  schedule_write(*socket);
+  if (const auto added = loop_.add_descriptor(socket->descriptor, id); !added)
+    reject_socket(id, added.error());
+}
+
 std::shared_ptr<Socket> SocketSet::take_socket(ConnectionId id) {
   Socket* socket = find_socket(id);
   return socket == nullptr ? nullptr : remove_socket(*socket);
@@ -423,6 +432,8 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
     return 0;
   }
   if (*byte_count > 0) socket.gauge->read_time.store(now_, std::memory_order_relaxed);
+  socket.gauge->protocol_version.store(connection.get_frame_reader().get_protocol_version(),
+                                       std::memory_order_relaxed);
   socket.gauge->has_partial_frame.store(connection.get_partial_frame_bytes() > 0, std::memory_order_relaxed);
   count_bytes(socket);
   if (connection.has_output()) schedule_write(socket);

@@ -23,6 +23,7 @@ struct ConnectionGauge {
   std::atomic<int64_t> wakeup_bytes = 0;
   /// Only for statistics: the owner may close it at any time.
   std::atomic<int> descriptor = -1;
+  std::atomic<uint16_t> protocol_version = 0;
   std::atomic<bool> has_partial_frame = false;
   std::atomic<TimePoint> read_time;  ///< When bytes last arrived.
   /// The connection is outgoing, and waits in the `ConnectLimiter` or for the remote side's TLS handshake.
@@ -66,7 +67,9 @@ class SocketSet {
 
   /// Takes a new or an identified connection.
   void add_socket(const std::shared_ptr<Socket>& socket);
-  /// Removes an established connection, for `add_socket` of another set. Returns null if it is closed.
+  void add_established_socket(const std::shared_ptr<Socket>& socket);
+  /// Removes an established connection, for `add_established_socket` of another set. Returns null if it is
+  /// closed.
   std::shared_ptr<Socket> take_socket(ConnectionId id);
   /// Returns the encoder for the next frames of `id`, or null if it is closed.
   Encoder* start_output(ConnectionId id, SendPriority priority);

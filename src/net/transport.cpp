@@ -20,8 +20,12 @@ class TcpTransport final : public Transport, private EventGroup {
   TcpTransport(TransportOptions options, EventHandler handler, std::unique_ptr<DenyListWatcher> watcher)
       : options_(std::move(options)),
         handler_(std::move(handler)),
-        sockets_(options_, {[this] { handler_(*this); },
-                            [this](ConnectionId socket) { channels_.handle_output_space(socket); }}),
+        sockets_(options_,
+                 {[this] { handler_(*this); },
+                  [this](ConnectionId socket) { channels_.handle_output_space(socket); },
+                  [this](ConnectionId socket, const std::string& address, const HelloSummary& hello) {
+                    channels_.convert_to_group(socket, address, hello);
+                  }}),
         channels_(sockets_, create_channel_options(options_)),
         deny_list_watcher_(std::move(watcher)) {}
   ~TcpTransport() override { sockets_.stop(); }

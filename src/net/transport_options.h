@@ -29,13 +29,15 @@ inline Urgency select_loop_urgency(bool is_background, Duration poll_duration) {
 }
 
 struct TransportOptions {
-  /// Event loops for the writers' connections beyond the first `handler_connection_count`.
+  /// Event loops for the writers' connections beyond the first `handler_connection_count`, and for the heavy
+  /// sockets of a busy handler. Unless that count is zero, they start on demand.
   size_t socket_loop_count = 0;
   size_t handler_connection_count = 0;
-  /// Called after each round of the handler. While it returns true, the socket loops serve all writers.
+  /// Called after each round of the handler. While it returns true, the socket loops relieve it.
   std::function<bool(TimePoint, InputBacklog, uint64_t)> detect_saturation =
       std::bind_front(&SaturationDetector::record_round, SaturationDetector());
-  bool has_stream_loop = false;  ///< The first socket loop serves the replication stream instead.
+  /// The bytes per second, a large part of a thread, from which a connection gets bulk sockets.
+  double min_bulk_connection_load = 400e6;
   /// Event loops that accept connections and serve readers. They never poll.
   size_t background_loop_count = 0;
   /// Threads for the TLS handshakes of accepted connections, and of many outgoing ones. They start on demand.

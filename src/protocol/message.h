@@ -15,7 +15,9 @@
 namespace rwal {
 
 /// "RWAL", then the oldest and the newest protocol version that the sender supports, each a u16.
-inline constexpr std::string_view kConnectionPreamble{"RWAL\x02\0\x02\0", 8};
+inline constexpr std::string_view kConnectionPreamble{"RWAL\x02\0\x03\0", 8};
+/// It adds channels, and changes no other frame.
+inline constexpr uint16_t kChannelProtocolVersion = 3;
 /// Returns the newest protocol version that both this release and the sender of `preamble` support.
 Result<uint16_t> negotiate_protocol_version(std::string_view preamble);
 

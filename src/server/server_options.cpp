@@ -10,7 +10,6 @@ namespace {
 
 /// Each flush can need a confirmation for each connection. For more, those take longer than a flush.
 constexpr size_t kHandlerConnectionCount = 64;
-constexpr uint64_t kMinThreadsForStreamLoop = 6;
 
 }  // namespace
 
@@ -71,7 +70,6 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Cer
   TransportOptions options{
       .socket_loop_count = is_automatic ? std::min(get_core_count() / 4, 7U) : config.network_threads - 1,
       .handler_connection_count = is_automatic ? kHandlerConnectionCount : 0,
-      .has_stream_loop = config.network_threads >= kMinThreadsForStreamLoop,
       .background_loop_count = std::clamp(get_core_count() / 4, 1U, 4U),
       .certificates = certificates.get_node_certificates(),
       .poll_duration = config.poll_duration,

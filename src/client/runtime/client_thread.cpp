@@ -10,6 +10,9 @@ namespace {
 constexpr Timeout kMaxTimeout = std::chrono::years(1);
 /// More sends take the caller longer than the hand-off that they save.
 constexpr size_t kMaxCallerConnectionCount = 4;
+/// These loops start only when a network thread is busy with several hundred MB/s.
+constexpr unsigned kCoresPerSocketLoop = 8;
+constexpr unsigned kMaxSocketLoopCount = 4;
 
 thread_local bool is_network_thread = false;
 thread_local std::vector<std::function<void()>> deferred_tasks;
@@ -44,7 +47,10 @@ Result<std::unique_ptr<ClientThread>> ClientThread::start(const ClientOptions& o
   thread->can_caller_send_ =
       options.thread_count * options.connections_per_thread <= kMaxCallerConnectionCount;
   RWAL_ASSIGN_OR_RETURN(thread->transport_,
-                        Transport::create({.tls = options.tls,
+                        Transport::create({.socket_loop_count = std::min(
+                                               get_core_count() / kCoresPerSocketLoop, kMaxSocketLoopCount),
+                                           .handler_connection_count = SIZE_MAX,
+                                           .tls = options.tls,
                                            .deny_list_file = options.deny_list_file,
                                            .poll_duration = options.poll_duration},
                                           std::bind_front(&ClientThread::handle_events, thread.get())));

@@ -180,7 +180,8 @@ TEST(MessageTest, BoundsTheMemoryOfEmptyElements) {
 }
 
 TEST(MessageTest, NegotiatesTheNewestCommonProtocolVersion) {
-  EXPECT_EQ(negotiate_protocol_version("RWAL\x02\0\x09\0"sv).value(), 2);
+  EXPECT_EQ(negotiate_protocol_version("RWAL\x02\0\x09\0"sv).value(), 3);
+  EXPECT_EQ(negotiate_protocol_version("RWAL\x02\0\x02\0"sv).value(), 2);
   for (const std::string_view preamble : {"RWAL\x01\0\0\0"sv, "RWAL\x08\0\x09\0"sv})
     EXPECT_EQ(negotiate_protocol_version(preamble).error().code, ErrorCode::kUnsupportedVersion);
 }

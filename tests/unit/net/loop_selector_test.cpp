@@ -15,10 +15,9 @@ TEST(LoopSelectorTest, FillsTheHandlersLoopFirst) {
   EXPECT_EQ(selector.add_connection(ConnectionPurpose::kReads), 3);
 }
 
-TEST(LoopSelectorTest, KeepsWritersOffTheStreamLoop) {
-  LoopSelector selector({.socket_loop_count = 3, .has_stream_loop = true});
-  EXPECT_EQ(selector.add_connection(ConnectionPurpose::kStream), 1);
-  for (const size_t index : {2, 3, 2}) EXPECT_EQ(selector.add_connection(ConnectionPurpose::kCommits), index);
+TEST(LoopSelectorTest, SpreadsWritersOverSocketLoops) {
+  LoopSelector selector({.socket_loop_count = 2});
+  for (const size_t index : {1, 2, 1}) EXPECT_EQ(selector.add_connection(ConnectionPurpose::kCommits), index);
   EXPECT_EQ(selector.add_connection(ConnectionPurpose::kControl), 0);
 }
 

@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <map>
 #include <set>
 
@@ -57,6 +58,40 @@ TEST_P(SharedSocketTest, RejectsSocketHelloAfterFirstMessage) {
 INSTANTIATE_TEST_SUITE_P(EachKindOfLoop, SharedSocketTest,
                          testing::Values(ConnectionPurpose::kControl, ConnectionPurpose::kCommits,
                                          ConnectionPurpose::kReads));
+
+size_t count_sockets() {
+  return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+    std::error_code error;
+    return entry.is_socket(error);
+  });
+}
+
+TEST(BusyConnectionTest, GetsBulkSocketAndKeepsOrderInBothDirections) {
+  TestEndpoint server({.socket_loop_count = 2, .handler_connection_count = 64, .background_loop_count = 1});
+  TestEndpoint client(
+      {.socket_loop_count = 2, .handler_connection_count = 64, .min_bulk_connection_load = 0});
+  const ConnectionId connection =
+      client.connect_and_send(server, ClientHello{.purpose = ConnectionPurpose::kCommits});
+  const ConnectionId accepted = server.take_event().connection;
+  const size_t socket_count = count_sockets();
+  uint64_t number = 0;
+  for (int remaining_count = 20; remaining_count > 0; number += 2) {
+    ASSERT_LT(number, 100'000);
+    if (count_sockets() > socket_count) --remaining_count;
+    client.send_message(connection, make_payload(number, 300 * kKiB));
+    client.send_message(connection, make_payload(number + 1, 10));
+    for (const uint64_t expected_number : {number, number + 1}) {
+      const NetworkEvent event = server.take_event();
+      ASSERT_EQ(event.connection, accepted);
+      server.send_message(accepted, event.message.value());
+      ASSERT_EQ(client.take_message<InstallSnapshot>().stream_id, expected_number);
+    }
+  }
+  client.run_task([&] { client.get_transport().close(connection); });
+  const NetworkEvent event = server.take_event();
+  EXPECT_EQ(event.connection, accepted);
+  EXPECT_FALSE(event.message);
+}
 
 }  // namespace
 }  // namespace rwal

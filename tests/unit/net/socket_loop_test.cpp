@@ -143,7 +143,7 @@ TEST_P(SaturatedHandlerTest, MovesConnectionToSocketLoop) {
 }
 
 TEST_P(SaturatedHandlerTest, ReturnsConnectionToHandler) {
-  // A connection returns only in a round in which its socket loop is blocked.
+  // A transfer ends only after its socket loop has run.
   for (int attempt_count = 1; !is_owned_by_handler_after({true, false}); ++attempt_count)
     ASSERT_LT(attempt_count, 100);
 }
@@ -160,6 +160,21 @@ TEST_P(SaturatedHandlerTest, KeepsOrderWhileConnectionsMove) {
   is_alternating_ = true;
   for (const size_t client_count : {15, 17, 15, 16, 31, 33, 31, 32, 49, 17, 14, 0})
     ASSERT_NO_FATAL_FAILURE(run_round(client_count));
+}
+
+TEST_P(SaturatedHandlerTest, SendsQueuedOutputOfConnectionThatClosesWhileItMoves) {
+  is_alternating_ = true;
+  for (uint64_t number = 0; number < 200; ++number) {
+    open_connection();
+    const ConnectionId connection = server_->take_event().connection;
+    for (uint64_t round = 0; round < number % 50; ++round) server_->run_task([] {});
+    server_->run_task([&] {
+      server_->get_transport().send(connection, Fence{Epoch{number}});
+      server_->get_transport().close(connection);
+    });
+    ASSERT_EQ(client_.take_message<Fence>().epoch, Epoch{number});
+    ASSERT_FALSE(client_.take_event().message);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Writer, SaturatedHandlerTest, testing::Values(ConnectionPurpose::kCommits));

@@ -90,7 +90,6 @@ TEST_P(StreamTest, KeepsTheOrderAndContentOfConcurrentSenders) {
   constexpr uint64_t kMessageCount = 2000;
   const auto make_options = [](const std::string& node) {
     return TransportOptions{.socket_loop_count = 1,
-                            .has_stream_loop = true,
                             .background_loop_count = 2,
                             .tls = GetParam() ? std::optional(issue("node", node)) : std::nullopt};
   };

@@ -1,0 +1,76 @@
+#include "net/loop_balancer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace rwal {
+namespace {
+
+/// The share of its time in long rounds from which the handler needs relief. Its utilization does not show
+/// that, because shorter rounds use up any idle time.
+constexpr double kMinLongRoundShare = 0.5;
+constexpr double kMinOffloadLoad = 100e6;
+/// The load that one thread serves in large reads and writes.
+constexpr double kLoadPerCore = 1250e6;
+/// The sockets return once the handler would be less busy than this with them.
+constexpr double kMaxReturnUtilization = 0.9;
+constexpr Duration kAveragingTime = std::chrono::milliseconds(32);
+/// A lighter socket stays with the handler, so that its messages need no hand-off.
+constexpr double kMinSocketLoad = 32e6;
+/// About a third of a core. Fuller loops need fewer wake-ups, and emptier ones drain a burst sooner.
+constexpr double kTargetLoopLoad = 350e6;
+
+using SocketLoad = LoopBalancer::SocketLoad;
+
+void move_load(SocketLoad& socket, size_t loop_index, std::vector<double>& loop_loads) {
+  loop_loads[std::exchange(socket.loop_index, loop_index)] -= socket.load;
+  loop_loads[loop_index] += socket.load;
+}
+
+/// Returns the first loop of the range with room for `load`, or else the least loaded one.
+size_t select_loop(const std::vector<double>& loop_loads, size_t first_index, size_t end_index, double load) {
+  const auto loops = std::span(loop_loads).subspan(first_index, end_index - first_index);
+  auto loop =
+      std::ranges::find_if(loops, [&](double loop_load) { return loop_load + load <= kTargetLoopLoad; });
+  if (loop == loops.end()) loop = std::ranges::min_element(loops);
+  return first_index + (loop - loops.begin());
+}
+
+}  // namespace
+
+bool LoopBalancer::record_interval(const HandlerLoad& handler) {
+  const double weight = std::min(1.0, to_seconds(handler.duration) / to_seconds(kAveragingTime));
+  // One long interval is a preemption, and no evidence of load.
+  long_round_share_ =
+      std::lerp(long_round_share_, handler.long_round_share,
+                handler.long_round_share > long_round_share_ ? std::min(weight, 1.0 / 8) : weight);
+  demand_ = std::lerp(demand_, handler.utilization + handler.offloaded_load / kLoadPerCore, weight);
+  load_ = std::lerp(load_, handler.load, weight);
+  const bool has_load = load_ >= kMinOffloadLoad;
+  const bool needs_relief = has_load && (long_round_share_ >= kMinLongRoundShare ||
+                                         (is_offloading_ && demand_ >= kMaxReturnUtilization));
+  const bool was_offloading = is_offloading_;
+  is_offloading_ = first_background_index_ > 1 && (handler.is_saturated || needs_relief);
+  return is_offloading_ && !was_offloading;
+}
+
+void LoopBalancer::place_sockets(std::span<SocketLoad> sockets, std::vector<double> loop_loads) const {
+  std::ranges::sort(sockets, std::greater(), &SocketLoad::load);
+  for (SocketLoad& socket : sockets) {
+    const size_t index = socket.loop_index;
+    if (socket.home_index == 0 && !is_offloading_) {
+      move_load(socket, 0, loop_loads);
+    } else if (index == 0) {
+      if (socket.is_dedicated_to_writers || socket.load >= kMinSocketLoad)
+        move_load(socket, select_loop(loop_loads, 1, first_background_index_, socket.load), loop_loads);
+    } else if (loop_loads[index] > kTargetLoopLoad && socket.load >= kMinSocketLoad / 16) {
+      const size_t target = index < first_background_index_
+                                ? select_loop(loop_loads, 1, first_background_index_, socket.load)
+                                : select_loop(loop_loads, first_background_index_, loop_count_, socket.load);
+      // The margin keeps the noise of the measurements from moving sockets back and forth.
+      if (loop_loads[target] + socket.load < 0.75 * loop_loads[index]) move_load(socket, target, loop_loads);
+    }
+  }
+}
+
+}  // namespace rwal

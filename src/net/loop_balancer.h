@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/network.h"
+
+namespace rwal {
+
+/// Moves sockets between event loops by their measured load. Loop 0 is the handler's, the socket loops
+/// follow, and then the background loops. A load is in bytes per second. See journal/io-threads.md.
+class LoopBalancer {
+ public:
+  /// A message then waits longer for the handler than for two hand-offs between threads.
+  static constexpr Duration kLongRoundDuration = std::chrono::microseconds(250);
+
+  struct SocketLoad {
+    ConnectionId id = 0;
+    size_t home_index = 0;  ///< The loop that `LoopSelector` has assigned.
+    size_t loop_index = 0;
+    double load = 0;
+    /// Its own load may be low, but the system calls of many such sockets add up.
+    bool is_dedicated_to_writers = false;
+  };
+
+  /// Describes the last interval.
+  struct HandlerLoad {
+    Duration duration{};
+    double utilization = 0;
+    double long_round_share = 0;  ///< The part of `utilization` in rounds of at least kLongRoundDuration.
+    double load = 0;              ///< Of the sockets whose home is the handler, wherever they are.
+    double offloaded_load = 0;    ///< The part of `load` on socket loops.
+    bool is_saturated = false;
+  };
+
+  LoopBalancer(size_t socket_loop_count, size_t background_loop_count)
+      : first_background_index_(1 + socket_loop_count),
+        loop_count_(first_background_index_ + background_loop_count) {}
+
+  /// Decides whether the socket loops relieve the handler. Returns true if that starts now.
+  bool record_interval(const HandlerLoad& handler);
+  [[nodiscard]] bool is_offloading() const { return is_offloading_; }
+
+  /// Changes the `loop_index` of the sockets that should move. `loop_loads` also counts other sockets.
+  void place_sockets(std::span<SocketLoad> sockets, std::vector<double> loop_loads) const;
+
+ private:
+  bool is_offloading_ = false;
+  // Moving averages.
+  double long_round_share_ = 0;
+  double load_ = 0;
+  double demand_ = 0;  ///< The utilization that the handler would have with all its sockets.
+
+  const size_t first_background_index_;
+  const size_t loop_count_;
+};
+
+}  // namespace rwal

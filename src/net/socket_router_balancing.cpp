@@ -1,0 +1,144 @@
+// The members of `SocketRouter` that measure the load of sockets, and move them between loops.
+
+#include "net/socket_router.h"
+
+namespace rwal {
+namespace {
+
+constexpr Duration kBalancingInterval = std::chrono::milliseconds(4);
+/// The system call for a frame of a dedicated socket costs as much as this many bytes.
+constexpr uint64_t kDedicatedFrameBytes = 6 * kKiB;
+/// A stream gets bulk sockets early, which keeps its acknowledgments on the handlers of both nodes.
+constexpr double kStreamConversionFactor = 1.0 / 3;
+/// A shorter transfer does not repay the handshakes.
+constexpr Duration kMinConversionDuration = std::chrono::milliseconds(50);
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+void SocketRouter::record_frames(ConnectionId id, Route& route, uint64_t byte_count) {
+  if (!route.role) byte_count += kDedicatedFrameBytes;
+  loops_[route.loop_index].interval_bytes += byte_count;
+  // The selector spreads such connections by their number, which can be in the thousands.
+  if (route.home_index != 0 && !selector_.is_background(route.home_index) && !route.role) return;
+  route.interval_bytes += byte_count;
+  track_socket(id, route);
+}
+
+void SocketRouter::track_socket(ConnectionId id, Route& route) {
+  if (route.purpose != ConnectionPurpose::kControl && !std::exchange(route.is_tracked, true))
+    tracked_ids_.push_back(id);
+}
+
+void SocketRouter::balance_loops(TimePoint now) {
+  uint64_t input_bytes = 0;
+  for (size_t index = 0; index <= options_.socket_loop_count; ++index)
+    input_bytes += loops_[index].loop ? loops_[index].loop->sockets.get_input_bytes() : 0;
+  const bool is_saturated =
+      options_.detect_saturation(now, get_handler_loop().sockets.get_input_backlog(), input_bytes);
+  const Duration duration = now - interval_start_time_;
+  const bool is_urgent = is_saturated && !balancer_.is_offloading() && options_.socket_loop_count > 0;
+  if (duration < (is_urgent ? kBalancingInterval / 16 : kBalancingInterval)) return;
+  interval_start_time_ = now;
+  const double seconds = to_seconds(duration);
+  // An average reacts too late to a rise.
+  const auto update_load = [seconds](double& load, uint64_t& byte_count) {
+    const double sample = static_cast<double>(std::exchange(byte_count, 0)) / seconds;
+    const double weight = std::min(1.0, seconds / to_seconds(kBalancingInterval) / 8);
+    load = sample > 2 * load ? sample : load + weight * (sample - load);
+    return sample;
+  };
+
+  // A wait for a core is no load, and more threads would only lengthen it.
+  const Duration cpu_time = read_thread_cpu_time();
+  const Duration busy_time = std::max(std::exchange(busy_time_, {}), Duration(1));
+  const double utilization =
+      to_seconds(std::min(busy_time, cpu_time - std::exchange(start_cpu_time_, cpu_time))) / seconds;
+  LoopBalancer::HandlerLoad handler{
+      .duration = duration,
+      .utilization = utilization,
+      .long_round_share =
+          utilization * to_seconds(std::exchange(long_round_time_, {})) / to_seconds(busy_time),
+      .is_saturated = is_saturated};
+  std::erase_if(tracked_ids_, [&](ConnectionId id) {
+    Route* route = find_route(id);
+    if (route == nullptr) return true;
+    const double sample = update_load(route->load, route->interval_bytes);
+    if (route->home_index == 0) handler.load += sample;
+    if (route->home_index == 0 && route->loop_index != 0) handler.offloaded_load += sample;
+    route->is_tracked = sample > 0 || (route->home_index == 0 && route->loop_index != 0);
+    return !route->is_tracked;
+  });
+  std::vector<double> loop_loads;
+  loop_loads.reserve(loops_.size());
+  for (LoopSlot& slot : loops_) {
+    update_load(slot.load, slot.interval_bytes);
+    loop_loads.push_back(slot.load);
+  }
+  if (balancer_.record_interval(handler)) {
+    for (auto& [id, route] : routes_) {
+      if (route.loop_index == 0 && route.is_client) track_socket(id, route);
+    }
+  }
+  place_sockets(now, std::move(loop_loads));
+}
+
+void SocketRouter::place_sockets(TimePoint now, std::vector<double> loop_loads) {
+  std::vector<LoopBalancer::SocketLoad> sockets;
+  std::vector<ConnectionId> busy_ids;
+  for (const ConnectionId id : tracked_ids_) {
+    Route& route = routes_.at(id);
+    if (!route.is_established || transfers_.contains(id)) continue;
+    sockets.push_back({id, route.home_index, route.loop_index, route.load,
+                       route.is_client && !route.role && route.purpose == ConnectionPurpose::kCommits});
+    const double factor = route.purpose == ConnectionPurpose::kStream ? kStreamConversionFactor : 1;
+    if (route.load < factor * options_.min_bulk_connection_load) route.light_time = now;
+    if (route.destination && now - route.light_time >= kMinConversionDuration &&
+        route.gauge->protocol_version >= kChannelProtocolVersion)
+      busy_ids.push_back(id);
+  }
+  balancer_.place_sockets(sockets, std::move(loop_loads));
+  for (const LoopBalancer::SocketLoad& socket : sockets) move_socket(socket.id, socket.loop_index);
+  for (const ConnectionId id : busy_ids) {
+    Route& route = routes_.at(id);
+    route.role = SocketRole::kDedicated;
+    const auto destination = std::move(route.destination);
+    callbacks_.on_busy_connection(id, destination->first, destination->second);
+  }
+}
+
+void SocketRouter::move_socket(ConnectionId id, size_t target_index) {
+  Route& route = routes_.at(id);
+  if (route.loop_index == target_index || !start_loop(target_index)) return;
+  const size_t source_index = std::exchange(route.loop_index, target_index);
+  loops_[source_index].load -= route.load;
+  loops_[target_index].load += route.load;
+  transfers_[id] = {target_index, {id}};
+  run_on_loop(source_index, [this, id, source_index](SocketSet& sockets) {
+    const std::shared_ptr<Socket> socket = sockets.take_socket(id);
+    if (source_index == 0) return finish_transfer(id, socket);
+    // The handler must have the socket's earlier events before the target reads the next ones.
+    forward_events(*loops_[source_index].loop);
+    post_task([this, id, socket] { finish_transfer(id, socket); });
+  });
+}
+
+void SocketRouter::finish_transfer(ConnectionId id, const std::shared_ptr<Socket>& socket) {
+  Transfer transfer = std::move(transfers_.extract(id).mapped());
+  if (!socket) return;
+  run_on_loop(transfer.target_index, [socket, transfer = std::move(transfer)](SocketSet& sockets) mutable {
+    const ConnectionId id = transfer.output.connection;
+    sockets.add_established_socket(socket);
+    Encoder* encoder =
+        transfer.output.frames.get_size() > 0 ? sockets.start_output(id, transfer.output.priority) : nullptr;
+    if (encoder != nullptr) encoder->append(transfer.output.frames);
+    if (transfer.is_closed) sockets.close_socket(id, {ErrorCode::kClosed, "closed locally"});
+  });
+}
+
+}  // namespace rwal

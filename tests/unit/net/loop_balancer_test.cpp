@@ -1,0 +1,78 @@
+#include "net/loop_balancer.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+/// Loops 1 to 3 are socket loops, and 4 and 5 are background loops.
+class LoopBalancerTest : public testing::Test {
+ protected:
+  /// Records 100 ms, and returns whether the socket loops then relieve the handler.
+  bool record_load(LoopBalancer::HandlerLoad handler) {
+    handler.duration = 4ms;
+    for (int count = 0; count < 25; ++count) balancer_.record_interval(handler);
+    return balancer_.is_offloading();
+  }
+
+  /// Returns the loop of each of `sockets_`, from the heaviest to the lightest.
+  std::vector<size_t> place_sockets() {
+    std::vector<double> loop_loads(6);
+    for (const auto& socket : sockets_) loop_loads[socket.loop_index] += socket.load;
+    balancer_.place_sockets(sockets_, loop_loads);
+    std::vector<size_t> indexes;
+    indexes.reserve(sockets_.size());
+    for (const auto& socket : sockets_) indexes.push_back(socket.loop_index);
+    return indexes;
+  }
+
+  LoopBalancer balancer_{3, 2};
+  std::vector<LoopBalancer::SocketLoad> sockets_;
+};
+
+TEST_F(LoopBalancerTest, OffloadsOnlyLongRoundsWithPayload) {
+  EXPECT_FALSE(record_load({.utilization = 0.95, .long_round_share = 0.1, .load = 500e6}));
+  EXPECT_FALSE(record_load({.utilization = 1, .long_round_share = 1, .load = 20e6}));
+  EXPECT_TRUE(record_load({.utilization = 1, .long_round_share = 0.9, .load = 500e6}));
+}
+
+TEST_F(LoopBalancerTest, IgnoresOneLongInterval) {
+  record_load({.utilization = 0.8, .load = 500e6});
+  EXPECT_FALSE(balancer_.record_interval({50ms, 1, 1, 500e6}));
+}
+
+TEST_F(LoopBalancerTest, ReturnsSocketsOnceHandlerCouldServeThem) {
+  ASSERT_TRUE(record_load({.utilization = 1, .load = 400e6, .is_saturated = true}));
+  EXPECT_TRUE(record_load({.utilization = 0.7, .load = 400e6, .offloaded_load = 400e6}));
+  EXPECT_FALSE(record_load({.utilization = 0.3, .load = 400e6, .offloaded_load = 400e6}));
+}
+
+TEST_F(LoopBalancerTest, NeverOffloadsWithoutSocketLoop) {
+  EXPECT_FALSE(LoopBalancer(0, 1).record_interval({4ms, 1, 1, 900e6, 0, /*is_saturated=*/true}));
+}
+
+TEST_F(LoopBalancerTest, FillsFewLoopsAndKeepsLightSocketOnHandler) {
+  sockets_ = {{.load = 300e6},
+              {.load = 200e6},
+              {.load = 100e6},
+              {.load = 5e6},
+              {.load = 1e6, .is_dedicated_to_writers = true}};
+  record_load({.is_saturated = true});
+  EXPECT_THAT(place_sockets(), ElementsAre(1, 2, 2, 0, 1));
+  EXPECT_THAT(place_sockets(), ElementsAre(1, 2, 2, 0, 1));
+  record_load({});
+  EXPECT_THAT(place_sockets(), ElementsAre(0, 0, 0, 0, 0));
+}
+
+TEST_F(LoopBalancerTest, SpreadsHeavySocketsOverBackgroundLoopsAndThenStops) {
+  for (const double load : {310e6, 300e6, 290e6}) sockets_.push_back({0, 4, 4, load});
+  EXPECT_THAT(place_sockets(), ElementsAre(5, 4, 4));
+  EXPECT_THAT(place_sockets(), ElementsAre(5, 4, 4));
+}
+
+}  // namespace
+}  // namespace rwal
