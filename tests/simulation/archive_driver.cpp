@@ -4,11 +4,11 @@
 
 namespace rwal::simulation {
 
-ArchiveDriver::ArchiveDriver(const PortOwner& owner, StorageDriver& storage)
+ArchiveDriver::ArchiveDriver(const PortOwner& owner, const ReplicaOptions& options, BatchSource read_store)
     : owner_(owner),
-      storage_(storage),
+      read_store_(std::move(read_store)),
       store_(owner.world.object_store),
-      options_(owner.world.scenario.node_options),
+      options_(options),
       reader_(store_, options_.log_id, options_.max_cache_bytes) {}
 
 void ArchiveDriver::submit_job(uint64_t job_id, ArchiveJob job) {
@@ -42,7 +42,7 @@ void ArchiveDriver::transfer_bytes(uint64_t job_id, uint64_t byte_count, const A
 ArchiveJobResult ArchiveDriver::run_job(const ArchiveJob& job) {
   const ArchiveJobRunner runner{store_,
                                 options_.log_id,
-                                [this](const ReadRequest& request) { return storage_.read_store(request); },
+                                read_store_,
                                 {.object_bytes = options_.archive_object_bytes, .max_object_count = 3},
                                 /*uses_threads=*/false};
   ArchiveJobResult result = runner.run_job(job, ignore_progress);
@@ -56,7 +56,8 @@ ArchiveJobResult ArchiveDriver::run_job(const ArchiveJob& job) {
   } else if (const auto* check = std::get_if<Result<StoreCheck>>(&result); check != nullptr && *check) {
     if ((*check)->missing_live_index) owner_.world.count_event("archive.live_batch_missing");
     if ((*check)->has_other_branch) owner_.world.count_event("archive.fork_reported");
-  } else if (const auto* recycling = std::get_if<RecyclingCheckJob>(&job)) {
+  } else if (const auto* recycling = std::get_if<RecyclingCheckJob>(&job);
+             recycling != nullptr && owner_.replica == kInitialReplicaId) {
     owner_.world.max_checked_index = std::max(owner_.world.max_checked_index, recycling->end.get_index());
   }
   return result;

@@ -1,14 +1,15 @@
 #pragma once
 
 #include "archive/read/archive_reader.h"
+#include "archive/upload/archive_upload.h"
 #include "simulation/storage_driver.h"
 
 namespace rwal::simulation {
 
-/// Runs the production archive code for one node process, after a random delay.
+/// Runs the production archive code for one replica, after a random delay.
 class ArchiveDriver final : public ArchivePort {
  public:
-  ArchiveDriver(const PortOwner& owner, StorageDriver& storage);
+  ArchiveDriver(const PortOwner& owner, const ReplicaOptions& options, BatchSource read_store);
 
   void submit_job(uint64_t job_id, ArchiveJob job) override;
   [[nodiscard]] uint64_t get_transferred_bytes(uint64_t job_id) const override {
@@ -26,9 +27,9 @@ class ArchiveDriver final : public ArchivePort {
   void transfer_bytes(uint64_t job_id, uint64_t byte_count, const Action& finish);
 
   PortOwner owner_;
-  StorageDriver& storage_;
+  BatchSource read_store_;
   ObjectStore& store_;
-  const ReplicaOptions& options_;
+  const ReplicaOptions options_;
   ArchiveReader reader_;
   std::map<uint64_t, uint64_t> transferred_bytes_;  ///< By job id.
 };

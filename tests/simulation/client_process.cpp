@@ -3,7 +3,13 @@
 namespace rwal::simulation {
 namespace {
 
-SingleLogClientOptions draw_options(World& world) {
+SingleLogClientOptions draw_options(World& world, const SimulatedLog& log) {
+  if (log.is_catalog_log()) {
+    return {.servers = log.entry.replicas,
+            .random_seed = world.random.draw_seed(),
+            .log_name = log.entry.log_name,
+            .is_catalog_log = true};
+  }
   const std::vector<NodeAddress>& nodes = world.scenario.node_options.nodes;
   return {.servers = {nodes[world.random.draw_index(nodes.size())].address},
           .random_seed = world.random.draw_seed()};
@@ -11,10 +17,11 @@ SingleLogClientOptions draw_options(World& world) {
 
 }  // namespace
 
-ClientProcess::ClientProcess(World& world, const std::string& host_name)
+ClientProcess::ClientProcess(World& world, const std::string& host_name, SimulatedLog* log)
     : Process(world, world.network, world.network.add_host(host_name)),
       world_(world),
-      core_(draw_options(world), *this, world.get_time()) {
+      log_(log != nullptr ? *log : world.initial_log),
+      core_(draw_options(world, log_), *this, world.get_time()) {
   schedule_step({});
 }
 
@@ -46,7 +53,7 @@ void ClientProcess::finish_events() {
 }
 
 void ClientProcess::schedule_step(Duration delay) {
-  post_event_after(delay, [this] { schedule_step(run_step()); });
+  post_event_after(delay, [this] { schedule_step(is_enabled_ ? run_step() : 50ms); });
 }
 
 }  // namespace rwal::simulation

@@ -9,7 +9,11 @@ namespace rwal::simulation {
 /// An application on its own host, which uses the production client sessions.
 class ClientProcess : public Process {
  public:
-  ClientProcess(World& world, const std::string& host_name);
+  /// A null `log` selects the initial log.
+  ClientProcess(World& world, const std::string& host_name, SimulatedLog* log = nullptr);
+
+  /// A disabled client makes no further call, and keeps its sessions.
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
 
   void handle_message(ConnectionId connection, Message message) override;
   void handle_disconnect(ConnectionId connection) override { core_.handle_disconnect(connection); }
@@ -23,6 +27,7 @@ class ClientProcess : public Process {
       RequestBody body, RequestSession::ResponseCallback callback = [](const auto&) {});
   TimePoint draw_deadline();
   [[nodiscard]] World& get_world() const { return world_; }
+  [[nodiscard]] SimulatedLog& get_log() const { return log_; }
   [[nodiscard]] ClientCore& get_core() { return core_; }
 
  private:
@@ -31,6 +36,8 @@ class ClientProcess : public Process {
   void schedule_step(Duration delay);
 
   World& world_;
+  SimulatedLog& log_;
+  bool is_enabled_ = true;
   SingleLogClient core_;
   RequestSession requests_{core_};
   TimePoint wakeup_time_;

@@ -35,7 +35,12 @@ void Cluster::wait_until(std::string_view failure, const std::function<bool()>& 
     world.scheduler.run_for(50ms);
   }
   std::string message(failure);
-  for (const NodeHost& host : hosts) message += "\n  " + describe(host.get_status());
+  for (const SimulatedLog& log : world.logs) {
+    for (const NodeHost& host : hosts) {
+      if (log.has_replica(host.get_node()))
+        message += fmt::format("\n  {}{}", log.entry.log_name, describe(host.get_status(log)));
+    }
+  }
   throw Violation(message);
 }
 

@@ -47,7 +47,7 @@ void ConsumerClient::check_tail() {
   // The primary trusts a heartbeat for 3 timeouts, and a spare for 2. The rest is for the reader's
   // connection.
   const Duration max_age = 5 * world.scenario.node_options.failure_timeout + 1s;
-  observed_lsns_.emplace_back(world.get_time(), world.history.get_observed_lsn());
+  observed_lsns_.emplace_back(world.get_time(), get_log().history.get_observed_lsn());
   for (; observed_lsns_.front().first + max_age < world.get_time(); observed_lsns_.pop_front())
     min_tail_lsn_ = observed_lsns_.front().second;
   if (!reader_ || !reader_->is_at_tail() || get_resume_time() + max_age > world.get_time()) return;
@@ -68,7 +68,7 @@ void ConsumerClient::read_commits() {
   const Result<std::vector<Batch>> batches = reader_->take_batches();
   if (!batches) {
     require(batches.error().code == ErrorCode::kTrimmed && next_lsn_ <= checkpoint_lsn_ &&
-                world.log_checker.is_discarded(next_lsn_),
+                get_log().checker.is_discarded(next_lsn_),
             "retention: reading lsn={} failed at checkpoint_lsn={}: {}", next_lsn_, checkpoint_lsn_,
             batches.error().message);
     return world.count_event("read.trimmed");
@@ -78,7 +78,7 @@ void ConsumerClient::read_commits() {
     require(lsn <= next_lsn_ && next_lsn_ <= batch.get_end().lsn,
             "one_order: a reader received first_lsn={} at next_lsn={}", lsn, next_lsn_);
     for (const CommitKey key : list_commit_keys(batch))
-      world.history.record_read(std::exchange(lsn, lsn + 1), key);
+      get_log().history.record_read(std::exchange(lsn, lsn + 1), key);
     next_lsn_ = lsn;
     read_time_ = world.get_time();
   }

@@ -10,7 +10,9 @@ namespace rwal::simulation {
 /// Follows the log, checkpoints what it has read, and sometimes reads again from an earlier lsn.
 class ConsumerClient final : public ClientProcess {
  public:
-  explicit ConsumerClient(World& world) : ClientProcess(world, "consumer") {}
+  explicit ConsumerClient(World& world, const std::string& host_name = "consumer",
+                          SimulatedLog* log = nullptr)
+      : ClientProcess(world, host_name, log) {}
 
   /// A zero `duration` releases the checkpoint.
   void hold_checkpoint(Duration duration) { hold_end_ = get_world().get_time() + duration; }

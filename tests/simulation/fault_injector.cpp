@@ -40,7 +40,11 @@ void FaultInjector::heal() {
 void FaultInjector::schedule_fault() {
   world_.scheduler.schedule(world_.random.draw_duration(5ms, max_fault_interval_), [this] {
     if (is_healed_) return;
-    if (world_.random.draw_bool(0.15)) draw_host().get_disk().save_image();
+    if (world_.random.draw_bool(0.15)) {
+      SimulatedDisk& disk = draw_host().get_disk();
+      disk.save_image();
+      disk.save_volume_image();
+    }
     inject_random_fault(draw_host());
     schedule_fault();
   });
@@ -68,9 +72,15 @@ void FaultInjector::inject_random_fault(NodeHost& host) {
 }
 
 void FaultInjector::inject_fault(const Fault& fault, NodeHost& host) {
-  if (is_healed_ || (fault.loses_copy && !is_copy_restored())) return;
+  if (is_healed_ || (fault.loses_copy && !are_copies_restored())) return;
   if (fault.loses_copy) {
-    lost_copy_ = {&host, world_.etcd.get_record().reserved_epoch, world_.history.get_commit_lsn()};
+    damaged_host_ = &host;
+    lost_copies_.clear();
+    for (const SimulatedLog& log : world_.logs) {
+      if (log.has_replica(host.get_node()))
+        lost_copies_.push_back(
+            {&log, world_.etcd.get_record(log.record_name).reserved_epoch, log.history.get_commit_lsn()});
+    }
   }
   const Duration duration = world_.random.draw_bool(0.5) ? world_.random.draw_duration(1ms, 200ms)
                                                          : world_.random.draw_duration(200ms, 1s);
@@ -87,17 +97,22 @@ NodeHost& FaultInjector::draw_host() {
   return cluster_.hosts[world_.random.draw_index(cluster_.hosts.size())];
 }
 
-bool FaultInjector::is_copy_restored() const {
-  if (!lost_copy_) return true;
-  const NodeStatus status = lost_copy_->host->get_status();
-  const std::optional<ActiveEpoch>& active = world_.etcd.get_record().active;
+bool FaultInjector::are_copies_restored() const {
+  return damaged_host_ == nullptr ||
+         (!damaged_host_->get_disk().may_have_latent_damage() &&
+          std::ranges::all_of(lost_copies_, std::bind_front(&FaultInjector::is_copy_restored, this)) &&
+          damaged_host_->is_log_intact());
+}
+
+bool FaultInjector::is_copy_restored(const LostCopy& copy) const {
+  const NodeStatus status = damaged_host_->get_status(*copy.log);
+  const std::optional<ActiveEpoch>& active = world_.etcd.get_record(copy.log->record_name).active;
   // A membership that was proposed before the loss may rely on the node's earlier incarnation.
   const bool is_membership_current = active && active == status.active &&
-                                     active->epoch >= lost_copy_->reserved_epoch &&
+                                     active->epoch >= copy.reserved_epoch &&
                                      (active->find_member(status.node) == nullptr ||
                                       status.role == Role::kPrimary || status.role == Role::kStandby);
-  return is_membership_current && status.is_synchronized && status.durable_lsn >= lost_copy_->commit_lsn &&
-         lost_copy_->host->is_log_intact();
+  return is_membership_current && status.is_synchronized && status.durable_lsn >= copy.commit_lsn;
 }
 
 }  // namespace rwal::simulation

@@ -15,9 +15,9 @@ class FaultInjector {
   void heal();
 
  private:
-  /// The node whose disk has lost data. No other disk loses any until the cluster has restored that copy.
+  /// The state of a log when one of its disks lost data.
   struct LostCopy {
-    NodeHost* host;
+    const SimulatedLog* log;
     Epoch reserved_epoch;
     Lsn commit_lsn;
   };
@@ -28,14 +28,17 @@ class FaultInjector {
   void inject_fault(const Fault& fault, NodeHost& host);
   void inject_random_fault(NodeHost& host);
   NodeHost& draw_host();
-  [[nodiscard]] bool is_copy_restored() const;
+  [[nodiscard]] bool are_copies_restored() const;
+  [[nodiscard]] bool is_copy_restored(const LostCopy& copy) const;
 
   Cluster& cluster_;
   World& world_;
   std::vector<size_t> fault_indexes_;  ///< Each occurs as often as its weight in this seed.
   Duration max_fault_interval_;
   double aim_probability_;
-  std::optional<LostCopy> lost_copy_;
+  /// The node whose disk has lost data. No other disk loses any until the cluster has restored its copies.
+  NodeHost* damaged_host_ = nullptr;
+  std::vector<LostCopy> lost_copies_;
   bool is_healed_ = false;
 };
 

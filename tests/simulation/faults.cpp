@@ -79,8 +79,9 @@ void delete_segments_of_full_disk(Target target) {
   target.host.get_disk().fill_for(4 * target.duration);
 }
 
-void replace_disk(Target target, void (SimulatedDisk::*replace)()) {
+void replace_disk(Target target, void (SimulatedDisk::*replace)(), void (SimulatedDisk::*replace_volume)()) {
   target.host.cut_power(target.duration);
+  (target.host.get_disk().*replace_volume)();
   damage_disk(target, replace);
 }
 
@@ -127,7 +128,7 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"fault.partial_partition", block_random_links},
     {"fault.split_with_clients", split_network},
 
-    {"fault.failed_write", [](Target target) { target.host.get_disk().fail_within(3); }},
+    {"fault.failed_write", [](Target target) { target.host.get_disk().fail_any_file_within(3); }},
     {"fault.disk_stall", [](Target target) { target.host.get_disk().stall_for(target.duration); }},
     {"fault.slow_disk", [](Target target) { target.host.get_disk().slow_down_for(4 * target.duration); }},
     {"fault.no_space", [](Target target) { target.host.get_disk().fill_for(4 * target.duration); }},
@@ -135,9 +136,15 @@ constexpr auto kFaults = std::to_array<Fault>({
     {"fault.deleted_segment", [](Target target) { damage_disk(target, &SimulatedDisk::delete_segment); },
      true},
     {"fault.deleted_segments_of_full_disk", delete_segments_of_full_disk, true},
-    {"fault.old_disk", [](Target target) { replace_disk(target, &SimulatedDisk::restore_image); }, true},
+    {"fault.old_disk",
+     [](Target target) {
+       replace_disk(target, &SimulatedDisk::restore_image, &SimulatedDisk::restore_volume_image);
+     },
+     true},
     kRevertedTruncation,
-    {"fault.empty_disk", [](Target target) { replace_disk(target, &SimulatedDisk::erase_files); }, true},
+    {"fault.empty_disk",
+     [](Target target) { replace_disk(target, &SimulatedDisk::erase_files, &SimulatedDisk::erase_volume); },
+     true},
 
     {"fault.etcd_outage", block_etcd},
     {"fault.abandoned_reservation",

@@ -39,7 +39,7 @@ void NodeHost::cut_power(Duration downtime) {
 
 void NodeHost::crash_at_file_operation(Duration downtime) {
   exit_downtime_ = downtime;
-  disk_.fail_within(12);
+  disk_.fail_any_file_within(12);
 }
 
 void NodeHost::request_shutdown(Duration downtime) {
@@ -58,8 +58,8 @@ void NodeHost::heal() {
   if (process_ == nullptr) kill_process(world_.random.draw_duration(1ms, 100ms));
 }
 
-NodeStatus NodeHost::get_status() const {
-  return process_ != nullptr ? process_->get_status() : NodeStatus{.node = node_};
+NodeStatus NodeHost::get_status(const SimulatedLog& log) const {
+  return process_ != nullptr ? process_->get_status(log) : NodeStatus{.node = node_};
 }
 
 bool NodeHost::is_log_intact() {

@@ -26,7 +26,11 @@ class NodeHost {
   void heal();
 
   /// Returns the status of a starting node while no process runs.
-  [[nodiscard]] NodeStatus get_status() const;
+  [[nodiscard]] NodeStatus get_status() const { return get_status(world_.initial_log); }
+  [[nodiscard]] NodeStatus get_status(const SimulatedLog& log) const;
+  [[nodiscard]] bool are_catalog_replicas_idle() const {
+    return process_ != nullptr && process_->are_catalog_replicas_idle();
+  }
   [[nodiscard]] bool has_started_before_mark_read() const {
     return process_ != nullptr && process_->has_started_before_mark_read();
   }

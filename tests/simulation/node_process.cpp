@@ -3,6 +3,13 @@
 #include "archive/format/supersession_mark.h"
 
 namespace rwal::simulation {
+namespace {
+
+bool is_idle(const HostedReplica& hosted) {
+  return hosted.is_started() && hosted.get_replica().get_tick_delay() == Duration::max();
+}
+
+}  // namespace
 
 NodeProcess::NodeProcess(World& world, size_t host_index, const ReplicaOptions& options, SimulatedDisk& disk,
                          const Action& handle_exit)
@@ -11,25 +18,47 @@ NodeProcess::NodeProcess(World& world, size_t host_index, const ReplicaOptions& 
       name_(options.node),
       handle_exit_(handle_exit),
       storage_({world, *this, node_}, name_, disk, handle_exit),
-      archive_({world, *this, node_}, storage_),
-      node_(options, {.network = *this,
-                      .observer = *this,
-                      .read_unix_time_offset = [this] { return world_.clocks.draw_offset(name_); },
-                      .records = *this,
-                      .initial_storage = storage_,
-                      .initial_archive = world.has_archive_url && name_ != world.scenario.node_without_archive
-                                             ? &archive_
-                                             : nullptr}) {}
+      archive_({world, *this, node_}, options, std::bind_front(&StorageDriver::read_store, &storage_)),
+      volume_(world, *this, node_, name_, disk, handle_exit),
+      node_(options, create_environment()) {}
+
+NodeEnvironment NodeProcess::create_environment() {
+  const bool has_archive = world_.has_archive_url && name_ != world_.scenario.node_without_archive;
+  return {.network = *this,
+          .observer = *this,
+          .read_unix_time_offset = [this] { return world_.clocks.draw_offset(name_); },
+          .records = *this,
+          .initial_storage = storage_,
+          .initial_archive = has_archive ? &archive_ : nullptr,
+          .volume = has_volume_ ? &volume_ : nullptr,
+          .archive = has_archive ? static_cast<ArchiveProvider*>(this) : nullptr};
+}
 
 void NodeProcess::start() {
+  if (has_volume_ && !volume_.recover_volume()) return;
   storage_.start_node();
   world_.network.listen(*this);
   schedule_wakeup();
+  if (has_volume_) schedule_catalog_poll();
 }
 
 void NodeProcess::kill() {
   terminate();
   storage_.interrupt_commands();
+  volume_.interrupt_flush();
+}
+
+NodeStatus NodeProcess::get_status(const SimulatedLog& log) const {
+  if (!log.is_catalog_log()) return node_.get_initial_replica().get_status();
+  const HostedReplica* hosted = node_.get_replica_table().find_by_name(log.entry.log_name);
+  return hosted != nullptr && hosted->is_started() ? hosted->get_replica().get_status()
+                                                   : NodeStatus{.node = name_};
+}
+
+bool NodeProcess::are_catalog_replicas_idle() const {
+  return std::ranges::all_of(node_.get_replica_table().get_replicas(), [](const auto& entry) {
+    return entry.first == kInitialReplicaId || is_idle(*entry.second);
+  });
 }
 
 void NodeProcess::request_shutdown() {
@@ -37,7 +66,12 @@ void NodeProcess::request_shutdown() {
 }
 
 void NodeProcess::send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) {
-  world_.log_checker.record_sent_message(name_, message);
+  record_hello(connection, message);
+  if (const auto log = connection_logs_.find(connection);
+      log != connection_logs_.end() && log->second != nullptr) {
+    log->second->checker.record_sent_message(name_, message);
+    ++log->second->output_count;
+  }
   if (const auto* stream = std::get_if<StreamBatches>(&message);
       stream != nullptr && !stream->batches.empty() && priority == SendPriority::kBackground) {
     world_.count_event(node_.get_initial_replica().get_role() == Role::kStandby ? "feed.relayed"
@@ -51,11 +85,13 @@ void NodeProcess::send_with_priority(ConnectionId connection, const Message& mes
 }
 
 void NodeProcess::handle_message(ConnectionId connection, Message message) {
+  record_hello(connection, message);
   node_.handle_message(connection, std::move(message));
 }
 
 void NodeProcess::finish_events() {
   node_.finish_events();
+  if (has_volume_ && world_.random.draw_bool(0.02)) check_idle_replica();
   schedule_wakeup();
   if (node_.can_exit()) handle_exit_();
 }
@@ -79,6 +115,43 @@ void NodeProcess::read_archive_mark(ReplicaId replica, LogId log_id) {
       has_started_before_mark_read_ = node_.get_initial_replica().get_role() != Role::kStarting;
     if (Replica* recipient = node_.wake_replica(replica)) recipient->handle_archive_mark_result(mark);
   });
+}
+
+std::unique_ptr<ArchivePort> NodeProcess::open_port(ReplicaId replica, const ReplicaOptions& options) {
+  return std::make_unique<ArchiveDriver>(PortOwner{world_, *this, node_, replica}, options,
+                                         std::bind_front(&VolumeDriver::read_store, &volume_, replica));
+}
+
+void NodeProcess::schedule_catalog_poll() {
+  post_event_after(world_.random.draw_duration(1ms, 300ms), [this] {
+    if (std::exchange(catalog_generation_, world_.catalog->generation) != world_.catalog->generation)
+      node_.handle_catalog(world_.catalog);
+    schedule_catalog_poll();
+  });
+}
+
+void NodeProcess::record_hello(ConnectionId connection, const Message& message) {
+  if (const auto* peer = std::get_if<PeerHello>(&message))
+    connection_logs_[connection] = peer->is_node_scope ? nullptr : world_.find_log(peer->log_name);
+  if (const auto* client = std::get_if<ClientHello>(&message))
+    connection_logs_[connection] = client->is_cluster_scope ? nullptr : world_.find_log(client->log_name);
+}
+
+void NodeProcess::check_idle_replica() {
+  const auto& replicas = node_.get_replica_table().get_replicas();
+  const HostedReplica& hosted =
+      *std::next(replicas.begin(), static_cast<ptrdiff_t>(world_.random.draw_index(replicas.size())))->second;
+  if (!is_idle(hosted) || node_.get_next_deadline() <= world_.get_time()) return;
+  const SimulatedLog& log = *world_.find_log(hosted.get_log_name());
+  const uint64_t output_count = log.output_count;
+  world_.trace("{} gives an extra tick to {}", name_, hosted.get_log_name());
+  node_.begin_events(world_.get_time());
+  node_.request_tick(hosted.get_id());
+  node_.finish_events();
+  require(log.output_count == output_count,
+          "lost_wakeup: an extra tick of the idle log_name={} on node={} has output", hosted.get_log_name(),
+          name_);
+  world_.count_event("catalog_log.idle_tick");
 }
 
 void NodeProcess::log_event(Severity /*severity*/, std::string_view message) {

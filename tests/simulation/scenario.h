@@ -6,6 +6,7 @@
 #include "format/format_version.h"
 #include "replica/log/replica_options.h"
 #include "simulation/context.h"
+#include "storage/volume/volume.h"
 
 namespace rwal::simulation {
 
@@ -20,6 +21,8 @@ struct Scenario {
   uint32_t initial_format_version = kMaxFormatVersion;
   bool has_archive = false;
   std::string node_without_archive;  ///< Lacks `archive_url`, unless it is empty.
+
+  VolumeOptions volume_options;  ///< Without a `node_budget`, the nodes host only the initial log.
 
   Duration network_latency{};
   Duration flush_latency{};

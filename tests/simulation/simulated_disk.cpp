@@ -6,7 +6,10 @@
 
 namespace rwal::simulation {
 
-SimulatedDisk::SimulatedDisk(World& world) : world_(world), files_(world.random.draw_seed()) {
+SimulatedDisk::SimulatedDisk(World& world)
+    : world_(world),
+      files_(world.random.draw_seed()),
+      volume_files_(world.scenario.volume_options.node_budget > 0 ? world.random.draw_seed() : 0) {
   if (world.scenario.max_flush_latency > flush_latency_)
     flush_latency_ = world.random.draw_duration(flush_latency_, world.scenario.max_flush_latency);
 }
@@ -27,7 +30,27 @@ void SimulatedDisk::heal() {
   files_.set_capacity(UINT64_MAX);
 }
 
+void SimulatedDisk::flip_volume_bit() {
+  if (!Volume::exists(volume_files_).value_or(false)) return;
+  std::string& bytes = volume_files_.get_bytes(kVolumeName);
+  // Most of the file is prewritten space that nothing reads.
+  uint64_t offset = world_.random.draw_index(bytes.size());
+  for (int count = 0; count < 1000 && bytes[offset] == 0; ++count)
+    offset = world_.random.draw_index(bytes.size());
+  bytes[offset] =
+      static_cast<char>(static_cast<uint8_t>(bytes[offset]) ^ (1U << world_.random.draw_index(8)));
+  world_.trace("flipped a bit of the volume at byte_offset={}", offset);
+  world_.count_event("fault.volume_bit_flip");
+  was_volume_damaged_ = has_flipped_volume_bit_ = true;
+}
+
+void SimulatedDisk::replace_volume(const MemoryFileSystem::Image& image) {
+  volume_files_.restore_image(image);
+  was_volume_damaged_ = true;
+}
+
 void SimulatedDisk::flip_bit() {
+  if (draw_volume()) return flip_volume_bit();
   const std::optional<std::string> name = draw_file_name(world_.random.draw_bool(0.15) ? "snapshot" : "");
   if (!name || files_.get_bytes(*name).empty()) return;
   std::string& bytes = files_.get_bytes(*name);

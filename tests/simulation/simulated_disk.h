@@ -13,6 +13,8 @@ class SimulatedDisk {
   explicit SimulatedDisk(World& world);
 
   [[nodiscard]] MemoryFileSystem& get_files() { return files_; }
+  /// The volume has a directory of its own, so that the faults and the budget of the initial log omit it.
+  [[nodiscard]] MemoryFileSystem& get_volume_files() { return volume_files_; }
   /// Returns the duration of an operation that starts now.
   Duration draw_latency();
   /// Replaces the `flush_latency` of the scenario for this disk.
@@ -24,9 +26,16 @@ class SimulatedDisk {
   }
 
   /// Also ends a failure.
-  void lose_power() { files_.lose_power(); }
+  void lose_power() {
+    files_.lose_power();
+    volume_files_.lose_power();
+  }
   /// One of the next `operation_count` changes fails, torn if it is a write, and so do all later ones.
   void fail_within(uint64_t operation_count) { files_.fail_after(world_.random.draw_index(operation_count)); }
+  /// Like `fail_within`, for the initial log or for the volume.
+  void fail_any_file_within(uint64_t operation_count) {
+    (draw_volume() ? volume_files_ : files_).fail_after(world_.random.draw_index(operation_count));
+  }
 
   // Faults that `heal` ends.
   void stall_for(Duration duration) { stall_end_ = world_.get_time() + duration; }
@@ -40,12 +49,19 @@ class SimulatedDisk {
   void delete_segment();
   void delete_all_segments();
   void save_image() { image_ = {files_.save_image(), was_reserve_exhausted_}; }
+  void save_volume_image() { volume_image_ = volume_files_.save_image(); }
   void restore_image() { replace_files(image_); }
   void erase_files() { replace_files({}); }
+  /// These two require that the node does not run.
+  void restore_volume_image() { replace_volume(volume_image_); }
+  void erase_volume() { replace_volume({}); }
 
   /// Returns true from a fault that loses durable data until `clear_damage`.
   [[nodiscard]] bool is_damaged() const { return condition_ == Condition::kDamaged; }
   [[nodiscard]] bool was_ever_damaged() const { return condition_ != Condition::kNeverDamaged; }
+  [[nodiscard]] bool was_volume_damaged() const { return was_volume_damaged_; }
+  /// Only the scrubber finds such damage, at an unknown time.
+  [[nodiscard]] bool may_have_latent_damage() const { return has_flipped_volume_bit_; }
   void clear_damage() {
     condition_ = Condition::kRestored;
     deleted_extra_names_.clear();
@@ -65,12 +81,22 @@ class SimulatedDisk {
 
   [[nodiscard]] bool is_extra_segment(const std::string& name) const;
   void replace_files(const Image& image);
+  void replace_volume(const MemoryFileSystem::Image& image);
+  /// Selects the target of a fault.
+  bool draw_volume() {
+    return world_.scenario.volume_options.node_budget > 0 && world_.random.draw_bool(0.6);
+  }
+  void flip_volume_bit();
   std::vector<std::string> list_files(std::string_view prefix);
   std::optional<std::string> draw_file_name(std::string_view prefix);
 
   World& world_;
   MemoryFileSystem files_;
   Image image_;
+  MemoryFileSystem volume_files_;
+  MemoryFileSystem::Image volume_image_;
+  bool was_volume_damaged_ = false;
+  bool has_flipped_volume_bit_ = false;
   std::set<std::string> deleted_names_;
   std::set<std::string> deleted_extra_names_;
   uint64_t bandwidth_ = UINT64_MAX;

@@ -8,8 +8,10 @@ namespace rwal::simulation {
 /// Submits commits of one size at a constant rate, and measures their latency.
 class SteadyWriter final : public ClientProcess {
  public:
-  SteadyWriter(World& world, Duration interval, uint64_t record_bytes)
-      : ClientProcess(world, "steady"), interval_(interval), filler_(record_bytes, 'x') {}
+  SteadyWriter(World& world, Duration interval, uint64_t record_bytes, SimulatedLog* log = nullptr)
+      : ClientProcess(world, log != nullptr ? "steady-" + log->entry.log_name : "steady", log),
+        interval_(interval),
+        filler_(record_bytes, 'x') {}
 
   /// Returns when the last confirmed commit was submitted.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
@@ -22,7 +24,7 @@ class SteadyWriter final : public ClientProcess {
 
   const Duration interval_;
   const std::string filler_;
-  const uint32_t writer_index_ = get_world().history.add_writer({});
+  const uint32_t writer_index_ = get_log().history.add_writer({});
   TimePoint progress_time_;
   uint64_t unconfirmed_count_ = 0;
   Duration max_latency_{};

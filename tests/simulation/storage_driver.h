@@ -11,9 +11,10 @@ struct PortOwner {
   World& world;
   Process& process;
   Node& node;
+  ReplicaId replica = kInitialReplicaId;
 
   /// Only in an event of `process`.
-  [[nodiscard]] Replica& wake_replica() const { return *node.wake_replica(kInitialReplicaId); }
+  [[nodiscard]] Replica& wake_replica() const { return *node.wake_replica(replica); }
 };
 
 LogStoreOptions draw_store_options(World& world);

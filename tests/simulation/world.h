@@ -1,12 +1,12 @@
 #pragma once
 
 #include <cstdlib>
+#include <deque>
 #include <string>
 
-#include "simulation/log_checker.h"
-#include "simulation/scenario.h"
 #include "simulation/simulated_clocks.h"
 #include "simulation/simulated_etcd.h"
+#include "simulation/simulated_log.h"
 #include "simulation/simulated_network.h"
 #include "simulation/simulated_object_store.h"
 
@@ -35,6 +35,13 @@ struct World : Context {
     });
   }
 
+  /// Any name that is not in the catalog selects the initial log.
+  SimulatedLog* find_log(const std::string& log_name) {
+    const auto log = std::ranges::find_if(
+        logs, [&](const SimulatedLog& other) { return other.entry.log_name == log_name; });
+    return log != logs.end() ? &*log : &initial_log;
+  }
+
   const Scenario scenario;
   SimulatedNetwork network{*this, scenario.network_latency};
   SimulatedEtcd etcd{
@@ -49,8 +56,11 @@ struct World : Context {
   BatchIndex max_checked_index;  ///< Of the checks before recycling that have run.
   SimulatedClocks clocks;
   TimeChecker time_checker;
-  HistoryChecker history;
-  LogChecker log_checker{scenario.racks, scenario.has_archive, history};
+  std::deque<SimulatedLog> logs;  ///< The first is the initial log.
+  SimulatedLog& initial_log = logs.emplace_back(scenario, CatalogLog{}, scenario.node_options.record_name);
+  HistoryChecker& history = initial_log.history;
+  LogChecker& log_checker = initial_log.checker;
+  std::shared_ptr<const Catalog> catalog = std::make_shared<Catalog>();
 };
 
 }  // namespace rwal::simulation

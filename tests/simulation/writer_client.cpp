@@ -28,9 +28,9 @@ void WriterWorkload::run_step() {
   World& world = client_.get_world();
 
   if (!session_ || (session_->is_idle() && world.random.draw_bool(is_fenced_ ? 0.2 : 0.02))) {
-    if (session_) world.history.end_name_acquisition(writer_index_);
+    if (session_) client_.get_log().history.end_name_acquisition(writer_index_);
     session_.emplace(client_.get_core(), client_.channel_, client_.budget_, writer_name_);
-    writer_index_ = world.history.add_writer(writer_name_);
+    writer_index_ = client_.get_log().history.add_writer(writer_name_);
     is_open_due_ = !writer_name_.empty();
     is_fenced_ = false;
   }
@@ -52,9 +52,9 @@ void WriterWorkload::open_writer() {
     is_open_due_ = !start_lsn;
     if (start_lsn) {
       client_.get_world().trace("writer_index={} opened at start_lsn={}", writer_index_, *start_lsn);
-      client_.get_world().history.record_open(writer_index_, *start_lsn);
+      client_.get_log().history.record_open(writer_index_, *start_lsn);
     } else if (start_lsn.error().code == ErrorCode::kWriterFenced && !std::exchange(is_fenced_, true)) {
-      client_.get_world().history.record_fence(writer_index_);
+      client_.get_log().history.record_fence(writer_index_);
       client_.get_world().count_event("writer.fenced");
     }
   });
@@ -62,7 +62,7 @@ void WriterWorkload::open_writer() {
 
 void WriterWorkload::submit_commit() {
   World& world = client_.get_world();
-  const CommitKey key = world.history.record_submission(writer_index_);
+  const CommitKey key = client_.get_log().history.record_submission(writer_index_);
   const std::string key_record = encode_commit_key(key);
   const uint64_t filler_bytes = world.random.draw_bool(0.001)
                                     ? world.scenario.node_options.max_commit_bytes
@@ -87,7 +87,7 @@ void WriterWorkload::submit_commit() {
 void WriterWorkload::handle_outcome(CommitKey key, const Outcome& outcome) {
   World& world = client_.get_world();
   world.trace("outcome of {}: lsn={} {}", key, outcome.lsn, outcome.reason.message);
-  world.history.record_outcome(key, outcome);
+  client_.get_log().history.record_outcome(key, outcome);
   if (outcome.is_confirmed()) return world.count_event("commit.confirmed");
   // An engine may submit further commits before it notices the failure.
   is_open_due_ |= !writer_name_.empty() && world.random.draw_bool(0.7);
@@ -107,7 +107,7 @@ void WriterWorkload::resolve_commit(CommitKey key, const CommitId& commit_id) {
       if (!response) return resolve_commit(key, commit_id);
       --unresolved_count_;
       const auto& outcome = std::get<Outcome>(*response);
-      client_.get_world().history.record_resolution(key, outcome);
+      client_.get_log().history.record_resolution(key, outcome);
       client_.get_world().count_event(kEventNames.at(static_cast<size_t>(outcome.kind)));
     });
   });

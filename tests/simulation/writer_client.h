@@ -43,8 +43,9 @@ class WriterWorkload {
 /// Runs the workload of `writer_name`, and a lighter anonymous one, over one connection.
 class WriterClient final : public ClientProcess {
  public:
-  WriterClient(World& world, const std::string& host_name, std::string writer_name)
-      : ClientProcess(world, host_name),
+  WriterClient(World& world, const std::string& host_name, std::string writer_name,
+               SimulatedLog* log = nullptr)
+      : ClientProcess(world, host_name, log),
         budget_(world.random.draw_magnitude(world.scenario.segment_bytes / 4, kMiB)),
         main_(*this, std::move(writer_name)) {}
 

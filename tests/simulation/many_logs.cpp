@@ -1,0 +1,75 @@
+#include "simulation/many_logs.h"
+
+#include "simulation/catalog_logs.h"
+#include "simulation/fault_injector.h"
+#include "simulation/liveness.h"
+
+namespace rwal::simulation {
+namespace {
+
+Scenario draw_many_log_scenario(uint64_t seed) {
+  Random random(~(seed + read_seed_offset()));
+  Scenario scenario = draw_scenario(random);
+  scenario.initial_format_version = kMaxFormatVersion;
+  scenario.volume_options = {.node_budget = 32 * kMiB,
+                             .extent_bytes = random.draw_element<uint64_t>({16, 32, 128}) * kKiB,
+                             .journal_bytes = random.draw_element<uint64_t>({256, 1024}) * kKiB,
+                             .min_direct_bytes = random.draw_element<uint64_t>({0, 4, 16, 16}) * kKiB};
+  return scenario;
+}
+
+void add_log(Cluster& cluster) {
+  World& world = cluster.world;
+  const uint64_t log_budget = world.random.draw_element<uint64_t>({2, 2, 4}) * kMiB;
+  // Some logs have no client, so they meet the faults while they are idle.
+  SimulatedLog& log = create_catalog_log(world, draw_replicas(world), log_budget);
+  if (world.logs.size() == 2 || world.random.draw_bool(0.75)) cluster.add_clients(log);
+}
+
+void require_idle_logs(Cluster& cluster) {
+  for (LogClients& clients : cluster.catalog_clients) clients.set_enabled(false);
+  cluster.wait_until("idle: a replica keeps its timer", [&] {
+    return std::ranges::all_of(cluster.hosts, &NodeHost::are_catalog_replicas_idle);
+  });
+  cluster.world.count_event("catalog_log.idle");
+  for (LogClients& clients : cluster.catalog_clients) clients.set_enabled(true);
+}
+
+void run_many_log_phases(World& world) {
+  prepare_world(world);
+  world.network.enable_backoff();
+  Cluster cluster(world);
+  for (uint64_t count = world.random.draw_integer(2, 6); count > 0; --count) add_log(cluster);
+  FaultInjector injector(cluster);
+  // A log is also created during the faults.
+  world.scheduler.run_for(world.random.draw_duration(500ms, 3s));
+  add_log(cluster);
+  world.scheduler.run_for(world.random.draw_duration(1s, 3s));
+  injector.heal();
+  require_progress(cluster);
+  require_convergence(cluster);
+  require_idle_logs(cluster);
+
+  // No event of its own tells an idle log about this fault.
+  NodeHost& host = cluster.hosts[world.random.draw_index(cluster.hosts.size())];
+  host.cut_power(world.random.draw_duration(1ms, 2s));
+  require_progress(cluster);
+  require_convergence(cluster);
+}
+
+}  // namespace
+
+SimulationResult run_many_log_simulation(uint64_t seed, TraceSink trace_sink) {
+  return run_world(seed, std::move(trace_sink), draw_many_log_scenario(seed), run_many_log_phases);
+}
+
+std::vector<std::string> list_missing_many_log_events(const Counters& counters) {
+  std::vector<std::string> names{"catalog_log.epoch_changed", "catalog_log.idle", "catalog_log.idle_tick",
+                                 "fault.empty_disk",          "fault.old_disk",   "fault.sigterm",
+                                 "fault.total_power_loss",    "volume.failure",   "volume.read",
+                                 "volume.torn_flush"};
+  std::erase_if(names, [&](const std::string& name) { return counters.contains(name); });
+  return names;
+}
+
+}  // namespace rwal::simulation

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+
+#include "placement/catalog.h"
+#include "simulation/log_checker.h"
+#include "simulation/scenario.h"
+
+namespace rwal::simulation {
+
+/// One log of the cluster, with its checkers.
+struct SimulatedLog {
+  SimulatedLog(const Scenario& scenario, CatalogLog catalog_entry, std::string etcd_name)
+      : entry(std::move(catalog_entry)),
+        record_name(std::move(etcd_name)),
+        checker(scenario.racks, scenario.has_archive, history) {}
+
+  /// The initial log has no `replicas`.
+  [[nodiscard]] bool is_catalog_log() const { return !entry.replicas.empty(); }
+  [[nodiscard]] bool has_replica(const std::string& node) const {
+    return !is_catalog_log() || std::ranges::count(entry.replicas, node) > 0;
+  }
+
+  CatalogLog entry;
+  std::string record_name;
+  HistoryChecker history;
+  LogChecker checker;
+  uint64_t output_count = 0;  ///< Of a catalog log: the messages and the disk operations of its replicas.
+};
+
+}  // namespace rwal::simulation
