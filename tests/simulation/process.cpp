@@ -4,27 +4,20 @@
 
 namespace rwal::simulation {
 
-ConnectionId Process::connect(const std::string& address) { return network_.connect(*this, address); }
-
-void Process::send_with_priority(ConnectionId connection, const Message& message, SendPriority /*priority*/) {
-  network_.send(connection, message);
+void Process::handle_socket_event(NetworkEvent event) {
+  deliver_pending_events();
+  if (channels_.route_event(event)) deliver_event(std::move(event));
+  deliver_pending_events();
 }
 
-SegmentCounts Process::get_segment_counts(ConnectionId connection) {
-  return network_.get_segment_counts(connection);
+void Process::deliver_event(NetworkEvent event) {
+  if (!event.message) return handle_disconnect(event.connection);
+  handle_message(event.connection, std::move(*event.message));
 }
 
-Duration Process::get_idle_time(ConnectionId connection) { return network_.get_idle_time(connection); }
-
-Duration Process::get_send_idle_time(ConnectionId connection) {
-  return network_.get_send_idle_time(connection);
+void Process::deliver_pending_events() {
+  while (auto event = channels_.take_pending_event()) deliver_event(std::move(*event));
 }
-
-bool Process::is_host_responsive(ConnectionId connection, Duration /*duration*/) {
-  return network_.is_host_responsive(connection);
-}
-
-void Process::close(ConnectionId connection) { network_.close(connection); }
 
 void Process::post_event(Action event) {
   constexpr uint64_t kMaxWakeupNanoseconds = 50'000;
@@ -58,6 +51,7 @@ void Process::run_iteration() {
   for (const Action& event : current_events_) event();
   finish_events();
   current_events_.clear();
+  if (channels_.has_pending_events()) post_event([this] { deliver_pending_events(); });
 }
 
 }  // namespace rwal::simulation

@@ -3,12 +3,10 @@
 #include <string>
 #include <vector>
 
-#include "protocol/network.h"
-#include "simulation/context.h"
+#include "channel/channel_multiplexer.h"
+#include "simulation/simulated_sockets.h"
 
 namespace rwal::simulation {
-
-class SimulatedNetwork;
 
 /// One run of a program on a host: an event loop that can be paused and terminated. Scheduled actions refer
 /// to the object, so it lives until the simulation ends.
@@ -17,14 +15,27 @@ class Process : public Network {
   Process(Context& context, SimulatedNetwork& network, size_t host_index)
       : context_(context), network_(network), host_index_(host_index) {}
 
-  ConnectionId connect(const std::string& address) override;
-  void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override;
-  SegmentCounts get_segment_counts(ConnectionId connection) override;
-  Duration get_idle_time(ConnectionId connection) override;
-  Duration get_send_idle_time(ConnectionId connection) override;
-  bool is_host_responsive(ConnectionId connection, Duration duration) override;
-  void close(ConnectionId connection) override;
+  ConnectionId connect(const std::string& address) override { return channels_.connect(address); }
+  ConnectionId open_channel(const std::string& address, ConnectionPurpose purpose) override {
+    return channels_.open_channel(address, purpose);
+  }
+  void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override {
+    channels_.send_with_priority(connection, message, priority);
+  }
+  SegmentCounts get_segment_counts(ConnectionId connection) override {
+    return channels_.get_segment_counts(connection);
+  }
+  Duration get_idle_time(ConnectionId connection) override { return channels_.get_idle_time(connection); }
+  Duration get_send_idle_time(ConnectionId connection) override {
+    return channels_.get_send_idle_time(connection);
+  }
+  bool is_host_responsive(ConnectionId connection, Duration duration) override {
+    return channels_.is_host_responsive(connection, duration);
+  }
+  void close(ConnectionId connection) override { channels_.close(connection); }
 
+  /// Passes the event of a socket through the channels, to `handle_message` or `handle_disconnect`.
+  void handle_socket_event(NetworkEvent event);
   /// Runs `event` in the next iteration of the event loop, unless the process terminates first.
   void post_event(Action event);
   void post_event_after(Duration delay, Action event);
@@ -47,10 +58,14 @@ class Process : public Network {
 
  private:
   void run_iteration();
+  void deliver_event(NetworkEvent event);
+  void deliver_pending_events();
 
   Context& context_;
   SimulatedNetwork& network_;
   size_t host_index_;
+  SimulatedSockets sockets_{context_, network_, *this};
+  ChannelMultiplexer channels_{sockets_, {}};
   bool is_running_ = true;
   TimePoint resume_time_;
   std::vector<Action> posted_events_;

@@ -23,14 +23,15 @@ ConnectionId SimulatedNetwork::connect(Process& process, const std::string& addr
   return connection;
 }
 
-void SimulatedNetwork::send(ConnectionId connection, const Message& message) {
+void SimulatedNetwork::send_frame(ConnectionId connection, const SharedBytes& body) {
   if (!sockets_[connection].is_open) return;
-  const SharedBytes frame(encode_frame(message));
   Socket& receiver = sockets_[get_peer(connection)];
   if (const auto fault = link_faults_.find(std::minmax(sockets_[connection].host_index, receiver.host_index));
-      fault != link_faults_.end() && fault->second.drops_frame != nullptr)
-    receiver.is_silenced |= fault->second.drops_frame(message, frame.size());
-  transmit_packet(get_peer(connection), PacketKind::kFrame, frame.slice(kFrameHeaderBytes));
+      fault != link_faults_.end() && fault->second.drops_frame != nullptr) {
+    const Result<Message> message = decode_frame(connection, body).value().message;
+    receiver.is_silenced |= message && fault->second.drops_frame(*message, kFrameHeaderBytes + body.size());
+  }
+  transmit_packet(get_peer(connection), PacketKind::kFrame, body);
 }
 
 void SimulatedNetwork::close(ConnectionId connection) {
@@ -274,15 +275,25 @@ void SimulatedNetwork::dispatch_packet(ConnectionId receiver, const Packet& pack
   if (packet.kind == PacketKind::kClose) {
     context_.trace("{}>{} #{} disconnect", sender_name, receiver_name, receiver);
     socket.is_open = false;
-    socket.process->handle_disconnect(receiver);
+    socket.process->handle_socket_event({receiver, make_error({ErrorCode::kUnavailable, "closed"})});
     return;
   }
-  Result<Message> message = decode_message(packet.body);
-  if (!message) throw Violation("network: " + message.error().message);
+  Result<NetworkEvent> event = decode_frame(receiver, packet.body);
+  if (!event) throw Violation("network: " + event.error().message);
+  Result<Message>& message = event->message;
+  if (!message && event->header.kind != FrameKind::kClose)
+    throw Violation("network: " + message.error().message);
   if (context_.trace_sink) {
-    context_.trace("{}>{} #{} {}", sender_name, receiver_name, receiver, describe(*message));
+    const uint32_t channel = event->header.channel_number;
+    context_.trace("{}>{} #{}{} {}", sender_name, receiver_name, receiver,
+                   channel != 0 ? fmt::format(".{}", channel) : "",
+                   message ? describe(*message) : "disconnect");
   }
-  socket.process->handle_message(receiver, std::move(*message));
+  // Only the accepting end knows an origin.
+  if (auto* hello = message ? std::get_if<SocketHello>(&*message) : nullptr;
+      hello != nullptr && receiver % 2 == 1)
+    hello->origin.address = sender_name + ":0";
+  socket.process->handle_socket_event(std::move(*event));
 }
 
 bool SimulatedNetwork::is_blocked(ConnectionId receiver) const {

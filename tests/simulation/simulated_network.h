@@ -43,7 +43,7 @@ class SimulatedNetwork {
   void listen(Process& process) { hosts_[process.get_host_index()].listener = &process; }
 
   ConnectionId connect(Process& process, const std::string& address);
-  void send(ConnectionId connection, const Message& message);
+  void send_frame(ConnectionId connection, const SharedBytes& body);
   void close(ConnectionId connection);
   /// Counts only during a `LinkFault`.
   [[nodiscard]] SegmentCounts get_segment_counts(ConnectionId connection) const {
