@@ -31,8 +31,10 @@ class Node {
   Replica* wake_replica(ReplicaId id);
   /// Receives the results of `RecordStorePort`.
   MetadataBatcher& get_metadata_batcher() { return metadata_; }
-  /// Gives a started replica a tick in this round, even if it is idle.
-  void request_tick(ReplicaId id) { replicas_.request_tick(*replicas_.find_replica(id)); }
+  /// Gives a started replica a tick with its control path in this round, even if it is idle.
+  void request_tick(ReplicaId id) {
+    replicas_.request_tick(*replicas_.find_replica(id)).handle_health_change();
+  }
   void handle_message(ConnectionId connection, Message message);
   void handle_disconnect(ConnectionId connection) { connections_.handle_disconnect(connection); }
   /// Starts the replica. The store of the initial log must not fail.

@@ -28,6 +28,9 @@ void add_log(Cluster& cluster) {
 
 void require_idle_logs(Cluster& cluster) {
   for (LogClients& clients : cluster.catalog_clients) clients.set_enabled(false);
+  // A replica watches a slow disk until it recovers.
+  for (NodeHost& host : cluster.hosts)
+    host.get_disk().set_flush_latency(cluster.world.scenario.flush_latency);
   cluster.wait_until("idle: a replica keeps its timer", [&] {
     return std::ranges::all_of(cluster.hosts, &NodeHost::are_catalog_replicas_idle);
   });

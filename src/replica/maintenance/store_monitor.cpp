@@ -28,8 +28,11 @@ std::string format_lost_ranges(const StoreCheck& check) {
 
 std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> suspect_index) {
   const LogState& state = log_.get_state();
-  if (now_ < check_time_ && suspect_index == suspect_index_) return std::nullopt;
+  if ((now_ < check_time_ || (options_.shares_connections && is_idle())) && suspect_index == suspect_index_)
+    return std::nullopt;
   suspect_index_ = suspect_index;
+  checked_index_.reset();
+  planned_index_ = state.archived.batch_index;
   is_full_check_ =
       now_ >= full_check_time_ || suspect_index || last_check_.lost_lsn != Lsn{} || !has_scanned_history_;
   return StoreCheckJob{state.get_archive_view(),
@@ -42,6 +45,7 @@ std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> 
 
 void StoreMonitor::record_success(const StoreCheck& check) {
   last_check_ = check;
+  checked_index_ = planned_index_;
   has_scanned_history_ |= !check.missing_live_index && check.loss_scan.scanned_lsn == Lsn{};
   if (is_full_check_) full_check_time_ = now_ + kIntervalsPerFullCheck * options_.archive_interval;
   check_time_ = now_ + options_.archive_interval;
@@ -50,6 +54,12 @@ void StoreMonitor::record_success(const StoreCheck& check) {
 void StoreMonitor::restart_checks() {
   last_check_.missing_live_index.reset();
   check_time_ = full_check_time_ = now_;
+  checked_index_.reset();
+}
+
+bool StoreMonitor::is_idle() const {
+  return checked_index_ == log_.get_state().archived.batch_index && has_scanned_history_ && !suspect_index_ &&
+         !last_check_.missing_live_index && last_check_.lost_lsn == Lsn{};
 }
 
 void StoreMonitor::add_problems(std::vector<Problem>& problems) const {

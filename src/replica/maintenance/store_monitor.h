@@ -17,6 +17,9 @@ class StoreMonitor {
   void record_success(const StoreCheck& check);
   /// Call when the log has rewound its archive.
   void restart_checks();
+  /// Returns true if the last check found no fault, and nothing has been archived since. Only the initial log
+  /// repeats its checks in that state.
+  [[nodiscard]] bool is_idle() const;
   void add_problems(std::vector<Problem>& problems) const;
 
  private:
@@ -29,6 +32,8 @@ class StoreMonitor {
   bool is_full_check_ = false;
   bool has_scanned_history_ = false;  ///< The first pass of the loss scan has ended.
   std::optional<BatchIndex> suspect_index_;
+  std::optional<BatchIndex> checked_index_;  ///< The archived end when the last successful check started.
+  BatchIndex planned_index_;
 };
 
 }  // namespace rwal
