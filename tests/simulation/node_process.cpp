@@ -1,6 +1,7 @@
 #include "simulation/node_process.h"
 
 #include "archive/format/supersession_mark.h"
+#include "simulation/describe.h"
 
 namespace rwal::simulation {
 namespace {
@@ -70,7 +71,9 @@ void NodeProcess::send_with_priority(ConnectionId connection, const Message& mes
   if (const auto log = connection_logs_.find(connection);
       log != connection_logs_.end() && log->second != nullptr) {
     log->second->checker.record_sent_message(name_, message);
-    ++log->second->output_count;
+    if (is_in_extra_tick_)
+      throw Violation(fmt::format("lost_wakeup: an extra tick of the idle log_name={} on node={} sends {}",
+                                  log->second->entry.log_name, name_, describe(message)));
   }
   if (const auto* stream = std::get_if<StreamBatches>(&message);
       stream != nullptr && !stream->batches.empty() && priority == SendPriority::kBackground) {
@@ -143,14 +146,16 @@ void NodeProcess::check_idle_replica() {
       *std::next(replicas.begin(), static_cast<ptrdiff_t>(world_.random.draw_index(replicas.size())))->second;
   if (!is_idle(hosted) || node_.get_next_deadline() <= world_.get_time()) return;
   const SimulatedLog& log = *world_.find_log(hosted.get_log_name());
-  const uint64_t output_count = log.output_count;
+  const uint64_t disk_operation_count = log.disk_operation_count;
   world_.trace("{} gives an extra tick to {}", name_, hosted.get_log_name());
   node_.begin_events(world_.get_time());
   node_.request_tick(hosted.get_id());
+  is_in_extra_tick_ = true;
   node_.finish_events();
-  require(log.output_count == output_count,
-          "lost_wakeup: an extra tick of the idle log_name={} on node={} has output", hosted.get_log_name(),
-          name_);
+  is_in_extra_tick_ = false;
+  require(log.disk_operation_count == disk_operation_count,
+          "lost_wakeup: an extra tick of the idle log_name={} on node={} uses the disk",
+          hosted.get_log_name(), name_);
   world_.count_event("catalog_log.idle_tick");
 }
 

@@ -60,6 +60,7 @@ class NodeProcess final : public Process,
   const bool has_volume_ = world_.scenario.volume_options.node_budget > 0;
   std::map<ConnectionId, SimulatedLog*> connection_logs_;  ///< Null for a connection of the whole node.
   uint64_t catalog_generation_ = 0;
+  bool is_in_extra_tick_ = false;
   Node node_;
   TimePoint wakeup_time_ = TimePoint::max();  ///< Of the earliest scheduled round.
 };

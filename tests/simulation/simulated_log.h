@@ -25,7 +25,7 @@ struct SimulatedLog {
   std::string record_name;
   HistoryChecker history;
   LogChecker checker;
-  uint64_t output_count = 0;  ///< Of a catalog log: the messages and the disk operations of its replicas.
+  uint64_t disk_operation_count = 0;  ///< Of all replicas of a catalog log.
 };
 
 }  // namespace rwal::simulation

@@ -13,11 +13,11 @@ class VolumeDriver::StorePort final : public DiskPort {
     if (driver_.world_.trace_sink)
       driver_.world_.trace("{} {} submits {}", driver_.name_, log->entry.log_name, describe(command));
     log->checker.record_submitted_command(driver_.name_, command);
-    ++log->output_count;
+    ++log->disk_operation_count;
     driver_.commands_.push_back({replica_, std::move(command)});
   }
   void read_batches(uint64_t read_id, const ReadRequest& request) override {
-    ++log->output_count;
+    ++log->disk_operation_count;
     driver_.process_.post_event_after(
         driver_.disk_.draw_latency(), [=, &driver = driver_, replica = replica_] {
           driver.process_.post_event_after(driver.disk_.draw_latency(),
