@@ -21,7 +21,7 @@ class TickSchedule {
 
   /// A replica becomes idle only after a whole period without an event, so that delayed output has left.
   void record_event() {
-    has_event_ = true;
+    event_time_ = now_;
     activity_ = std::min(activity_, Activity::kSteady);
   }
   /// Makes the next tick a control tick.
@@ -29,10 +29,10 @@ class TickSchedule {
   void record_control_tick(const LogPosition& end) {
     control_time_ = now_;
     control_offset_ = end.offset;
-    had_event_ = std::exchange(has_event_, false);
   }
   void set_activity(Activity activity) {
-    activity_ = has_event_ || had_event_ ? std::min(activity, Activity::kSteady) : activity;
+    activity_ = now_ < event_time_ + options_.get_report_interval() ? std::min(activity, Activity::kSteady)
+                                                                    : activity;
   }
 
   [[nodiscard]] Activity get_activity() const { return activity_; }
@@ -63,8 +63,7 @@ class TickSchedule {
   Activity activity_ = Activity::kChanging;
   TimePoint control_time_;
   uint64_t control_offset_ = 0;
-  bool has_event_ = false;  ///< Since the last control tick.
-  bool had_event_ = false;  ///< Between the last two control ticks.
+  TimePoint event_time_;
 };
 
 }  // namespace rwal

@@ -19,8 +19,9 @@ void ArchiveDriver::submit_job(uint64_t job_id, ArchiveJob job) {
     const uint64_t initial_bytes = store.get_transferred_bytes();
     const ArchiveJobResult result = run_job(job);
     transfer_bytes(job_id, store.get_transferred_bytes() - initial_bytes, [=, this] {
+      Replica& replica = owner_.wake_replica();
       transferred_bytes_.erase(job_id);
-      owner_.wake_replica().handle_archive_result(job_id, result);
+      replica.handle_archive_result(job_id, result);
     });
   });
 }

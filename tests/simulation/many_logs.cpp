@@ -27,6 +27,8 @@ void add_log(Cluster& cluster) {
 }
 
 void require_idle_logs(Cluster& cluster) {
+  // Its replicas keep their timers while they report that problem.
+  if (cluster.world.scenario.has_archive && !cluster.world.scenario.node_without_archive.empty()) return;
   for (LogClients& clients : cluster.catalog_clients) clients.set_enabled(false);
   // A replica watches a slow disk until it recovers.
   for (NodeHost& host : cluster.hosts)

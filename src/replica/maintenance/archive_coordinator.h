@@ -44,6 +44,11 @@ class ArchiveCoordinator {
   [[nodiscard]] std::optional<BatchIndex> find_missing_index() const {
     return count_stores(log_.get_state()).missing_index;
   }
+  /// Returns true if `assign_roles` can change with time alone.
+  [[nodiscard]] bool has_penalized_node() const {
+    return slow_nodes_.has_demoted_node() ||
+           std::ranges::any_of(excluded_until_, [this](const auto& entry) { return now_ < entry.second; });
+  }
 
  private:
   struct StoreCounts {

@@ -79,8 +79,9 @@ void Archiver::request_recycling_check(BatchIndex index) {
 bool Archiver::is_idle(bool is_archive_required) const {
   if (archive_ == nullptr && !is_archive_required) return true;
   const LogState& state = log_.get_state();
-  if (!jobs_.is_empty() || (archive_ != nullptr && !monitor_.is_idle()) ||
-      state.archived.lsn < state.end.lsn || state.archive.last_change_index > state.archived.batch_index ||
+  if (!jobs_.is_empty() || coordinator_.has_penalized_node() ||
+      (archive_ != nullptr && !monitor_.is_idle()) || state.archived.lsn < state.end.lsn ||
+      state.archive.last_change_index > state.archived.batch_index ||
       report_.requested_check_index > state.trimmed.batch_index)
     return false;
   std::vector<Problem> problems;

@@ -23,6 +23,7 @@ class SlowArchiverDetector {
 
   /// Each call lists the same steps, or none during an outage of the store.
   void update_backlogs(const std::vector<ArchiveBacklog>& backlogs);
+  [[nodiscard]] bool has_demoted_node() const { return now_ < demotion_end_time_; }
   [[nodiscard]] bool is_demoted(const std::string& node) const {
     return node == demoted_node_ && now_ < demotion_end_time_;
   }
