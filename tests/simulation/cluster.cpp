@@ -7,8 +7,6 @@
 namespace rwal::simulation {
 namespace {
 
-constexpr Duration kLivenessTimeout = 30s;
-
 std::deque<NodeHost> create_hosts(World& world) {
   std::deque<NodeHost> hosts;
   for (const auto& [node, rack] : world.scenario.racks) hosts.emplace_back(world, node);
@@ -29,8 +27,8 @@ NodeHost& Cluster::get_host(std::string_view node) {
                        [&](const NodeHost& host) { return host.get_node() == node; });
 }
 
-void Cluster::wait_until(std::string_view failure, const std::function<bool()>& is_done) {
-  for (const TimePoint deadline = world.get_time() + kLivenessTimeout; world.get_time() < deadline;) {
+void Cluster::wait_until(std::string_view failure, const std::function<bool()>& is_done, Duration timeout) {
+  for (const TimePoint deadline = world.get_time() + timeout; world.get_time() < deadline;) {
     if (is_done()) return;
     world.scheduler.run_for(50ms);
   }

@@ -35,7 +35,7 @@ struct Cluster {
   NodeHost& get_host(std::string_view node);
   /// Runs the simulation until `is_done` returns true. At the timeout, throws a violation that starts with
   /// `failure` and lists the status of each node.
-  void wait_until(std::string_view failure, const std::function<bool()>& is_done);
+  void wait_until(std::string_view failure, const std::function<bool()>& is_done, Duration timeout = 30s);
 
   World& world;
   std::deque<NodeHost> hosts;  ///< By host index.

@@ -12,7 +12,7 @@ Duration ConsumerClient::run_step() {
   }
   if (world.get_time() >= hold_end_) checkpoint_lsn_ = std::max(checkpoint_lsn_, select_checkpoint_lsn());
   if (confirmed_checkpoint_lsn_ < checkpoint_lsn_) {
-    send_request(AdvanceCheckpoint{{"audit", checkpoint_lsn_}},
+    send_request(create_checkpoint("audit", checkpoint_lsn_),
                  [this, lsn = std::optional(checkpoint_lsn_)](const Result<ResponseBody>& response) {
                    if (response) confirmed_checkpoint_lsn_ = std::max(confirmed_checkpoint_lsn_, lsn);
                  });
@@ -20,6 +20,10 @@ Duration ConsumerClient::run_step() {
   // As the only consumer, the second one could release what this one needs.
   if (confirmed_checkpoint_lsn_) change_second_consumer();
   return world.random.draw_duration(20ms, 600ms);
+}
+
+AdvanceCheckpoint ConsumerClient::create_checkpoint(std::string consumer, Lsn lsn) const {
+  return {.checkpoint = {std::move(consumer), lsn}, .position_log_id = get_log().entry.log_id};
 }
 
 Lsn ConsumerClient::select_checkpoint_lsn() {
@@ -36,7 +40,7 @@ Lsn ConsumerClient::select_checkpoint_lsn() {
 void ConsumerClient::change_second_consumer() {
   Random& random = get_world().random;
   if (random.draw_bool(0.1)) {
-    send_request(AdvanceCheckpoint{{"backup", Lsn{random.draw_integer(0, get_read_lsn().value)}}});
+    send_request(create_checkpoint("backup", Lsn{random.draw_integer(0, get_read_lsn().value)}));
   } else if (random.draw_bool(0.25)) {
     send_request(ConsumerRemovalRecord{"backup"});
   }

@@ -20,6 +20,7 @@ class ConsumerClient final : public ClientProcess {
 
  private:
   Duration run_step() override;
+  [[nodiscard]] AdvanceCheckpoint create_checkpoint(std::string consumer, Lsn lsn) const;
   [[nodiscard]] Lsn select_checkpoint_lsn();
   void change_second_consumer();
   void open_reader(Lsn from_lsn);

@@ -7,6 +7,9 @@
 namespace rwal::simulation {
 namespace {
 
+/// A primary keeps its timer while it excludes a node from archiving.
+constexpr Duration kMaxArchivePenalty = 240s;
+
 Scenario draw_many_log_scenario(uint64_t seed) {
   Random random(~(seed + read_seed_offset()));
   Scenario scenario = draw_scenario(random);
@@ -33,9 +36,10 @@ void require_idle_logs(Cluster& cluster) {
   // A replica watches a slow disk until it recovers.
   for (NodeHost& host : cluster.hosts)
     host.get_disk().set_flush_latency(cluster.world.scenario.flush_latency);
-  cluster.wait_until("idle: a replica keeps its timer", [&] {
-    return std::ranges::all_of(cluster.hosts, &NodeHost::are_catalog_replicas_idle);
-  });
+  cluster.wait_until(
+      "idle: a replica keeps its timer",
+      [&] { return std::ranges::all_of(cluster.hosts, &NodeHost::are_catalog_replicas_idle); },
+      kMaxArchivePenalty);
   cluster.world.count_event("catalog_log.idle");
   for (LogClients& clients : cluster.catalog_clients) clients.set_enabled(true);
 }

@@ -180,6 +180,12 @@ void PeerTable::handle_heartbeat(ConnectionId connection, const PeerHello& hello
     close_connections(peer);
   const bool is_new_process = std::exchange(peer.member, hello.sender) != hello.sender;
   peer.rack = hello.rack;
+  // A connection that its sender has replaced can deliver a report after the new one, and no later report may
+  // follow. If the previous connection is the sender's current one, closing it makes the sender report again.
+  if (options_.sends_reports && peer.heartbeat_connection != 0 && peer.heartbeat_connection != connection) {
+    network_.close(peer.heartbeat_connection);
+    hellos_.erase(peer.heartbeat_connection);
+  }
   peer.state = std::move(heartbeat);
   peer.heartbeat_connection = connection;
   peer.node_incarnation = hello.node_incarnation;
