@@ -26,6 +26,7 @@ class DiskModel final : public FileSystem {
   [[noreturn]] void lose_power();
 
   Result<std::vector<std::string>> list_files() override { return files_->list_files(); }
+  Result<bool> has_file(const std::string& name) override { return files_->has_file(name); }
   Result<std::shared_ptr<File>> open_file(const std::string& name) override;
   Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
     return files_->rename_file(old_name, new_name);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdlib>
 #include <memory>
 #include <span>
@@ -71,6 +72,10 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
   virtual Result<std::vector<std::string>> list_files() = 0;
+  virtual Result<bool> has_file(const std::string& name) {
+    RWAL_ASSIGN_OR_RETURN(const auto names, list_files());
+    return std::find(names.begin(), names.end(), name) != names.end();
+  }
   /// Creates the file if it is missing. What an earlier process wrote to it is durable afterwards.
   virtual Result<std::shared_ptr<File>> open_file(const std::string& name) = 0;
   /// Atomically replaces `new_name`.

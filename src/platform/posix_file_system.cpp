@@ -28,6 +28,12 @@ tl::unexpected<Error> make_system_error(std::string_view operation, const fs::pa
                     std::generic_category().message(number));
 }
 
+using InodeId = std::array<uint64_t, 3>;
+
+InodeId get_inode_id(const struct statx& status) {
+  return {status.stx_dev_major, status.stx_dev_minor, status.stx_ino};
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, fs::path path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -40,6 +46,9 @@ class PosixFile final : public File {
     const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (descriptor < 0) return make_system_error("open", path);
     auto file = std::make_shared<PosixFile>(descriptor, path);
+    struct statx status {};
+    if (statx(descriptor, "", AT_EMPTY_PATH, STATX_INO, &status) != 0) return make_system_error("stat", path);
+    file->inode_id_ = get_inode_id(status);
     // A file system that has become read-only fails each sync.
     if (mode == AccessMode::kReadWrite) RWAL_RETURN_IF_ERROR(file->sync_inode());
     return file;
@@ -100,16 +109,12 @@ class PosixFile final : public File {
 
   Result<bool> has_path(const fs::path& path) {
     // A query of the timestamps would make the next write update the inode.
-    struct statx opened {};
     struct statx named {};
-    if (statx(descriptor_, "", AT_EMPTY_PATH, STATX_INO, &opened) != 0)
-      return make_system_error("stat", path_);
     if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO, &named) != 0) {
       if (errno == ENOENT) return false;
       return make_system_error("stat", path);
     }
-    return opened.stx_ino == named.stx_ino && opened.stx_dev_major == named.stx_dev_major &&
-           opened.stx_dev_minor == named.stx_dev_minor;
+    return get_inode_id(named) == inode_id_;
   }
 
   Result<void> sync() override {
@@ -156,6 +161,7 @@ class PosixFile final : public File {
   ConcurrentWriter concurrent_writer_;
   bool is_direct_ = false;
   int descriptor_;
+  InodeId inode_id_{};
   fs::path path_;
 };
 
@@ -178,6 +184,15 @@ class PosixFileSystem final : public FileSystem {
     if (error && error != std::errc::no_such_file_or_directory)
       return make_system_error("list", path_, error.value());
     return names;
+  }
+
+  Result<bool> has_file(const std::string& name) override {
+    const fs::path path = path_ / name;
+    // A dangling symbolic link counts, so that its file is not taken for one that never existed.
+    if (struct statx status{}; statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO, &status) == 0)
+      return true;
+    if (errno == ENOENT) return false;
+    return make_system_error("stat", path);
   }
 
   Result<std::shared_ptr<File>> open_file(const std::string& name) override {

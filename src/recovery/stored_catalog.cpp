@@ -16,8 +16,8 @@ constexpr const char* kNewCatalogFileName = "catalog.new";
 }  // namespace
 
 Result<Catalog> read_stored_catalog(FileSystem& files) {
-  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
-  if (std::ranges::count(names, kCatalogFileName) == 0) return {};
+  RWAL_ASSIGN_OR_RETURN(const bool has_copy, files.has_file(kCatalogFileName));
+  if (!has_copy) return {};
   RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(kCatalogFileName));
   RWAL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
   RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes, read_range(*file, 0, round_down_to_block(size)));

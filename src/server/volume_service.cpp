@@ -224,6 +224,7 @@ void VolumeService::flush_volume(TimePoint dispatch_time) {
   {
     const std::lock_guard lock(mutex_);
     is_growth_due_ = true;
+    growth_delay_ = small_flush_duration_ / 2;
   }
   maintenance_condition_.notify_one();
 }
@@ -238,7 +239,11 @@ void VolumeService::run_maintenance() {
     if (is_stopped_) return;
     const TimePoint now = TimePoint::clock::now();
     const bool grows = std::exchange(is_growth_due_, false) && now >= growth_time;
+    const Duration growth_delay = growth_delay_;
     lock.unlock();
+    // A write that extends the file excludes the writes of the next flush, so it runs during that flush's
+    // sync.
+    if (grows) std::this_thread::sleep_for(growth_delay);
     if (grows || (growth_time != TimePoint{} && now >= growth_time)) {
       const Result<bool> has_grown = volume_->grow_file();
       if (!has_grown)

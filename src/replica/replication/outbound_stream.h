@@ -50,6 +50,12 @@ class OutboundStream {
   [[nodiscard]] uint64_t get_id() const { return id_; }
   [[nodiscard]] bool has_delivered_batch() const { return has_delivered_batch_; }
   [[nodiscard]] bool is_standby() const { return is_standby_; }
+  /// Returns true until the follower has what was committed when the stream started, and while it lacks more
+  /// than any admission window holds.
+  [[nodiscard]] bool is_lagging() const {
+    return !ack_ || ack_->durable_end.offset <
+                        std::max(initial_offset_, subtract_saturating(log_.get_end().offset, 64 * kMiB));
+  }
   [[nodiscard]] const std::optional<StreamAck>& get_ack() const { return ack_; }
   /// A reseed waits briefly for a trim, so that it copies only what is not released.
   [[nodiscard]] const std::optional<LogPosition>& get_awaited_trim() const { return awaited_trim_; }
@@ -81,6 +87,7 @@ class OutboundStream {
   const bool is_relay_;
   const Epoch epoch_;
   const uint64_t id_;
+  const uint64_t initial_offset_ = log_.get_committed_end().offset;
   bool is_standby_ = false;
   bool has_delivered_batch_ = false;
   SpareFeed feed_ = SpareFeed::kDirect;

@@ -37,7 +37,11 @@ void Sequencer::visit_space_reports(Visitor visit) const {
   for (const auto& [node, stream] : shipper_->get_streams()) {
     // A spare whose padding fills its budget first counts too, or it could not become a standby.
     const std::optional<StreamAck>& ack = stream.get_ack();
-    if (ack && (stream.is_standby() || !ack->space.is_file_system_full)) visit(node, ack->space);
+    if (!ack) continue;
+    // Other logs can fill a volume, which must not stop this one for a copy that cannot take over anyway.
+    const bool is_ignored =
+        ack->space.is_file_system_full || (log_.get_storage().is_shared && stream.is_lagging());
+    if (stream.is_standby() || !is_ignored) visit(node, ack->space);
   }
 }
 
@@ -204,8 +208,10 @@ Result<void> Sequencer::check_log_space(SpaceClass space_class) const {
     const bool is_spare = shipper_->get_epoch().find_member(node) == nullptr;
     if (is_spare && (space_class != SpaceClass::kCommit || !result)) return;
     if (space.oldest_segment_end && retention_.is_released(tail_, *space.oldest_segment_end)) return;
-    result = make_error(ErrorCode::kLogFull, "node={} has free_bytes={} of log_budget={}{}: {}", node,
-                        space.free_bytes, options_.log_budget,
+    const std::string_view other_limit =
+        log_.get_storage().is_shared ? " or of its share of node_budget" : "";
+    result = make_error(ErrorCode::kLogFull, "node={} has free_bytes={} of log_budget={}{}{}: {}", node,
+                        space.free_bytes, options_.log_budget, other_limit,
                         space.is_file_system_full ? " and a full file system" : "",
                         holds_one_segment(space) ? "it has no closed segment that a trim could free"
                                                  : retention_.describe_holder(tail_).description);

@@ -53,8 +53,11 @@ void StorageReporter::add_retention_problems(const Sequencer& sequencer, NodeSta
          "log_full"});
   } else if (status.held_bytes > options_.log_budget / 2 ||
              retention_.get_released_lsn(log_.get_state()) < sequencer.find_min_checkpoint_lsn()) {
-    status.problems.push_back({fmt::format("more than half of log_budget is in use: {}", holder.description),
-                               holder.action, "log_half_full"});
+    const std::string_view other_limit =
+        log_.get_storage().is_shared ? ", or of the log's share of node_budget," : "";
+    status.problems.push_back(
+        {fmt::format("more than half of log_budget{} is in use: {}", other_limit, holder.description),
+         holder.action, "log_half_full"});
   }
   if (progress_.is_archive_stalled()) {
     status.problems.push_back({fmt::format("archiving is stalled at archived_lsn={}, below commit_lsn={}",

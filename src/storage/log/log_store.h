@@ -167,6 +167,8 @@ class LogStore {
   std::atomic<bool> is_modified_ = false;  ///< May be read without the mutex.
   Result<void> failure_;
 
+  std::mutex index_mutex_;  ///< Held while a read builds the index of a segment. Precedes `mutex_`.
+
   /// Never held during I/O. Guards the members below it. Adding or removing a segment needs both mutexes.
   mutable std::mutex mutex_;
   std::deque<Segment> segments_;

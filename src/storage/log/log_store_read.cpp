@@ -50,6 +50,11 @@ Result<LogStore::SegmentRead> LogStore::read_segment(ReadRequest request) {
     if (segment.index.empty()) {
       Segment scanned = segment;
       lock.unlock();
+      // A catch-up starts several reads of one segment at once. The first builds the index for all.
+      const std::lock_guard index_lock(index_mutex_);
+      lock.lock();
+      if (const Segment* current = find_segment(id); current == nullptr || !current->index.empty()) continue;
+      lock.unlock();
       const Result<void> result = build_index(scanned, end, segment_bytes_);
       lock.lock();
       if (Segment* current = find_segment(id); result && current != nullptr) {

@@ -114,8 +114,8 @@ std::mutex& get_identity_mutex() {
 
 /// Returns the version with which the identity is written. The volume shows it if the identity is lost.
 Result<uint32_t> select_identity_version(FileSystem& files) {
-  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
-  return has_name(names, kVolumeName) ? kVolumeDirectoryVersion : kStorageFormatVersion;
+  RWAL_ASSIGN_OR_RETURN(const bool has_volume, files.has_file(kVolumeName));
+  return has_volume ? kVolumeDirectoryVersion : kStorageFormatVersion;
 }
 
 Result<void> replace_identity(FileSystem& files, const StoreIdentity& identity, uint32_t version) {
@@ -131,8 +131,9 @@ Result<void> overwrite_identity(FileSystem& files, std::optional<StoreIdentity> 
                                 uint32_t min_version) {
   RWAL_ASSIGN_OR_RETURN(const auto file, files.open_file(kIdentityName));
   RWAL_ASSIGN_OR_RETURN(const auto copies, read_identity_copies(*file));
-  uint32_t version = min_version;
-  for (const auto& [offset, envelope] : copies) version = std::max(version, envelope ? envelope->version : 0);
+  RWAL_ASSIGN_OR_RETURN(uint32_t version,
+                        copies[0].envelope ? copies[0].envelope->version : select_identity_version(files));
+  version = std::max({version, min_version, copies[1].envelope ? copies[1].envelope->version : 0});
   if (!identity && !copies[0].envelope) return make_read_error(kIdentityName, copies[0].envelope.error());
   if (!identity) identity = copies[0].envelope->value;
   const std::string block = encode_identity_block(*identity, version);
@@ -181,14 +182,13 @@ Result<void> write_identity(FileSystem& files, const StoreIdentity& identity) {
 
 Result<void> repair_identity(FileSystem& files, const StoreIdentity& identity) {
   const std::lock_guard lock(get_identity_mutex());
-  RWAL_ASSIGN_OR_RETURN(const uint32_t version, select_identity_version(files));
-  return overwrite_identity(files, identity, version);
+  return overwrite_identity(files, identity, kStorageFormatVersion);
 }
 
 Result<void> raise_directory_version(FileSystem& files) {
   const std::lock_guard lock(get_identity_mutex());
-  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
-  if (has_name(names, kIdentityName)) return overwrite_identity(files, std::nullopt, kVolumeDirectoryVersion);
+  RWAL_ASSIGN_OR_RETURN(const bool has_identity, files.has_file(kIdentityName));
+  if (has_identity) return overwrite_identity(files, std::nullopt, kVolumeDirectoryVersion);
   RWAL_RETURN_IF_ERROR(read_identity(files));
   return replace_identity(files, {}, kVolumeDirectoryVersion);
 }

@@ -79,14 +79,16 @@ void Volume::FlushPlanner::add_turns() {
       add_turn(*session, UINT64_MAX);
     }
   }
+  // Small stores and their write-backs never take the half that belongs to the large ones.
+  const uint64_t max_bytes = std::max(max_bytes_, builder_.get_byte_count() + max_bytes_ / 2);
   // What a store leaves of its equal share goes to the larger ones.
   const uint64_t share_bytes =
-      subtract_saturating(max_bytes_, builder_.get_byte_count()) / std::max<size_t>(large_sessions.size(), 1);
+      (max_bytes - builder_.get_byte_count()) / std::max<size_t>(large_sessions.size(), 1);
   std::ranges::stable_partition(large_sessions, [&](const StoreSession* session) {
     return session->pending_bytes <= share_bytes && session->pending_edit_count == 0;
   });
   for (size_t index = 0; index < large_sessions.size(); ++index) {
-    const uint64_t remaining_bytes = subtract_saturating(max_bytes_, builder_.get_byte_count());
+    const uint64_t remaining_bytes = subtract_saturating(max_bytes, builder_.get_byte_count());
     if (index > 0 && (remaining_bytes == 0 || builder_.get_record_bytes() >= 3 * max_record_bytes_ / 2))
       break;
     add_turn(*large_sessions[index],

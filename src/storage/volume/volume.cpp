@@ -50,10 +50,7 @@ Volume::Volume(std::shared_ptr<File> file, const VolumeOptions& options, Recover
   space_.measure_table(table_);
 }
 
-Result<bool> Volume::exists(FileSystem& files) {
-  RWAL_ASSIGN_OR_RETURN(const auto names, files.list_files());
-  return std::ranges::find(names, kVolumeName) != names.end();
-}
+Result<bool> Volume::exists(FileSystem& files) { return files.has_file(kVolumeName); }
 
 Result<std::unique_ptr<Volume>> Volume::open(FileSystem& files, const VolumeOptions& options) {
   RWAL_RETURN_IF_ERROR(raise_directory_version(files));
@@ -103,7 +100,7 @@ Result<void> Volume::prepare_file(const std::vector<ExtentNumber>& used_extents)
 
 Result<void> Volume::open_store(StoreHandle handle, const StoreDescription& description,
                                 uint64_t log_budget) {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   auto entry = store_numbers_.find(description.log_id);
   if (entry == store_numbers_.end()) {
     const uint64_t max_store_count =
@@ -126,8 +123,10 @@ Result<void> Volume::open_store(StoreHandle handle, const StoreDescription& desc
     return make_error(ErrorCode::kAlreadyExists, "the store of log_id={:016x} is open", description.log_id);
   store_sessions_[number] =
       &sessions_.try_emplace(handle, handle, number, table_.stores[number], log_budget).first->second;
-  lock.unlock();
-  update_store(handle, description, log_budget);
+  if (table_.stores[number].description != description) {
+    pending_changes_.push_back({{{number, DescribeStore{description}}}});
+    has_new_work_ = true;
+  }
   return {};
 }
 
@@ -146,7 +145,7 @@ void Volume::update_store(StoreHandle handle, const StoreDescription& descriptio
   StoreSession* session = find_session(handle);
   if (session == nullptr) return;
   if (std::exchange(session->account.log_budget, log_budget) != log_budget) request_report(*session);
-  if (session->store.description == description) return;
+  if (session->store.description == description && pending_changes_.empty()) return;
   pending_changes_.push_back({{{session->number, DescribeStore{description}}}});
   has_new_work_ = true;
 }

@@ -28,5 +28,20 @@ TEST(LocalLogTest, OmitsSegmentEndsOfBatchesThatPendingTruncationDiscards) {
   EXPECT_EQ(log.get_storage().segment_ends, expected_ends);
 }
 
+struct SnapshotCounter : NullEnvironment {
+  void submit_command(StorageCommand command) override {
+    snapshot_count += std::holds_alternative<SaveSnapshot>(command) ? 1 : 0;
+  }
+
+  int snapshot_count = 0;
+};
+
+TEST(LocalLogTest, ReplacesADamagedSnapshotOnce) {
+  SnapshotCounter environment;
+  ReplicaComponents node({.node = "n1"}, {environment, environment, environment, environment});
+  for (int count = 0; count < 2; ++count) node.log.handle_storage_progress(0, {.needs_snapshot = true});
+  EXPECT_EQ(environment.snapshot_count, 1);
+}
+
 }  // namespace
 }  // namespace rwal

@@ -48,6 +48,19 @@ TEST_F(OutboundStreamTest, TimesOutWithoutAcknowledgmentsEvenIfNothingIsInFlight
   EXPECT_FALSE(stream.check_timeout());
 }
 
+TEST_F(OutboundStreamTest, AFollowerLagsUntilItHasWhatWasCommittedAtTheStart) {
+  for (const Batch& batch : create_sample_log()) node.log.append_batch(batch);
+  node.log.commit_through(node.log.get_end().batch_index);
+  OutboundStream later_stream(node.options, node.now, node.network, node.observer, node.retention,
+                              last_stream_id, node.log, node.loader, {.connection = 2});
+  ASSERT_TRUE(later_stream.handle_started({.incarnation = 1, .end = node.log.get_end()}));
+  ASSERT_TRUE(
+      later_stream.handle_ack({.epoch = Epoch{1}, .durable_end = create_sample_log().front().get_end()}));
+  EXPECT_TRUE(later_stream.is_lagging());
+  ASSERT_TRUE(later_stream.handle_ack({.epoch = Epoch{1}, .durable_end = node.log.get_end()}));
+  EXPECT_FALSE(later_stream.is_lagging());
+}
+
 /// Each message adds one unacknowledged byte to its connection.
 struct QueueingNetwork : NullEnvironment {
   void send_with_priority(ConnectionId connection, const Message& /*message*/,

@@ -31,6 +31,23 @@ TEST_F(RetentionTest, DoesNotReleasePositionOfDiscardedBatch) {
   EXPECT_TRUE(node_.retention.is_released(state, node_.log.get_end()));
 }
 
+TEST_F(RetentionTest, RequestsATrimForOtherLogsAndReservesLittleInAVolume) {
+  const LogPosition end = node_.log.get_end();
+  node_.log.commit_through(end.batch_index);
+  StorageState storage{.durable_end = end,
+                       .capacity_bytes = 100 * kMiB,
+                       .segment_bytes = kMiB,
+                       .free_bytes = 99 * kMiB,
+                       .segment_ends = {end},
+                       .is_shared = true};
+  node_.log.handle_storage_progress(0, storage);
+  EXPECT_LT(node_.retention.get_required_space(SpaceClass::kCommit), 256 * kKiB);
+  EXPECT_FALSE(node_.retention.create_space_report().requested_trim);
+  storage.requested_trim_bytes = 1;
+  node_.log.handle_storage_progress(0, storage);
+  EXPECT_EQ(node_.retention.create_space_report().requested_trim, end);
+}
+
 TEST_F(RetentionTest, DoesNotRecordDiscardedBatchAsArchived) {
   Sequencer& sequencer = node_.primary.find_services()->sequencer;
   ArchiveReport report{.has_store = true, .verified = VerifiedRange{{}, {old_log_.back().get_end()}}};

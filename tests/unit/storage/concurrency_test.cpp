@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <thread>
 
+#include "platform/disk_model.h"
 #include "platform/posix_file_system.h"
 #include "storage/log/log_store.h"
 #include "support/sample_batches.h"
@@ -10,7 +12,15 @@
 namespace rwal {
 namespace {
 
-class ConcurrencyTest : public testing::Test, private RecoveryHandler {
+/// Returns 0 if the kernel does not count them.
+uint64_t read_process_read_bytes() {
+  std::string key;
+  uint64_t byte_count = 0;
+  std::ifstream("/proc/self/io") >> key >> byte_count;
+  return byte_count;
+}
+
+class ConcurrencyTest : public testing::Test, protected RecoveryHandler {
  protected:
   void execute_command(const StorageCommand& command) {
     ASSERT_TRUE(store_->execute_commands({&command, 1}));
@@ -55,6 +65,34 @@ TEST_F(ConcurrencyTest, ReaderAndScrubSeeNoDamageDuringRecyclingAndTruncation) {
     execute_command(SaveSnapshot{{retained_ends.back(), retained_ends.front()}});
     ASSERT_FALSE(store_->get_state().damaged_range);
   }
+}
+
+TEST_F(ConcurrencyTest, ConcurrentReadsBuildTheIndexOfASegmentOnce) {
+  constexpr uint64_t kSegmentBytes = 4 * kMiB;
+  const TemporaryDirectory directory;
+  DiskModel disk(open_data_directory(directory.get_path()).value(), {}, 0);
+  const LogStoreOptions options{LogId{1}, 8 * kSegmentBytes, kSegmentBytes};
+  auto store = LogStore::open(disk, options, *this).value();
+  LogPosition end;
+  while (store->get_state().segment_ends.empty()) {
+    const Batch batch = create_batch(end, std::string(100'000, 'r'));
+    const StorageCommand command = AppendBatch{batch};
+    ASSERT_TRUE(store->execute_commands({&command, 1}));
+    end = batch.get_end();
+  }
+  const StorageCommand snapshot = SaveSnapshot{{end}};
+  ASSERT_TRUE(store->execute_commands({&snapshot, 1}));
+  store.reset();
+  store = LogStore::open(disk, options, *this).value();
+
+  disk.inject_fault({.stall = std::chrono::milliseconds(50)});
+  const uint64_t old_bytes = read_process_read_bytes();
+  {
+    std::array<std::jthread, 4> readers;
+    for (std::jthread& reader : readers)
+      reader = std::jthread([&] { EXPECT_TRUE(store->read_batches({BatchIndex{1}})); });
+  }
+  EXPECT_LT(read_process_read_bytes() - old_bytes, 2 * kSegmentBytes);
 }
 
 }  // namespace
