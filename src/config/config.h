@@ -46,6 +46,7 @@ struct ClusterConfig {
   uint64_t network_threads = 0;  ///< 0 derives the count from the number of cores.
   Duration poll_duration{};
   Duration failure_timeout = std::chrono::milliseconds(250);
+  Duration replacement_delay = std::chrono::minutes(10);
   std::string archive_url;  ///< As written, so that nodes can compare it. See `resolve_url_paths`.
   std::filesystem::path base_directory;  ///< The directory of the file.
   Duration min_archive_retention = std::chrono::days(30);

@@ -52,27 +52,36 @@ Result<CatalogHead> decode_catalog_head(std::string_view text) {
 }
 
 std::string encode_catalog_log(const CatalogLog& log) {
-  return json{{"version", kCatalogFormatVersion},
-              {"log_id", fmt::format("{:016x}", log.log_id)},
-              {"log_budget", log.settings.log_budget},
-              {"primary_rack", log.settings.primary_rack},
-              {"replicas", log.replicas}}
-      .dump();
+  json value{{"version", kCatalogFormatVersion},
+             {"log_id", format_log_id(log.log_id)},
+             {"log_budget", log.settings.log_budget},
+             {"primary_rack", log.settings.primary_rack},
+             {"replicas", log.replicas}};
+  if (log.move)
+    value["move"] = {
+        {"source", log.move->source}, {"target", log.move->target}, {"reason", log.move->reason}};
+  return value.dump();
 }
 
 Result<CatalogLog> decode_catalog_log(std::string log_name, std::string_view text) {
   return decode_catalog_value<CatalogLog>(text, [&](const json& value) {
-    return CatalogLog{.log_name = std::move(log_name),
-                      .log_id = {std::stoull(value.at("log_id").get<std::string>(), nullptr, 16)},
-                      .settings = {value.at("log_budget"), value.at("primary_rack")},
-                      .replicas = value.at("replicas")};
+    CatalogLog log{.log_name = std::move(log_name),
+                   .log_id = {std::stoull(value.at("log_id").get<std::string>(), nullptr, 16)},
+                   .settings = {value.at("log_budget"), value.at("primary_rack")},
+                   .replicas = value.at("replicas")};
+    if (const auto move = value.find("move"); move != value.end())
+      log.move = {move->at("source"), move->at("target"), move->at("reason")};
+    return log;
   });
 }
 
 uint64_t compute_logs_checksum(const std::map<std::string, CatalogLog>& logs) {
   uint64_t sum = 0;
-  for (const auto& [log_name, log] : logs)
-    sum += compute_crc32c(fmt::format("{} {:016x} {}", log_name, log.log_id, fmt::join(log.replicas, " ")));
+  for (const auto& [log_name, log] : logs) {
+    sum += compute_crc32c(fmt::format("{} {:016x} {} {} {} {}", log_name, log.log_id, log.settings.log_budget,
+                                      log.settings.primary_rack, fmt::join(log.replicas, ","),
+                                      log.move ? log.move->source : ""));
+  }
   return sum;
 }
 

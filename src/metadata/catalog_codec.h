@@ -21,7 +21,7 @@ Result<CatalogHead> decode_catalog_head(std::string_view text);
 std::string encode_catalog_log(const CatalogLog& log);
 Result<CatalogLog> decode_catalog_log(std::string log_name, std::string_view text);
 
-/// Covers the name and the `log_id` of each log, and its replicas. Zero without logs.
+/// Zero without logs. It does not depend on their JSON, to which a later release may add fields.
 uint64_t compute_logs_checksum(const std::map<std::string, CatalogLog>& logs);
 
 }  // namespace rwal

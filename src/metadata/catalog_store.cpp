@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "metadata/record_codec.h"
+#include "metadata/record_transaction.h"
 #include "net/base64.h"
 
 namespace rwal {
@@ -162,6 +163,13 @@ Result<void> CatalogStore::swap_catalog(const Catalog& target) {
   if (head_revision_ > 0) return {};
   return make_error(ErrorCode::kCorruption, "etcd has keys below {}, but not {}; run `rwal etcd rebuild`",
                     key_prefix_, get_head_key());
+}
+
+RecordResults CatalogStore::read_records(const std::vector<std::string>& record_names) {
+  std::vector<RecordOperation> operations;
+  operations.reserve(record_names.size());
+  for (const std::string& name : record_names) operations.push_back({name});
+  return execute_record_operations(session_, operations, kEtcdTimeout);
 }
 
 Result<void> CatalogStore::check_integrity() const {

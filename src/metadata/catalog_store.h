@@ -27,6 +27,9 @@ class CatalogStore {
   /// has the copy, it only refreshes that. The caller then computes its `target` again.
   Result<void> swap_catalog(const Catalog& target);
 
+  /// Reads epoch records linearizably.
+  RecordResults read_records(const std::vector<std::string>& record_names);
+
   /// Empty before the first refresh, and while etcd has no catalog.
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
   /// Fails with kCorruption if somebody has deleted or changed a key of the catalog. The copy has the others.

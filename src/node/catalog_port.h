@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "format/record_requests.h"
 #include "placement/catalog_changes.h"
 
 namespace rwal {
@@ -11,12 +12,15 @@ struct ClusterOptions {
   std::map<std::string, CatalogNode> configured_nodes;  ///< The first catalog has them.
   uint64_t node_budget = 0;
   uint64_t max_replicas_per_node = UINT64_MAX;
+  Duration replacement_delay = std::chrono::minutes(10);
 };
 
 struct CatalogRequest {
   /// A generation that existed before this request. If etcd's is lower, etcd has lost changes.
   uint64_t min_generation = 0;
   CatalogChange change;  ///< Empty for a read. May run on another thread, and several times.
+  /// At most `kMaxRecordOperationCount` epoch records, which are read linearizably after the catalog.
+  std::vector<std::string> record_names;
 };
 
 struct CatalogResult {
@@ -26,6 +30,7 @@ struct CatalogResult {
   bool is_etcd_stale = false;  ///< etcd has answered with an earlier generation than one that has existed.
   Result<void> read_status;    ///< Succeeds if `catalog` is the result of a linearizable read.
   Result<void> change_status;  ///< Includes `read_status`. After kUnavailable the change may still happen.
+  RecordResults records;       ///< Those of `record_names`, if `read_status` is a success.
 };
 
 /// The catalog in etcd. Requests run in order, and each ends in `Node::handle_catalog_result`.

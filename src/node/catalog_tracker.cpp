@@ -9,6 +9,8 @@ constexpr Duration kCatalogPollInterval = std::chrono::seconds(1);
 constexpr Duration kDeniedCatalogPollInterval = std::chrono::minutes(5);
 /// Bounds the reads that requests for unknown logs can cause.
 constexpr Duration kMinCatalogReadInterval = std::chrono::milliseconds(20);
+/// Logs whose nodes are a minority of the cluster must still start.
+constexpr Duration kMajorityTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -21,8 +23,15 @@ void CatalogTracker::read_catalog(Callback callback) {
 void CatalogTracker::change_catalog(CatalogChange change, Callback callback) {
   if (context_.environment.catalog == nullptr)
     return callback(make_error(ErrorCode::kUnavailable, "node={} has no catalog", context_.options.node));
-  requests_.push_back({.callbacks = {std::move(callback)}});
-  context_.environment.catalog->submit_request({highest_generation_, std::move(change)});
+  submit_request(
+      {.change = std::move(change)},
+      [callback = std::move(callback)](const CatalogResult& result) { callback(result.change_status); });
+}
+
+void CatalogTracker::submit_request(CatalogRequest request, ResultHandler handle_result) {
+  request.min_generation = highest_generation_;
+  result_handlers_.push_back(std::move(handle_result));
+  context_.environment.catalog->submit_request(std::move(request));
 }
 
 void CatalogTracker::handle_peer_generation(uint64_t generation) {
@@ -32,9 +41,8 @@ void CatalogTracker::handle_peer_generation(uint64_t generation) {
 }
 
 void CatalogTracker::handle_result(const CatalogResult& result) {
-  const PendingRequest request = std::move(requests_.front());
-  requests_.pop_front();
-  if (request.is_read) is_read_pending_ = false;
+  const ResultHandler handler = std::move(result_handlers_.front());
+  result_handlers_.pop_front();
   const uint64_t generation = result.catalog->generation;
   highest_generation_ = std::max(highest_generation_, generation);
   const bool is_denied =
@@ -42,16 +50,31 @@ void CatalogTracker::handle_result(const CatalogResult& result) {
   poll_time_ = context_.now +
                (is_denied && highest_generation_ == 0 ? kDeniedCatalogPollInterval : kCatalogPollInterval);
   if (result.read_status || result.is_etcd_stale) is_etcd_stale_ = result.is_etcd_stale;
-  is_catalog_verified_ = result.read_status && result.is_stored;
   if (generation > 0 && result.catalog != context_.catalog) handle_catalog_(result.catalog);
   update_problem(result);
-  for (const Callback& callback : request.callbacks) callback(result.change_status);
+  handler(result);
+}
+
+void CatalogTracker::update_reservation_gate() {
+  const Catalog& catalog = *context_.catalog;
+  if (context_.environment.catalog == nullptr || catalog.generation == 0) return;
+  if (is_starting_) {
+    majority_deadline_ = std::min(majority_deadline_, context_.now + kMajorityTimeout);
+    const size_t heard_count = std::ranges::count_if(catalog.nodes, [&](const auto& entry) {
+      const PeerNode* peer = context_.replicas.get_health().find_peer(entry.first);
+      return entry.first == context_.options.node || (peer != nullptr && peer->incarnation != 0);
+    });
+    is_starting_ = highest_generation_ > catalog.generation ||
+                   (2 * heard_count <= catalog.nodes.size() && context_.now < majority_deadline_);
+  }
+  context_.metadata.hold_catalog_swaps(is_starting_ || is_etcd_stale_);
 }
 
 void CatalogTracker::update_problem(const CatalogResult& result) {
   std::optional<Problem> problem;
   if (result.is_etcd_stale) {
-    problem = {result.read_status.error().message, "run `rwal etcd rebuild`", "etcd_catalog_stale"};
+    problem = {result.read_status.error().message,
+               "run `rwal etcd rebuild`; until then no created log can fail over", "etcd_catalog_stale"};
   } else if (!result.read_status && result.read_status.error().code != ErrorCode::kUnavailable &&
              highest_generation_ > 0) {
     problem = {"the catalog cannot be read: " + result.read_status.error().message,
@@ -62,12 +85,15 @@ void CatalogTracker::update_problem(const CatalogResult& result) {
 }
 
 void CatalogTracker::advance() {
+  update_reservation_gate();
   if (context_.now < get_next_deadline()) return;
   is_read_requested_ = false;
   is_read_pending_ = true;
   min_read_time_ = context_.now + kMinCatalogReadInterval;
-  requests_.push_back({/*is_read=*/true, std::exchange(read_callbacks_, {})});
-  context_.environment.catalog->submit_request({highest_generation_});
+  submit_request({}, [this, callbacks = std::exchange(read_callbacks_, {})](const CatalogResult& result) {
+    is_read_pending_ = false;
+    for (const Callback& callback : callbacks) callback(result.read_status);
+  });
 }
 
 TimePoint CatalogTracker::get_next_deadline() const {

@@ -10,6 +10,7 @@ namespace rwal {
 class CatalogTracker {
  public:
   using Callback = std::function<void(const Result<void>&)>;
+  using ResultHandler = std::function<void(const CatalogResult&)>;
   /// Makes the catalog that of `NodeContext`.
   using CatalogHandler = std::function<void(std::shared_ptr<const Catalog>)>;
 
@@ -21,6 +22,8 @@ class CatalogTracker {
   void read_catalog(Callback callback = {});
   /// Calls `callback` once etcd and `NodeContext::catalog` have the change.
   void change_catalog(CatalogChange change, Callback callback);
+  /// Requires a `CatalogPort`. Sets `request.min_generation`.
+  void submit_request(CatalogRequest request, ResultHandler handle_result);
   /// Another node has the catalog of `generation`.
   void handle_peer_generation(uint64_t generation);
   void handle_result(const CatalogResult& result);
@@ -28,24 +31,18 @@ class CatalogTracker {
   void advance();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
-  /// Returns true while etcd has an earlier generation than some node. Its epoch records may then name
-  /// members that have long been replaced, without any remaining node that knows.
-  [[nodiscard]] bool is_etcd_stale() const { return is_etcd_stale_; }
-  /// Returns true if the last read has succeeded, and the data directory has its result.
-  [[nodiscard]] bool is_catalog_verified() const { return is_catalog_verified_; }
   void add_problems(std::vector<Problem>& problems) const;
 
  private:
-  struct PendingRequest {
-    bool is_read = false;
-    std::vector<Callback> callbacks;
-  };
-
+  /// An etcd from an old backup may name members that were replaced long ago, by moves that they missed. Only
+  /// the generations of other nodes can show that. So catalog logs reserve no epoch while etcd's generation
+  /// is lower, nor after a start until a majority of the nodes has been heard.
+  void update_reservation_gate();
   void update_problem(const CatalogResult& result);
 
   const NodeContext& context_;
   const CatalogHandler handle_catalog_;
-  std::deque<PendingRequest> requests_;
+  std::deque<ResultHandler> result_handlers_;
   std::vector<Callback> read_callbacks_;  ///< For the next read.
   bool is_read_requested_ = false;
   bool is_read_pending_ = false;
@@ -53,7 +50,8 @@ class CatalogTracker {
   TimePoint poll_time_;
   uint64_t highest_generation_ = 0;
   bool is_etcd_stale_ = false;
-  bool is_catalog_verified_ = false;
+  bool is_starting_ = true;
+  TimePoint majority_deadline_ = TimePoint::max();
   std::optional<Problem> problem_;
 };
 

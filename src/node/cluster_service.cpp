@@ -151,7 +151,7 @@ Result<void> ClusterService::start_call(const Call& call, const CreateLogs& requ
       return make_error(ErrorCode::kAlreadyExists, "log_name={} is the cluster's initial log", log_name);
     logs.push_back({log_name, LogId{std::max<uint64_t>(random_(), 1)}, settings});
   }
-  const PlacementLimits limits{options_.max_replicas_per_node};
+  const PlacementLimits limits = placement_.observe_nodes().limits;
   return submit_change(
       call, [logs = std::move(logs), limits](Catalog& catalog) { return add_logs(catalog, logs, limits); },
       request.log_names);
@@ -165,6 +165,60 @@ Result<void> ClusterService::start_call(const Call& call, const GetNodeSummary& 
       },
       [this, call](NodeSummary summary) { finish_call(call, std::move(summary)); });
   return {};
+}
+
+Result<void> ClusterService::start_call(const Call& call, const SetLogSettings& request) {
+  RWAL_RETURN_IF_ERROR(check_log_access(call, {request.log_name}));
+  if (request.log_name == context_.options.log_name) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "log_name={} is the initial log, whose settings are in cluster.toml", request.log_name);
+  }
+  return submit_change(call, [request](Catalog& catalog) {
+    return set_log_settings(catalog, request.log_name, request.log_budget, request.primary_rack);
+  });
+}
+
+Result<void> ClusterService::start_call(const Call& call, const AddNode& request) {
+  CatalogChange change = [request](Catalog& catalog) {
+    return add_node(catalog, request.node, request.rack, request.address);
+  };
+  if (request.rack.empty()) return change_existing_catalog(call, std::move(change));
+  RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
+  return submit_change(call, std::move(change));
+}
+
+Result<void> ClusterService::start_call(const Call& call, const SetNodeState& request) {
+  RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
+  return submit_change(call, [request, limits = placement_.observe_nodes().limits](Catalog& catalog) {
+    return set_node_state(catalog, request.node,
+                          request.is_draining ? NodeState::kDraining : NodeState::kActive, limits);
+  });
+}
+
+Result<void> ClusterService::start_call(const Call& call, const RemoveNode& request) {
+  return change_existing_catalog(call,
+                                 [request](Catalog& catalog) { return remove_node(catalog, request.node); });
+}
+
+Result<void> ClusterService::start_call(const Call& call, const CheckHistories& request) {
+  HistoriesChecked answer{context_.options.node};
+  for (const auto& [log_name, log_id, position] : request.positions) {
+    const HostedReplica* hosted = context_.replicas.find_by_name(log_name);
+    if (hosted != nullptr && hosted->is_started() && hosted->get_log_id() == log_id &&
+        hosted->get_replica().has_durable_position(position))
+      answer.log_ids.push_back(log_id);
+  }
+  finish_call(call, std::move(answer));
+  return {};
+}
+
+Result<void> ClusterService::change_existing_catalog(const Call& call, CatalogChange change) {
+  if (tracker_.get_highest_generation() == 0) {
+    finish_call(call, locate_logs({}));
+    return {};
+  }
+  RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
+  return submit_change(call, std::move(change));
 }
 
 Result<void> ClusterService::submit_change(const Call& call, CatalogChange change,
@@ -203,9 +257,10 @@ LogLocations ClusterService::locate_logs(const std::vector<std::string>& log_nam
       locations.logs.push_back({log_name, initial.log_id, initial_nodes, false, initial.log_budget});
     } else if (const auto entry = catalog.logs.find(log_name); entry != catalog.logs.end()) {
       const CatalogLog& log = entry->second;
+      const ReplicaMove move = log.move.value_or(ReplicaMove{});
       locations.logs.push_back({log_name, log.log_id, list_replica_addresses(catalog, log),
                                 /*shares_connections=*/true, log.settings.log_budget,
-                                log.settings.primary_rack});
+                                log.settings.primary_rack, move.source, move.target});
     }
   }
   for (const auto& [name, node] : catalog.nodes) locations.nodes.push_back({name, node.address});

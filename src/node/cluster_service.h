@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "node/catalog_tracker.h"
+#include "node/placement_service.h"
 #include "node/replica_summarizer.h"
 
 namespace rwal {
@@ -11,11 +11,12 @@ namespace rwal {
 class ClusterService final : public NodeService {
  public:
   ClusterService(const NodeContext& context, const ClusterOptions& options, CatalogTracker& tracker,
-                 ReplicaSummarizer& summarizer)
+                 ReplicaSummarizer& summarizer, PlacementService& placement)
       : context_(context),
         options_(options),
         tracker_(tracker),
         summarizer_(summarizer),
+        placement_(placement),
         random_(~context.options.random_seed) {}
 
   [[nodiscard]] bool accepts_hello(const Message& hello) const override;
@@ -50,9 +51,17 @@ class ClusterService final : public NodeService {
   Result<void> start_call(const Call& call, const ListLogs& request);
   Result<void> start_call(const Call& call, const CreateLogs& request);
   Result<void> start_call(const Call& call, const GetNodeSummary& request);
+  Result<void> start_call(const Call& call, const SetLogSettings& request);
+  Result<void> start_call(const Call& call, const AddNode& request);
+  Result<void> start_call(const Call& call, const SetNodeState& request);
+  Result<void> start_call(const Call& call, const RemoveNode& request);
+  Result<void> start_call(const Call& call, const CheckHistories& request);
 
   /// Applies `change` to etcd's catalog, and responds with the locations of `log_names`.
   Result<void> submit_change(const Call& call, CatalogChange change, std::vector<std::string> log_names = {});
+  /// Like `submit_change` for a request that needs all logs, but succeeds at once in a cluster without a
+  /// catalog.
+  Result<void> change_existing_catalog(const Call& call, CatalogChange change);
   [[nodiscard]] Result<void> check_log_access(const Call& call,
                                               const std::vector<std::string>& log_names) const;
   [[nodiscard]] LogLocations locate_logs(const std::vector<std::string>& log_names) const;
@@ -62,6 +71,7 @@ class ClusterService final : public NodeService {
   const ClusterOptions& options_;
   CatalogTracker& tracker_;
   ReplicaSummarizer& summarizer_;
+  PlacementService& placement_;
   std::mt19937_64 random_;
   OwnerNetwork network_{context_.connections, *this};
   std::map<ConnectionId, ClientOrigin> clients_;

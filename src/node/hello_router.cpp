@@ -90,10 +90,11 @@ Result<HostedReplica*> HelloRouter::select_replica(const Message& hello) const {
     return make_error(ErrorCode::kNotFound, "node={} has no replica of log_name={:?}", node, log_name);
   if (const auto* peer = std::get_if<PeerHello>(&hello);
       peer != nullptr && replica->get_id() != kInitialReplicaId) {
-    // Without an entry, the replica's own list of nodes applies.
+    // Without an entry, the replica's own list of nodes applies. A member stays until it has handed its role
+    // over.
     const auto log = context_.catalog->logs.find(log_name);
-    if (log != context_.catalog->logs.end() &&
-        std::ranges::count(log->second.replicas, peer->sender.node) == 0) {
+    if (log != context_.catalog->logs.end() && !log->second.has_replica(peer->sender.node) &&
+        !(replica->is_started() && replica->get_replica().is_member(peer->sender.node))) {
       return make_error(ErrorCode::kNotFound,
                         "the catalog of node={} has no replica of log_name={} on node={}", node, log_name,
                         peer->sender.node);

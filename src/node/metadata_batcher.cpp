@@ -96,6 +96,9 @@ void MetadataBatcher::dispatch_requests() {
   for (size_t lane = 0; lane < kRecordCheckLane && !queued_requests_.empty(); ++lane) {
     if (!lanes_[lane].empty()) continue;
     std::vector<Port*> queue = list_ports(queued_requests_);
+    if (holds_catalog_swaps_)
+      std::erase_if(queue, [](const Port* port) { return port->swap && port->replica != kInitialReplicaId; });
+    if (queue.empty()) break;
     // Commits wait for swaps, and seldom for reads.
     std::ranges::stable_sort(queue, std::greater(), [](const Port* port) {
       return std::pair(port->swap.has_value(), port->priority);

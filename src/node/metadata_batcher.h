@@ -22,6 +22,8 @@ class MetadataBatcher {
   /// The port must not outlive this object. Destroying it discards the results of its requests.
   std::unique_ptr<MetadataPort> open_port(ReplicaId replica, const ReplicaOptions& options);
 
+  /// While `is_held`, the swaps of catalog logs stay queued.
+  void hold_catalog_swaps(bool is_held) { holds_catalog_swaps_ = is_held; }
   /// Ends a round. Sends the queued requests on the idle lanes.
   void dispatch_requests();
   void handle_results(size_t lane, const RecordResults& results);
@@ -54,6 +56,7 @@ class MetadataBatcher {
   std::set<ReplicaId> queued_checks_;
   std::array<std::vector<Recipient>, kRecordLaneCount> lanes_;  ///< Empty while a lane is idle.
   uint64_t last_check_id_ = 0;
+  bool holds_catalog_swaps_ = false;
 
   bool is_polling_ = false;
   TimePoint poll_time_;  ///< The start of the current poll, or else of the next one.

@@ -59,16 +59,17 @@ void Node::handle_store_opened(ReplicaId id, const Result<OpenedStore>& store) {
   if (id == kInitialReplicaId) {
     replica.add_problem_source(std::bind_front(&ReplicaLauncher::add_problems, &launcher_));
     replica.add_problem_source(std::bind_front(&CatalogTracker::add_problems, &catalog_tracker_));
+    replica.add_problem_source(std::bind_front(&ReplicaRemover::add_problems, &remover_));
   } else {
     replica.handle_certificate_state({.deny_list = certificates_.deny_list});
   }
-  if (is_shutting_down_) replica.handle_shutdown_request();
+  if (launcher_.is_shutting_down()) replica.handle_shutdown_request();
   hello_router_.request_retry();
 }
 
 void Node::handle_catalog(std::shared_ptr<const Catalog> catalog) {
   catalog_ = std::move(catalog);
-  if (!is_shutting_down_) launcher_.create_missing_replicas();
+  launcher_.apply_catalog();
   for (NodeService* service : services_) service->handle_catalog();
   hello_router_.request_retry();
 }
@@ -87,7 +88,7 @@ void Node::handle_certificate_state(CertificateState state) {
 }
 
 void Node::handle_shutdown_request() {
-  is_shutting_down_ = true;
+  launcher_.handle_shutdown_request();
   health_monitor_.handle_shutdown_request();
   for (const auto& [id, hosted] : replicas_.get_replicas()) {
     if (hosted->is_started()) replicas_.wake_replica(*hosted).handle_shutdown_request();
@@ -107,7 +108,7 @@ bool Node::is_client(ConnectionId connection) const {
 }
 
 bool Node::can_exit() const {
-  return is_shutting_down_ && std::ranges::all_of(replicas_.get_replicas(), [](const auto& entry) {
+  return launcher_.is_shutting_down() && std::ranges::all_of(replicas_.get_replicas(), [](const auto& entry) {
            return !entry.second->is_started() || entry.second->get_replica().can_exit();
          });
 }

@@ -3,7 +3,7 @@
 #include "node/cluster_service.h"
 #include "node/health_monitor.h"
 #include "node/hello_router.h"
-#include "node/replica_launcher.h"
+#include "node/replica_remover.h"
 #include "replica/log/memory_budget.h"
 
 namespace rwal {
@@ -66,7 +66,6 @@ class Node {
   TimePoint now_;
   std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   CertificateState certificates_;
-  bool is_shutting_down_ = false;
   ConnectionTable connections_{environment_.network};
   MetadataBatcher metadata_{now_, environment_.records, std::bind_front(&Node::wake_replica, this)};
   NodeHealth health_{options_, now_};
@@ -76,10 +75,12 @@ class Node {
   ReplicaLauncher launcher_{context_};
   CatalogTracker catalog_tracker_{context_, std::bind_front(&Node::handle_catalog, this)};
   ReplicaSummarizer summarizer_{context_, cluster_options_};
-  ClusterService cluster_service_{context_, cluster_options_, catalog_tracker_, summarizer_};
+  PlacementService placement_{context_, cluster_options_, catalog_tracker_};
+  ReplicaRemover remover_{context_, catalog_tracker_, launcher_};
+  ClusterService cluster_service_{context_, cluster_options_, catalog_tracker_, summarizer_, placement_};
   HealthMonitor health_monitor_{context_, catalog_tracker_};
   /// Each service is a member above this line, and an element here.
-  const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_};
+  const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_, &placement_, &remover_};
   HelloRouter hello_router_{context_, services_};
   HostedReplica& initial_replica_;
 };

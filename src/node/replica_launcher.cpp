@@ -2,21 +2,43 @@
 
 #include <algorithm>
 
+#include "config/units.h"
+
 namespace rwal {
 namespace {
 
 constexpr Duration kOpenRetryInterval = std::chrono::seconds(5);
+/// A property of the volume, followed by a `log_id`. Its value is the last epoch of a deleted replica.
+constexpr std::string_view kRemovedEpochPrefix = "removed/";
 
 }  // namespace
 
-void ReplicaLauncher::create_missing_replicas() {
+void ReplicaLauncher::apply_catalog() {
   if (context_.environment.volume == nullptr) return;
-  std::erase_if(open_errors_,
-                [&](const auto& entry) { return !context_.catalog->logs.contains(entry.first); });
-  for (const auto& [log_name, log] : context_.catalog->logs) {
-    if (log_name != context_.options.log_name && !replica_ids_.contains(log.log_id) &&
-        std::ranges::count(log.replicas, context_.options.node) > 0)
+  if (!std::exchange(has_volume_contents_, true)) load_volume_contents();
+  const Catalog& catalog = *context_.catalog;
+  std::erase_if(open_errors_, [&](const auto& entry) { return !catalog.logs.contains(entry.first); });
+  const bool have_nodes_changed = std::exchange(known_nodes_, catalog.nodes) != catalog.nodes;
+  // With another address, this process may belong to a copy of the cluster.
+  const bool creates_replicas = !is_shutting_down_ && !find_foreign_address();
+  for (const auto& [log_name, log] : catalog.logs) {
+    if (const auto replica = replicas_.find(log.log_id); replica != replicas_.end()) {
+      update_replica(replica->second, log, have_nodes_changed);
+    } else if (creates_replicas && log_name != context_.options.log_name &&
+               !suspended_ids_.contains(log.log_id) &&
+               (log.has_replica(context_.options.node) || stored_ids_.contains(log.log_id))) {
       create_replica(log);
+    }
+  }
+}
+
+void ReplicaLauncher::load_volume_contents() {
+  const VolumeContents& contents = context_.environment.volume->get_initial_contents();
+  for (const CatalogLog& log : contents.logs) stored_ids_.insert(log.log_id);
+  for (const auto& [key, value] : contents.properties) {
+    if (!key.starts_with(kRemovedEpochPrefix)) continue;
+    if (const Result<LogId> log_id = parse_log_id(key.substr(kRemovedEpochPrefix.size())))
+      removed_epochs_[*log_id] = {parse_unsigned(value).value_or(0)};
   }
 }
 
@@ -28,9 +50,29 @@ void ReplicaLauncher::create_replica(const CatalogLog& log) {
                      .metadata = context_.metadata.open_port(id, options)};
   if (environment.archive != nullptr) ports.owned_archive = environment.archive->open_port(id, options);
   ports.archive = ports.owned_archive.get();
+  replicas_[log.log_id] = {id, log, options.nodes};
+  stored_ids_.insert(log.log_id);
+  if (!log.has_replica(context_.options.node)) unlisted_replicas_[log.log_id] = id;
   HostedReplica& hosted = context_.replicas.add_replica(id, std::move(options), std::move(ports));
-  replica_ids_[log.log_id] = id;
   environment.volume->open_store(id, log, hosted.get_recovery_handler());
+}
+
+void ReplicaLauncher::update_replica(LaunchedReplica& replica, const CatalogLog& log,
+                                     bool have_nodes_changed) {
+  if (replica.log == log && (!have_nodes_changed || replica.nodes == list_nodes(log))) return;
+  const bool is_listed = log.has_replica(context_.options.node);
+  if (is_listed) {
+    unlisted_replicas_.erase(log.log_id);
+  } else {
+    unlisted_replicas_[log.log_id] = replica.id;
+  }
+  HostedReplica& hosted = *context_.replicas.find_replica(replica.id);
+  if (!hosted.is_started()) return;
+  if (std::exchange(replica.log, log) != log) context_.environment.volume->update_store(replica.id, log);
+  replica.nodes = list_nodes(log);
+  Replica& running = context_.replicas.request_tick(hosted);
+  running.update_placement(replica.nodes, log.settings.log_budget);
+  if (is_listed && !is_shutting_down_) running.set_departing(false);
 }
 
 ReplicaOptions ReplicaLauncher::create_options(const CatalogLog& log) {
@@ -45,17 +87,32 @@ ReplicaOptions ReplicaLauncher::create_options(const CatalogLog& log) {
   // continuous.
   options.random_seed = random_();
   options.unix_time_offset = context_.environment.read_unix_time_offset();
-  options.nodes.clear();
+  options.nodes = list_nodes(log);
+  if (removed_epochs_.contains(log.log_id)) options.min_active_epoch = removed_epochs_.at(log.log_id);
+  return options;
+}
+
+std::vector<NodeAddress> ReplicaLauncher::list_nodes(const CatalogLog& log) const {
+  std::vector<NodeAddress> nodes;
   for (const std::string& node : log.replicas) {
     const auto entry = context_.catalog->nodes.find(node);
     const auto configured = std::ranges::find(context_.options.nodes, node, &NodeAddress::node);
-    if (entry != context_.catalog->nodes.end()) {
-      options.nodes.push_back({node, entry->second.address});
+    if (entry != context_.catalog->nodes.end() && node != context_.options.node) {
+      nodes.push_back({node, entry->second.address});
     } else if (configured != context_.options.nodes.end()) {
-      options.nodes.push_back(*configured);
+      nodes.push_back(*configured);
     }
   }
-  return options;
+  if (!log.has_replica(context_.options.node))
+    nodes.push_back({context_.options.node, context_.options.get_address()});
+  return nodes;
+}
+
+std::optional<std::string> ReplicaLauncher::find_foreign_address() const {
+  const auto entry = context_.catalog->nodes.find(context_.options.node);
+  if (entry == context_.catalog->nodes.end() || entry->second.address == context_.options.get_address())
+    return std::nullopt;
+  return entry->second.address;
 }
 
 HostedReplica* ReplicaLauncher::handle_store_opened(ReplicaId id, const Result<OpenedStore>& store) {
@@ -63,6 +120,10 @@ HostedReplica* ReplicaLauncher::handle_store_opened(ReplicaId id, const Result<O
   if (store) {
     open_errors_.erase(hosted.get_log_name());
     context_.replicas.start_replica(hosted, *store);
+    // The catalog may have changed while the store was being opened.
+    if (const CatalogLog* log = context_.catalog->find_log(hosted.get_log_name(), hosted.get_log_id());
+        log != nullptr && id != kInitialReplicaId)
+      update_replica(replicas_.at(log->log_id), *log, /*have_nodes_changed=*/true);
     return &hosted;
   }
   if (open_errors_.insert_or_assign(hosted.get_log_name(), store.error()).second) {
@@ -70,23 +131,56 @@ HostedReplica* ReplicaLauncher::handle_store_opened(ReplicaId id, const Result<O
                                       hosted.get_log_name(), store.error().message);
   }
   retry_time_ = std::min(retry_time_, context_.now + kOpenRetryInterval);
-  stop_replica(id);
+  stop_replica(hosted.get_log_id());
   return nullptr;
 }
 
-void ReplicaLauncher::stop_replica(ReplicaId id) {
-  replica_ids_.erase(context_.replicas.find_replica(id)->get_log_id());
+void ReplicaLauncher::stop_replica(LogId log_id) {
+  const ReplicaId id = replicas_.extract(log_id).mapped().id;
+  unlisted_replicas_.erase(log_id);
   context_.replicas.remove_replica(id);
   context_.environment.volume->close_store(id);
+}
+
+void ReplicaLauncher::suspend_replica(LogId log_id) {
+  suspended_ids_.insert(log_id);
+  stop_replica(log_id);
+}
+
+void ReplicaLauncher::resume_replica(LogId log_id) {
+  suspended_ids_.erase(log_id);
+  retry_time_ = context_.now;
+}
+
+void ReplicaLauncher::delete_replica(const std::string& log_name, LogId log_id, Epoch active_epoch) {
+  removed_epochs_[log_id] = active_epoch;
+  NodeProperties properties{
+      {std::string(kRemovedEpochPrefix) + format_log_id(log_id), fmt::to_string(active_epoch)}};
+  context_.environment.volume->delete_store(
+      log_id, std::move(properties), [this, log_name, log_id](const Result<void>& result) {
+        if (result) {
+          stored_ids_.erase(log_id);
+          context_.environment.observer.log(Severity::kInfo, "log_name={}: deleted the replica", log_name);
+        }
+        resume_replica(log_id);
+      });
 }
 
 void ReplicaLauncher::advance() {
   if (context_.now < retry_time_) return;
   retry_time_ = TimePoint::max();
-  create_missing_replicas();
+  apply_catalog();
 }
 
 void ReplicaLauncher::add_problems(std::vector<Problem>& problems) const {
+  if (const std::optional<std::string> address = find_foreign_address()) {
+    problems.push_back(
+        {fmt::format("this node has address={}, but the catalog has address={}, so it creates no replica",
+                     context_.options.get_address(), *address),
+         "if the node has moved, run `rwal node add` with its new address; a copy of a cluster needs "
+         "another cluster_name",
+         "address_changed"});
+  }
   if (open_errors_.empty()) return;
   const auto& [log_name, error] = *open_errors_.begin();
   problems.push_back({fmt::format("replica_count={} cannot be opened, such as that of log_name={}: {}",

@@ -1,24 +1,34 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "node/node_service.h"
 
 namespace rwal {
 
-/// Creates, opens and stops the replicas of catalog logs.
+/// Creates, updates, stops and deletes the replicas of catalog logs.
 class ReplicaLauncher {
  public:
   explicit ReplicaLauncher(const NodeContext& context)
       : context_(context), random_(context.options.random_seed) {}
 
-  /// Creates each replica that the catalog places on this node and that does not exist. Never stops one.
-  void create_missing_replicas();
+  /// Creates each replica that the catalog places on this node, or whose data this node has, and passes
+  /// changed entries to the existing ones. Never stops one.
+  void apply_catalog();
   /// Returns the replica if it has started. After an error it is destroyed, and created again later.
   HostedReplica* handle_store_opened(ReplicaId id, const Result<OpenedStore>& store);
-  /// Destroys a started replica of a catalog log, and keeps its data. The next `create_missing_replicas`
-  /// creates a new one if the catalog still places it here.
-  void stop_replica(ReplicaId id);
+  /// No replica is created afterwards.
+  void handle_shutdown_request() { is_shutting_down_ = true; }
+  [[nodiscard]] bool is_shutting_down() const { return is_shutting_down_; }
+
+  /// Returns the replicas whose catalog entry does not list this node. They may still be members.
+  [[nodiscard]] const std::map<LogId, ReplicaId>& get_unlisted_replicas() const { return unlisted_replicas_; }
+  /// Destroys a started replica, and keeps its data. No other is created before one of the next two calls.
+  void suspend_replica(LogId log_id);
+  void resume_replica(LogId log_id);
+  /// Deletes the data of a suspended replica. A later one refuses a record that precedes `active_epoch`.
+  void delete_replica(const std::string& log_name, LogId log_id, Epoch active_epoch);
 
   /// Retries the stores that could not be opened.
   void advance();
@@ -26,14 +36,34 @@ class ReplicaLauncher {
   void add_problems(std::vector<Problem>& problems) const;
 
  private:
+  struct LaunchedReplica {
+    ReplicaId id = 0;
+    CatalogLog log;  ///< As the replica knows it.
+    std::vector<NodeAddress> nodes;
+  };
+
+  void load_volume_contents();
   void create_replica(const CatalogLog& log);
+  void update_replica(LaunchedReplica& replica, const CatalogLog& log, bool have_nodes_changed);
+  void stop_replica(LogId log_id);
   [[nodiscard]] ReplicaOptions create_options(const CatalogLog& log);
+  /// Includes this node, also if `log` does not list it.
+  [[nodiscard]] std::vector<NodeAddress> list_nodes(const CatalogLog& log) const;
+  /// Returns the address that the catalog has for this node, if that is not the configured one.
+  [[nodiscard]] std::optional<std::string> find_foreign_address() const;
 
   const NodeContext& context_;
   std::mt19937_64 random_;
-  std::map<LogId, ReplicaId> replica_ids_;
+  std::map<LogId, LaunchedReplica> replicas_;
+  std::map<LogId, ReplicaId> unlisted_replicas_;
+  std::set<LogId> suspended_ids_;
+  std::set<LogId> stored_ids_;             ///< The logs whose data the volume may have.
+  std::map<LogId, Epoch> removed_epochs_;  ///< Of the replicas that this node has deleted.
+  std::map<std::string, CatalogNode> known_nodes_;
   std::map<std::string, Error> open_errors_;  ///< By `log_name`, until the store opens.
   TimePoint retry_time_ = TimePoint::max();
+  bool has_volume_contents_ = false;
+  bool is_shutting_down_ = false;
 };
 
 }  // namespace rwal

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -28,6 +29,16 @@ struct LogSettings {
   friend bool operator==(const LogSettings&, const LogSettings&) = default;
 };
 
+enum class MoveReason : uint8_t { kReplacement, kDrain, kBalance };
+
+struct ReplicaMove {
+  std::string source;  ///< Empty if the log only gains a replica.
+  std::string target;
+  MoveReason reason = MoveReason::kReplacement;
+
+  friend bool operator==(const ReplicaMove&, const ReplicaMove&) = default;
+};
+
 /// A log from `rwal log create`.
 struct CatalogLog {
   std::string log_name;
@@ -35,7 +46,19 @@ struct CatalogLog {
   LogSettings settings;
   /// The nodes that should have a replica: the preferred primary, the preferred standby, then the spares.
   std::vector<std::string> replicas;
+  std::optional<ReplicaMove> move;  ///< `replicas` has its source, and ends with its target.
 
+  [[nodiscard]] bool has_replica(const std::string& node) const {
+    return std::ranges::count(replicas, node) > 0;
+  }
+  /// Returns `replicas` as it will be after `move`.
+  [[nodiscard]] std::vector<std::string> list_final_replicas() const {
+    std::vector<std::string> nodes = replicas;
+    if (!move || move->source.empty()) return nodes;
+    std::erase(nodes, move->target);
+    std::ranges::replace(nodes, move->source, move->target);
+    return nodes;
+  }
   friend bool operator==(const CatalogLog&, const CatalogLog&) = default;
 };
 
@@ -46,6 +69,10 @@ struct Catalog {
   std::map<std::string, CatalogNode> nodes;
   std::map<std::string, CatalogLog> logs;  ///< By `log_name`.
 
+  [[nodiscard]] const CatalogLog* find_log(const std::string& log_name, LogId log_id) const {
+    const auto entry = logs.find(log_name);
+    return entry != logs.end() && entry->second.log_id == log_id ? &entry->second : nullptr;
+  }
   friend bool operator==(const Catalog&, const Catalog&) = default;
 };
 

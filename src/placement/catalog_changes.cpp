@@ -44,4 +44,80 @@ Result<void> add_logs(Catalog& catalog, const std::vector<CatalogLog>& logs, con
   return {};
 }
 
+Result<void> set_log_settings(Catalog& catalog, const std::string& log_name,
+                              std::optional<uint64_t> log_budget,
+                              const std::optional<std::string>& primary_rack) {
+  const auto entry = catalog.logs.find(log_name);
+  if (entry == catalog.logs.end())
+    return make_error(ErrorCode::kNotFound, "the cluster has no log={:?}", log_name);
+  CatalogLog& log = entry->second;
+  log.settings = {log_budget.value_or(log.settings.log_budget),
+                  primary_rack.value_or(log.settings.primary_rack)};
+  RWAL_RETURN_IF_ERROR(validate_settings(log.settings));
+  if (!primary_rack || primary_rack->empty()) return {};
+  if (std::ranges::none_of(catalog.nodes, [&](const auto& node) {
+        return node.second.state == NodeState::kActive && node.second.rack == *primary_rack;
+      }))
+    return make_error(ErrorCode::kInvalidArgument, "no active node is in primary_rack={}", *primary_rack);
+  // Without such a replica, the controller moves the first one.
+  const auto end = log.replicas.end() - (log.move ? 1 : 0);
+  const auto primary = std::find_if(log.replicas.begin(), end, [&](const std::string& node) {
+    return catalog.nodes.contains(node) && catalog.nodes.at(node).rack == *primary_rack;
+  });
+  if (primary != end) std::rotate(log.replicas.begin(), primary, primary + 1);
+  return {};
+}
+
+Result<void> add_node(Catalog& catalog, const std::string& name, const std::string& rack,
+                      const std::string& address) {
+  RWAL_RETURN_IF_ERROR(validate_identifier(name));
+  RWAL_RETURN_IF_ERROR(validate_address(address));
+  for (const auto& [other_name, other] : catalog.nodes) {
+    if (other_name != name && other.address == address)
+      return make_error(ErrorCode::kAlreadyExists, "address={} belongs to node={}", address, other_name);
+  }
+  CatalogNode& node = catalog.nodes[name];
+  node.address = address;
+  if (!rack.empty()) node.rack = rack;
+  if (node.rack.empty())
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node={} is new to a cluster with several logs, so it needs --rack", name);
+  return validate_identifier(node.rack);
+}
+
+Result<void> set_node_state(Catalog& catalog, const std::string& name, NodeState state,
+                            const PlacementLimits& limits) {
+  const auto node = catalog.nodes.find(name);
+  if (node == catalog.nodes.end())
+    return make_error(ErrorCode::kNotFound, "the cluster has no node={:?}", name);
+  if (std::exchange(node->second.state, state) == state || state == NodeState::kActive) return {};
+  ReplicaPlacer placer(catalog, limits);
+  for (const auto& [log_name, log] : catalog.logs) {
+    const CatalogLog moved{.settings = log.settings, .replicas = log.list_final_replicas()};
+    if (!moved.has_replica(name)) continue;
+    const std::optional<std::string> target = placer.select_target(moved, name);
+    if (!target) {
+      return make_error(
+          ErrorCode::kNoSpace,
+          "no reachable node can take the replica of log_name={} from node={} without leaving that log "
+          "in fewer racks or exceeding its node_budget; add a node in rack={} first",
+          log_name, name, node->second.rack);
+    }
+    placer.count_move({name, *target});
+  }
+  return {};
+}
+
+Result<void> remove_node(Catalog& catalog, const std::string& name) {
+  const auto replica_count =
+      std::ranges::count_if(catalog.logs, [&](const auto& log) { return log.second.has_replica(name); });
+  if (replica_count > 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "node={0} has replica_count={1}; run `rwal node drain --node {0} --wait` first", name,
+                      replica_count);
+  }
+  catalog.nodes.erase(name);
+  return {};
+}
+
 }  // namespace rwal

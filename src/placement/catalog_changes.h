@@ -19,4 +19,18 @@ using CatalogChange = std::function<Result<void>(Catalog&)>;
 ///   kAlreadyExists    The catalog has a name with other settings.
 Result<void> add_logs(Catalog& catalog, const std::vector<CatalogLog>& logs, const PlacementLimits& limits);
 
+/// Changes the settings that are given. An empty `primary_rack` removes the preference.
+Result<void> set_log_settings(Catalog& catalog, const std::string& log_name,
+                              std::optional<uint64_t> log_budget,
+                              const std::optional<std::string>& primary_rack);
+
+/// Adds a node, or changes its address or rack. An existing node keeps its rack if `rack` is empty.
+Result<void> add_node(Catalog& catalog, const std::string& name, const std::string& rack,
+                      const std::string& address);
+/// Fails with kNoSpace if a drain could not move each replica of the node.
+Result<void> set_node_state(Catalog& catalog, const std::string& name, NodeState state,
+                            const PlacementLimits& limits);
+/// Fails with kInvalidArgument while the node has a replica.
+Result<void> remove_node(Catalog& catalog, const std::string& name);
+
 }  // namespace rwal

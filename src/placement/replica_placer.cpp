@@ -14,21 +14,30 @@ size_t count_racks(const auto& nodes) {
   return racks.size();
 }
 
+/// A difference of up to a tenth is not worth a copy.
+bool has_clearly_more_replicas(const auto& node, const auto& other) {
+  return node.replica_count > other.replica_count + 1 + node.replica_count / 10;
+}
+
 }  // namespace
 
 ReplicaPlacer::ReplicaPlacer(const Catalog& catalog, PlacementLimits limits) : limits_(std::move(limits)) {
   for (const auto& [name, node] : catalog.nodes) {
-    if (node.state != NodeState::kActive) continue;
-    nodes_[name] = {
-        .name = name, .rack = node.rack, .is_reachable = !limits_.unreachable_nodes.contains(name)};
+    nodes_[name] = {.name = name,
+                    .rack = node.rack,
+                    .is_active = node.state == NodeState::kActive,
+                    .is_reachable = !limits_.unreachable_nodes.contains(name)};
   }
   assign_groups();
-  for (const auto& [log_name, log] : catalog.logs) count_log(find_nodes(log.replicas));
+  for (const auto& [log_name, log] : catalog.logs) count_log(find_nodes(log.list_final_replicas()));
 }
 
 void ReplicaPlacer::assign_groups() {
   NodeList nodes;
-  for (auto& [name, node] : nodes_) nodes.push_back(&node);
+  for (auto& [name, node] : nodes_) {
+    if (node.is_active) nodes.push_back(&node);
+  }
+  active_node_count_ = nodes.size();
   std::ranges::stable_sort(nodes, {}, &NodeLoad::rack);
   rack_count_ = count_racks(nodes);
   for (size_t group_count = nodes.size() / kNodesPerGroup; group_count > 1; --group_count) {
@@ -49,14 +58,14 @@ Result<std::vector<std::string>> ReplicaPlacer::place_log(const LogSettings& set
                       rack_count_);
   }
   const auto is_in_primary_rack = [&](const auto& entry) {
-    return entry.second.rack == settings.primary_rack;
+    return entry.second.is_active && entry.second.rack == settings.primary_rack;
   };
   if (!settings.primary_rack.empty() && std::ranges::none_of(nodes_, is_in_primary_rack))
     return make_error(ErrorCode::kInvalidArgument, "no active node is in primary_rack={}",
                       settings.primary_rack);
 
   NodeList selected;
-  while (selected.size() < std::min(kReplicaCount, nodes_.size())) {
+  while (selected.size() < std::min(kReplicaCount, active_node_count_)) {
     NodeLoad* node = select_node(selected, selected.empty() ? settings.primary_rack : "");
     if (node != nullptr) selected.push_back(node);
     if (node == nullptr || count_racks(selected) < std::min(selected.size(), rack_count_)) {
@@ -87,7 +96,7 @@ ReplicaPlacer::NodeLoad* ReplicaPlacer::select_node(const NodeList& selected, co
   };
   NodeLoad* best = nullptr;
   for (auto& [name, node] : nodes_) {
-    if (node.replica_count >= limits_.max_replicas_per_node || std::ranges::count(selected, &node) > 0 ||
+    if (!accepts_replica(node) || std::ranges::count(selected, &node) > 0 ||
         (!rack.empty() && node.rack != rack))
       continue;
     if (best == nullptr || rank_node(node) < rank_node(*best)) best = &node;
@@ -108,6 +117,66 @@ ReplicaPlacer::NodeList ReplicaPlacer::assign_roles(NodeList nodes, const std::s
     if (rank_order(nodes) < rank_order(best)) best = nodes;
   }
   return best;
+}
+
+std::optional<std::string> ReplicaPlacer::select_target(const CatalogLog& log,
+                                                        const std::string& source) const {
+  const size_t min_rack_count = rate_racks(log).first;
+  const NodeLoad* best = nullptr;
+  std::tuple<std::pair<size_t, bool>, int64_t, size_t> best_rank;
+  for (const auto& [name, node] : nodes_) {
+    if (!accepts_replica(node) || !node.is_reachable || log.has_replica(name)) continue;
+    const size_t partner_count =
+        std::ranges::count_if(log.replicas, [&, &target = node](const std::string& other) {
+          return nodes_.contains(other) && target.shared_log_counts.contains(&nodes_.at(other));
+        });
+    const std::tuple rank(rate_racks(log, source, name), -static_cast<int64_t>(node.replica_count),
+                          partner_count);
+    if (std::get<0>(rank).first < min_rack_count || (best != nullptr && rank <= best_rank)) continue;
+    best = &node;
+    best_rank = rank;
+  }
+  return best != nullptr ? std::optional(best->name) : std::nullopt;
+}
+
+void ReplicaPlacer::count_move(const ReplicaMove& move) {
+  if (nodes_.contains(move.source)) --nodes_.at(move.source).replica_count;
+  ++nodes_.at(move.target).replica_count;
+}
+
+bool ReplicaPlacer::is_misplaced(const CatalogLog& log) const {
+  return rate_racks(log) < std::pair(std::min(rack_count_, log.replicas.size()), true);
+}
+
+bool ReplicaPlacer::is_overloaded(const std::string& node) const {
+  const auto load = nodes_.find(node);
+  if (load == nodes_.end()) return false;
+  bool has_lighter_node = false;
+  for (const auto& [name, other] : nodes_) {
+    if (!other.is_active || !other.is_reachable) continue;
+    if (other.rack == load->second.rack && other.replica_count > load->second.replica_count) return false;
+    has_lighter_node |= has_clearly_more_replicas(load->second, other);
+  }
+  return has_lighter_node;
+}
+
+bool ReplicaPlacer::is_improvement(const CatalogLog& log, const std::string& source,
+                                   const std::string& target) const {
+  const auto current = rate_racks(log);
+  const auto next = rate_racks(log, source, target);
+  return next != current
+             ? next > current
+             : nodes_.contains(source) && has_clearly_more_replicas(nodes_.at(source), nodes_.at(target));
+}
+
+std::pair<size_t, bool> ReplicaPlacer::rate_racks(const CatalogLog& log, const std::string& source,
+                                                  const std::string& target) const {
+  std::set<std::string_view> racks;
+  for (const std::string& name : log.replicas) {
+    if (name != source && nodes_.contains(name)) racks.insert(nodes_.at(name).rack);
+  }
+  if (!target.empty()) racks.insert(nodes_.at(target).rack);
+  return {racks.size(), log.settings.primary_rack.empty() || racks.contains(log.settings.primary_rack)};
 }
 
 void ReplicaPlacer::count_log(const NodeList& nodes) {

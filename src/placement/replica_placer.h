@@ -13,8 +13,10 @@ inline constexpr size_t kReplicaCount = 3;
 
 struct PlacementLimits {
   uint64_t max_replicas_per_node = UINT64_MAX;
-  /// These nodes get a replica only if no other node would give the log as many racks, and then no role.
+  /// A new log gets a replica there only if no other node would give it as many racks, and then no role.
   std::set<std::string> unreachable_nodes;
+
+  friend bool operator==(const PlacementLimits&, const PlacementLimits&) = default;
 };
 
 /// Selects the nodes of replicas, and counts each selection toward the next. Deterministic.
@@ -29,11 +31,26 @@ class ReplicaPlacer {
   /// with kInvalidArgument if they have one rack, or none is in `primary_rack`.
   Result<std::vector<std::string>> place_log(const LogSettings& settings);
 
+  /// Returns the best reachable node to take the replica of `log` on `source`, or with an empty `source` to
+  /// get a further one. The log keeps at least its number of racks.
+  [[nodiscard]] std::optional<std::string> select_target(const CatalogLog& log,
+                                                         const std::string& source) const;
+  void count_move(const ReplicaMove& move);
+  /// Returns true if `log` lacks its `primary_rack`, or could have more racks.
+  [[nodiscard]] bool is_misplaced(const CatalogLog& log) const;
+  /// Returns true if no node in the rack of `node` has more replicas, and some node has clearly fewer.
+  [[nodiscard]] bool is_overloaded(const std::string& node) const;
+  /// Each such move improves the racks of its log, or lowers the variance of the nodes' replica counts. So a
+  /// sequence of them ends.
+  [[nodiscard]] bool is_improvement(const CatalogLog& log, const std::string& source,
+                                    const std::string& target) const;
+
  private:
   struct NodeLoad {
     std::string name;
     std::string rack;
     size_t group_index = 0;
+    bool is_active = true;
     bool is_reachable = true;
     uint64_t replica_count = 0;
     std::array<uint64_t, kReplicaCount> role_counts{};  ///< As primary, standby and spare.
@@ -46,11 +63,18 @@ class ReplicaPlacer {
   [[nodiscard]] NodeLoad* select_node(const NodeList& selected, const std::string& rack);
   static NodeList assign_roles(NodeList nodes, const std::string& primary_rack);
   static void count_log(const NodeList& nodes);
+  /// Higher is better. `target` replaces `source`, and either may be empty.
+  [[nodiscard]] std::pair<size_t, bool> rate_racks(const CatalogLog& log, const std::string& source = "",
+                                                   const std::string& target = "") const;
+  [[nodiscard]] bool accepts_replica(const NodeLoad& node) const {
+    return node.is_active && node.replica_count < limits_.max_replicas_per_node;
+  }
   [[nodiscard]] NodeList find_nodes(const std::vector<std::string>& names);
 
   PlacementLimits limits_;
-  std::map<std::string, NodeLoad> nodes_;  ///< The active ones.
-  size_t rack_count_ = 0;
+  std::map<std::string, NodeLoad> nodes_;
+  size_t active_node_count_ = 0;
+  size_t rack_count_ = 0;  ///< Of the active nodes.
 };
 
 }  // namespace rwal

@@ -24,7 +24,7 @@ AccessRole get_required_role(const Type& /*message*/) {
   }
   if (OneOf<Type, StartSwitchover, UpgradeFormat, TimeResetRecord, ConsumerRemovalRecord, ConsumerOwnerRecord,
             WriterRemovalRecord, NodePurgeRecord, ArchiveOverrideRecord, ArchiveExpiryRecord, NodeRecord,
-            InjectFault, RetireEngine, CreateLogs>) {
+            InjectFault, RetireEngine, CreateLogs, SetLogSettings, AddNode, SetNodeState, RemoveNode>) {
     return AccessRole::kAdmin;
   }
   return AccessRole::kNode;

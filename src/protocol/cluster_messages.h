@@ -26,6 +26,48 @@ struct CreateLogs {
   std::string primary_rack;
 };
 
+// The answer to each of the next four is a `LogLocations` without logs. Each is idempotent.
+
+/// Changes the settings that are given.
+struct SetLogSettings {
+  std::string log_name;
+  std::optional<uint64_t> log_budget;
+  std::optional<std::string> primary_rack;
+};
+
+/// Adds a node to the catalog, or changes its address. Without `rack`, it creates no first catalog.
+struct AddNode {
+  std::string node;
+  std::string rack;
+  std::string address;
+};
+
+struct SetNodeState {
+  std::string node;
+  bool is_draining = false;
+};
+
+/// Has no effect in a cluster without a catalog.
+struct RemoveNode {
+  std::string node;
+};
+
+struct ReplicaPosition {
+  std::string log_name;
+  LogId log_id;
+  LogPosition position;
+};
+
+/// From a node that is about to delete replicas. The answer is a `HistoriesChecked`.
+struct CheckHistories {
+  std::vector<ReplicaPosition> positions;
+};
+
+struct HistoriesChecked {
+  std::string node;
+  std::vector<LogId> log_ids;  ///< The durable history of its replica includes the requested position.
+};
+
 struct LogLocation {
   std::string log_name;
   LogId log_id;
@@ -33,6 +75,8 @@ struct LogLocation {
   bool shares_connections = false;  ///< See `ReplicaOptions::shares_connections`.
   uint64_t log_budget = 0;
   std::string primary_rack;
+  std::string move_source;
+  std::string move_target;  ///< Empty unless one of `replicas` is being added.
 };
 
 struct LogLocations {

@@ -8,7 +8,14 @@ namespace rwal {
 RWAL_DEFINE_FIELDS(LocateLogs, (1, log_names));
 RWAL_DEFINE_FIELDS(CreateLogs, (1, log_names), (2, log_budget), (3, primary_rack));
 RWAL_DEFINE_FIELDS(LogLocation, (1, log_name), (2, log_id), (3, replicas), (4, shares_connections),
-                   (5, log_budget), (6, primary_rack));
+                   (5, log_budget), (6, primary_rack), (7, move_source), (8, move_target));
+RWAL_DEFINE_FIELDS(SetLogSettings, (1, log_name), (2, log_budget), (3, primary_rack));
+RWAL_DEFINE_FIELDS(AddNode, (1, node), (2, rack), (3, address));
+RWAL_DEFINE_FIELDS(SetNodeState, (1, node), (2, is_draining));
+RWAL_DEFINE_FIELDS(RemoveNode, (1, node));
+RWAL_DEFINE_FIELDS(ReplicaPosition, (1, log_name), (2, log_id), (3, position));
+RWAL_DEFINE_FIELDS(CheckHistories, (1, positions));
+RWAL_DEFINE_FIELDS(HistoriesChecked, (1, node), (2, log_ids));
 RWAL_DEFINE_FIELDS(LogLocations, (1, logs), (2, nodes), (3, catalog_generation), (4, racks),
                    (5, draining_nodes));
 RWAL_DEFINE_FIELDS(GetNodeSummary, (1, requires_all_logs));

@@ -1,5 +1,6 @@
 #include "replica/replica.h"
 
+#include "replica/log/epoch_history.h"
 #include "replica/replica_components.h"
 #include "replica/tick_schedule.h"
 
@@ -241,6 +242,19 @@ void Replica::handle_shutdown_request() {
   components_->record_control_event();
 }
 
+void Replica::update_placement(std::vector<NodeAddress> nodes, uint64_t log_budget) {
+  components_->options.nodes = std::move(nodes);
+  components_->options.log_budget = log_budget;
+  components_->schedule.record_change();
+}
+
+void Replica::set_departing(bool is_departing) {
+  if (is_departing == components_->policy.is_shutting_down()) return;
+  if (is_departing) return handle_shutdown_request();
+  components_->policy.cancel_shutdown();
+  components_->record_control_event();
+}
+
 Duration Replica::get_tick_delay() const {
   const Components& parts = *components_;
   const Duration interval = parts.options.get_tick_interval();
@@ -280,6 +294,27 @@ Result<void> Replica::authorize_client(const ClientOrigin& origin) const {
 }
 
 bool Replica::can_exit() const { return components_->policy.can_exit(); }
+
+bool Replica::is_member(const std::string& node) const {
+  const std::optional<ActiveEpoch>& active = components_->membership.active;
+  return active && active->find_member(node) != nullptr;
+}
+
+bool Replica::is_synchronized() const { return components_->replicator.is_synchronized(); }
+
+RemovalState Replica::get_removal_state() const {
+  return {components_->replicator.get_known_epochs(), components_->log.get_committed_end()};
+}
+
+bool Replica::has_durable_position(const LogPosition& position) const {
+  const LocalLog& log = components_->log;
+  if (!components_->replicator.is_running() || log.get_durable_end().batch_index < position.batch_index)
+    return false;
+  const auto boundaries = log.list_epoch_boundaries();
+  // The history lacks only epochs that end before the trimmed position.
+  return is_in_history(position, boundaries) ||
+         (!boundaries.empty() && position.batch_index < boundaries.front().start_batch_index);
+}
 
 Role Replica::get_role() const { return components_->epoch_change.get_role(); }
 

@@ -5,6 +5,7 @@
 
 #include "replica/log/environment.h"
 #include "replica/log/problem_registry.h"
+#include "replica/log/record_check.h"
 #include "replica/log/replica_options.h"
 #include "replica/service/certificate_state.h"
 
@@ -56,6 +57,10 @@ class Replica {
   Result<void> restore_preferred_pair();
   /// Starts to hand this node's role over, with a deadline. The process may exit once `can_exit` is true.
   void handle_shutdown_request();
+  /// Replaces these two of the `ReplicaOptions` of a catalog log. A tick must follow in the same group.
+  void update_placement(std::vector<NodeAddress> nodes, uint64_t log_budget);
+  /// A departing replica hands its role over and takes no other, as before a shutdown.
+  void set_departing(bool is_departing);
 
   /// Returns the longest time from this group to the next `handle_tick`, or `Duration::max()` for an idle
   /// replica. Any group can shorten it.
@@ -73,6 +78,13 @@ class Replica {
   /// Fails with kPermissionDenied if the certificate is revoked, or is that of a removed node.
   [[nodiscard]] Result<void> authorize_client(const ClientOrigin& origin) const;
   [[nodiscard]] bool can_exit() const;
+  /// Returns true if `node` is a member of the last active epoch that this replica knows.
+  [[nodiscard]] bool is_member(const std::string& node) const;
+  [[nodiscard]] bool is_synchronized() const;
+  [[nodiscard]] RemovalState get_removal_state() const;
+  /// Returns true if the replica is running, and has flushed the batch that ends at `position`, or released
+  /// it.
+  [[nodiscard]] bool has_durable_position(const LogPosition& position) const;
   [[nodiscard]] Role get_role() const;
   [[nodiscard]] NodeStatus get_status() const;
 

@@ -20,7 +20,7 @@ struct ReplicaComponents : ReplicaEnvironment {
     return options;
   }
 
-  const ReplicaOptions options;
+  ReplicaOptions options;  ///< Only `Replica::update_placement` changes it.
   TimePoint now;
   ProblemRegistry problems;
   Membership membership{options.get_self()};

@@ -30,6 +30,8 @@ CatalogResult CatalogService::execute_request(const CatalogRequest& request) {
     result.change_status = apply_change(request.change, request.min_generation);
   if (result.read_status && check_generation(request.min_generation)) catalog_ = store_.get_catalog();
   if (catalog_->generation > stored_generation_) store_catalog();
+  if (result.read_status && !request.record_names.empty())
+    result.records = store_.read_records(request.record_names);
   result.catalog = catalog_;
   result.is_stored = catalog_->generation == stored_generation_;
   return result;

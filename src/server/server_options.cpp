@@ -58,7 +58,8 @@ uint64_t get_node_budget(const ClusterConfig& config) {
 ClusterOptions create_cluster_options(const ClusterConfig& config) {
   const uint64_t node_budget = get_node_budget(config);
   ClusterOptions options{.node_budget = node_budget,
-                         .max_replicas_per_node = get_store_budget(node_budget) / kMinStoreBytes};
+                         .max_replicas_per_node = get_store_budget(node_budget) / kMinStoreBytes,
+                         .replacement_delay = config.replacement_delay};
   for (const NodeConfig& node : config.nodes) options.configured_nodes[node.name] = {node.rack, node.address};
   return options;
 }

@@ -76,6 +76,18 @@ std::string format_rack_line(const ClusterOverview& overview) {
   return fmt::format("Logs that would stop: {}.\n", fmt::join(parts, ", "));
 }
 
+std::string format_move_line(const ClusterOverview& overview) {
+  if (overview.moving_logs.empty()) return {};
+  std::set<std::string> sources;
+  std::set<std::string> targets;
+  for (const LogLocation& log : overview.moving_logs) {
+    sources.insert(log.move_source.empty() ? "no node" : log.move_source);
+    targets.insert(log.move_target);
+  }
+  return fmt::format("Moves in progress: {}, from {} to {}.\n", overview.moving_logs.size(),
+                     fmt::join(sources, ", "), fmt::join(targets, ", "));
+}
+
 }  // namespace
 
 ClusterOverview create_overview(const ClusterSurvey& survey) {
@@ -103,6 +115,7 @@ ClusterOverview create_overview(const ClusterSurvey& survey) {
     for (auto& [rack, log_count] : overview.dependent_log_counts) {
       if (!survives_rack_loss(log, rack, nodes)) ++log_count;
     }
+    if (!log.location.move_target.empty()) overview.moving_logs.push_back(log.location);
     add_log_load(log, nodes);
     add_log_problems(log, overview.problems);
   }
@@ -128,6 +141,11 @@ std::string format_overview_json(const ClusterOverview& overview) {
   auto racks = nlohmann::ordered_json::array();
   for (const auto& [rack, log_count] : overview.dependent_log_counts)
     racks.push_back({{"rack", rack}, {"dependent_log_count", log_count}});
+  auto moves = nlohmann::ordered_json::array();
+  for (const LogLocation& log : overview.moving_logs)
+    moves.push_back({{"log", log.log_name},
+                     {"source", encode_optional_text(log.move_source)},
+                     {"target", log.move_target}});
   auto problems = nlohmann::ordered_json::array();
   for (const ProblemGroup& group : overview.problems) {
     problems.push_back({{"kind", group.example.kind},
@@ -142,6 +160,7 @@ std::string format_overview_json(const ClusterOverview& overview) {
                       {"cannot_fail_over_count", overview.cannot_fail_over_count},
                       {"nodes", nodes},
                       {"racks", racks},
+                      {"moves", moves},
                       {"problems", problems}});
 }
 
@@ -160,6 +179,7 @@ std::string format_overview_text(const ClusterOverview& overview) {
       fmt::format("Logs: {}. Not writable: {}. Cannot fail over: {}.\n{}\n{}\n", overview.log_count,
                   overview.not_writable_count, overview.cannot_fail_over_count, format_rack_line(overview),
                   format_table(rows));
+  text += format_move_line(overview);
   text += overview.problems.empty() ? "No problems.\n" : "Problems:\n";
   for (const ProblemGroup& group : overview.problems) text += format_problem_group(group);
   return text;

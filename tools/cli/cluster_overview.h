@@ -37,6 +37,7 @@ struct ClusterOverview {
   std::vector<NodeOverview> nodes;
   /// By rack: the logs that would accept no commits without it.
   std::map<std::string, uint64_t> dependent_log_counts;
+  std::vector<LogLocation> moving_logs;
   std::vector<ProblemGroup> problems;
 };
 

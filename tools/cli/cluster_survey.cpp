@@ -41,6 +41,14 @@ Result<Cluster> connect_operator_cluster(const ConnectionOptions& connection) {
   return Cluster::connect(options, std::max(connection.get_timeout(), kDefaultTimeout));
 }
 
+Result<ExitStatus> request_catalog_change(const ConnectionOptions& connection, const RequestBody& request,
+                                          std::string_view confirmation) {
+  RWAL_ASSIGN_OR_RETURN(Cluster cluster, connect_operator_cluster(connection));
+  RWAL_RETURN_IF_ERROR(AdminCluster(std::move(cluster)).call_any_node(request, connection.get_timeout()));
+  fmt::print("{}\n", confirmation);
+  return ExitStatus::kSuccess;
+}
+
 Result<ClusterSurvey> survey_cluster(AdminCluster& admin, const GetNodeSummary& request, Duration timeout) {
   RWAL_ASSIGN_OR_RETURN(auto locations, extract_response<LogLocations>(admin.call_any_node(
                                             ListLogs{}, std::max(timeout, kDefaultTimeout))));

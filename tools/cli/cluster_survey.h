@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/cluster_options.h"
+#include "cli/command.h"
 #include "client/runtime/admin_cluster.h"
 
 namespace rwal {
@@ -29,6 +30,10 @@ struct ClusterSurvey {
 
 /// Uses the connections that nodes reserve for operators.
 Result<Cluster> connect_operator_cluster(const ConnectionOptions& connection);
+
+/// Sends `request` to any node, and prints `confirmation` if it succeeds.
+Result<ExitStatus> request_catalog_change(const ConnectionOptions& connection, const RequestBody& request,
+                                          std::string_view confirmation);
 
 /// Asks the nodes concurrently. One that is silent for `timeout` counts as unreachable.
 Result<ClusterSurvey> survey_cluster(AdminCluster& admin, const GetNodeSummary& request, Duration timeout);

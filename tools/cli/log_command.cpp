@@ -39,6 +39,35 @@ class CreateLogsCommand : public Command {
   std::string primary_rack_;
 };
 
+class SetLogCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    options.add_example("--config cluster.toml wallet-1 --budget 8GB");
+    options.add_option("name", request_.log_name, "The log").set_value_name("NAME").set_required();
+    connection_.declare_cluster_options(options);
+    options.add_size_option("--budget", request_.log_budget, "Limit on the size of the log");
+    options.add_option("--primary-rack", primary_rack_, "The rack that should have the primary")
+        .set_value_name("RACK");
+    options.add_flag("--no-primary-rack", clears_primary_rack_, "Remove that preference");
+  }
+
+  Result<ExitStatus> run() override {
+    if (clears_primary_rack_ && !primary_rack_.empty())
+      return make_error({ErrorCode::kInvalidArgument, "--primary-rack excludes --no-primary-rack"});
+    if (clears_primary_rack_ || !primary_rack_.empty()) request_.primary_rack = primary_rack_;
+    if (!request_.log_budget && !request_.primary_rack)
+      return make_error(
+          {ErrorCode::kInvalidArgument, "--budget, --primary-rack or --no-primary-rack is required"});
+    return request_catalog_change(connection_, request_, fmt::format("changed log {:?}", request_.log_name));
+  }
+
+ private:
+  ConnectionOptions connection_{std::chrono::seconds(10)};
+  SetLogSettings request_;
+  std::string primary_rack_;
+  bool clears_primary_rack_ = false;
+};
+
 std::vector<std::string> list_replica_nodes(const SurveyedLog& log) {
   std::vector<std::string> nodes;
   nodes.reserve(log.location.replicas.size());
@@ -122,6 +151,8 @@ class ListLogsCommand : public Command {
 const CommandRegistration kLogCommand("log", "Manage the logs of a cluster");
 const CommandRegistration kLogCreateCommand("log create", "Create logs, and wait until they are writable",
                                             make_command<CreateLogsCommand>);
+const CommandRegistration kLogSetCommand("log set", "Change the settings of a running log",
+                                         make_command<SetLogCommand>);
 const CommandRegistration kLogListCommand("log list", "Show each log that the certificate covers",
                                           make_command<ListLogsCommand>);
 

@@ -2,6 +2,7 @@
 
 #include "cli/admin_calls.h"
 #include "cli/cluster_status.h"
+#include "cli/cluster_survey.h"
 #include "cli/command.h"
 #include "cli/record_update.h"
 #include "recovery/operations/previous_address.h"
@@ -14,15 +15,25 @@ bool is_removed_spare(const EpochRecord& record, const std::string& node) {
   return std::ranges::count(record.removed_nodes, node) > 0 && !record.member_addresses.contains(node);
 }
 
+/// Only a cluster of format 4 can have a catalog.
+Result<void> change_catalog_node(const ConnectionOptions& connection, const RequestBody& request) {
+  RWAL_ASSIGN_OR_RETURN(Cluster cluster, connect_operator_cluster(connection));
+  RWAL_RETURN_IF_ERROR(AdminCluster(std::move(cluster))
+                           .call_any_node(request, std::max(connection.get_timeout(), kDefaultTimeout)));
+  return {};
+}
+
 class AddNodeCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
-    options.add_example("--config cluster.toml --node n4 --address d.example:7400");
+    options.add_example("--config cluster.toml --node n4 --rack a --address d.example:7400");
     connection_.declare_cluster_options(options);
     options.add_option("--node", record_.node, "Name of the node").set_value_name("NODE").set_required();
     options.add_option("--address", record_.address, "Address for clients and peers")
         .set_value_name("HOST:PORT")
         .set_required();
+    options.add_option("--rack", rack_, "Its rack; required for a new node of a cluster with several logs")
+        .set_value_name("RACK");
     declare_assume_stopped(options, assumed_stopped_);
   }
 
@@ -35,6 +46,10 @@ class AddNodeCommand : public Command {
       if (const auto checked = assign_address_in_etcd(primary, /*is_dry_run=*/true); !checked)
         return report_failure(describe_etcd_failure(ErrorCode::kUnavailable, checked.error()));
     }
+    const AddNode addition{record_.node, rack_, record_.address};
+    if (primary && primary->format_version >= kClusterFormatVersion)
+      RWAL_RETURN_IF_ERROR(change_catalog_node(connection_, addition));
+    const bool has_asked_catalog = primary.has_value();
     if (primary) {
       if (const auto response = admin->call_primary(record_, connection_.get_timeout()); !response)
         primary = make_error(response.error());
@@ -51,6 +66,13 @@ class AddNodeCommand : public Command {
     if (!assigned && (changes_known_node(*primary) ||
                       (is_listed(*primary) && assigned.error().code == ErrorCode::kUnavailable)))
       return report_failure(describe_etcd_failure(ErrorCode::kOutcomeUnknown, assigned.error()));
+    // Without a primary, the checks above must first show that the node has left its previous address.
+    if (admin && !has_asked_catalog) {
+      if (const auto changed = change_catalog_node(connection_, addition);
+          !changed && changed.error().code != ErrorCode::kUnsupportedVersion)
+        fmt::print(stderr, "warning: if the cluster has several logs, repeat this command: {}\n",
+                   changed.error().message);
+    }
     fmt::print("{} node {} at {}\n", primary ? "added" : "no primary answered; etcd now records",
                record_.node, record_.address);
     return ExitStatus::kSuccess;
@@ -148,6 +170,7 @@ class AddNodeCommand : public Command {
 
   ConnectionOptions connection_;
   NodeRecord record_;
+  std::string rack_;
   std::vector<std::string> assumed_stopped_;
 };
 
@@ -165,6 +188,8 @@ class RemoveNodeCommand : public Command {
     const Result<std::string> address = find_node_address(admin, record_.node);
     record_.address = address.value_or("");
     RWAL_ASSIGN_OR_RETURN(const auto status, admin.get_primary_status(connection_.get_timeout()));
+    if (status.format_version >= kClusterFormatVersion)
+      RWAL_RETURN_IF_ERROR(change_catalog_node(connection_, RemoveNode{record_.node}));
     // etcd comes first: a later change would fail the compare-and-swap of the epoch change that replaces a
     // member.
     std::vector<std::string> removed_nodes = status.removed_nodes;
@@ -198,8 +223,8 @@ class RemoveNodeCommand : public Command {
   NodeRecord record_{.is_removed = true};
 };
 
-const CommandRegistration kNodeCommand("node", "Add or remove nodes");
-const CommandRegistration kNodeAddCommand("node add", "Add a node as a spare, or change a node's address",
+const CommandRegistration kNodeCommand("node", "Add, drain or remove nodes");
+const CommandRegistration kNodeAddCommand("node add", "Add a node, or change a node's address",
                                           make_command<AddNodeCommand>);
 const CommandRegistration kNodeRemoveCommand("node remove", "Remove a node from the cluster",
                                              make_command<RemoveNodeCommand>);

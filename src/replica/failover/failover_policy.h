@@ -32,6 +32,7 @@ class FailoverPolicy {
   /// healthy and not much slower than the members. The next primary continues only if it is called there too.
   Result<void> restore_preferred_pair(const ClusterView& view);
   void start_shutdown();
+  void cancel_shutdown() { shutdown_deadline_.reset(); }
 
   /// During this node's epoch change, it has the standby that the node would choose now.
   [[nodiscard]] const std::optional<EpochPlan>& get_plan() const { return plan_; }

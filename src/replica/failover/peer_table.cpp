@@ -70,6 +70,7 @@ void PeerTable::handle_tick() {
   // While this node itself was paused, its peers were not silent.
   const Duration pause = options_.compute_pause(now_ - std::exchange(tick_time_, now_));
   apply_node_records();
+  if (options_.shares_connections) apply_placement();
   add_unlisted_members();
   has_reached_active_epoch_ |= state_.end.epoch >= membership_.get_active_epoch() && has_continuous_member();
   for (auto& [node, peer] : peers_) {
@@ -334,15 +335,33 @@ void PeerTable::apply_node_records() {
     if (record.node == options_.node) continue;
     if (!is_excluded(record.node)) {
       apply_recorded_address(record);
-    } else if (auto removed = peers_.extract(record.node)) {
-      close_connections(removed.mapped());
-      std::erase_if(hellos_, [&](const auto& hello) {
-        const bool is_from_removed_node = hello.second.sender.node == record.node;
-        if (is_from_removed_node) network_.close(hello.first);
-        return is_from_removed_node;
-      });
+    } else {
+      remove_peer(record.node);
     }
   }
+}
+
+void PeerTable::apply_placement() {
+  for (const auto& [node, address] : options_.nodes) {
+    if (node == options_.node || is_excluded(node)) continue;
+    Peer& peer = peers_.try_emplace(node, Peer{{.member = {node}}}).first->second;
+    if (peer.heartbeat_connection == 0 && std::exchange(peer.address, address) != address)
+      close_connections(peer);
+  }
+  for (auto entry = peers_.begin(); entry != peers_.end();) {
+    if (const std::string& node = (entry++)->first; is_excluded(node)) remove_peer(node);
+  }
+}
+
+void PeerTable::remove_peer(const std::string& node) {
+  auto removed = peers_.extract(node);
+  if (!removed) return;
+  close_connections(removed.mapped());
+  std::erase_if(hellos_, [&](const auto& hello) {
+    const bool is_from_removed_node = hello.second.sender.node == removed.key();
+    if (is_from_removed_node) network_.close(hello.first);
+    return is_from_removed_node;
+  });
 }
 
 void PeerTable::apply_recorded_address(const NodeRecord& record) {
@@ -421,7 +440,10 @@ bool PeerTable::is_node_removed(const std::string& node) const {
 
 bool PeerTable::is_excluded(const std::string& node) const {
   // A removed member stays connected until it has handed its role over.
-  return is_node_removed(node) && (!membership_.active || membership_.active->find_member(node) == nullptr);
+  const bool is_unlisted =
+      options_.shares_connections && std::ranges::count(options_.nodes, node, &NodeAddress::node) == 0;
+  return (is_unlisted || is_node_removed(node)) &&
+         (!membership_.active || membership_.active->find_member(node) == nullptr);
 }
 
 }  // namespace rwal

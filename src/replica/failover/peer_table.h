@@ -147,6 +147,9 @@ class PeerTable {
   void add_unlisted_members();
   [[nodiscard]] std::vector<NodeAddress> list_unreached_peers(const Peer& receiver) const;
   void apply_node_records();
+  /// Follows the changes of `ReplicaOptions::nodes` of a catalog log.
+  void apply_placement();
+  void remove_peer(const std::string& node);
   void apply_recorded_address(const NodeRecord& record);
   /// Returns true if this cluster, and not only the one that it was copied from, is known to have the node.
   [[nodiscard]] bool is_record_confirmed(const NodeRecord& record) const;

@@ -18,6 +18,12 @@ struct KnownEpochs {
   Epoch active_epoch;
 };
 
+/// What the deletion of a replica would discard.
+struct RemovalState {
+  KnownEpochs known_epochs;
+  LogPosition committed_end;
+};
+
 /// Returns why no epoch change can be based on `reply`: the request failed, or the record is stale or belongs
 /// to another log.
 std::optional<Problem> find_record_problem(const Result<MetadataReply>& reply, const KnownEpochs& known);

@@ -55,6 +55,8 @@ struct ReplicaOptions {
   /// A checkpoint needs the `log_id` of its position. False for the initial log, whose programs may store
   /// only an lsn.
   bool requires_position_log_id = false;
+  /// An earlier replica on this node has seen this epoch, so a record that precedes it is stale.
+  Epoch min_active_epoch;
   uint64_t network_thread_count = 1;
   bool allows_start_without_archive = false;
   /// The certificate names that may open a writer name, by writer name.

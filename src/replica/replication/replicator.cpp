@@ -221,7 +221,8 @@ Error Replicator::create_not_primary_error() const {
 
 KnownEpochs Replicator::get_known_epochs() const {
   // Only an activated epoch commits batches.
-  const Epoch active_epoch = std::max(membership_.get_active_epoch(), log_.get_state().end.epoch);
+  const Epoch active_epoch =
+      std::max({membership_.get_active_epoch(), log_.get_state().end.epoch, options_.min_active_epoch});
   return {options_.log_id, std::max({fence_, log_.get_end().epoch, active_epoch}), active_epoch};
 }
 

@@ -1,0 +1,109 @@
+#include "node/placement_service.h"
+
+#include <algorithm>
+
+namespace rwal {
+namespace {
+
+constexpr Duration kPlacementInterval = std::chrono::milliseconds(250);
+/// While replicas move to this node. Each change of the catalog costs every node a read and a write.
+constexpr Duration kMoveCheckInterval = std::chrono::milliseconds(50);
+constexpr Duration kPlacementRetryDelay = std::chrono::seconds(1);
+constexpr Duration kUnreachableSilence = std::chrono::seconds(1);
+
+}  // namespace
+
+void PlacementService::handle_catalog() {
+  incoming_logs_.clear();
+  for (const auto& [log_name, log] : context_.catalog->logs) {
+    if (log.move && log.move->target == context_.options.node) incoming_logs_[log_name] = log.log_id;
+  }
+  evaluation_time_ = context_.now;
+}
+
+void PlacementService::advance() {
+  if (context_.now < get_next_deadline()) return;
+  evaluation_time_ = context_.now + (incoming_logs_.empty() ? kPlacementInterval : kMoveCheckInterval);
+  if (context_.now >= role_time_) {
+    role_time_ = context_.now + kPlacementInterval;
+    roles_.restore_roles();
+  }
+  std::optional<ControllerInput> input = observe_nodes();
+  if (!is_elected(*input)) input.reset();
+  std::map<std::string, LogId> finished_logs = list_synchronized_targets();
+  const bool is_planned =
+      std::exchange(planned_input_, input) == input && planned_generation_ == context_.catalog->generation;
+  if (finished_logs.empty() && (!input || is_planned)) return;
+
+  planned_generation_ = context_.catalog->generation;
+  is_change_pending_ = true;
+  const auto change = [node = context_.options.node, finished_logs = std::move(finished_logs), input,
+                       known_nodes = context_.catalog->nodes](Catalog& catalog) -> Result<void> {
+    for (const auto& [log_name, log_id] : finished_logs) {
+      const auto log = catalog.logs.find(log_name);
+      if (log != catalog.logs.end() && log->second.log_id == log_id) finish_move(log->second, node);
+    }
+    // `input` says nothing about a node that was added meanwhile.
+    if (input && catalog.nodes == known_nodes) plan_moves(catalog, *input);
+    return {};
+  };
+  tracker_.change_catalog(change, [this](const Result<void>& result) {
+    is_change_pending_ = false;
+    if (result) return;
+    planned_input_.reset();
+    evaluation_time_ = context_.now + kPlacementRetryDelay;
+  });
+}
+
+TimePoint PlacementService::get_next_deadline() const {
+  const bool has_work = context_.environment.catalog != nullptr && !context_.catalog->logs.empty();
+  return has_work && !is_change_pending_ ? evaluation_time_ : TimePoint::max();
+}
+
+ControllerInput PlacementService::observe_nodes() {
+  const Duration max_silence = std::max(kUnreachableSilence, 2 * context_.options.failure_timeout);
+  ControllerInput input{{options_.max_replicas_per_node}};
+  std::erase_if(contacts_, [&](const auto& entry) { return !context_.catalog->nodes.contains(entry.first); });
+  for (const auto& [node, entry] : context_.catalog->nodes) {
+    if (node == context_.options.node) continue;
+    Contact& contact = contacts_.try_emplace(node, Contact{context_.now}).first->second;
+    if (const PeerNode* peer = context_.replicas.get_health().find_peer(node);
+        peer != nullptr && peer->incarnation != 0)
+      contact = {peer->heartbeat_time, /*has_heartbeat=*/true};
+    const Duration silence = context_.now - contact.time;
+    if (contact.has_heartbeat && silence < max_silence) continue;
+    input.limits.unreachable_nodes.insert(node);
+    if (silence >= std::max(max_silence, options_.replacement_delay)) input.lost_nodes.insert(node);
+  }
+  return input;
+}
+
+bool PlacementService::is_elected(const ControllerInput& input) const {
+  size_t active_count = 0;
+  std::vector<std::string_view> reachable_nodes;
+  for (const auto& [node, entry] : context_.catalog->nodes) {
+    // This node has only just started, or learned of that one.
+    if (const auto contact = contacts_.find(node); contact != contacts_.end() &&
+                                                   !contact->second.has_heartbeat &&
+                                                   context_.now - contact->second.time < kUnreachableSilence)
+      return false;
+    if (entry.state != NodeState::kActive) continue;
+    ++active_count;
+    if (!input.limits.unreachable_nodes.contains(node)) reachable_nodes.push_back(node);
+  }
+  // A node that is cut off must not replace all the others.
+  return 2 * reachable_nodes.size() > active_count && reachable_nodes.front() == context_.options.node;
+}
+
+std::map<std::string, LogId> PlacementService::list_synchronized_targets() const {
+  std::map<std::string, LogId> logs;
+  for (const auto& [log_name, log_id] : incoming_logs_) {
+    HostedReplica* hosted = context_.replicas.find_by_name(log_name);
+    if (hosted != nullptr && hosted->is_started() && hosted->get_log_id() == log_id &&
+        context_.replicas.wake_replica(*hosted).is_synchronized())
+      logs.emplace(log_name, log_id);
+  }
+  return logs;
+}
+
+}  // namespace rwal

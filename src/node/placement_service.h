@@ -1,0 +1,53 @@
+#pragma once
+
+#include "node/catalog_tracker.h"
+#include "node/role_balancer.h"
+#include "placement/controller.h"
+
+namespace rwal {
+
+/// A node's part in moving replicas. It ends each move to this node once the replica is synchronized,
+/// restores the preferred roles of its logs, and runs the controller while this node is elected.
+///
+/// The elected node is the first active one that a majority can reach. Each change is a compare-and-swap, so
+/// a second controller is harmless, and a successor needs no state.
+class PlacementService final : public NodeService {
+ public:
+  PlacementService(const NodeContext& context, const ClusterOptions& options, CatalogTracker& tracker)
+      : context_(context), options_(options), tracker_(tracker) {}
+
+  // It has no connections.
+  [[nodiscard]] bool accepts_hello(const Message& /*hello*/) const override { return false; }
+  void handle_message(ConnectionId /*connection*/, Message /*message*/) override {}
+  void handle_disconnect(ConnectionId /*connection*/) override {}
+
+  void handle_catalog() override;
+  void advance() override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+  [[nodiscard]] ControllerInput observe_nodes();
+
+ private:
+  /// When this node last received a heartbeat of another, or else first learned of it.
+  struct Contact {
+    TimePoint time;
+    bool has_heartbeat = false;
+  };
+
+  [[nodiscard]] bool is_elected(const ControllerInput& input) const;
+  [[nodiscard]] std::map<std::string, LogId> list_synchronized_targets() const;
+
+  const NodeContext& context_;
+  const ClusterOptions& options_;
+  CatalogTracker& tracker_;
+  RoleBalancer roles_{context_};
+  TimePoint role_time_;
+  std::map<std::string, Contact> contacts_;
+  std::map<std::string, LogId> incoming_logs_;  ///< Those with a move to this node, by name.
+  TimePoint evaluation_time_;
+  bool is_change_pending_ = false;
+  /// The arguments of the last run of the controller.
+  std::optional<ControllerInput> planned_input_;
+  uint64_t planned_generation_ = 0;
+};
+
+}  // namespace rwal

@@ -1,0 +1,168 @@
+#include "node/replica_remover.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "node/removal_check.h"
+
+namespace rwal {
+namespace {
+
+constexpr Duration kMinRemovalDelay = std::chrono::milliseconds(20);
+constexpr Duration kMaxRemovalDelay = std::chrono::seconds(1);
+constexpr Duration kMemberQueryTimeout = std::chrono::seconds(1);
+constexpr Duration kRemovalWarningDelay = std::chrono::seconds(5);
+
+}  // namespace
+
+void ReplicaRemover::handle_catalog() {
+  retry_delay_ = {};
+  if (step_ == Step::kIdle) step_deadline_ = std::min(step_deadline_, context_.now);
+}
+
+void ReplicaRemover::advance() {
+  if (context_.now < get_next_deadline()) return;
+  if (step_ == Step::kAskMembers) finish_check();
+  if (context_.now >= step_deadline_) start_check();
+}
+
+TimePoint ReplicaRemover::get_next_deadline() const {
+  if (step_ == Step::kReadRecords || context_.environment.catalog == nullptr) return TimePoint::max();
+  return step_ == Step::kAskMembers && queries_.empty() ? context_.now : step_deadline_;
+}
+
+void ReplicaRemover::start_check() {
+  const std::map<LogId, ReplicaId>& unlisted = launcher_.get_unlisted_replicas();
+  std::erase_if(failures_, [&](const auto& entry) {
+    return !unlisted.contains(entry.first) && !candidates_.contains(entry.first);
+  });
+  if (!launcher_.is_shutting_down()) add_running_candidates();
+  step_deadline_ = unlisted.empty() ? TimePoint::max() : context_.now + kMinRemovalDelay;
+  if (candidates_.empty()) return;
+  CatalogRequest request;
+  for (const auto& [log_id, candidate] : candidates_)
+    request.record_names.push_back(format_record_name(context_.catalog->cluster_name, candidate.log_name));
+  step_ = Step::kReadRecords;
+  tracker_.submit_request(std::move(request), std::bind_front(&ReplicaRemover::handle_records, this));
+}
+
+void ReplicaRemover::add_running_candidates() {
+  const std::map<LogId, ReplicaId>& unlisted = launcher_.get_unlisted_replicas();
+  // The checks take turns, so that replicas whose check keeps failing hold up no other.
+  auto entry = unlisted.upper_bound(last_checked_id_);
+  for (size_t count = 0; count < unlisted.size() && candidates_.size() < kMaxRecordOperationCount;
+       ++count, ++entry) {
+    if (entry == unlisted.end()) entry = unlisted.begin();
+    last_checked_id_ = entry->first;
+    HostedReplica& hosted = *context_.replicas.find_replica(entry->second);
+    if (!hosted.is_started()) continue;
+    Replica& replica = context_.replicas.request_tick(hosted);
+    // Without a primary, the log may need this member as its candidate.
+    replica.set_departing(replica.is_synchronized() || !replica.is_member(context_.options.node));
+    candidates_[entry->first] = {hosted.get_log_name(), replica.get_removal_state()};
+  }
+}
+
+void ReplicaRemover::handle_records(const CatalogResult& result) {
+  std::map<std::string, CheckHistories> requests;
+  size_t index = 0;
+  for (auto& [log_id, candidate] : candidates_) {
+    // The stored generation keeps an etcd from an old backup from creating this replica again.
+    candidate.status = result.read_status;
+    if (candidate.status && !result.is_stored)
+      candidate.status = make_error({ErrorCode::kIoError, "the data directory lacks the current catalog"});
+    if (!candidate.status) continue;
+    const Result<MetadataReply>& reply = result.records.at(index++);
+    candidate.status = check_removal_record(reply, candidate.state.known_epochs, context_.options.node);
+    if (!candidate.status) continue;
+    const ActiveEpoch& active = *reply->record.active;
+    candidate.state.known_epochs.active_epoch = active.epoch;
+    candidate.unconfirmed_members = {active.primary.node, active.get_standby().node};
+    for (const std::string& node : candidate.unconfirmed_members)
+      requests[node].positions.push_back({candidate.log_name, log_id, candidate.state.committed_end});
+  }
+  for (const auto& [node, request] : requests) ask_member(node, request);
+  step_ = Step::kAskMembers;
+  step_deadline_ = context_.now + kMemberQueryTimeout;
+}
+
+void ReplicaRemover::ask_member(const std::string& node, const CheckHistories& request) {
+  const auto entry = context_.catalog->nodes.find(node);
+  const PeerNode* peer = context_.replicas.get_health().find_peer(node);
+  if (entry == context_.catalog->nodes.end() || peer == nullptr || !peer->is_connected()) return;
+  const ConnectionId connection = network_.open_channel(entry->second.address, ConnectionPurpose::kControl);
+  network_.send(connection, ClientHello{.is_cluster_scope = true});
+  network_.send(connection, Request{.body = request});
+  queries_[connection] = node;
+}
+
+void ReplicaRemover::handle_message(ConnectionId connection, Message message) {
+  const std::string node = queries_.extract(connection).mapped();
+  network_.close(connection);
+  const auto* response = std::get_if<Response>(&message);
+  const auto* answer = response != nullptr ? std::get_if<HistoriesChecked>(&response->body) : nullptr;
+  if (answer == nullptr || answer->node != node) return;
+  for (const LogId log_id : answer->log_ids) {
+    if (const auto entry = candidates_.find(log_id); entry != candidates_.end())
+      entry->second.unconfirmed_members.erase(node);
+  }
+}
+
+void ReplicaRemover::finish_check() {
+  for (const auto& [connection, node] : std::exchange(queries_, {})) network_.close(connection);
+  for (auto entry = candidates_.begin(); entry != candidates_.end();)
+    entry = conclude_candidate(entry->first, entry->second) ? std::next(entry) : candidates_.erase(entry);
+  step_ = Step::kIdle;
+  retry_delay_ =
+      candidates_.empty() ? std::clamp(2 * retry_delay_, kMinRemovalDelay, kMaxRemovalDelay) : Duration{};
+  step_deadline_ = context_.now + retry_delay_;
+}
+
+bool ReplicaRemover::conclude_candidate(LogId log_id, Candidate& candidate) {
+  if (candidate.status && !candidate.unconfirmed_members.empty()) {
+    candidate.status =
+        make_error(ErrorCode::kUnavailable, "node={} has not reported the commits through lsn={}",
+                   fmt::join(candidate.unconfirmed_members, ","), candidate.state.committed_end.lsn);
+  }
+  if (!candidate.status) {
+    record_failure(log_id, candidate);
+    if (candidate.is_stopped) launcher_.resume_replica(log_id);
+    return false;
+  }
+  if (candidate.is_stopped) {
+    launcher_.delete_replica(candidate.log_name, log_id, candidate.state.known_epochs.active_epoch);
+    return false;
+  }
+  // The catalog may have listed the replica again.
+  const auto unlisted = launcher_.get_unlisted_replicas().find(log_id);
+  if (unlisted == launcher_.get_unlisted_replicas().end()) return false;
+  const HostedReplica& hosted = *context_.replicas.find_replica(unlisted->second);
+  if (!hosted.is_started()) return false;
+  candidate = {candidate.log_name, hosted.get_replica().get_removal_state(), /*is_stopped=*/true};
+  launcher_.suspend_replica(log_id);
+  return true;
+}
+
+void ReplicaRemover::record_failure(LogId log_id, const Candidate& candidate) {
+  Failure& failure = failures_.try_emplace(log_id, Failure{candidate.log_name, context_.now}).first->second;
+  failure.cause = candidate.status.error().message;
+  if (context_.now - failure.start_time < kRemovalWarningDelay || std::exchange(failure.is_reported, true))
+    return;
+  context_.environment.observer.log(Severity::kWarning,
+                                    "log_name={}: keeping the replica, although it has moved: {}",
+                                    failure.log_name, failure.cause);
+}
+
+void ReplicaRemover::add_problems(std::vector<Problem>& problems) const {
+  for (const auto& [log_id, failure] : failures_) {
+    if (!failure.is_reported) continue;
+    return problems.push_back({fmt::format("the replica of log_name={} has moved, but cannot be deleted: {}",
+                                           failure.log_name, failure.cause),
+                               "repair that log, or end an unfinished epoch change with `rwal switchover`; "
+                               "the node retries by itself",
+                               "replica_not_removed"});
+  }
+}
+
+}  // namespace rwal

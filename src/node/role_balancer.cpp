@@ -1,0 +1,74 @@
+#include "node/role_balancer.h"
+
+#include <algorithm>
+
+namespace rwal {
+namespace {
+
+constexpr Duration kMinStableDuration = std::chrono::seconds(10);
+constexpr Duration kMinRoleRetryDelay = std::chrono::seconds(1);
+constexpr Duration kMaxRoleDelay = std::chrono::minutes(10);
+constexpr size_t kMaxToleratedLogCount = 2;
+constexpr size_t kMaxRestorationsPerCall = 8;
+
+}  // namespace
+
+void RoleBalancer::Delay::restart_delay(TimePoint now, Duration min_duration) {
+  duration =
+      now - end_time > kMaxRoleDelay ? min_duration : std::clamp(2 * duration, min_duration, kMaxRoleDelay);
+  end_time = now + duration;
+}
+
+void RoleBalancer::restore_roles() {
+  update_sessions();
+  std::erase_if(retry_delays_,
+                [&](const auto& entry) { return context_.now - entry.second.end_time > kMaxRoleDelay; });
+  std::vector<std::pair<HostedReplica*, const CatalogLog*>> displaced;
+  for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
+    if (const CatalogLog* log = find_displaced_log(*hosted)) displaced.emplace_back(hosted.get(), log);
+  }
+  is_restoring_ = displaced.size() > (is_restoring_ ? 0 : kMaxToleratedLogCount);
+  size_t restoration_count = 0;
+  for (const auto& [hosted, log] : displaced) {
+    const bool lacks_rack =
+        !log->settings.primary_rack.empty() && log->settings.primary_rack != context_.options.rack;
+    if (!is_restoring_ && !lacks_rack) continue;
+    Delay& delay = retry_delays_[log->log_id];
+    if (context_.now < delay.end_time) continue;
+    // The failover policy may know better, and then must not be overruled again and again.
+    delay.restart_delay(context_.now, kMinRoleRetryDelay);
+    std::ignore = context_.replicas.request_tick(*hosted).restore_preferred_pair();
+    if (++restoration_count == kMaxRestorationsPerCall) return;
+  }
+}
+
+void RoleBalancer::update_sessions() {
+  const std::map<std::string, PeerNode>& peers = context_.replicas.get_health().peers;
+  std::erase_if(sessions_, [&](const auto& entry) { return !peers.contains(entry.first); });
+  for (const auto& [node, peer] : peers) {
+    NodeSession& session = sessions_[node];
+    const uint64_t session_id = peer.heartbeat.disk.is_stalled ? 0 : peer.session_id;
+    if (std::exchange(session.session_id, session_id) != session_id && session_id != 0)
+      session.delay.restart_delay(context_.now, kMinStableDuration);
+  }
+}
+
+bool RoleBalancer::is_node_stable(const std::string& node) const {
+  if (node == context_.options.node) return true;
+  const auto session = sessions_.find(node);
+  return session != sessions_.end() && session->second.session_id != 0 &&
+         context_.now >= session->second.delay.end_time;
+}
+
+const CatalogLog* RoleBalancer::find_displaced_log(const HostedReplica& hosted) const {
+  if (!hosted.is_started() || hosted.get_replica().get_role() != Role::kPrimary) return nullptr;
+  const CatalogLog* log = context_.catalog->find_log(hosted.get_log_name(), hosted.get_log_id());
+  if (log == nullptr || log->move || log->replicas.size() < 2) return nullptr;
+  const bool has_preferred_pair =
+      log->replicas[0] == context_.options.node && hosted.get_replica().is_member(log->replicas[1]);
+  return !has_preferred_pair && is_node_stable(log->replicas[0]) && is_node_stable(log->replicas[1])
+             ? log
+             : nullptr;
+}
+
+}  // namespace rwal

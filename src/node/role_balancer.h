@@ -1,0 +1,45 @@
+#pragma once
+
+#include "node/node_service.h"
+
+namespace rwal {
+
+/// Returns the roles of this node's primaries to the pair that the catalog prefers, a few logs at a time.
+///
+/// Failovers and moves leave the roles wherever they were available. A restarted or new node would otherwise
+/// stay a spare of all its logs. A few displaced logs stay as they are, such as after `rwal switchover`,
+/// unless they have a `primary_rack`.
+class RoleBalancer {
+ public:
+  explicit RoleBalancer(const NodeContext& context) : context_(context) {}
+
+  /// Call it periodically.
+  void restore_roles();
+
+ private:
+  /// A delay that doubles with each restart, and returns to its minimum after a long time without one.
+  struct Delay {
+    TimePoint end_time;
+    Duration duration{};
+
+    void restart_delay(TimePoint now, Duration min_duration);
+  };
+
+  struct NodeSession {
+    uint64_t session_id = 0;
+    Delay delay;  ///< Until the node gets roles.
+  };
+
+  void update_sessions();
+  [[nodiscard]] bool is_node_stable(const std::string& node) const;
+  /// Returns null unless the replica is the primary of another pair than the preferred one, and that is
+  /// ready.
+  [[nodiscard]] const CatalogLog* find_displaced_log(const HostedReplica& hosted) const;
+
+  const NodeContext& context_;
+  std::map<std::string, NodeSession> sessions_;
+  std::map<LogId, Delay> retry_delays_;
+  bool is_restoring_ = false;
+};
+
+}  // namespace rwal

@@ -1,0 +1,126 @@
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "cli/cluster_survey.h"
+#include "cli/command.h"
+#include "storage/volume/space_manager.h"
+
+namespace rwal {
+namespace {
+
+constexpr Duration kDrainSurveyTimeout = std::chrono::milliseconds(500);
+
+/// The catalog counts replicas, and only the nodes know their bytes.
+Result<void> check_drain_space(const ClusterSurvey& survey, const SurveyedNode& drained) {
+  uint64_t required_bytes = 0;
+  for (const SurveyedLog& log : survey.logs) {
+    if (log.location.shares_connections &&
+        std::ranges::count(log.location.replicas, drained.identity.node, &NodeAddress::node) > 0)
+      required_bytes += log.summary.held_bytes;
+  }
+  std::set<std::string> racks;
+  for (const SurveyedNode& node : survey.nodes) racks.insert(node.rack);
+  uint64_t free_bytes = 0;
+  bool has_target = false;
+  for (const SurveyedNode& node : survey.nodes) {
+    // With three racks, each replica stays in its rack.
+    if (!node.summary || node.is_draining || &node == &drained ||
+        (racks.size() == 3 && node.rack != drained.rack))
+      continue;
+    has_target = true;
+    uint64_t held_bytes = 0;
+    for (const ReplicaSummary& replica : node.summary->replicas)
+      held_bytes += replica.is_initial_log ? 0 : replica.held_bytes;
+    free_bytes += subtract_saturating(get_store_budget(node.summary->node_budget), held_bytes);
+  }
+  // Without a target, the node's refusal names the rack.
+  if (!has_target || required_bytes <= free_bytes) return {};
+  return make_error(
+      ErrorCode::kNoSpace,
+      "the logs of node={} hold byte_count={}, but the nodes that could take them have free_bytes={}; "
+      "add a node in rack={}, or let logs checkpoint",
+      drained.identity.node, required_bytes, free_bytes, drained.rack);
+}
+
+/// Counts the replicas that the catalog places on `node`, and those that it has not deleted yet.
+size_t count_remaining_replicas(const ClusterSurvey& survey, const std::string& node) {
+  return std::ranges::count_if(survey.logs, [&](const SurveyedLog& log) {
+    return log.location.shares_connections &&
+           (log.replicas.contains(node) ||
+            std::ranges::count(log.location.replicas, node, &NodeAddress::node) > 0 ||
+            (log.summary.active && log.summary.active->find_member(node) != nullptr));
+  });
+}
+
+class NodeStateCommand : public Command {
+ public:
+  void declare_options(OptionList& options) override {
+    options.add_example("--config cluster.toml --node n4");
+    connection_.declare_cluster_options(options);
+    options.add_option("--node", node_, "Name of the node").set_value_name("NODE").set_required();
+  }
+
+ protected:
+  ConnectionOptions connection_{std::chrono::seconds(10)};
+  std::string node_;
+};
+
+class DrainNodeCommand : public NodeStateCommand {
+ public:
+  void declare_options(OptionList& options) override {
+    NodeStateCommand::declare_options(options);
+    options.add_flag("--wait", waits_, "Return only when the node has no replica left");
+  }
+
+  Result<ExitStatus> run() override {
+    RWAL_ASSIGN_OR_RETURN(Cluster cluster, connect_operator_cluster(connection_));
+    AdminCluster admin(std::move(cluster));
+    RWAL_ASSIGN_OR_RETURN(const ClusterSurvey survey, survey_cluster(admin, {}, kDrainSurveyTimeout));
+    for (const SurveyedNode& node : survey.nodes) {
+      if (node.identity.node == node_ && !node.is_draining)
+        RWAL_RETURN_IF_ERROR(check_drain_space(survey, node));
+    }
+    RWAL_RETURN_IF_ERROR(
+        admin.call_any_node(SetNodeState{node_, /*is_draining=*/true}, connection_.get_timeout()));
+    RWAL_RETURN_IF_ERROR(write_output(fmt::format("draining node {}, which has replica_count={}\n", node_,
+                                                  count_remaining_replicas(survey, node_))));
+    if (!waits_) return ExitStatus::kSuccess;
+    RWAL_RETURN_IF_ERROR(wait_until_drained(admin));
+    fmt::print("node {} has no replica of a created log\n", node_);
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  Result<void> wait_until_drained(AdminCluster& admin) const {
+    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+      const Result<ClusterSurvey> survey = survey_cluster(admin, {}, kDrainSurveyTimeout);
+      if (!survey && survey.error().code == ErrorCode::kUnavailable) continue;
+      RWAL_RETURN_IF_ERROR(survey);
+      if (count_remaining_replicas(*survey, node_) == 0) return {};
+      const auto is_drained = [&](const SurveyedNode& node) {
+        return node.identity.node == node_ && node.is_draining;
+      };
+      if (std::ranges::none_of(survey->nodes, is_drained))
+        return make_error(ErrorCode::kUnavailable, "node={} is no longer draining", node_);
+    }
+  }
+
+  bool waits_ = false;
+};
+
+class ResumeNodeCommand : public NodeStateCommand {
+ public:
+  Result<ExitStatus> run() override {
+    return request_catalog_change(connection_, SetNodeState{node_, /*is_draining=*/false},
+                                  fmt::format("node {} takes replicas again", node_));
+  }
+};
+
+const CommandRegistration kNodeDrainCommand("node drain", "Move every replica of a created log off a node",
+                                            make_command<DrainNodeCommand>);
+const CommandRegistration kNodeResumeCommand("node resume", "Let a drained node take replicas again",
+                                             make_command<ResumeNodeCommand>);
+
+}  // namespace
+}  // namespace rwal
