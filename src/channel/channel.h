@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <memory>
 
 #include "channel/channel_frame.h"
 #include "format/fixed_codec.h"
@@ -53,7 +54,10 @@ struct Channel {
   TrafficMeter send_meter;
   std::list<QueuedFrame> queue;  ///< Waits for space in a socket.
   uint64_t queued_bytes = 0;
-  uint64_t virtual_time = 0;  ///< See `FairQueue`.
+  uint64_t virtual_time = 0;                  ///< See `FairQueue`.
+  std::unique_ptr<Message> deferred_message;  ///< Valid while `is_deferring`.
+  bool is_deferring = false;
+  bool is_in_feed_schedule = false;
 
   uint32_t receive_sequence = 0;
   TrafficMeter receive_meter;

@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 /// A larger frame on a control socket is payload, such as the batches of a repair.
 constexpr uint64_t kMaxControlFrameBytes = 32 * kKiB;
+/// A larger write costs no less for each byte.
+constexpr uint64_t kMaxHeldBytes = 128 * kKiB;
 /// What a closing channel may still send from its queue, such as the reason for a rejection.
 constexpr uint64_t kMaxFinalBytes = 16 * kKiB;
 /// About a third of what one thread encrypts and sends, so that a burst does not wait for that thread.
@@ -147,8 +149,19 @@ ConnectionId ChannelGroup::select_socket(const FairQueue& queue) {
 }
 
 void ChannelGroup::send_frame(ConnectionId socket, Encoder& frame, SendPriority priority) {
-  if (socket != get_main_socket()) bulk_turn_bytes_ += frame.get_size();
+  if (socket != get_main_socket()) {
+    bulk_turn_bytes_ += frame.get_size();
+  } else if (priority == SendPriority::kBackground && holds_background_frames_ &&
+             frame.get_size() < kMinUnheldFrameBytes && held_frames_.get_size() < kMaxHeldBytes) {
+    return held_frames_.append(frame);
+  } else {
+    send_held_frames();
+  }
   sockets_.send_frames(socket, frame, priority);
+}
+
+void ChannelGroup::send_held_frames() {
+  if (has_held_frames()) sockets_.send_frames(get_main_socket(), held_frames_, SendPriority::kBackground);
 }
 
 void ChannelGroup::schedule_channel(Channel& channel) {

@@ -33,6 +33,10 @@ class ChannelGroup {
   [[nodiscard]] std::vector<ConnectionId> list_channel_ids() const;
 
   void send_message(Channel& channel, const Message& message, SendPriority priority);
+  /// From now on, the background frames of the main socket wait for `send_held_frames`, unless they are many.
+  void hold_background_frames() { holds_background_frames_ = true; }
+  [[nodiscard]] bool has_held_frames() const { return held_frames_.get_size() > 0; }
+  void send_held_frames();
   /// Sends a short prefix of the queued frames, and then the frame that closes `channel`.
   void send_close(Channel& channel);
   [[nodiscard]] bool has_output_space(const Channel& channel);
@@ -103,6 +107,8 @@ class ChannelGroup {
   uint64_t buffered_bytes_ = 0;
 
   Encoder frame_;
+  bool holds_background_frames_ = false;
+  Encoder held_frames_;
   FairQueue main_queue_;
   FairQueue bulk_queue_;
 

@@ -21,8 +21,42 @@ void ChannelMultiplexer::send_with_priority(ConnectionId id, const Message& mess
     channel = &add_channel(group, id, ++group.last_channel_number);
     channel->needs_open_frame = true;
   }
+  if (channel->is_deferring && channel->deferred_message->index() == message.index())
+    channel->is_deferring = false;
+  send_deferred_message(*channel);
   channel->group->send_message(*channel, message, priority);
   update_group(get_group(*channel));
+}
+
+void ChannelMultiplexer::send_deferrable(ConnectionId id, const Message& message, Duration delay) {
+  Channel* channel = find_channel(id);
+  if (channel == nullptr || options_.feed_interval == Duration{} ||
+      channel->group->get_hello().role != SocketRole::kShared ||
+      (channel->is_deferring && channel->deferred_message->index() != message.index()))
+    return send(id, message);
+  if (!channel->deferred_message) channel->deferred_message = std::make_unique<Message>();
+  *channel->deferred_message = message;
+  channel->is_deferring = true;
+  if (!std::exchange(channel->is_in_feed_schedule, true)) feeds_.add_entry(sockets_.get_time() + delay, id);
+}
+
+void ChannelMultiplexer::send_deferred_message(Channel& channel) {
+  if (std::exchange(channel.is_deferring, false))
+    channel.group->send_message(channel, *channel.deferred_message, SendPriority::kCommitPath);
+}
+
+void ChannelMultiplexer::send_due_output() {
+  if (feeds_.get_deadline() == TimePoint::max()) return;
+  for (const ConnectionId id : feeds_.take_due_ids(sockets_.get_time())) {
+    if (Channel* channel = find_channel(id)) {
+      channel->is_in_feed_schedule = false;
+      send_deferred_message(*channel);
+      update_group(get_group(*channel));
+    } else if (const auto group = groups_by_socket_.find(id); group != groups_by_socket_.end()) {
+      group->second->is_in_feed_schedule = false;
+      group->second->send_held_frames();
+    }
+  }
 }
 
 void ChannelMultiplexer::close(ConnectionId id) {
@@ -31,6 +65,7 @@ void ChannelMultiplexer::close(ConnectionId id) {
     if (new_channels_.erase(id) + ended_ids_.erase(id) == 0) sockets_.close(id);
     return;
   }
+  send_deferred_message(*channel);
   channel->group->send_close(*channel);
   if (channel->group->get_channel_count() > 1) channel->group->probe_silent_sockets();
   remove_channel(*channel);
@@ -102,6 +137,8 @@ ChannelMultiplexer::Group& ChannelMultiplexer::add_group(ConnectionId main_socke
   const auto group = std::make_shared<Group>(sockets_, main_socket, std::move(hello), is_outgoing);
   groups_by_socket_.emplace(main_socket, group);
   if (!is_outgoing) groups_by_token_.emplace(group->get_hello().group_token, group.get());
+  if (group->get_hello().role == SocketRole::kShared && options_.feed_interval > Duration{})
+    group->hold_background_frames();
   if (group->is_from_client()) ++client_group_count_;
   return *group;
 }
@@ -201,6 +238,8 @@ void ChannelMultiplexer::reject_socket(ConnectionId socket, const std::string& a
 }
 
 void ChannelMultiplexer::update_group(Group& group) {
+  if (group.has_held_frames() && !std::exchange(group.is_in_feed_schedule, true))
+    feeds_.add_entry({}, group.get_main_socket());
   if (group.needs_bulk_socket(options_.max_bulk_socket_count) && group.is_known_remotely) {
     SocketHello hello = group.get_hello();
     hello.role = SocketRole::kBulk;

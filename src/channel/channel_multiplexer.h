@@ -6,6 +6,7 @@
 
 #include "channel/channel_group.h"
 #include "channel/channel_options.h"
+#include "channel/feed_schedule.h"
 
 namespace rwal {
 
@@ -13,11 +14,12 @@ namespace rwal {
 class ChannelMultiplexer final : public Network {
  public:
   ChannelMultiplexer(SocketNetwork& sockets, ChannelOptions options)
-      : sockets_(sockets), options_(std::move(options)) {}
+      : sockets_(sockets), options_(std::move(options)), feeds_(options_.feed_interval) {}
 
   ConnectionId connect(const std::string& address) override { return sockets_.connect(address); }
   ConnectionId open_channel(const std::string& address, ConnectionPurpose purpose) override;
   void send_with_priority(ConnectionId id, const Message& message, SendPriority priority) override;
+  void send_deferrable(ConnectionId id, const Message& message, Duration delay) override;
   void close(ConnectionId id) override;
   bool has_output_space(ConnectionId id) override;
   uint64_t get_unacknowledged_bytes(ConnectionId id) override;
@@ -42,6 +44,9 @@ class ChannelMultiplexer final : public Network {
 
   /// Call when `SocketNetwork::has_output_space` has changed to true for `socket`.
   void handle_output_space(ConnectionId socket);
+  /// Call at the end of each round, and at `get_output_deadline`.
+  void send_due_output();
+  [[nodiscard]] TimePoint get_output_deadline() const { return feeds_.get_deadline(); }
 
  private:
   using Destination = std::pair<std::string, HelloSummary>;
@@ -53,13 +58,15 @@ class ChannelMultiplexer final : public Network {
     std::string certificate_serial;
     bool is_retired = false;         ///< It takes no new channels.
     bool is_known_remotely = false;  ///< The accepting end has sent a frame of this group.
-    uint64_t counted_bytes = 0;      ///< Its part of `client_buffered_bytes_`.
+    bool is_in_feed_schedule = false;
+    uint64_t counted_bytes = 0;  ///< Its part of `client_buffered_bytes_`.
   };
 
   [[nodiscard]] Channel* find_channel(ConnectionId id) const;
   static Group& get_group(const Channel& channel) { return *static_cast<Group*>(channel.group); }
   static Destination get_destination(const Group& group);
   Group& add_group(ConnectionId main_socket, SocketHello hello, bool is_outgoing);
+  static void send_deferred_message(Channel& channel);
   Group& select_group(const Destination& destination);
   Channel& add_channel(Group& group, ConnectionId id, uint32_t number);
   /// Also removes an outgoing or dedicated group with its last channel.
@@ -71,7 +78,8 @@ class ChannelMultiplexer final : public Network {
   void end_group(Group& group, const Error& reason);
   void reject_group(Group& group, const Error& reason);
   void reject_socket(ConnectionId socket, const std::string& address, const Error& reason);
-  /// Opens a bulk socket if needed, and enforces the limit on memory, which can end any client's group.
+  /// Schedules held frames, opens a bulk socket if needed, and enforces the limit on memory, which can end
+  /// any client's group.
   void update_group(Group& group);
 
   void accept_socket(ConnectionId socket, SocketHello hello);
@@ -86,6 +94,7 @@ class ChannelMultiplexer final : public Network {
 
   SocketNetwork& sockets_;
   const ChannelOptions options_;
+  FeedSchedule feeds_;
 
   std::unordered_map<ConnectionId, std::shared_ptr<Group>> groups_by_socket_;
   std::multimap<Destination, Group*> shared_groups_;      ///< The outgoing ones, oldest first.

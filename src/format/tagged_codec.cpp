@@ -2,6 +2,16 @@
 
 namespace rwal {
 
+void TaggedEncoder::set_nested_size(size_t start_offset) {
+  std::array<char, protozero::max_varint_length> varint{};
+  const int byte_count = protozero::add_varint_to_buffer(varint.data(), output_.size() - start_offset);
+  if (byte_count == 1) {
+    output_[start_offset - 1] = varint.front();
+  } else {
+    output_.replace(start_offset - 1, 1, varint.data(), byte_count);
+  }
+}
+
 TaggedDecoder::TaggedDecoder(SharedBytes input)
     : input_(std::move(input)), remaining_memory_bytes_(64 * kKiB + 16 * input_.size()) {}
 

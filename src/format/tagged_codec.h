@@ -87,7 +87,7 @@ Result<void> emplace_type(Variant& variant, uint32_t number) {
 
 class TaggedEncoder {
  public:
-  explicit TaggedEncoder(std::string& output) : writer_(output) {}
+  explicit TaggedEncoder(std::string& output) : output_(output), writer_(output) {}
 
   template <typename Value>
   void write_message(const Value& value) {
@@ -103,10 +103,14 @@ class TaggedEncoder {
  private:
   void write_nested(uint32_t number, const auto& value) {
     // protozero's nested writer would omit an empty message.
-    std::string bytes;
-    TaggedEncoder(bytes).write_message(value);
-    writer_.add_bytes(number, bytes);
+    writer_.add_bytes(number, "", 0);
+    const size_t start_offset = output_.size();
+    write_message(value);
+    set_nested_size(start_offset);
   }
+
+  /// Replaces the size of zero that precedes `start_offset` with that of the rest of the output.
+  void set_nested_size(size_t start_offset);
 
   template <typename Value>
   void write_field(uint32_t number, const Value& value) {
@@ -130,6 +134,7 @@ class TaggedEncoder {
     }
   }
 
+  std::string& output_;
   protozero::pbf_writer writer_;
 };
 

@@ -296,10 +296,12 @@ NetworkEvent* SocketRouter::take_event() {
 void SocketRouter::forward_events(Loop& loop) {
   if (loop.sockets.get_events().empty()) return;
   ++loop.forwarded_round_count;
+  const size_t event_count = loop.sockets.get_events().size();
   post_task([this, &loop, events = std::exchange(loop.sockets.get_events(), {})]() mutable {
     --loop.forwarded_round_count;
     add_events(events);
   });
+  loop.sockets.get_events().reserve(event_count);
 }
 
 void SocketRouter::add_events(std::vector<NetworkEvent>& events) {

@@ -21,7 +21,7 @@ class TcpTransport final : public Transport, private EventGroup {
       : options_(std::move(options)),
         handler_(std::move(handler)),
         sockets_(options_,
-                 {[this] { handler_(*this); },
+                 {[this] { run_handler(); },
                   [this](ConnectionId socket) { channels_.handle_output_space(socket); },
                   [this](ConnectionId socket, const std::string& address, const HelloSummary& hello) {
                     channels_.convert_to_group(socket, address, hello);
@@ -39,7 +39,12 @@ class TcpTransport final : public Transport, private EventGroup {
   void send_with_priority(ConnectionId id, const Message& message, SendPriority priority) override {
     trace_message(message, MessageDirection::kSent);
     channels_.send_with_priority(id, message, priority);
-    check_pending_events();
+    schedule_channels();
+  }
+  void send_deferrable(ConnectionId id, const Message& message, Duration delay) override {
+    trace_message(message, MessageDirection::kSent);
+    channels_.send_deferrable(id, message, delay);
+    schedule_channels();
   }
   void close(ConnectionId id) override { channels_.close(id); }
   bool has_output_space(ConnectionId id) override { return channels_.has_output_space(id); }
@@ -82,15 +87,25 @@ class TcpTransport final : public Transport, private EventGroup {
     }
   }
 
-  /// Output beyond a limit ends channels.
-  void check_pending_events() {
-    if (channels_.has_pending_events()) sockets_.request_wakeup({});
+  void run_handler() {
+    is_in_handler_ = true;
+    handler_(*this);
+    is_in_handler_ = false;
+    channels_.send_due_output();
+    schedule_channels();
+  }
+
+  void schedule_channels() {
+    if (is_in_handler_) return;
+    // Output beyond a limit ends channels.
+    sockets_.request_wakeup(channels_.has_pending_events() ? TimePoint{} : channels_.get_output_deadline());
   }
 
   const TransportOptions options_;
   const EventHandler handler_;
   SocketRouter sockets_;
   ChannelMultiplexer channels_;
+  bool is_in_handler_ = false;
   const std::unique_ptr<DenyListWatcher> deny_list_watcher_;
 };
 

@@ -67,6 +67,9 @@ class OwnerNetwork final : public Network {
   void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override {
     network_.send_with_priority(connection, message, priority);
   }
+  void send_deferrable(ConnectionId connection, const Message& message, Duration delay) override {
+    network_.send_deferrable(connection, message, delay);
+  }
   void close(ConnectionId connection) override { table_.close_connection(connection); }
   bool has_output_space(ConnectionId connection) override { return table_.check_output_space(connection); }
   uint64_t get_unacknowledged_bytes(ConnectionId connection) override {

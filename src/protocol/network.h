@@ -12,8 +12,11 @@ using ConnectionId = uint64_t;
 /// How urgent a message is. Messages on one connection stay in order whatever their priority.
 enum class SendPriority : uint8_t {
   kCommitPath,  ///< A commit or an epoch change waits for it.
-  kBackground,  ///< Bulk data for spares and readers. Sending it must not delay other messages.
+  kBackground,  ///< Bulk data for spares and readers. It delays no other message, and may wait 5 ms.
 };
+
+/// A channel sends a background message of this size without waiting for others.
+inline constexpr uint64_t kMinUnheldFrameBytes = 64 * kKiB;
 
 /// TCP segments with data since a connection was opened. The counters wrap around.
 struct SegmentCounts {
@@ -40,6 +43,11 @@ class Network {
   }
   /// Does nothing if `connection` is closed.
   virtual void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) = 0;
+  /// Sends a `message` that the next one of its type makes unnecessary. A channel may keep it for `delay` and
+  /// a few milliseconds more, and drops it if that next one is sent meanwhile.
+  virtual void send_deferrable(ConnectionId connection, const Message& message, Duration /*delay*/) {
+    send(connection, message);
+  }
   /// Makes one attempt to send what is queued, then closes. No further event is delivered for `connection`.
   virtual void close(ConnectionId connection) = 0;
 

@@ -174,7 +174,7 @@ struct StreamBatches {
   BatchIndex commit_batch_index;
   uint64_t barrier = 0;  ///< An increase asks for an immediate `StreamAck`.
   std::vector<Batch> batches;
-  Duration send_time{};  ///< On the sender's clock.
+  Duration send_time{};  ///< On the sender's clock. Zero if the message and its acknowledgment may wait.
 };
 
 struct SpaceReport {

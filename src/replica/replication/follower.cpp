@@ -1,6 +1,12 @@
 #include "replica/replication/follower.h"
 
 namespace rwal {
+namespace {
+
+/// A small part of the sender's window, and of the smallest grant of space.
+constexpr uint64_t kMaxDeferredAckBytes = 128 * kKiB;
+
+}  // namespace
 
 Follower::Follower(const ReplicaOptions& options, Network& network, const Retention& retention, LocalLog& log,
                    ConnectionId connection, Member sender, Epoch epoch, uint64_t stream_id)
@@ -28,7 +34,10 @@ Result<void> Follower::handle_batches(ConnectionId connection, const StreamBatch
     network_.send(connection, StreamStarted{stream_id_, options_.get_self().incarnation, log_.get_end()});
     return {};
   }
-  max_transit_ = std::max(max_transit_, std::optional(now.time_since_epoch() - message.send_time));
+  has_new_message_ = true;
+  is_sender_waiting_ = message.send_time != Duration{} || !options_.shares_connections;
+  if (is_sender_waiting_)
+    max_transit_ = std::max(max_transit_, std::optional(now.time_since_epoch() - message.send_time));
   commit_index_ = std::max(commit_index_, message.commit_batch_index);
   is_ack_due_ |= message.barrier > barrier_;
   barrier_ = std::max(barrier_, message.barrier);
@@ -65,18 +74,28 @@ Result<void> Follower::append_batches(const std::vector<Batch>& batches) {
 
 void Follower::send_ack_if_due(TimePoint now) {
   if (!is_ack_due_ || (is_passive() && now - *ack_time_ < options_.get_tick_interval() / 2)) return;
-  is_ack_due_ = false;
-  ack_time_ = now;
-  acknowledged_index_ = log_.get_durable_end().batch_index;
-  std::optional<Duration> echoed_time;
+  StreamAck ack{stream_id_, epoch_, log_.get_durable_end(), barrier_, retention_.create_space_report()};
   if (const auto transit = std::exchange(max_transit_, std::nullopt))
-    echoed_time = now.time_since_epoch() - *transit;
-  network_.send(connection_, StreamAck{stream_id_, epoch_, log_.get_durable_end(), barrier_,
-                                       retention_.create_space_report(), echoed_time});
+    ack.echoed_time = now.time_since_epoch() - *transit;
+  const bool is_deferrable = can_defer(ack);
+  is_ack_due_ = has_new_message_ = false;
+  ack_time_ = now;
+  acknowledged_index_ = ack.durable_end.batch_index;
+  writable_bytes_ = ack.space.writable_bytes;
+  if (is_deferrable) return network_.send_deferrable(connection_, ack, options_.get_tick_interval());
+  immediate_ack_offset_ = ack.durable_end.offset;
+  network_.send(connection_, ack);
+}
+
+bool Follower::can_defer(const StreamAck& ack) const {
+  // The sender may wait for more space, or for any other change that is not the result of new batches.
+  return options_.shares_connections && (!is_sender_waiting_ || is_passive()) && !ack.echoed_time &&
+         ack.durable_end.batch_index > acknowledged_index_ && ack.space.writable_bytes <= writable_bytes_ &&
+         ack.durable_end.offset < immediate_ack_offset_ + kMaxDeferredAckBytes;
 }
 
 bool Follower::is_passive() const {
-  return ack_time_ && !max_transit_ && appended_index_ <= acknowledged_index_ &&
+  return ack_time_ && !has_new_message_ && appended_index_ <= acknowledged_index_ &&
          appended_index_ < log_.get_end().batch_index;
 }
 

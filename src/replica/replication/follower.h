@@ -33,6 +33,8 @@ class Follower {
   Result<void> advance_log();
   /// Returns true if the other stream delivers the batches, so that this sender needs only the free space.
   [[nodiscard]] bool is_passive() const;
+  /// Returns true if `ack` only reports a little progress that nothing waits for.
+  [[nodiscard]] bool can_defer(const StreamAck& ack) const;
 
   const ReplicaOptions& options_;
   Network& network_;
@@ -48,6 +50,10 @@ class Follower {
   BatchIndex commit_index_;
   uint64_t barrier_ = 0;
   bool is_ack_due_ = true;
+  bool has_new_message_ = false;   ///< Since the last acknowledgment.
+  bool is_sender_waiting_ = true;  ///< The last message had a `send_time`.
+  uint64_t writable_bytes_ = 0;    ///< Of the last acknowledgment.
+  uint64_t immediate_ack_offset_ = 0;
   std::optional<TimePoint> ack_time_;
   BatchIndex acknowledged_index_;
   BatchIndex appended_index_;  ///< The log's end after this stream last changed it.

@@ -101,15 +101,29 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
     std::vector<Batch> batches =
         collect_batches(is_urgent ? ReadPriority::kCommitPath : ReadPriority::kCatchUp, needs_standby);
     if (batches.empty() && !is_message_due) return;
-    network_.send_with_priority(
-        connection, StreamBatches{id_, commit_index, barrier, std::move(batches), now_.time_since_epoch()},
-        is_urgent ? SendPriority::kCommitPath : SendPriority::kBackground);
+    send_message(connection, {id_, commit_index, barrier, std::move(batches)}, is_urgent);
     ++connection_index_;
     sent_commit_index_ = commit_index;
     sent_barrier_ = barrier;
     send_time_ = now_;
     unsent_flush_count_ = 0;
   }
+}
+
+void OutboundStream::send_message(ConnectionId connection, StreamBatches message, bool is_urgent) {
+  const bool is_commit_index_only =
+      message.batches.empty() && message.barrier == sent_barrier_ && !has_unacknowledged_batch();
+  if (options_.shares_connections && is_commit_index_only)
+    return network_.send_deferrable(connection, std::move(message), Duration{});
+  // A delay that the network adds on purpose says nothing about the link.
+  const bool may_wait =
+      options_.shares_connections && !is_urgent && !message.batches.empty() &&
+      sent_end_.batch_index >= message.commit_batch_index &&
+      sent_end_.offset - message.batches.front().get_header().start_offset < kMinUnheldFrameBytes;
+  if (!may_wait) message.send_time = now_.time_since_epoch();
+  const bool is_background = options_.shares_connections ? may_wait : !is_urgent;
+  network_.send_with_priority(connection, std::move(message),
+                              is_background ? SendPriority::kBackground : SendPriority::kCommitPath);
 }
 
 ConnectionId OutboundStream::select_connection() {
@@ -173,7 +187,8 @@ void OutboundStream::update_parallelism() {
   const Duration min_delay = std::exchange(min_delay_, Duration::max());
   // Further connections shorten the delay, so only a lower rate shows that they are no longer needed.
   if (parallel_rate_ && bytes_per_tick_ < *parallel_rate_ / 2) parallel_rate_.reset();
-  if (parallel_rate_ || min_delay == Duration::max()) return;
+  // Further channels would share the same sockets.
+  if (parallel_rate_ || min_delay == Duration::max() || options_.shares_connections) return;
   const double network_bytes =
       static_cast<double>(bytes_per_tick_) * to_seconds(min_delay) / to_seconds(options_.get_tick_interval());
   if (network_bytes >= static_cast<double>(options_.parallel_stream_bytes)) parallel_rate_ = bytes_per_tick_;

@@ -61,6 +61,7 @@ class OutboundStream {
   [[nodiscard]] const std::optional<LogPosition>& get_awaited_trim() const { return awaited_trim_; }
 
  private:
+  void send_message(ConnectionId connection, StreamBatches message, bool is_urgent);
   void update_rate();
   void update_parallelism();
   /// Returns the connection with the fewest unacknowledged bytes, or zero if that is a spare's and is full.

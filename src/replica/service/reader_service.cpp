@@ -160,7 +160,8 @@ Result<void> ReaderService::advance_search(ConnectionId connection, Subscription
 }
 
 SendPriority ReaderService::select_priority() const {
-  return membership_.is_member() ? SendPriority::kBackground : SendPriority::kCommitPath;
+  return membership_.is_member() || options_.shares_connections ? SendPriority::kBackground
+                                                                : SendPriority::kCommitPath;
 }
 
 Result<uint64_t> ReaderService::serve_subscription(Subscription& subscription, bool is_synchronized) {

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -8,6 +9,7 @@ namespace rwal {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
 
 InstallSnapshot make_message(uint64_t number, size_t byte_count = 10) {
   return {number, SharedBytes(std::string(byte_count, 'x'))};
@@ -372,6 +374,62 @@ TEST_F(ChannelTest, ClosesClientThatWithholdsFrame) {
     send_raw_frame({FrameKind::kMessage, 1, sequence}, make_message(0, 100'000));
   deliver_frames();
   expect_rejection(ends.client, ErrorCode::kOverloaded);
+}
+
+class FeedTest : public ChannelTest {
+ protected:
+  FeedTest() { server_.emplace(now_, ChannelOptions{.feed_interval = 5ms}); }
+
+  /// Ends a round of the server after `delay`, and returns the numbers of the messages that arrive.
+  std::vector<uint64_t> finish_round(Duration delay = {}) {
+    now_ += delay;
+    get_server().send_due_output();
+    deliver_frames();
+    std::vector<uint64_t> numbers;
+    for (const NetworkEvent& event : client_.take_events()) {
+      const auto* message = event.message ? std::get_if<InstallSnapshot>(&*event.message) : nullptr;
+      numbers.push_back(message != nullptr ? message->stream_id : 0);
+    }
+    return numbers;
+  }
+
+  void send_background(const Ends& ends, uint64_t number, size_t byte_count = 10) {
+    get_server().send_with_priority(ends.server, make_message(number, byte_count), SendPriority::kBackground);
+  }
+};
+
+TEST_F(FeedTest, SendsBackgroundFramesOfAllChannelsOnceInEachInterval) {
+  const std::array ends{open_channel(), open_channel()};
+  send_background(ends[0], 1);
+  EXPECT_THAT(finish_round(), ElementsAre(1));
+  send_background(ends[0], 2);
+  EXPECT_THAT(finish_round(1ms), ElementsAre());
+  send_background(ends[1], 3);
+  EXPECT_EQ(get_server().get_output_deadline(), now_ + 4ms);
+  EXPECT_THAT(finish_round(4ms), ElementsAre(2, 3));
+  EXPECT_EQ(get_server().get_output_deadline(), TimePoint::max());
+  send_background(ends[0], 4);
+  send_background(ends[1], 5, kMinUnheldFrameBytes);
+  EXPECT_THAT(finish_round(), ElementsAre(4, 5));
+  send_background(ends[0], 6);
+  get_server().close(ends[0].server);
+  EXPECT_THAT(finish_round(), ElementsAre(6, 0));
+}
+
+TEST_F(FeedTest, ReplacesDeferredMessageOnlyByOneOfItsType) {
+  const Ends ends = open_channel();
+  get_server().send_deferrable(ends.server, make_message(1), 20ms);
+  EXPECT_THAT(finish_round(19ms), ElementsAre());
+  get_server().send_deferrable(ends.server, make_message(2), 20ms);
+  EXPECT_THAT(finish_round(1ms), ElementsAre(2));
+  get_server().send_deferrable(ends.server, make_message(3), 20ms);
+  get_server().send(ends.server, make_message(4));
+  EXPECT_THAT(finish_round(1s), ElementsAre(4));
+  get_server().send_deferrable(ends.server, make_message(5), 20ms);
+  get_server().send(ends.server, WatchTopology{});
+  get_server().send_deferrable(ends.server, make_message(6), 20ms);
+  get_server().close(ends.server);
+  EXPECT_THAT(finish_round(), ElementsAre(5, 0, 6, 0));
 }
 
 TEST_F(ChannelTest, QueriesSocketOnceForAllChannels) {
