@@ -151,7 +151,7 @@ ConnectionId ChannelGroup::select_socket(const FairQueue& queue) {
 void ChannelGroup::send_frame(ConnectionId socket, Encoder& frame, SendPriority priority) {
   if (socket != get_main_socket()) {
     bulk_turn_bytes_ += frame.get_size();
-  } else if (priority == SendPriority::kBackground && holds_background_frames_ &&
+  } else if (priority == SendPriority::kBackground && hello_.role == SocketRole::kShared &&
              frame.get_size() < kMinUnheldFrameBytes && held_frames_.get_size() < kMaxHeldBytes) {
     return held_frames_.append(frame);
   } else {

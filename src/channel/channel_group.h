@@ -33,8 +33,7 @@ class ChannelGroup {
   [[nodiscard]] std::vector<ConnectionId> list_channel_ids() const;
 
   void send_message(Channel& channel, const Message& message, SendPriority priority);
-  /// From now on, the background frames of the main socket wait for `send_held_frames`, unless they are many.
-  void hold_background_frames() { holds_background_frames_ = true; }
+  /// The small background frames of a shared main socket wait for `send_held_frames`, or for another frame.
   [[nodiscard]] bool has_held_frames() const { return held_frames_.get_size() > 0; }
   void send_held_frames();
   /// Sends a short prefix of the queued frames, and then the frame that closes `channel`.
@@ -107,7 +106,6 @@ class ChannelGroup {
   uint64_t buffered_bytes_ = 0;
 
   Encoder frame_;
-  bool holds_background_frames_ = false;
   Encoder held_frames_;
   FairQueue main_queue_;
   FairQueue bulk_queue_;

@@ -30,8 +30,7 @@ void ChannelMultiplexer::send_with_priority(ConnectionId id, const Message& mess
 
 void ChannelMultiplexer::send_deferrable(ConnectionId id, const Message& message, Duration delay) {
   Channel* channel = find_channel(id);
-  if (channel == nullptr || options_.feed_interval == Duration{} ||
-      channel->group->get_hello().role != SocketRole::kShared ||
+  if (channel == nullptr || channel->group->get_hello().role != SocketRole::kShared ||
       (channel->is_deferring && channel->deferred_message->index() != message.index()))
     return send(id, message);
   if (!channel->deferred_message) channel->deferred_message = std::make_unique<Message>();
@@ -137,8 +136,6 @@ ChannelMultiplexer::Group& ChannelMultiplexer::add_group(ConnectionId main_socke
   const auto group = std::make_shared<Group>(sockets_, main_socket, std::move(hello), is_outgoing);
   groups_by_socket_.emplace(main_socket, group);
   if (!is_outgoing) groups_by_token_.emplace(group->get_hello().group_token, group.get());
-  if (group->get_hello().role == SocketRole::kShared && options_.feed_interval > Duration{})
-    group->hold_background_frames();
   if (group->is_from_client()) ++client_group_count_;
   return *group;
 }

@@ -18,9 +18,8 @@ struct ChannelOptions {
   uint64_t max_client_buffered_bytes = 256 * kMiB;
   /// For each outgoing group.
   size_t max_bulk_socket_count = kMaxBulkSocketCount;
-  /// Between two sends of the deferred messages and the light background frames. Unless it is zero, the owner
-  /// must call `send_due_output`.
-  Duration feed_interval{};
+  /// Between two sends of the deferred messages and the light background frames.
+  Duration feed_interval = std::chrono::milliseconds(5);
   /// Receives a description of each rejected channel or group.
   std::function<void(std::string_view)> log_warning = [](std::string_view) {};
 };

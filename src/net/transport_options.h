@@ -55,7 +55,7 @@ struct TransportOptions {
   Duration poll_duration{};
   ClientLimits client_limits;
   /// Its `log_warning` is replaced by the one below.
-  ChannelOptions channels{.feed_interval = std::chrono::milliseconds(5)};
+  ChannelOptions channels{};
   /// Receives a description of each rejected connection, on any loop.
   std::function<void(std::string_view)> log_warning = [](std::string_view) {};
   std::shared_ptr<Resolver> resolver = Resolver::get_default();

@@ -80,9 +80,9 @@ void NodeProcess::send_with_priority(ConnectionId connection, const Message& mes
     world_.count_event(node_.get_initial_replica().get_role() == Role::kStandby ? "feed.relayed"
                                                                                 : "feed.direct");
   }
-  // Only the announcement of a parallel connection has no `send_time`.
+  // Only the announcement of a parallel connection has neither a `send_time` nor a commit index.
   if (const auto* stream = std::get_if<StreamBatches>(&message);
-      stream != nullptr && stream->send_time == Duration{})
+      stream != nullptr && stream->send_time == Duration{} && stream->commit_batch_index == BatchIndex{})
     world_.count_event("stream.parallel_connection");
   Process::send_with_priority(connection, message, priority);
 }

@@ -19,6 +19,16 @@ void Process::deliver_pending_events() {
   while (auto event = channels_.take_pending_event()) deliver_event(std::move(*event));
 }
 
+void Process::send_due_output() {
+  if (!is_running_) return;
+  channels_.send_due_output();
+  const TimePoint now = context_.get_time();
+  if (output_time_ <= now) output_time_ = TimePoint::max();
+  if (channels_.get_output_deadline() >= output_time_) return;
+  output_time_ = std::max(channels_.get_output_deadline(), now);
+  post_event_after(output_time_ - now, [] {});
+}
+
 void Process::post_event(Action event) {
   constexpr uint64_t kMaxWakeupNanoseconds = 50'000;
   if (!is_running_) return;
@@ -51,6 +61,7 @@ void Process::run_iteration() {
   for (const Action& event : current_events_) event();
   finish_events();
   current_events_.clear();
+  send_due_output();
   if (channels_.has_pending_events()) post_event([this] { deliver_pending_events(); });
 }
 

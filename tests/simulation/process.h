@@ -22,6 +22,9 @@ class Process : public Network {
   void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override {
     channels_.send_with_priority(connection, message, priority);
   }
+  void send_deferrable(ConnectionId connection, const Message& message, Duration delay) override {
+    channels_.send_deferrable(connection, message, delay);
+  }
   SegmentCounts get_segment_counts(ConnectionId connection) override {
     return channels_.get_segment_counts(connection);
   }
@@ -60,6 +63,7 @@ class Process : public Network {
   void run_iteration();
   void deliver_event(NetworkEvent event);
   void deliver_pending_events();
+  void send_due_output();
 
   Context& context_;
   SimulatedNetwork& network_;
@@ -68,6 +72,7 @@ class Process : public Network {
   ChannelMultiplexer channels_{sockets_, {}};
   bool is_running_ = true;
   TimePoint resume_time_;
+  TimePoint output_time_ = TimePoint::max();  ///< Of the scheduled iteration for `send_due_output`.
   std::vector<Action> posted_events_;
   std::vector<Action> current_events_;
 };

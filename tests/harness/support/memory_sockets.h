@@ -73,9 +73,13 @@ class MemorySockets final : public SocketNetwork {
     send_frames(id, frame, priority);
   }
   void send_frames(ConnectionId id, Encoder& frames, SendPriority /*priority*/) override {
-    const SharedBytes frame(std::exchange(frames, {}).move_to_string());
-    if (!is_open(id)) return;
-    sockets_[id].byte_count += sockets_[id].frames.emplace_back(frame.slice(kFrameHeaderBytes)).size();
+    SharedBytes bytes(std::exchange(frames, {}).move_to_string());
+    while (is_open(id) && !bytes.empty()) {
+      const auto body_bytes = Decoder(bytes).read<uint32_t>();
+      sockets_[id].frames.push_back(bytes.slice(kFrameHeaderBytes, body_bytes));
+      sockets_[id].byte_count += body_bytes;
+      bytes = bytes.slice(kFrameHeaderBytes + body_bytes);
+    }
   }
   void close(ConnectionId id) override {
     if (!is_open(id)) return;

@@ -378,8 +378,6 @@ TEST_F(ChannelTest, ClosesClientThatWithholdsFrame) {
 
 class FeedTest : public ChannelTest {
  protected:
-  FeedTest() { server_.emplace(now_, ChannelOptions{.feed_interval = 5ms}); }
-
   /// Ends a round of the server after `delay`, and returns the numbers of the messages that arrive.
   std::vector<uint64_t> finish_round(Duration delay = {}) {
     now_ += delay;
