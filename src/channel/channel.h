@@ -40,30 +40,29 @@ struct QueuedFrame {
   bool is_heavy;
 };
 
-/// One end of a channel.
-struct Channel {
+/// One end of a channel. A light one uses only the first cache line.
+struct alignas(64) Channel {
   ConnectionId id = 0;
   ChannelGroup* group = nullptr;
   uint32_t number = 0;
+  uint32_t send_sequence = 0;
+  uint32_t receive_sequence = 0;
   bool needs_open_frame = false;
   /// The other end has the channel, so a frame on a bulk socket cannot overtake the one that opens it.
   bool is_known_remotely = false;
   bool has_been_heavy = false;  ///< In either direction.
-
-  uint32_t send_sequence = 0;
+  bool is_deferring = false;
   TrafficMeter send_meter;
-  std::list<QueuedFrame> queue;  ///< Waits for space in a socket.
+  TrafficMeter receive_meter;
   uint64_t queued_bytes = 0;
+  /// By sequence: the frames that have overtaken an earlier one on another socket.
+  std::unique_ptr<std::map<uint32_t, NetworkEvent>> early_frames;
+
+  std::list<QueuedFrame> queue;               ///< Waits for space in a socket.
   uint64_t virtual_time = 0;                  ///< See `FairQueue`.
   std::unique_ptr<Message> deferred_message;  ///< Valid while `is_deferring`.
-  bool is_deferring = false;
   bool is_in_feed_schedule = false;
-
-  uint32_t receive_sequence = 0;
-  TrafficMeter receive_meter;
   TimePoint receive_time;
-  /// By sequence: the frames that have overtaken an earlier one on another socket.
-  std::map<uint32_t, NetworkEvent> early_frames;
 };
 
 /// Start-time fair queueing of the channels that wait for the same sockets. Backlogged channels send equal

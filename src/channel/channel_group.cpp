@@ -33,7 +33,7 @@ ChannelGroup::ChannelGroup(SocketNetwork& sockets, ConnectionId main_socket, Soc
       members_{{main_socket}} {}
 
 Channel& ChannelGroup::add_channel(ConnectionId id, uint32_t number) {
-  Channel& channel = channels_[number];
+  Channel& channel = *(channels_[number] = std::make_unique<Channel>());
   channel.id = id;
   channel.group = this;
   channel.number = number;
@@ -45,20 +45,22 @@ void ChannelGroup::remove_channel(Channel& channel) {
   main_queue_.remove_channel(channel);
   bulk_queue_.remove_channel(channel);
   buffered_bytes_ -= channel.queued_bytes + channel.queue.size() * sizeof(QueuedFrame);
-  for (const auto& [sequence, event] : channel.early_frames) buffered_bytes_ -= estimate_memory(event);
+  if (channel.early_frames) {
+    for (const auto& [sequence, event] : *channel.early_frames) buffered_bytes_ -= estimate_memory(event);
+  }
   const uint32_t number = channel.number;
   channels_.erase(number);
 }
 
 Channel* ChannelGroup::find_channel(uint32_t number) {
   const auto entry = channels_.find(number);
-  return entry == channels_.end() ? nullptr : &entry->second;
+  return entry == channels_.end() ? nullptr : entry->second.get();
 }
 
 std::vector<ConnectionId> ChannelGroup::list_channel_ids() const {
   std::vector<ConnectionId> ids;
   ids.reserve(channels_.size());
-  for (const auto& [number, channel] : channels_) ids.push_back(channel.id);
+  for (const auto& [number, channel] : channels_) ids.push_back(channel->id);
   std::ranges::sort(ids);
   return ids;
 }
@@ -69,7 +71,7 @@ void ChannelGroup::send_message(Channel& channel, const Message& message, SendPr
   encode_channel_frame({kind, channel.number, channel.send_sequence++}, &message, frame_);
   const uint64_t byte_count = frame_.get_size();
   const bool is_heavy = measure_frame(channel, channel.send_meter, byte_count);
-  if (channel.queue.empty()) {
+  if (channel.queued_bytes == 0) {
     if (is_control_frame(byte_count)) return send_frame(get_main_socket(), frame_, priority);
     const FairQueue& queue = select_queue(channel, is_heavy);
     if (const ConnectionId socket = queue.empty() ? select_socket(queue) : 0)
@@ -93,7 +95,7 @@ void ChannelGroup::send_close(Channel& channel) {
 
 bool ChannelGroup::has_output_space(const Channel& channel) {
   // Except for control frames, a channel may queue one frame behind a full socket, and thus gets its turn.
-  return channel.queue.empty() &&
+  return channel.queued_bytes == 0 &&
          (hello_.purpose != ConnectionPurpose::kControl || sockets_.has_output_space(get_main_socket()));
 }
 
@@ -188,14 +190,16 @@ void ChannelGroup::record_arrival(ConnectionId socket, Channel* channel, uint64_
 
 bool ChannelGroup::hold_early_frame(Channel& channel, NetworkEvent event) {
   const uint32_t sequence = event.header.sequence;
-  if (channel.early_frames.contains(sequence)) return false;
+  if (!channel.early_frames) channel.early_frames = std::make_unique<std::map<uint32_t, NetworkEvent>>();
+  if (channel.early_frames->contains(sequence)) return false;
   buffered_bytes_ += estimate_memory(event);
-  channel.early_frames.emplace(sequence, std::move(event));
+  channel.early_frames->emplace(sequence, std::move(event));
   return true;
 }
 
 std::optional<NetworkEvent> ChannelGroup::take_early_frame(Channel& channel) {
-  auto entry = channel.early_frames.extract(channel.receive_sequence);
+  if (!channel.early_frames) return std::nullopt;
+  auto entry = channel.early_frames->extract(channel.receive_sequence);
   if (!entry) return std::nullopt;
   buffered_bytes_ -= estimate_memory(entry.mapped());
   return std::move(entry.mapped());

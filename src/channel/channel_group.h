@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "channel/channel.h"
@@ -102,7 +102,7 @@ class ChannelGroup {
   const bool is_outgoing_;
   const TimePoint start_time_;
   std::vector<Member> members_;  ///< The main socket is the first.
-  std::unordered_map<uint32_t, Channel> channels_;
+  boost::unordered_flat_map<uint32_t, std::unique_ptr<Channel>> channels_;
   uint64_t buffered_bytes_ = 0;
 
   Encoder frame_;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <memory>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "channel/channel_group.h"
@@ -96,10 +98,10 @@ class ChannelMultiplexer final : public Network {
   const ChannelOptions options_;
   FeedSchedule feeds_;
 
-  std::unordered_map<ConnectionId, std::shared_ptr<Group>> groups_by_socket_;
+  boost::unordered_flat_map<ConnectionId, std::shared_ptr<Group>> groups_by_socket_;
   std::multimap<Destination, Group*> shared_groups_;      ///< The outgoing ones, oldest first.
   std::unordered_map<uint64_t, Group*> groups_by_token_;  ///< The accepted ones.
-  std::unordered_map<ConnectionId, Channel*> channels_;
+  boost::unordered_flat_map<ConnectionId, Channel*> channels_;
   /// Channels without a message so far, which selects their group.
   std::unordered_map<ConnectionId, std::pair<std::string, ConnectionPurpose>> new_channels_;
 

@@ -235,7 +235,7 @@ void SocketRouter::stop() {
 
 TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready) {
   Loop& loop = *loops_[index].loop;
-  const TimePoint start_time = get_time();
+  const TimePoint start_time = TimePoint::clock::now();
   const TimePoint accept_deadline = index == get_acceptor_index() ? accept_sockets(ready) : TimePoint::max();
   if (loop.forwarded_round_count < kMaxForwardedRounds) {
     loop.sockets.read_sockets(ready, /*has_completion=*/index == 0 && wakeup_time_ == TimePoint{});
@@ -256,14 +256,17 @@ TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::Ready
 
 void SocketRouter::run_handler() {
   std::vector<NetworkEvent>& events = get_handler_loop().sockets.get_events();
-  if (!events.empty() || wakeup_time_ <= TimePoint::clock::now()) {
+  const TimePoint now = TimePoint::clock::now();
+  if (!events.empty() || wakeup_time_ <= now) {
+    handler_time_ = now;
     wakeup_time_ = TimePoint::max();
     group_.swap(events);
     callbacks_.run_handler();
+    handler_time_.reset();
     group_.clear();
     next_event_index_ = 0;
   }
-  if (loops_.size() > 1) balance_loops(get_time());
+  if (loops_.size() > 1) balance_loops(now);
   route_output();
 }
 

@@ -60,7 +60,8 @@ class SocketRouter final : public SocketNetwork {
   std::string get_certificate_serial() override;
   ConnectionId allocate_id() override;
   uint64_t generate_token() override;
-  TimePoint get_time() override { return TimePoint::clock::now(); }
+  /// Is constant during a call of the handler, which saves a read of the clock for each frame.
+  TimePoint get_time() override { return handler_time_ ? *handler_time_ : TimePoint::clock::now(); }
 
  private:
   struct Output {
@@ -166,6 +167,7 @@ class SocketRouter final : public SocketNetwork {
   std::map<ConnectionId, std::shared_ptr<Socket>> new_sockets_;  ///< Outgoing, and without a message so far.
   std::vector<NetworkEvent> group_;
   size_t next_event_index_ = 0;
+  std::optional<TimePoint> handler_time_;
   TimePoint wakeup_time_ = TimePoint::max();
 };
 

@@ -36,10 +36,18 @@ void require_idle_logs(Cluster& cluster) {
   // A replica watches a slow disk until it recovers.
   for (NodeHost& host : cluster.hosts)
     host.get_disk().set_flush_latency(cluster.world.scenario.flush_latency);
+  // An archive penalty lasts minutes. The initial log would become too long to reread within a timeout.
+  const TimePoint load_end_time = cluster.world.get_time() + 10s;
   cluster.wait_until(
       "idle: a replica keeps its timer",
-      [&] { return std::ranges::all_of(cluster.hosts, &NodeHost::are_catalog_replicas_idle); },
+      [&] {
+        if (cluster.world.get_time() >= load_end_time) {
+          for (WriterClient& writer : cluster.writers) writer.set_load_enabled(false);
+        }
+        return std::ranges::all_of(cluster.hosts, &NodeHost::are_catalog_replicas_idle);
+      },
       kMaxArchivePenalty);
+  for (WriterClient& writer : cluster.writers) writer.set_load_enabled(true);
   cluster.world.count_event("catalog_log.idle");
   for (LogClients& clients : cluster.catalog_clients) clients.set_enabled(true);
 }
