@@ -160,6 +160,7 @@ const MetadataReply* EpochChange::find_cached_record() const {
 // Step 1.
 void EpochChange::reserve_epoch(const MetadataReply& current, const EpochPlan& plan, bool is_cached) {
   attempt_ = {plan, current.record, is_cached};
+  attempt_->reservation_time = now_;
   seen_reserved_epoch_ = attempt_->record.reserved_epoch = current.record.reserved_epoch + 1;
   observer_.log(Severity::kInfo, "reserving epoch={}: {}", seen_reserved_epoch_, plan.cause);
   metadata_.swap_record(start_request(), {current.revision, attempt_->record,
@@ -170,6 +171,7 @@ void EpochChange::reserve_epoch(const MetadataReply& current, const EpochPlan& p
 void EpochChange::fence_members(const MetadataReply& reply) {
   const Epoch epoch = attempt_->record.reserved_epoch;
   attempt_->step = Step::kFence;
+  attempt_->fence_time = now_;
   attempt_->revision = reply.revision;
   attempt_->progress_time = now_;
   attempt_->replies.push_back({epoch, options_.get_self(), log_.get_report()});
@@ -227,6 +229,7 @@ void EpochChange::activate_if_synchronized() {
   const BatchIndex index = shipper.get_replicated_index();
   if (index >= shipper.get_epoch().start_batch_index) {
     attempt_->step = Step::kActivate;
+    attempt_->activation_time = now_;
     request_activation();
   }
   if (index > attempt_->synchronized_index) {
@@ -253,6 +256,12 @@ void EpochChange::finish_activation(const Result<MetadataReply>& reply) {
   if (reply->record.active != replicator_.find_shipper()->get_epoch()) {
     return abandon_attempt("another node changed the epoch record");
   }
+  observer_.log(
+      Severity::kInfo,
+      "activated epoch={} after reservation={:.1f}ms synchronization={:.1f}ms activation={:.1f}ms: {}",
+      attempt_->record.reserved_epoch, 1000 * to_seconds(attempt_->fence_time - attempt_->reservation_time),
+      1000 * to_seconds(attempt_->activation_time - attempt_->fence_time),
+      1000 * to_seconds(now_ - attempt_->activation_time), attempt_->plan.cause);
   attempt_.reset();
   timeout_multiplier_ = 1;
   replicator_.activate_epoch();

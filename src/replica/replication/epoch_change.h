@@ -59,7 +59,11 @@ class EpochChange {
     Step step = Step::kReserve;
     std::vector<Fenced> replies;
     BatchIndex synchronized_index;
-    TimePoint synchronization_time;  ///< When that step began.
+    /// When each step began.
+    TimePoint reservation_time;
+    TimePoint fence_time;
+    TimePoint synchronization_time;
+    TimePoint activation_time;
     TimePoint progress_time;
   };
 
