@@ -112,7 +112,9 @@ void EventLoop::run_rounds(const RoundHandler& handler) {
     }
     run_tasks();
     deadline = handler(ready_);
-    if (due_event_.defers_input && !ready_.empty()) work_time_ += TimePoint::clock::now() - start_time;
+    const Duration duration = TimePoint::clock::now() - start_time;
+    busy_time_.store(get_busy_time() + duration, std::memory_order_relaxed);
+    if (due_event_.defers_input && !ready_.empty()) work_time_ += duration;
     if (may_poll_) poll_policy_.record_work(start_time);
   }
 }

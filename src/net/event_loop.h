@@ -48,6 +48,9 @@ class EventLoop {
   /// Only on the loop's thread. Replaces the previous event.
   void expect_event(const DueEvent& event);
 
+  /// Returns the total duration of the rounds so far, including their waits for a core. Thread-safe.
+  [[nodiscard]] Duration get_busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
+
   Result<void> add_descriptor(const FileDescriptor& descriptor, uint64_t key) const;
   void watch_writability(const FileDescriptor& descriptor, uint64_t key, bool is_enabled) const;
   /// Must precede the closing of `descriptor`: epoll keeps reporting a socket that a forked child still
@@ -76,6 +79,7 @@ class EventLoop {
   AdaptiveMutex round_mutex_;               ///< The loop's thread releases it only while it is blocked.
   std::optional<TimePoint> wait_deadline_;  ///< Present while the loop is blocked.
 
+  std::atomic<Duration> busy_time_{};
   DueEvent due_event_;
   bool has_read_early_ = false;
   Duration work_time_{};          ///< Since `due_event_` changed.

@@ -43,6 +43,7 @@ class SocketRouter final : public SocketNetwork {
   bool try_run_task(const std::function<void()>& task);
   void request_wakeup(TimePoint deadline) { wakeup_time_ = std::min(wakeup_time_, deadline); }
   void expect_event(const DueEvent& event) { get_handler_loop().thread.expect_event(event); }
+  Duration take_max_busy_time();
   void stop();
 
   ConnectionId connect(const std::string& address) override;
@@ -85,6 +86,7 @@ class SocketRouter final : public SocketNetwork {
     std::unique_ptr<Loop> loop;  ///< Null until it has started.
     uint64_t interval_bytes = 0;
     double load = 0;
+    Duration busy_time{};  ///< At the last `take_max_busy_time`.
   };
 
   /// A socket between two loops.

@@ -30,6 +30,16 @@ void SocketRouter::record_frames(ConnectionId id, Route& route, uint64_t byte_co
   track_socket(id, route);
 }
 
+Duration SocketRouter::take_max_busy_time() {
+  Duration max_time{};
+  for (LoopSlot& slot : std::span(loops_).first(1 + options_.socket_loop_count)) {
+    if (!slot.loop) continue;
+    const Duration busy_time = slot.loop->thread.get_busy_time();
+    max_time = std::max(max_time, busy_time - std::exchange(slot.busy_time, busy_time));
+  }
+  return max_time;
+}
+
 void SocketRouter::track_socket(ConnectionId id, Route& route) {
   if (route.purpose != ConnectionPurpose::kControl && !std::exchange(route.is_tracked, true))
     tracked_ids_.push_back(id);

@@ -67,6 +67,7 @@ class TcpTransport final : public Transport, private EventGroup {
   bool try_run_task(const std::function<void()>& task) override { return sockets_.try_run_task(task); }
   void request_wakeup(TimePoint deadline) override { sockets_.request_wakeup(deadline); }
   void expect_event(const DueEvent& event) override { sockets_.expect_event(event); }
+  Duration take_max_busy_time() override { return sockets_.take_max_busy_time(); }
   void stop() override { sockets_.stop(); }
 
  private:

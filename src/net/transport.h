@@ -43,6 +43,10 @@ class Transport : public Network {
   /// Only on the handler's loop. Replaces the previous event.
   virtual void expect_event(const DueEvent& event) = 0;
 
+  /// Only on the handler's loop. Returns for how long the busiest loop of the commit path has worked since
+  /// the last call.
+  virtual Duration take_max_busy_time() = 0;
+
   /// Joins the loops, so the caller must not be one. Then makes one attempt to send what is queued.
   virtual void stop() = 0;
 };

@@ -202,7 +202,10 @@ void HealthMonitor::update_peer_list() {
 }
 
 void HealthMonitor::measure_links(size_t interval_count) {
-  if (is_network_due_) health_.network.scheduling_delay = ticks_.get_scheduling_delay();
+  if (is_network_due_) {
+    health_.network.scheduling_delay = ticks_.get_scheduling_delay();
+    health_.network.is_overloaded = overload_.record_busy_time(now_, context_.environment.take_busy_time());
+  }
   for (auto& [node, peer] : health_.peers) {
     const Link& link = links_.at(node);
     std::map<ConnectionId, SegmentCounts> totals;

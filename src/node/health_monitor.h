@@ -3,6 +3,7 @@
 #include "node/catalog_tracker.h"
 #include "node/failure_detector.h"
 #include "node/node_service.h"
+#include "node/overload_detector.h"
 #include "replica/failover/heartbeat_path.h"
 #include "replica/failover/reconnect_backoff.h"
 
@@ -84,6 +85,7 @@ class HealthMonitor final : public NodeService {
   TimePoint heartbeat_time_;  ///< Of the next heartbeat.
   TimePoint deadline_;
   NodeHeartbeat sent_heartbeat_;
+  OverloadDetector overload_;
   bool has_event_ = false;           ///< Since the last evaluation.
   bool had_traffic_ = false;         ///< At the last evaluation.
   bool was_stalled_ = false;         ///< When the replicas were last woken.

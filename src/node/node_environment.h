@@ -45,6 +45,8 @@ struct NodeEnvironment {
   ReplicaObserver& observer;
   /// Returns Unix time minus `TimePoint::time_since_epoch()`. The clock can step, so each tick uses it.
   std::function<Duration()> read_unix_time_offset;
+  /// Returns for how long the busiest thread that handles commits has worked since the last call.
+  std::function<Duration()> take_busy_time = [] { return Duration{}; };
   RecordStorePort& records;
 
   // The ports of the initial log.

@@ -70,6 +70,7 @@ struct LinkHealth {
 struct NetworkHealth {
   Duration scheduling_delay{};              ///< The longest recent delay of a tick.
   std::map<std::string, LinkHealth> links;  ///< For each peer whose address is known.
+  bool is_overloaded = false;  ///< A thread of the commit path has recently been over two thirds busy.
 };
 
 /// Periodic, from each node to each other node, for all logs.

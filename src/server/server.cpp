@@ -126,6 +126,7 @@ class Server final : private ReplicaObserver {
     return {.network = *transport_,
             .observer = *this,
             .read_unix_time_offset = read_unix_time_offset,
+            .take_busy_time = [this] { return transport_->take_max_busy_time(); },
             .records = metadata_,
             .initial_storage = storage_,
             .initial_archive = initial_archive_.get(),

@@ -9,6 +9,8 @@ namespace {
 
 /// Each node learns of a new log within a second.
 constexpr Duration kPlacedPairTimeout = std::chrono::seconds(3);
+/// An acknowledgment can wait behind the backlog of an overloaded member, which another pair would have too.
+constexpr int kOverloadDelayFactor = 16;
 constexpr std::string_view kStalledDescription = "has a stalled disk";
 
 /// The logs that share a link leave it one after another, so that the rest stay once it is fast enough.
@@ -158,10 +160,12 @@ void Diagnosis::add_placement_step(NodePair target) {
 
 void Diagnosis::add_missing_acknowledgment() {
   if (const std::optional<NodePair> members = view_.find_members()) {
-    symptoms_.push_back({SymptomKind::kNoAcknowledgment, members->standby->member.node,
-                         fmt::format("no standby acknowledges batch_index={}",
-                                     view_.get_self().state.log.commit_batch_index + 1),
-                         select_replacement(*members, *members->standby, MemberRequirement::kHealthy)});
+    symptoms_.push_back(
+        {SymptomKind::kNoAcknowledgment, members->standby->member.node,
+         fmt::format("no standby acknowledges batch_index={}",
+                     view_.get_self().state.log.commit_batch_index + 1),
+         select_replacement(*members, *members->standby, MemberRequirement::kHealthy),
+         members->is_overloaded() ? kOverloadDelayFactor * options_.failure_timeout : Duration{}});
   }
 }
 

@@ -10,6 +10,7 @@ void LinkMonitor::handle_tick(const LogPosition& committed_end) {
   const size_t interval_count = ticks_.record_tick(now_, options_.get_tick_interval());
   health_.scheduling_delay =
       options_.sends_reports ? node_health_.network.scheduling_delay : ticks_.get_scheduling_delay();
+  health_.is_overloaded = node_health_.network.is_overloaded;
   const auto is_removed = [&](const auto& entry) { return !peers_.get_peers().contains(entry.first); };
   std::erase_if(links_, is_removed);
   std::erase_if(estimators_, is_removed);

@@ -75,6 +75,7 @@ void PeerTable::copy_node_state(const PeerNode& node, Peer& peer) const {
   if (!node.heartbeat.network) return;
   const NetworkHealth& network = *node.heartbeat.network;
   peer.state.network.scheduling_delay = network.scheduling_delay;
+  peer.state.network.is_overloaded = network.is_overloaded;
   const auto copy_link = [&](const std::string& name) {
     if (const auto link = network.links.find(name); link != network.links.end())
       peer.state.network.links[name] = link->second;

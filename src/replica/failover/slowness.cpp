@@ -27,8 +27,11 @@ Duration estimate_link_delay(NodePair pair, Evidence evidence) {
   // A batch and its acknowledgment each wait for a thread on both nodes, which is not the fault of the link.
   const Duration scheduling_delay =
       2 * (pair.primary->state.network.scheduling_delay + pair.standby->state.network.scheduling_delay);
-  Duration delay =
-      std::max(link.round_trip, (is_peak ? link.peak_stream_delay : link.stream_delay) - scheduling_delay);
+  // The queue of an overloaded node is no evidence against its link, but does keep the node from taking more
+  // roles.
+  const Duration stream_delay =
+      is_peak ? link.peak_stream_delay : (pair.is_overloaded() ? Duration{} : link.stream_delay);
+  Duration delay = std::max(link.round_trip, stream_delay - scheduling_delay);
   const PacketLoss& min_loss = is_peak ? kPeakLoss : kSustainedLoss;
   for (const PacketLoss& loss : {link.loss, pair.standby->get_link(pair.primary->member.node).loss}) {
     if (loss.fraction >= min_loss.fraction && loss.duration >= min_loss.duration)
@@ -106,8 +109,9 @@ bool is_link_congested(NodePair pair) {
 }
 
 bool has_longer_pauses(const NodeView& node, const NodeView& other) {
-  return node.state.network.scheduling_delay >
-         std::max(kMinPause, kSlowRatio * other.state.network.scheduling_delay);
+  return !node.state.network.is_overloaded &&
+         node.state.network.scheduling_delay >
+             std::max(kMinPause, kSlowRatio * other.state.network.scheduling_delay);
 }
 
 Duration compute_disk_allowance(const NodeView& node, Duration elapsed) {

@@ -12,6 +12,9 @@ struct NodePair {
 
   [[nodiscard]] bool contains(const NodeView& node) const { return primary == &node || standby == &node; }
   [[nodiscard]] LinkHealth get_link() const { return primary->get_link(standby->member.node); }
+  [[nodiscard]] bool is_overloaded() const {
+    return primary->state.network.is_overloaded || standby->state.network.is_overloaded;
+  }
   friend bool operator==(const NodePair&, const NodePair&) = default;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "replica/replication/stream_set.h"
 
 namespace rwal {
@@ -10,8 +12,8 @@ class Relay {
  public:
   Relay(StreamSet streams, Epoch epoch) : streams_(std::move(streams)), epoch_(epoch) {}
 
-  /// Serves the spares that `primary` last listed. While `primary` is not connected, the next epoch waits for
-  /// their catch-up.
+  /// Serves the spares that `primary` last listed, and those that it has lost since. While `primary` is not
+  /// connected, the next epoch waits for their catch-up.
   void update_streams(const Peer& primary);
   void send_batches();
 
@@ -21,6 +23,7 @@ class Relay {
  private:
   StreamSet streams_;
   const Epoch epoch_;
+  std::set<uint64_t> followers_;  ///< The incarnations of the spares that the primary has listed.
   bool needs_standby_ = false;
 };
 

@@ -75,6 +75,15 @@ TEST(DisconnectedSpareTest, StandbyReplacesAStalledPrimaryThatDoesNotReachTheSpa
   EXPECT_EQ(simulation.world.counters["epoch.changed"], 1);
 }
 
+TEST(DisconnectedSpareTest, StandbyKeepsFeedingASpareThatThePrimaryHasLost) {
+  HealthyCluster simulation(1, kLowRateInterval);
+  NodeHost& spare = simulation.get_host(Role::kSpare);
+  disconnect_hosts(simulation, simulation.get_host(Role::kPrimary), spare);
+  simulation.world.scheduler.run_for(5s);
+  EXPECT_LE(simulation.get_status().commit_lsn - spare.get_status().commit_lsn, 2);
+  EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
+}
+
 TEST(DisconnectedSpareTest, StandbyReplacesAStalledPrimaryThatNamesAnUnreachableSpare) {
   for (const size_t spare_index : {0, 1}) {
     HealthyCluster simulation(1, kLowRateInterval, /*node_count=*/4);

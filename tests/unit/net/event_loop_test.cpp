@@ -35,6 +35,15 @@ void wait_for_timer_without_epoll_pwait2(uint32_t error_number) {
   std::_Exit(EXIT_FAILURE);
 }
 
+TEST(EventLoopTest, BusyTimeIncludesItsTasks) {
+  constexpr Duration kTaskDuration = std::chrono::milliseconds(20);
+  EventLoop loop({});
+  loop.start("test-loop", [](auto) { return TimePoint::max(); });
+  loop.post_task([&] { std::this_thread::sleep_for(kTaskDuration); });
+  loop.stop();
+  EXPECT_GE(loop.get_busy_time(), kTaskDuration);
+}
+
 TEST(EventLoopDeathTest, RunsTasksAndTimersWithoutEpollPwait2) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(wait_for_timer_without_epoll_pwait2(ENOSYS), testing::ExitedWithCode(EXIT_SUCCESS), "");

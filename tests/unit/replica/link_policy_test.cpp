@@ -93,5 +93,16 @@ TEST_F(SlownessTest, SlowRelaySelectsTheStandbyUnlessTheThirdLinkStaysSlow) {
   EXPECT_NE(find_suspect(), "standby");
 }
 
+TEST_F(SlownessTest, QueueOfAnOverloadedMemberIsNoEvidenceButItsRoundTripIs) {
+  for (NodeView* member : {&primary_, &standby_}) {
+    member->state.network.is_overloaded = true;
+    EXPECT_EQ(find_suspect(), "");
+    member->state.network.is_overloaded = false;
+  }
+  primary_.state.network.is_overloaded = true;
+  primary_.state.network.links["standby"].round_trip = 40ms;
+  EXPECT_NE(find_suspect(), "");
+}
+
 }  // namespace
 }  // namespace rwal
