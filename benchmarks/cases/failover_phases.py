@@ -46,7 +46,7 @@ def summarize_changes(deployment: Deployment, fault_time: float, log_names: set[
     """`log_names` have lost a member. Later changes of those, and all of the other logs, are `other_changes`."""
     changes = read_epoch_changes(deployment, fault_time)
     times = {log_name: end_times for log_name, _, end_times in reversed(changes) if log_name in log_names}
-    causes = Counter(re.sub(r"\bn\d+\b|=\d+", "", cause) for _, cause, _ in changes)
+    causes = Counter(re.sub(r"\bn\d+ |=\d+|, with .*", "", cause) for _, cause, _ in changes)
     print(f"causes: {dict(causes)}", file=sys.stderr)
     metrics: Metrics = {"logs": len(times), "other_changes": len(changes) - len(times)}
     for index, phase in enumerate(PHASES if times else []):

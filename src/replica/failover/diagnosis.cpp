@@ -87,7 +87,10 @@ void Diagnosis::check_link(NodePair members, const FeedPolicy& feeds) {
   if (feeds.has_recently_shed_load() || (keeps_primary && !remedy->standby->state.is_synchronized))
     remedy.reset();
   add_member_symptom(SymptomKind::kSlowLink, (keeps_primary ? members.standby : members.primary)->member.node,
-                     "has a slow link", remedy, compute_link_stagger(options_));
+                     fmt::format("has a slow link, with delay={:.1f}ms and round_trip={:.1f}ms",
+                                 1000 * to_seconds(get_link_delay(*members.primary, *members.standby)),
+                                 1000 * to_seconds(members.get_link().round_trip)),
+                     remedy, compute_link_stagger(options_));
   symptoms_.back().node.clear();
 }
 

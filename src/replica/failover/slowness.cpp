@@ -20,18 +20,27 @@ constexpr Duration kLongDelay = kRetransmissionTimeout / 2;
 constexpr PacketLoss kSustainedLoss{0.01, 5 * LatencyWindow::kInterval};
 constexpr PacketLoss kPeakLoss{kSustainedLoss.fraction / kSlowRatio, LatencyWindow::kInterval};
 
+/// A message and its answer each wait for a thread on both nodes, which is not the fault of the link.
+Duration estimate_scheduling_delay(NodePair pair) {
+  return 2 * (pair.primary->state.network.scheduling_delay + pair.standby->state.network.scheduling_delay);
+}
+
+/// Returns the part of the minimum round trip that the link has certainly caused.
+Duration estimate_min_round_trip(NodePair pair) {
+  return std::max(Duration{}, pair.get_link().round_trip -
+                                  (pair.is_overloaded() ? estimate_scheduling_delay(pair) : Duration{}));
+}
+
 Duration estimate_link_delay(NodePair pair, Evidence evidence) {
   const LinkHealth link = pair.get_link();
   if (evidence == Evidence::kRoundTrip) return link.round_trip;
   const bool is_peak = evidence == Evidence::kPeak;
-  // A batch and its acknowledgment each wait for a thread on both nodes, which is not the fault of the link.
-  const Duration scheduling_delay =
-      2 * (pair.primary->state.network.scheduling_delay + pair.standby->state.network.scheduling_delay);
   // The queue of an overloaded node is no evidence against its link, but does keep the node from taking more
   // roles.
-  const Duration stream_delay =
-      is_peak ? link.peak_stream_delay : (pair.is_overloaded() ? Duration{} : link.stream_delay);
-  Duration delay = std::max(link.round_trip, stream_delay - scheduling_delay);
+  Duration delay = !is_peak && pair.is_overloaded()
+                       ? estimate_min_round_trip(pair)
+                       : std::max(link.round_trip, (is_peak ? link.peak_stream_delay : link.stream_delay) -
+                                                       estimate_scheduling_delay(pair));
   const PacketLoss& min_loss = is_peak ? kPeakLoss : kSustainedLoss;
   for (const PacketLoss& loss : {link.loss, pair.standby->get_link(pair.primary->member.node).loss}) {
     if (loss.fraction >= min_loss.fraction && loss.duration >= min_loss.duration)
@@ -83,7 +92,7 @@ bool has_slower_link(NodePair pair, NodePair alternative) {
   // Zero means that the round trip is unknown. It varies little, so a long one needs no margin for noise.
   if (const Duration round_trip = alternative.get_link().round_trip;
       round_trip > Duration{} &&
-      pair.get_link().round_trip >
+      estimate_min_round_trip(pair) >
           round_trip +
               std::max(2 * kMinSlowLatency, estimate_commit_latency(alternative, Evidence::kRoundTrip)))
     return true;
