@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from datetime import datetime
 from functools import partial
+from operator import itemgetter
 
 from deployment import Deployment
 from many_logs import create_logs, list_logs, wait_for_logs
@@ -26,7 +27,7 @@ ACTIVATION_PATTERN = re.compile(
 
 
 def read_epoch_changes(deployment: Deployment, start_time: float) -> list[tuple[str, str, list[float]]]:
-    """Returns the log and the cause of each change after `start_time`, and when each of PHASES ended, in ms."""
+    """Returns the log, the cause and the end of each of PHASES for each change, in ms since `start_time`."""
     changes = []
     for path in deployment.config_path.parent.glob("n*.log"):
         for end_text, log_name, *durations, cause in ACTIVATION_PATTERN.findall(path.read_text()):
@@ -43,7 +44,7 @@ def list_quantiles(values: list[float]) -> list[float]:
 
 
 def summarize_changes(deployment: Deployment, fault_time: float, log_names: set[str]) -> Metrics:
-    """`log_names` have lost a member. Later changes of those, and all of the other logs, are `other_changes`."""
+    """`log_names` have lost a member. All but the first change of each are `other_changes`."""
     changes = read_epoch_changes(deployment, fault_time)
     times = {log_name: end_times for log_name, _, end_times in reversed(changes) if log_name in log_names}
     causes = Counter(re.sub(r"\bn\d+ |=\d+|, with .*", "", cause) for _, cause, _ in changes)
@@ -54,8 +55,8 @@ def summarize_changes(deployment: Deployment, fault_time: float, log_names: set[
     return metrics
 
 
-def measure_failover_phases(options: MeasurementOptions, signal_number: int | None, log_count: int = 1000,
-                            rate: int = 100_000, hot_log_rate: int = 50_000, fails_rack: bool = False) -> Metrics:
+def measure_phases(options: MeasurementOptions, signal_number: int | None, log_count: int = 1000,
+                   rate: int = 100_000, hot_log_rate: int = 50_000, fails_rack: bool = False) -> Metrics:
     """Each phase has the milliseconds from the fault until half, 90% and all of the logs had finished it."""
     log_count = options.scale_value(log_count)
     seconds = options.get_seconds(8)
@@ -78,7 +79,7 @@ def measure_failover_phases(options: MeasurementOptions, signal_number: int | No
         failed_logs = set()
         if signal_number:
             logs = [log for name, log in list_logs(deployment).items() if name != "default"]
-            first_index = int(max(logs, key=lambda log: log["commit_lsn"])["primary"][1:]) - 1
+            first_index = int(max(logs, key=itemgetter("commit_lsn"))["primary"][1:]) - 1
             indexes = range(first_index % RACK_COUNT, NODE_COUNT, RACK_COUNT) if fails_rack else [first_index]
             nodes = {f"n{index + 1}" for index in indexes}
             failed_logs = {log["log"] for log in logs if nodes & {log["primary"], *log["standbys"]}}
@@ -97,12 +98,12 @@ def measure_failover_phases(options: MeasurementOptions, signal_number: int | No
         return metrics
 
 
-measure_idle_phases = partial(measure_failover_phases, signal_number=signal.SIGKILL, rate=0)
+measure_idle_phases = partial(measure_phases, signal_number=signal.SIGKILL, rate=0)
 
 CASES: dict[str, Case] = {
-    "failover-phases": {name: partial(measure_failover_phases, signal_number=signal.Signals[f"SIG{name.upper()}"])
+    "failover-phases": {name: partial(measure_phases, signal_number=signal.Signals[f"SIG{name.upper()}"])
                         for name in ("kill", "stop")},
     "failover-batches": {"8": partial(measure_idle_phases, log_count=48), "168": measure_idle_phases,
                          "672": partial(measure_idle_phases, fails_rack=True)},
-    "overload-changes": partial(measure_failover_phases, signal_number=None, rate=1_000_000, hot_log_rate=250_000),
+    "overload-changes": partial(measure_phases, signal_number=None, rate=1_000_000, hot_log_rate=250_000),
 }
