@@ -59,10 +59,10 @@ def test_node_survives_an_error_in_the_middle_of_a_directory_listing(deployment)
     deployment.start_cluster("--nodes=2", "--set=failure_timeout=30s")
     deployment.append_records(["first"])
     deployment.kill_node("n2")
-    # Each listing takes two calls, and strace counts them for each thread. The start needs fewer than 14.
+    # Each listing takes two calls, and strace counts them for each thread. The start needs fewer than 20.
     process = deployment.start_node("n2", launcher=[
         "strace", "--daemonize", "--follow-forks", "--output=/dev/null", "--trace=getdents64",
-        f"--trace-path={deployment.get_data_directory('n2')}", "--inject=getdents64:error=EIO:when=14"])
+        f"--trace-path={deployment.get_data_directory('n2')}", "--inject=getdents64:error=EIO:when=20"])
     wait_until(lambda: process.poll() is not None or "cannot scrub the log" in deployment.read_node_logs())
     assert process.poll() is None
     deployment.append_records(["second"])

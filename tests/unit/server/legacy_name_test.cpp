@@ -12,7 +12,7 @@ using testing::HasSubstr;
 TEST(LegacyNameTest, HasDistinctUtf8Labels) {
   NodeStatus status;
   status.consumers = {{"caf\xe9", Lsn{1}}, {"caf\\xe9", Lsn{2}}, {"café", Lsn{3}}};
-  const std::string text = NodeMetrics().format_metrics(status);
+  const std::string text = NodeMetrics().format_metrics(status, {});
   EXPECT_THAT(text, HasSubstr(R"(rwal_consumer_lsn{consumer="caf\\xe9",escaped="true"} 1)"));
   EXPECT_THAT(text, HasSubstr(R"(rwal_consumer_lsn{consumer="caf\\xe9"} 2)"));
   EXPECT_THAT(text, HasSubstr(R"(rwal_consumer_lsn{consumer="café"} 3)"));

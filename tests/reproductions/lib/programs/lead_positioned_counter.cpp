@@ -5,6 +5,8 @@
 
 #include <iostream>
 
+#include "previous_prefix.h"
+
 namespace {
 
 struct Counter : rwal::Engine {
@@ -23,9 +25,9 @@ rwal::Result<void> run_instance(char** argv) {
   RWAL_ASSIGN_OR_RETURN(const auto client, rwal::Client::connect(rwal::load_client_options(argv[1]).value()));
   Counter counter;
   counter.checkpoint.lsn = rwal::Lsn{std::stoull(argv[4])};
-  RWAL_ASSIGN_OR_RETURN(
-      auto host, rwal::EngineHost::start(client, counter,
-                                         {.name = "counter", .instance = argv[2], .commit_prefix = argv[3]}));
+  rwal::EngineOptions options{.name = "counter", .instance = argv[2], .commit_prefix = argv[3]};
+  load_previous_prefix(options);
+  RWAL_ASSIGN_OR_RETURN(auto host, rwal::EngineHost::start(client, counter, options));
   RWAL_RETURN_IF_ERROR(host.take_over());
   const rwal::Record records[] = {argv[3]};
   for (int index = std::stoi(argv[5]); index > 0; --index) RWAL_RETURN_IF_ERROR(host.commit_records(records));
