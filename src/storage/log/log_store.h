@@ -101,6 +101,8 @@ class LogStore {
   /// Such a tail is kept until the first command. A snapshot would discard it.
   [[nodiscard]] bool has_unrecovered_tail() const { return tail_damage_ && !is_modified_; }
 
+  /// Builds the index of the segment `id`, which ends at `end`, unless it has one or is gone.
+  Result<void> index_segment(const SegmentId& id, const LogPosition& end);
   /// Reads whole extents of the segment that holds `request.start`.
   Result<SegmentRead> read_segment(ReadRequest request);
   Result<void> replace_segment(const DamagedRange& range, std::span<const Batch> batches);

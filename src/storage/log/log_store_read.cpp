@@ -29,6 +29,23 @@ Result<std::vector<Batch>> LogStore::read_batches(const ReadRequest& request) {
   return std::move(batches);
 }
 
+Result<void> LogStore::index_segment(const SegmentId& id, const LogPosition& end) {
+  // A catch-up starts several reads of one segment at once. The first builds the index for all.
+  const std::lock_guard index_lock(index_mutex_);
+  std::unique_lock lock(mutex_);
+  Segment* segment = find_segment(id);
+  if (segment == nullptr || !segment->index.empty()) return {};
+  Segment scanned = *segment;
+  lock.unlock();
+  RWAL_RETURN_IF_ERROR(build_index(scanned, end, segment_bytes_));
+  lock.lock();
+  segment = find_segment(id);
+  if (segment == nullptr) return {};
+  segment->index = std::move(scanned.index);
+  segment->end_offset = scanned.end_offset;
+  return {};
+}
+
 Result<LogStore::SegmentRead> LogStore::read_segment(ReadRequest request) {
   const ReadStart start = request.start;
   // The loop repeats after it has built an index, or if the segment was recycled or repaired during the read.
@@ -48,19 +65,9 @@ Result<LogStore::SegmentRead> LogStore::read_segment(ReadRequest request) {
     Error error;
     bool has_several_extents = false;
     if (segment.index.empty()) {
-      Segment scanned = segment;
       lock.unlock();
-      // A catch-up starts several reads of one segment at once. The first builds the index for all.
-      const std::lock_guard index_lock(index_mutex_);
+      const Result<void> result = index_segment(id, end);
       lock.lock();
-      if (const Segment* current = find_segment(id); current == nullptr || !current->index.empty()) continue;
-      lock.unlock();
-      const Result<void> result = build_index(scanned, end, segment_bytes_);
-      lock.lock();
-      if (Segment* current = find_segment(id); result && current != nullptr) {
-        current->index = std::move(scanned.index);
-        current->end_offset = scanned.end_offset;
-      }
       if (result) continue;
       error = result.error();
     } else {

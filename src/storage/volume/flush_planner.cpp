@@ -142,10 +142,8 @@ Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& s
       break;
     if (append != nullptr) {
       const uint64_t batch_bytes = turn.batch_bytes + append->batch.size();
-      const uint64_t extent_count = count_missing_extents(store, batch_bytes);
       if ((!batches_.empty() && batch_bytes > max_bytes) ||
-          (extent_count > 0 &&
-           extent_count + snapshot_count > volume_.space_.get_available_count(session.account)))
+          !has_space_for(session, batch_bytes, snapshot_count))
         break;
       RWAL_ASSERT(append->batch.is_successor_of(end),
                   "batch_index={} does not continue the stored batch_index={}", append->batch.get_index(),
@@ -164,6 +162,13 @@ Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& s
     if (is_exclusive) break;
   }
   return turn;
+}
+
+bool Volume::FlushPlanner::has_space_for(const StoreSession& session, uint64_t batch_bytes,
+                                         uint64_t snapshot_count) const {
+  const uint64_t extent_count = count_missing_extents(session.store, batch_bytes);
+  return extent_count == 0 ||
+         extent_count + snapshot_count <= volume_.space_.get_available_count(session.account);
 }
 
 uint64_t Volume::FlushPlanner::count_missing_extents(const StoreState& store, uint64_t batch_bytes) const {

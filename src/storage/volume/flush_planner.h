@@ -36,6 +36,9 @@ class Volume::FlushPlanner {
   void add_turn(StoreSession& session, uint64_t max_bytes);
   /// Also sets `batches_`.
   Turn select_commands(StoreSession& session, uint64_t max_bytes);
+  /// The same turn takes `snapshot_count` extents for a snapshot.
+  [[nodiscard]] bool has_space_for(const StoreSession& session, uint64_t batch_bytes,
+                                   uint64_t snapshot_count) const;
   /// Returns how many more extents `store` needs for `batch_bytes`.
   [[nodiscard]] uint64_t count_missing_extents(const StoreState& store, uint64_t batch_bytes) const;
   void add_extents(StoreSession& session, uint64_t count);

@@ -87,6 +87,8 @@ void SpaceManager::charge_extents(SpaceAccount& account, uint64_t count) {
 void SpaceManager::raise_grant(SpaceAccount& account, const StoreState& store, uint64_t demand_bytes) {
   // Enough for the flushes of some tens of milliseconds, so that the grant grows faster than any load.
   constexpr uint64_t kDemandMultiple = 32;
+  if (account.granted_count >= base_grant_count_ && kDemandMultiple * demand_bytes < layout_.extent_bytes)
+    return;
   const uint64_t max_count = layout_.count_extents(
       std::max(get_max_catch_up_bytes(account, store), kControlReserveBytes + kBlockBytes));
   const uint64_t base_count = std::min(base_grant_count_, max_count);

@@ -71,9 +71,10 @@ Result<void> find_store_damage(const StoredVolume& volume, StoreNumber number,
 }  // namespace
 
 Result<StoreNumber> StoredVolume::find_store(std::string_view log_name) const {
-  for (auto store = table.stores.rbegin(); store != table.stores.rend(); ++store) {
-    if (store->second.description.log_name == log_name) return store->first;
-  }
+  const auto store = std::find_if(table.stores.rbegin(), table.stores.rend(), [&](const auto& entry) {
+    return entry.second.description.log_name == log_name;
+  });
+  if (store != table.stores.rend()) return store->first;
   return make_error(ErrorCode::kNotFound, "the volume has no replica of log={:?}", log_name);
 }
 

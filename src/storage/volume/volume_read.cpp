@@ -31,8 +31,10 @@ std::vector<ChunkBounds> select_chunks(const VolumeLayout& layout, const StoreSe
   const StoreState& store = session.store;
   size_t index = store.find_chunk(request.start);
   std::vector chunks{get_chunk_bounds(layout, session.number, store, index)};
-  while (++index < store.chunks.size() && store.chunks[index].start.batch_index < request.last_batch_index &&
-         store.get_chunk_end_offset(index) - chunks.front().offset <= request.max_bytes) {
+  for (++index; index < store.chunks.size(); ++index) {
+    if (store.chunks[index].start.batch_index >= request.last_batch_index ||
+        store.get_chunk_end_offset(index) - chunks.front().offset > request.max_bytes)
+      break;
     chunks.push_back(get_chunk_bounds(layout, session.number, store, index));
   }
   return chunks;
