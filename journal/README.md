@@ -37,6 +37,9 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Storage and retention
 
+- [The volume and its journal](volume.md)
+- [Sharing a volume's space](volume-space.md)
+- [Moving the initial log into the volume](initial-log-migration.md)
 - [Prewriting under load](prewriting.md)
 - [Flushes on a real disk](real-disk.md)
 - [Retention and reserved space](retention.md)

@@ -104,8 +104,8 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
     add_extents(session, count_missing_extents(store, turn.batch_bytes));
     volume_.append_flush_number_ = flush_number_;
   }
-  const bool is_write_back_due =
-      holds_journal(store) || store.journaled_bytes.size() + turn.batch_bytes >= layout_.extent_bytes;
+  const bool is_write_back_due = holds_journal(store) || store.journaled_bytes.size() + turn.batch_bytes >=
+                                                             layout_.get_write_back_bytes();
   if (turn.snapshot != nullptr || turn.truncation != nullptr || turn.discards_tail ||
       turn.batch_bytes >= std::min(volume_.options_.min_direct_bytes, max_record_bytes_ / 2) ||
       (is_write_back_due && charge_write_back(store))) {

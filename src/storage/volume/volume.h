@@ -3,6 +3,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "storage/volume/chunk_cache.h"
 #include "storage/volume/flush_builder.h"
 #include "storage/volume/store_session.h"
 #include "storage/volume/volume_recovery.h"
@@ -156,6 +157,7 @@ class Volume {
   uint64_t append_flush_number_ = 0;  ///< The last flush with a batch.
 
   ScrubCursor scrub_cursor_;
+  ChunkCache chunk_cache_;
 };
 
 }  // namespace rwal

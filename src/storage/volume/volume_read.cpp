@@ -4,6 +4,9 @@
 namespace rwal {
 namespace {
 
+/// The chunks of a volume with the smallest extents are below this, unless one batch is larger.
+constexpr uint64_t kMinCachedChunkBytes = 768 * kKiB;
+
 /// Removes the batches before `request.start` and beyond `request.max_bytes`. They occupy `buffer_bytes`.
 Result<std::vector<Batch>> select_requested_batches(std::vector<Batch> batches, const ReadRequest& request,
                                                     uint64_t buffer_bytes) {
@@ -76,6 +79,14 @@ Result<std::vector<Batch>> Volume::read_chunks(std::unique_lock<std::mutex>& loc
   const uint64_t version = session->store.version;
   const BatchIndex end_index = session->get_end().batch_index;
   const std::vector<ChunkBounds> chunks = select_chunks(layout_, *session, request);
+  const bool uses_cache = request.max_bytes > 0 &&
+                          chunks.front().byte_count > std::max(request.max_bytes, kMinCachedChunkBytes) &&
+                          !session->unrecovered_tail;
+  if (const std::vector<Batch>* cached = uses_cache ? chunk_cache_.find_batches(chunks.front()) : nullptr) {
+    std::vector<Batch> batches = *cached;
+    lock.unlock();
+    return select_requested_batches(std::move(batches), request, chunks.front().byte_count);
+  }
   const uint64_t start_offset = chunks.front().offset;
   const uint64_t size = chunks.back().offset + chunks.back().byte_count - start_offset;
   const std::vector<FileRange> ranges = session->store.map_range(layout_, start_offset, size);
@@ -101,6 +112,9 @@ Result<std::vector<Batch>> Volume::read_chunks(std::unique_lock<std::mutex>& loc
     const bool is_supported = result.error().code != ErrorCode::kUnsupportedVersion;
     if (is_supported && session->damaged_offsets.insert(chunk->offset).second) request_report(*session);
     lock.unlock();
+  } else if (uses_cache) {
+    const std::lock_guard cache_lock(mutex_);
+    chunk_cache_.add_batches(chunks.front(), batches);
   }
   std::erase_if(batches, [&](const Batch& batch) { return batch.get_index() > end_index; });
   if (!batches.empty() && is_within(request.start, batches.back().get_end()))

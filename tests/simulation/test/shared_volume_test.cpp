@@ -20,7 +20,9 @@ class SharedVolumeTest : public testing::Test {
 
   SimulatedLog& create_log(const std::array<size_t, 3>& indexes) {
     SimulatedLog& log = create_catalog_log(
-        world_, {get_host(indexes[0]).get_node(), get_host(indexes[1]).get_node(), get_host(indexes[2]).get_node()}, kGiB);
+        world_,
+        {get_host(indexes[0]).get_node(), get_host(indexes[1]).get_node(), get_host(indexes[2]).get_node()},
+        kGiB);
     wait_until([&] { return get_host(indexes[0]).get_status(log).can_fail_over; });
     return log;
   }
@@ -29,7 +31,9 @@ class SharedVolumeTest : public testing::Test {
     return std::ranges::count(get_host(index).get_status(log).problems, "log_full", &Problem::kind) > 0;
   }
 
-  void wait_until(const std::function<bool()>& is_done) { simulation_.cluster.wait_until("space: no progress", is_done); }
+  void wait_until(const std::function<bool()>& is_done) {
+    simulation_.cluster.wait_until("space: no progress", is_done);
+  }
 
   HealthyCluster simulation_{1, create_scenario(), 100ms};
   World& world_ = simulation_.world;

@@ -137,8 +137,9 @@ TEST_F(VolumeRulesTest, ARunOfTheSameLogAtTheSamePlaceDoesNotValidateAgain) {
 }
 
 TEST_F(VolumeRulesTest, ReleasesTheJournalOnlyAfterTheWriteBackOfIdleAndClosedLogs) {
-  append_batch(1);
-  append_batch(2);
+  // Their write-backs take more flushes than the table does.
+  for (const uint64_t id : {4, 5, 6, 7}) ASSERT_TRUE(open_log(id));
+  for (const uint64_t id : {1, 2, 4, 5, 6, 7}) append_batch(id);
   ASSERT_TRUE(flush_all());
   close_log(2);
   for (int count = 0; count < 200; ++count) {
@@ -180,7 +181,7 @@ TEST_F(VolumeRulesTest, ReplayCrossesNoTruncationReseedOrDeletion) {
   EXPECT_EQ(get_end_index(1), 2);
   EXPECT_EQ(get_end_index(2), 8);
   EXPECT_EQ(get_end_index(3), 0);
-  EXPECT_EQ(volume->list_stores().size(), 3);
+  EXPECT_EQ(read_stored_volume().table.stores.size(), 3);
   EXPECT_EQ(volume->get_properties(), (VolumeProperties{{"removed-3", "epoch 7"}}));
 }
 

@@ -206,6 +206,27 @@ TEST_F(VolumeSpaceTest, RefusesMoreStoresThanTheBudgetHolds) {
   for (const auto& [id, log] : logs) EXPECT_TRUE(admits_commit(id));
 }
 
+TEST_F(VolumeSpaceTest, SmallSequentialReadsOfALargeChunkReadItOnce) {
+  options.extent_bytes = kMiB;
+  open_logs(1);
+  for (int count = 0; count < 20; ++count) append_batch(1, 100'000);
+  ASSERT_TRUE(flush_all());
+  const auto read_log = [this](uint64_t end_index) {
+    for (uint64_t index = 1; index <= end_index; ++index) {
+      const auto batches = volume->read_batches(logs[1].handle, {BatchIndex{index}, kKiB}).value();
+      ASSERT_EQ(batches.size(), 1);
+      EXPECT_EQ(batches.front().get_end(), logs[1].get_position(index));
+    }
+  };
+  const uint64_t old_count = files.get_read_count();
+  read_log(20);
+  EXPECT_LT(files.get_read_count() - old_count, 4);
+  truncate_log(1, 10);
+  append_batch(1, 100'000);
+  ASSERT_TRUE(flush_all());
+  read_log(11);
+}
+
 TEST_F(VolumeSpaceTest, ABoundedFlushServesSmallLogsFirstAndLargeOnesInTurns) {
   open_logs(4);
   for (int count = 0; count < 12; ++count) {

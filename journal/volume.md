@@ -1,0 +1,90 @@
+# The volume and its journal
+
+## Problem
+
+With a file and a sync for each log, logs take turns on the disk. A node of the platform load has 250 replicas, and its disk makes 2,000
+flushes per second. All logs must share one flush, a small log must cost little space and memory, and no idle log may pin the space of a busy one.
+
+## A leaner store instead of `LogStore`
+
+The first plan was to put `LogStore`'s segments into extents. It was dropped before any code, for three reasons:
+
+- `LogStore` finds the end of a log by scanning, and tells a torn flush from damage by looking for a later one. With 250 logs that means 250 scans
+  at each start, and a rule for each log about what "the last flush" is.
+- Its sizes assume a large log: at least 8 segments, two snapshot files and a reserve of megabytes.
+- Much of it defends files against deletion and replacement. One file needs one such check.
+
+Instead, **every flush has one journal entry**, also if all its batches go to extents. The entry lists each change of metadata and the checksum of
+each other write. That costs one block and one write, 14 µs on the reference disk, and removes most of the recovery:
+
+- A flush is atomic. Only the last one needs a check, and that check knows nothing about logs.
+- The table knows where each log and each chunk ends. Damage is therefore a known range, and never looks like the end of a log.
+- A flush and a recovery change the table through the same function, `VolumeTable::apply_record`.
+- A truncation, a reseed and a deletion are records in the order of the batches, so no replay can cross them.
+- Batches need no frames. A run has a header of 12 bytes, and the batches' own checksum chain does the rest.
+
+The store shares `Batch`, the commands and `StorageState` with `LogStore`. Its "segments" are only a view of its chunks, 16 to 32 for a log of any size, so
+the replica's rules for trims and snapshots work unchanged.
+
+The price: one damaged journal entry ends *all* logs of that node before it, because nothing shows which logs it concerned. They catch up from
+their primaries. If the other member of a log has tail damage at the same restart, that log waits for an operator. A checkpoint each minute bounds the exposure.
+
+## Extents alone against extents with the journal
+
+`rwal-volume-load` runs the production volume on tmpfs, and charges the reference disk model in simulated time. Its latencies run from a commit's arrival to the end
+of its flush on one node, and exclude CPU time. Commits have 780 bytes, rates follow Zipf, each log checkpoints every 2 s, and `node_budget` is 4 GB.
+A run lasts 30 s and includes the growth of the file. `--min-direct-bytes 0` selects extents alone. Cells give the range of three seeds.
+
+| Logs | Commits/s | Extents alone: worst log's p99, ms | With the journal | Writes/s, alone | With | Bytes written for each stored byte, alone | With |
+|---|---|---|---|---|---|---|---|
+| 1 | 250,000 | 1.42-1.43 | 1.42-1.43 | 3,500 | 3,500 | 1.05 | 1.05 |
+| 16 | 250,000 | 2.09 | 2.09-2.10 | 19,500 | 6,900 | 1.18 | 1.52 |
+| 250 | 87,500 | 3.82-3.84 | 1.65-1.66 | 42,200 | 4,200 | 2.64 | 2.07 |
+| 250 | 87,500 + 250,000 on one | 6.73-6.78 | 2.42-2.44 | 36,200 | 4,400 | 1.38 | 1.29 |
+| 1,000 | 250,000 | Overloaded | 2.99-3.01 | 54,600 | 8,700 | 1.53 | 1.91 |
+| 2,500 | 87,500 + 250,000 on one | Overloaded | 2.79-2.87 | 48,200 | 7,200 | 1.18 | 1.32 |
+
+The fourth row is a node of the hot log in the platform load, and the third is any other node. The bytes exclude prewriting, which adds 0.23 in the fourth row, and 0.09 over 90 s.
+At the fourth row's 340 MB/s, two evenly loaded flushes take 1.5 ms, so 2.4 ms is 1.6 times the limit. Over 90 s its p99 is 2.27 ms.
+
+The overloaded cases are worse than a model without bounds predicts (18 ms for 1,000 logs). The small logs fill each flush with padded blocks, and the large ones get only their bounded share.
+The switch stays because the tests and the simulator use it to reach more direct writes. No user is better served by it.
+
+The flush thread took 0.12-0.19 cores in the fourth row, on a busy machine. In a profile of that run, the kernel's copy into tmpfs was the largest part.
+On a real node with 250 replicas and 40,000 commits/s, the thread had 15% of the process's CPU time, and the handler 56%.
+At a restart with 250 replicas, the volume read for 0.3-0.45 s of disk time, and with 2,500 for 1.1 s.
+
+## What each change gained
+
+| Change | Case | Worst log's p99 before, ms | After |
+|---|---|---|---|
+| Count write-backs against their own share, and not against that of the small logs | Fourth row, 90 s | 13.8 | 2.44 |
+| Trim released commits while the file would have to grow fast | Fourth row, 30 s | 2.73 | 2.44 |
+| Give the unused part of an equal share to the larger logs | Extents alone, fourth row | 2,400 | 6.7 |
+
+The first was a bug that no test showed. The share was a saturating counter, and each journaled batch added its size to it, so every 800 bytes allowed another write-back
+of 64 KiB. The first guess, blocking checkpoints, was wrong: no flush took over 2 ms. The write-backs used up the flush, and small logs waited for several.
+The last two changes were measured together, on cases in which the other should not matter.
+
+## Subtle points
+
+- **A released extent waits for two flushes.** A flush can write to an extent and release it, by a write-back and a trim. If the next flush reused it and was torn before
+  its entry, the recovery would check the earlier flush, find it incomplete, and drop acknowledged batches of all logs. For the same reason a truncation never reuses the
+  rest of an extent, a repair waits for one flush, and the parts of a checkpoint are not in the entry's checksums.
+- **A checkpoint omits the batches that are only in the journal.** It becomes valid after their write-back. A replay may then meet a batch that does not continue its log, and
+  skips it, because a later run holds it.
+- **A start writes a checkpoint before anything else,** without journal entries. An entry that was rejected as torn can therefore never validate later. The same
+  code runs when the journal is three quarters full, so a full journal cannot deadlock.
+- **Growth needs no order.** The content of a new extent does not matter, so a plain write allocates it, and the next flush syncs it for free.
+
+## Tests of the tests
+
+Sixteen faults were seeded in the code, at least one for each rule. The tests found all but two at first: the test of an early release had too few logs, so their write-backs
+ended before the table was written, and the test of a deletion counted logs by `log_id`, which hid a store that came back. Both find their fault now.
+The random commands did not find the immediate reuse of an extent.
+
+## Not tried
+
+- Writing back only whole blocks, and keeping each log's last partial block in the journal, would remove all padding. It would put up to 4 KiB for each idle log into every checkpoint.
+- The table is written whole. By calculation it has 48 bytes for each chunk: under 1 MB for 4 GB, and 13 MB for a full volume of 1 TB, whose encoding would
+  delay a flush by several milliseconds. Such volumes need a table in pages.
