@@ -79,8 +79,9 @@ The last two changes were measured together, on cases in which the other should 
 
 ## Tests of the tests
 
-Sixteen faults were seeded in the code, at least one for each rule. The tests found all but two at first: the test of an early release had too few logs, so their write-backs
-ended before the table was written, and the test of a deletion counted logs by `log_id`, which hid a store that came back. Both find their fault now.
+Sixteen faults were seeded in the code, at least one for each rule. The tests found all but three at first. The test of an early release had too few logs, so their write-backs
+ended before the table was written. The test of a deletion counted logs by `log_id`, which hid a store that came back.
+The concurrent test never had a read overlap the reuse of its extent, so another now forces that. All three faults are found now.
 The random commands did not find the immediate reuse of an extent.
 
 ## Not tried

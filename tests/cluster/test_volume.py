@@ -25,8 +25,8 @@ def wait_until_stored(deployment, log_name, lsn):
 
 
 def damage_commit(deployment, node, lsn, *options):
-    output = deployment.run_executable("inspect", deployment.get_data_directory(node), *options, f"--locate={lsn}",
-                                       "--json").stdout
+    output = deployment.run_executable("inspect", deployment.get_data_directory(node), *options,
+                                       f"--locate={lsn}", "--json").stdout
     location = json.loads(output)
     with open(location["path"], "r+b") as file:
         file.seek(location["offset"] + location["byte_count"] - 1)
@@ -113,8 +113,8 @@ def test_a_log_that_fills_the_volume_is_refused_alone_and_resumes_after_a_checkp
     create_logs(deployment, "bulk", "wallet")
     epochs = {name: log["epoch"] for name, log in wait_until_redundant(deployment).items()}
     lines = format_commit_line("x" * 500_000) * 100
-    wait_until(lambda: "log_full" in deployment.run_command("append", "--log=bulk", "--timeout=60s", input_text=lines,
-                                                            expected_status=None))
+    wait_until(lambda: "log_full" in deployment.run_command("append", "--log=bulk", "--timeout=60s",
+                                                            input_text=lines, expected_status=None))
     assert "share of node_budget" in deployment.run_command("status", "--log=bulk", "--timeout=30s",
                                                             expected_status=None)
     append_to_log(deployment, "wallet", *["y" * 500_000] * 20)
@@ -144,7 +144,8 @@ def test_an_idle_log_gives_its_released_space_to_another(deployment, file_url, h
     if has_archive:
         wait_until(lambda: get_status()["archived_lsn"] == 8)
     else:
-        deployment.run_command("checkpoint", "--log=idle", "--consumer=audit", "--lsn=8", f"--log-id={log_id}")
+        deployment.run_command("checkpoint", "--log=idle", "--consumer=audit", "--lsn=8",
+                               f"--log-id={log_id}")
     for number in range(1, 4):
         append_to_log(deployment, f"busy-{number}", *["y" * 500_000] * 90)
     wait_until(lambda: get_status()["first_lsn"] > 6)

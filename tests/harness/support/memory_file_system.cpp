@@ -1,6 +1,7 @@
 #include "support/memory_file_system.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rwal {
 namespace {
@@ -15,6 +16,7 @@ class MemoryFileSystem::MemoryFile final : public File {
       : files_(files), content_(std::move(content)) {}
 
   Result<void> read(uint64_t offset, std::span<char> buffer) override {
+    if (const auto action = std::exchange(files_.read_action_, nullptr)) action();
     if (files_.read_count_++ == files_.failing_read_index_)
       return make_error(ErrorCode::kIoError, "injected read failure");
     if (offset + buffer.size() > content_->size()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <random>
@@ -24,6 +25,8 @@ class MemoryFileSystem final : public FileSystem {
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   /// Lets `read_count` more reads succeed, and fails only the next one.
   void fail_read_after(uint64_t read_count) { failing_read_index_ = read_count_ + read_count; }
+  /// Calls `action` once, when the next read has started and has not yet copied its bytes.
+  void interrupt_next_read(std::function<void()> action) { read_action_ = std::move(action); }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   /// Undoes a random suffix of the unsynced changes of names, drops or tears any unsynced writes, and ends a
   /// failure.
@@ -72,6 +75,7 @@ class MemoryFileSystem final : public FileSystem {
   ErrorCode failure_code_ = ErrorCode::kIoError;
   bool has_failed_ = false;
   uint64_t read_count_ = 0;
+  std::function<void()> read_action_;
   std::optional<uint64_t> failing_read_index_;
   uint64_t capacity_bytes_ = UINT64_MAX;
 };

@@ -70,6 +70,18 @@ TEST_F(VolumeDamageTest, TheScrubFindsDamageInEachLogAlsoInPartlyTrimmedAndOpenC
   expect_power_loss_recovery();
 }
 
+TEST_F(VolumeDamageTest, AReadOfAnExtentThatIsReusedMeanwhileReportsNoDamage) {
+  files.interrupt_next_read([this] {
+    save_snapshot(1, 16, 16);
+    ASSERT_TRUE(flush_all());
+    append_batch(2, 500'000);
+    ASSERT_TRUE(flush_all());
+  });
+  EXPECT_EQ(volume->read_batches(logs[1].handle, {BatchIndex{6}}).error().code, ErrorCode::kTrimmed);
+  ASSERT_TRUE(flush_all());
+  EXPECT_FALSE(logs[1].state.damaged_range);
+}
+
 TEST_F(VolumeDamageTest, AnUnreadableBlockCountsAsDamage) {
   files.fail_read_after(0);
   EXPECT_EQ(volume->read_batches(logs[1].handle, {BatchIndex{6}}).error().code, ErrorCode::kIoError);
