@@ -116,7 +116,7 @@ struct Heartbeat {
   Duration send_time{};  ///< On the sender's monotonic clock.
   NetworkHealth network;
   std::string blocking_problem;  ///< The `kind` of a problem of the sender that prevents a failover.
-  bool supports_relay = false;   ///< The sender knows `StartRelay` and parallel connections.
+  bool supports_relay = true;    ///< Only releases 0.3 and 0.4 read it.
   std::vector<std::string> relayed_spares;  ///< From the primary: the spares that the standby should feed.
   /// The sources of the sender's recent named writers, as a hint for the order of TLS handshakes.
   std::vector<std::string> name_holder_addresses;

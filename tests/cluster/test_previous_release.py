@@ -19,16 +19,11 @@ from engine_instances import Instance, check_wallet
 PREVIOUS_BUILD_DIRECTORY = os.environ.get("RWAL_PREVIOUS_BUILD_DIRECTORY")
 
 
-def get_previous_format_version():
-    version = subprocess.check_output([Path(PREVIOUS_BUILD_DIRECTORY) / "bin/rwal", "--version"], text=True)
-    return 2 if " 0.2." in version else 3
-
-
 @pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
 def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, file_url):
     build_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
     old_executable, new_executable = build_directory / "bin/rwal", BUILD_DIRECTORY / "bin/rwal"
-    old_release, new_release = (old_executable, get_previous_format_version()), (new_executable, 4)
+    old_release, new_release = (old_executable, 3), (new_executable, 4)
     deployment.executable = old_executable
     deployment.start_cluster("--tls", f"--set=archive_url={file_url}")
     bench = rolling_upgrade.start_bench(deployment)
@@ -69,33 +64,6 @@ def test_upgrade_and_rollback_refuse_no_commit_of_previous_clients(deployment, f
 
 
 @pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
-def test_discovery_starts_once_primary_is_upgraded(deployment):
-    if get_previous_format_version() > 2:
-        pytest.skip("only release 0.2 lacks discovery")
-    build_directory = Path(PREVIOUS_BUILD_DIRECTORY).resolve()
-    deployment.executable = build_directory / "bin/rwal"
-    deployment.start_cluster()
-    deployment.executable = BUILD_DIRECTORY / "bin/rwal"
-    old_wallet = Instance(deployment, build_directory / "bin/rwal-wallet", "a.payouts", "--database=a.db",
-                          "--rate=500", "--duration=1h", "--timeout=60s")
-    instance = BalanceInstance(deployment, "a", thread_count=1)
-    instance.wait_for_events("confirmed", 10)
-    assert "release 0.2" in deployment.run_command("engine", "list", "--timeout=60s", expected_status=1)
-
-    with rwal.Client.connect(rwal.ClientOptions(config_path=deployment.config_path), 60) as client:
-        with pytest.raises(rwal.Error, match="unsupported_version.*primary of release 0.3"):
-            client.wait_for_instance_change("balances", None, TIMEOUT_SECONDS)
-        node = deployment.wait_until_synchronized()["spare"]
-        rolling_upgrade.install_release(deployment, node, (deployment.executable, 4))
-        rolling_upgrade.run_as_primary(deployment, node)
-        assert client.wait_for_instance_change("balances", None, TIMEOUT_SECONDS).address == "a.example:7000"
-        assert client.wait_for_instance_change("wallet", None, TIMEOUT_SECONDS).instance == ""
-    wait_until(lambda: [engine["active_instance"] for engine in deployment.get_status()["engines"]] == ["a"])
-    old_wallet.wait_for_results()
-    old_wallet.stop_load()
-
-
-@pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
 def test_each_release_verifies_the_objects_of_the_other(deployment, file_url):
     def archive_objects(new_role):
         """The spare uploads, and the standby verifies."""
@@ -112,7 +80,7 @@ def test_each_release_verifies_the_objects_of_the_other(deployment, file_url):
     rolling_upgrade.install_release(deployment, new_node, (new_executable, 4))
     archive_objects("spare")
     rolling_upgrade.install_release(deployment, nodes["standby"],
-                                    (old_executable, get_previous_format_version()))
+                                    (old_executable, 3))
     archive_objects("standby")
     deployment.run_command("switchover", f"--to={new_node}", "--timeout=60s")
     archive_objects("primary")

@@ -19,8 +19,7 @@ BatchIndex get_committed_index(const NodeView& node) {
 
 bool can_relay(const ClusterView& view, const NodeView& standby, const NodeView& spare) {
   const auto is_ready = [&](const NodeView& node) {
-    return node.state.supports_relay && node.state.has_leader &&
-           node.state.fence_epoch == view.get_self().state.fence_epoch;
+    return node.state.has_leader && node.state.fence_epoch == view.get_self().state.fence_epoch;
   };
   return is_ready(standby) && is_ready(spare) && are_connected(standby, spare) && !view.needs_reseed(spare);
 }

@@ -19,7 +19,7 @@ Duration select_median_skew(ClockSkews& skews) {
   return skews[(skews.size() - 1) / 2];
 }
 
-/// Release 0.1 sends no clock.
+/// Returns false before the peer's first heartbeat.
 bool has_known_clock(const Peer& peer) { return peer.state.unix_time != Duration{}; }
 bool has_current_clock(const Peer& peer) { return has_known_clock(peer) && peer.heartbeat_connection != 0; }
 

@@ -22,7 +22,7 @@ void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(con
   });
   for (const auto& [node, peer] : peers_.get_peers()) {
     if (const auto stream = streams_.find(node); stream != streams_.end()) {
-      if (stream->second.needs_connections() && peer.state.supports_relay) {
+      if (stream->second.needs_connections()) {
         stream->second.add_connections(peers_.open_parallel_connections(node, stream->second.get_connection(),
                                                                         kParallelConnectionCount));
       }

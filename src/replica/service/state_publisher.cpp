@@ -64,7 +64,6 @@ Heartbeat StatePublisher::create_report() const {
                       .reachable_nodes = peers_.list_reachable_nodes(),
                       .handover = policy_.get_handover(),
                       .blocking_problem = blocking_problem_,
-                      .supports_relay = true,
                       .relayed_spares = policy_.list_relayed_spares()};
   const StorageState& storage = log_.get_storage();
   heartbeat.disk.has_space =
