@@ -18,7 +18,7 @@ LoadGenerator::LoadGenerator(const BenchOptions& options, GeneratorPlan plan, Ge
       is_round_robin_(options.is_round_robin && options.log_count == 0),
       target_(std::move(target)),
       random_(derive_seed(options.payload.seed, plan_.first_writer_index)),
-      connection_distribution_(plan_.writer_weights.begin(), plan_.writer_weights.end()),
+      connection_choice_(plan_.writer_weights),
       payload_(options.payload),
       connections_(plan_.writer_weights.size()) {}
 
@@ -64,7 +64,8 @@ void LoadGenerator::run_open_loop() {
   ArrivalSchedule schedule(plan_.profile, plan_.share, random_());
   // Like the event loop of a server, it takes what has arrived, and then sends it.
   Duration burst_time{};
-  for (auto arrival_time = schedule.draw_arrival_time(); arrival_time; burst_time += send_commits()) {
+  for (auto arrival_time = schedule.draw_arrival_time(); arrival_time;
+       burst_time = send_commits(burst_time)) {
     const auto now = clock_.wait_until(std::max(*arrival_time, burst_time), /*may_spin=*/!target_.cluster);
     if (!now) return;
     for (burst_time = *now; arrival_time && *arrival_time <= burst_time && !is_interrupted();
@@ -75,9 +76,13 @@ void LoadGenerator::run_open_loop() {
   }
 }
 
-Duration LoadGenerator::send_commits() {
+Duration LoadGenerator::send_commits(Duration burst_time) {
+  // A cluster's interval counts from the send. An earlier one would be left to its network thread.
+  const Duration next_time =
+      target_.cluster ? clock_.get_time() + target_.cluster->get_send_interval() - burst_interval_ / 2
+                      : burst_time + burst_interval_;
   target_.logs.begin()->second.send_commits();
-  return target_.cluster ? target_.cluster->get_send_interval() : burst_interval_;
+  return next_time;
 }
 
 void LoadGenerator::run_closed_loop() {
@@ -91,7 +96,7 @@ void LoadGenerator::run_closed_loop() {
 
 void LoadGenerator::submit_commit(Duration arrival_time, Duration now) {
   Connection& connection = connections_[is_round_robin_ ? submitted_count_ % connections_.size()
-                                                        : connection_distribution_(random_)];
+                                                        : connection_choice_.draw_index(random_)];
   const CommitKey key{connection.writer_index, arrival_time};
   const Duration delay = now - arrival_time;
   submit_delays_.record_latency(delay);

@@ -6,6 +6,7 @@
 #include "bench/bench_options.h"
 #include "bench/event_queue.h"
 #include "bench/load_statistics.h"
+#include "bench/weighted_choice.h"
 #include "rwal/cluster.h"
 
 namespace rwal {
@@ -51,8 +52,8 @@ class LoadGenerator {
 
   Result<void> open_connection(size_t index);
   void run_open_loop();
-  /// Returns the time until the next burst.
-  Duration send_commits();
+  /// Ends the burst that has started at `burst_time`, and returns the time of the next one.
+  Duration send_commits(Duration burst_time);
   void run_closed_loop();
   void submit_commit(Duration arrival_time, Duration now);
   void record_outcome(const Connection& connection, Duration arrival_time, const Outcome& outcome);
@@ -68,7 +69,7 @@ class LoadGenerator {
 
   // Used only on `thread_`.
   FastRandom random_;
-  std::discrete_distribution<size_t> connection_distribution_;
+  WeightedChoice connection_choice_;
   PayloadGenerator payload_;
   Histogram submit_delays_;
   uint64_t submitted_count_ = 0;

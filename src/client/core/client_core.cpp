@@ -28,7 +28,7 @@ void ClientCore::handle_topology_change() {
   const bool has_new_primary = reachable_primary_ && reachable_primary_ != previous;
   for (Session* session : sessions_) {
     if (has_new_primary) session->delay_retry({});
-    session->schedule_advance();
+    session->handle_topology_change();
   }
 }
 

@@ -7,6 +7,7 @@
 namespace rwal {
 namespace {
 
+constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kMinBlockBytes = 4 * kKiB;
 /// Below the size at which malloc maps new pages for each allocation.
 constexpr size_t kMaxBlockBytes = 120 * kKiB;
@@ -28,6 +29,10 @@ void CommitChunk::add_commit(std::span<const Record> records, size_t encoded_siz
   for (const Record record : records) commits_.back().record_bytes += record.size();
   free_space_ = free_space_.subspan(encoded_size);
   if (free_space_.empty()) block_.reset();
+  // The network thread has used this memory last, so the next commit would wait for another core's cache.
+  for (size_t offset = kCacheLineBytes; offset < std::min({free_space_.size(), encoded_size, kKiB});
+       offset += kCacheLineBytes)
+    __builtin_prefetch(&free_space_[offset], /*rw=*/1);
 }
 
 void CommitChunk::take_commits(std::vector<PendingCommit>& commits) {

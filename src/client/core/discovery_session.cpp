@@ -4,8 +4,9 @@ namespace rwal {
 namespace {
 
 constexpr RetryPolicy kDiscoveryPolicy{.max_backoff = std::chrono::milliseconds(50),
-                                       .receive_timeout = std::chrono::seconds(1)};
-/// Repeating `WatchEngine` detects a connection that failed without a reset.
+                                       .receive_timeout = std::chrono::seconds(1),
+                                       .relies_on_link = true};
+/// Repeating `WatchEngine` detects a connection that failed without a reset. A channel has its `NodeLink`.
 constexpr Duration kRepeatInterval = std::chrono::milliseconds(500);
 /// A primary of release 0.2 rejects each attempt. The next epoch ends the interval.
 constexpr Duration kErrorRetryInterval = std::chrono::seconds(5);
@@ -58,7 +59,7 @@ TimePoint DiscoverySession::advance() {
   }
   if (get_time() >= request_time_ && !watches_.empty() && connect_to_primary()) {
     for (const auto& [engine, watch] : watches_) send(WatchEngine{topology.log_id, engine});
-    request_time_ = get_time() + kRepeatInterval;
+    request_time_ = find_link() != nullptr ? kNoDeadline : get_time() + kRepeatInterval;
     is_reply_pending_ = true;
   }
   set_message_expected(is_reply_pending_);

@@ -80,7 +80,10 @@ TimePoint LeaseSession::advance() {
   fail_if_primary_changed();
   fail_on_receive_timeout();
   if (get_time() >= next_request_time_) {
-    next_request_time_ = get_time() + request_.lease_timeout / kRequestsPerTimeout;
+    const Duration interval = request_.lease_timeout / kRequestsPerTimeout;
+    next_request_time_ = get_time() + interval;
+    // With aligned times, one wake-up and one write to each socket renew the leases of all logs.
+    if (find_link() != nullptr) next_request_time_ -= next_request_time_.time_since_epoch() % interval;
     if (!is_alive_ || is_alive_()) {
       alive_time_ = get_time();
       is_request_due_ = true;

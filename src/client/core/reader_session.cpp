@@ -106,7 +106,9 @@ TimePoint ReaderSession::advance() {
   }
   fail_on_receive_timeout();
   check_first_answer();
-  if (!is_in_backoff()) subscribe_to_best_node();
+  // Without a penalty, the ranks of the nodes depend only on their reports.
+  if (!is_in_backoff() && (take_topology_change() || !is_connected() || !failures_.empty()))
+    subscribe_to_best_node();
   const int64_t grant_bytes = static_cast<int64_t>(kCreditBytes - buffered_bytes_) - credit_bytes_;
   if (grant_bytes >= kMinGrantBytes) {
     send(GrantReadCredit{static_cast<uint64_t>(grant_bytes)});
@@ -216,6 +218,7 @@ ReaderSession::NodeRank ReaderSession::get_rank(const Topology& report) const {
 }
 
 void ReaderSession::subscribe_to_best_node() {
+  std::erase_if(failures_, [this](const auto& entry) { return get_time() >= entry.second.penalty_end_time; });
   const TopologyWatcher::Reports::value_type* best = nullptr;
   // The second element keeps the current node among equals.
   std::pair<NodeRank, bool> best_rank;

@@ -21,6 +21,8 @@ class ReaderSession final : public Session {
 
   /// Returns true if `take_batches` would return a batch or an error.
   [[nodiscard]] bool has_result() const { return !batches_.empty() || error_; }
+  /// Returns the size of the batches that `take_batches` would return.
+  [[nodiscard]] uint64_t get_buffered_bytes() const { return buffered_bytes_; }
   /// Returns true if a node serves this reader and has no further commit, or the reader needs none.
   [[nodiscard]] bool is_at_tail() const { return is_at_tail_ || is_range_complete(); }
   /// Returns nothing until a node has accepted the reader, and lsn 0 if it starts at the first retained lsn.

@@ -41,6 +41,10 @@ class Session : public ClientTask, private ConnectionHandler, private NodeLink::
   [[nodiscard]] bool is_connected() const { return connection_ != 0; }
   /// Disconnects, starts a backoff and calls `handle_connection_failure`.
   void fail_connection(const Error& cause);
+  void handle_topology_change() {
+    is_topology_changed_ = true;
+    schedule_advance();
+  }
   void delay_retry(Duration delay) { retry_time_ = get_time() + delay; }
 
  protected:
@@ -67,6 +71,9 @@ class Session : public ClientTask, private ConnectionHandler, private NodeLink::
   /// See `Network::get_idle_time`.
   [[nodiscard]] Duration get_idle_time() const { return network_.get_idle_time(connection_); }
   void disconnect();
+  /// Returns true if the topology or a report has changed since the last call. A busy session uses it to
+  /// leave the watcher out of its cache footprint.
+  bool take_topology_change() { return std::exchange(is_topology_changed_, false); }
   void fail_if_primary_changed();
   /// Also sends a probe that is due.
   void fail_on_receive_timeout();
@@ -116,6 +123,7 @@ class Session : public ClientTask, private ConnectionHandler, private NodeLink::
   Duration receive_timeout_;
   TimePoint receive_deadline_ = kNoDeadline;
   bool is_probe_sent_ = false;
+  bool is_topology_changed_ = true;
 };
 
 }  // namespace rwal

@@ -251,7 +251,7 @@ void TopologyWatcher::handle_location(const Result<LogLocation>& location,
       if (std::ranges::count(servers_, replica.address) == 0) servers_.push_back(replica.address);
       watch_address(replica.address);
     }
-    core_.schedule_disconnected_sessions();
+    on_change_();
     apply_held_answers(core_.get_loop().get_scheduler().get_time());
   }
   update_location_need();

@@ -92,13 +92,15 @@ void WriterChannel::handle_connection_failure(const Error& cause) {
 }
 
 TimePoint WriterChannel::advance() {
-  fail_if_primary_changed();
+  if (take_topology_change()) {
+    fail_if_primary_changed();
+    if (get_watcher().is_catalog_log()) update_replica_links();
+  }
   fail_on_receive_timeout();
   if (is_connection_requested_ && connect_to_primary()) {
     is_connection_requested_ = false;
     for (const auto& [open_token, writer] : writers_) writer->schedule_advance();
   }
-  if (get_watcher().is_catalog_log()) update_replica_links();
   if (!sending_writers_.empty() && find_link() != nullptr) find_link()->record_commit_send();
   while (!sending_writers_.empty() && has_output_space()) send_runs();
   if (!sending_writers_.empty() && is_connected()) loop_.get_scheduler().defer_task(*this);

@@ -5,6 +5,13 @@
 #include "format/commit_decoder.h"
 
 namespace rwal {
+namespace {
+
+/// Up to this size, batches join a result that the application has not taken yet. A backlog in the session
+/// would cost both threads another wake-up.
+constexpr uint64_t kMaxAppendedBytes = kMiB;
+
+}  // namespace
 
 /// Passes batches from a `ReaderSession` on a network thread to the application, which decodes them.
 class Reader::Impl {
@@ -122,14 +129,21 @@ class Reader::Impl {
     });
   }
 
-  /// Runs on the network thread. The session grants more credit only when `published_` has been emptied.
+  /// Runs on the network thread. The session grants more credit only for batches that are published.
   void publish_result() {
     std::unique_lock lock(mutex_);
     if (std::exchange(is_at_tail_, session_->is_at_tail()) && !is_at_tail_)
       tail_end_time_ = TimePoint::clock::now();
     const bool has_started = !std::exchange(start_lsn_, session_->get_start_lsn()) && start_lsn_;
     const bool is_published = !published_ && session_->has_result();
-    if (is_published) published_ = session_->take_batches();
+    if (is_published) {
+      published_bytes_ = session_->get_buffered_bytes();
+      published_ = session_->take_batches();
+    } else if (const uint64_t byte_count = session_->get_buffered_bytes();
+               byte_count > 0 && published_bytes_ + byte_count <= kMaxAppendedBytes) {
+      published_bytes_ += byte_count;
+      std::ranges::move(session_->take_batches().value(), std::back_inserter(published_->value()));
+    }
     has_backlog_ = session_->has_result();
     const bool has_search_changed =
         std::exchange(needs_min_end_lsn_, session_->needs_min_end_lsn()) != session_->needs_min_end_lsn();
@@ -182,6 +196,7 @@ class Reader::Impl {
   std::mutex mutex_;
   std::condition_variable result_published_;
   std::optional<Result<std::vector<Batch>>> published_;
+  uint64_t published_bytes_ = 0;
   bool has_backlog_ = false;  ///< The session holds a result that is not published yet.
   bool is_at_tail_ = false;
   TimePoint tail_end_time_;  ///< When `is_at_tail_` last became false during the current call.

@@ -5,6 +5,7 @@
 
 #include "bench/log_latencies.h"
 #include "bench/log_plan.h"
+#include "bench/weighted_choice.h"
 
 namespace rwal {
 namespace {
@@ -58,6 +59,16 @@ TEST(LogPlanTest, GivesEachLogItsRateAndWritersAndSpreadsHotLogOverAllClients) {
     EXPECT_NEAR(shares[index], logs[index].share, 1e-12);
     EXPECT_EQ(writer_counts[index], index == 0 ? 64U : 2U);
   }
+}
+
+TEST(WeightedChoiceTest, DrawsEachIndexInProportionToItsWeight) {
+  const std::vector<double> weights{60, 0, 1, 25, 4, 10};
+  const WeightedChoice choice(weights);
+  FastRandom random(1);
+  std::vector<double> counts(weights.size());
+  for (int count = 0; count < 200'000; ++count) ++counts[choice.draw_index(random)];
+  for (size_t index = 0; index < weights.size(); ++index)
+    EXPECT_NEAR(counts[index], 2000 * weights[index], 4 * std::sqrt(2000 * weights[index]));
 }
 
 TEST(WorstLogTest, BusyLogDoesNotHideSlowPool) {

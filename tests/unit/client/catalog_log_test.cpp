@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/core/discovery_session.h"
 #include "client/core/reader_session.h"
 #include "client/core/request_session.h"
 #include "client/core/writer_session.h"
@@ -129,6 +130,7 @@ class CatalogLogTest : public testing::Test, public Network {
       EXPECT_TRUE(subscribe->omits_idle_keepalives);
       return {SubscriptionStarted{subscribe->from_lsn}, ReadBatches{.is_synchronized = true}};
     }
+    if (const auto* watch = std::get_if<WatchEngine>(&message)) return {EngineState{watch->engine, true}};
     if (!std::holds_alternative<WatchTopology>(message)) return {};
     const Role follower_role = node == log.replicas[1] ? Role::kStandby : Role::kSpare;
     return {Topology{.log_id = log.log_id,
@@ -157,11 +159,13 @@ TEST_F(CatalogLogTest, IdleLogsWithWritersAndReadersSendNoMessage) {
   std::list<WriterChannel> channels;
   std::list<WriterSession> writers;
   std::list<ReaderSession> readers;
+  std::list<DiscoverySession> engine_watches;
   for (int index = 0; index < 50; ++index) {
     ClientCore& log = open_log(fmt::format("log-{}", index), {"n1", "n2", "n3"});
     writers.emplace_back(log, channels.emplace_back(log), budget, "")
         .open(now + 1s, [](const Result<Lsn>& end) { EXPECT_TRUE(end); });
     readers.emplace_back(log, ReaderOptions{.from_lsn = Lsn{1}});
+    engine_watches.emplace_back(log).watch_engine("wallet");
   }
   advance_time(1s);
   log_message_count = 0;
