@@ -10,6 +10,7 @@ struct SingleLogClientOptions {
   std::string log_name;
   CoalescerOptions coalescer;
   bool is_catalog_log = false;
+  bool connects_to_standby = true;
 };
 
 /// A loop with one log, which makes no lookups.
@@ -20,7 +21,8 @@ class SingleLogClient : public ClientLoop, public ClientCore {
         ClientCore(*this, {.servers = options.servers,
                            .log_name = options.log_name,
                            .is_catalog_log = options.is_catalog_log,
-                           .may_locate_log = false}) {}
+                           .may_locate_log = false,
+                           .connects_to_standby = options.connects_to_standby}) {}
 };
 
 }  // namespace rwal

@@ -55,6 +55,9 @@ class ClientLoop {
   /// Sends `hello`, and routes the events of the connection to `handler`. With `is_shared`, it is a channel.
   ConnectionId open_connection(ConnectionHandler& handler, const std::string& address,
                                const ClientHello& hello, bool is_shared);
+  void set_handler(ConnectionId connection, ConnectionHandler& handler) {
+    handlers_.at(connection) = &handler;
+  }
   void close_connection(ConnectionId connection);
   /// Returns the link of that shared socket, which exists while anyone holds it.
   std::shared_ptr<NodeLink> acquire_link(const std::string& address, ConnectionPurpose purpose);

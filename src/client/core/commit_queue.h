@@ -54,6 +54,8 @@ class CommitQueue {
 
   [[nodiscard]] bool has_sent() const { return !sent_.empty(); }
   [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
+  /// Returns when the first unsent commit was submitted. Requires `has_unsent`.
+  [[nodiscard]] TimePoint get_unsent_submit_time() const { return unsent_.front().submit_time; }
   [[nodiscard]] bool empty() const { return sent_.empty() && unsent_.empty(); }
   [[nodiscard]] uint64_t get_writer_id() const { return last_id_.writer_id; }
   [[nodiscard]] uint64_t get_generation() const { return last_id_.generation; }

@@ -54,6 +54,13 @@ void Session::connect(NodeAddress peer) {
   connection_ = loop_.open_connection(*this, peer_.address, core_.create_hello(policy_.purpose), is_shared);
 }
 
+void Session::transfer_connection(Session& session) {
+  session.peer_ = peer_;
+  session.is_probe_sent_ = false;
+  session.connection_ = std::exchange(connection_, 0);
+  loop_.set_handler(session.connection_, session);
+}
+
 bool Session::connect_to_primary() {
   if (!is_connected() && !is_in_backoff()) {
     auto primary = get_watcher().find_primary();

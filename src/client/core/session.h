@@ -63,6 +63,8 @@ class Session : public ClientTask, private ConnectionHandler, private NodeLink::
   /// For a session that is not connected, and will not use its last peer again.
   void release_link() { set_link(nullptr); }
   void connect(NodeAddress peer);
+  /// Gives the connection, which is no channel, to `session`, which has none.
+  void transfer_connection(Session& session);
   /// Connects unless connected, in backoff, or the primary is unreachable or suspected.
   /// Returns `is_connected()`.
   bool connect_to_primary();

@@ -26,10 +26,13 @@ WriterSession* find_writer(const auto& writers, uint64_t key) {
 WriterChannel::WriterChannel(ClientCore& core) : Session(core, kWriterPolicy) {}
 
 void WriterChannel::remove_writer(uint64_t open_token, uint64_t generation) {
-  std::erase(sending_writers_, writers_.extract(open_token).mapped());
+  const WriterSession* writer = writers_.extract(open_token).mapped();
+  std::erase(sending_writers_, writer);
+  std::erase_if(backlog_writers_, [writer](const auto& entry) { return entry.second == writer; });
   writers_by_generation_.erase(generation);
   if (!writers_.empty()) return;
   is_connection_requested_ = false;
+  standby_.set_primary_address({});
   disconnect();
 }
 
@@ -45,8 +48,12 @@ bool WriterChannel::request_connection() {
   return false;
 }
 
-void WriterChannel::request_send(WriterSession& writer) {
-  sending_writers_.push_back(&writer);
+void WriterChannel::request_send(WriterSession& writer, TimePoint submit_time) {
+  if (submit_time < connect_time_) {
+    backlog_writers_.emplace(submit_time, &writer);
+  } else {
+    sending_writers_.push_back(&writer);
+  }
   schedule_advance();
 }
 
@@ -97,15 +104,30 @@ TimePoint WriterChannel::advance() {
     if (get_watcher().is_catalog_log()) update_replica_links();
   }
   fail_on_receive_timeout();
-  if (is_connection_requested_ && connect_to_primary()) {
-    is_connection_requested_ = false;
-    for (const auto& [open_token, writer] : writers_) writer->schedule_advance();
-  }
-  if (!sending_writers_.empty() && find_link() != nullptr) find_link()->record_commit_send();
-  while (!sending_writers_.empty() && has_output_space()) send_runs();
-  if (!sending_writers_.empty() && is_connected()) loop_.get_scheduler().defer_task(*this);
+  if (is_connection_requested_) open_requested_connection();
+  if (has_sending_writer() && find_link() != nullptr) find_link()->record_commit_send();
+  while (has_sending_writer() && has_output_space()) send_runs();
+  if (has_sending_writer() && is_connected()) loop_.get_scheduler().defer_task(*this);
   set_message_expected(waiting_count_ > 0);
   return get_connection_deadline();
+}
+
+void WriterChannel::open_requested_connection() {
+  if (const auto primary = get_watcher().find_primary(); primary && !is_connected())
+    standby_.hand_over(*primary, *this);
+  if (!connect_to_primary()) return;
+  is_connection_requested_ = false;
+  connect_time_ = get_time();
+  if (core_.connects_to_standby() && !get_watcher().is_catalog_log())
+    standby_.set_primary_address(get_peer().address);
+  for (const auto& [open_token, writer] : writers_) writer->schedule_advance();
+}
+
+WriterSession& WriterChannel::take_sending_writer() {
+  if (!backlog_writers_.empty()) return *backlog_writers_.extract(backlog_writers_.begin()).mapped();
+  WriterSession& writer = *sending_writers_.front();
+  sending_writers_.pop_front();
+  return writer;
 }
 
 void WriterChannel::update_replica_links() {
@@ -124,10 +146,8 @@ void WriterChannel::send_runs() {
     if (!runs.empty()) send(frame_);
     runs.clear();
   };
-  for (size_t byte_count = 0; byte_count < kTargetFrameBytes && !sending_writers_.empty();) {
-    WriterSession* writer = sending_writers_.front();
-    sending_writers_.pop_front();
-    std::optional<CommitRun> run = writer->take_run();
+  for (size_t byte_count = 0; byte_count < kTargetFrameBytes && has_sending_writer();) {
+    std::optional<CommitRun> run = take_sending_writer().take_run();
     if (!run) continue;
     // The largest commit fills a frame by itself.
     if (run->commits.size() > kMaxSubmitBytes) send_frame();

@@ -4,7 +4,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "client/core/client_core.h"
+#include "client/core/standby_connection.h"
 
 namespace rwal {
 
@@ -27,8 +27,9 @@ class WriterChannel final : public Session {
   void route_generation(WriterSession& writer, uint64_t previous_generation, uint64_t generation);
   /// Returns true if the channel is connected. Otherwise it advances all writers once it is.
   bool request_connection();
-  /// Makes the channel take runs from `writer`, in turn with other writers, until it has none.
-  void request_send(WriterSession& writer);
+  /// Makes the channel take the next run from `writer`, in turn with other writers. Commits that were
+  /// submitted before the connection was opened, such as the backlog of a failover, go first, oldest first.
+  void request_send(WriterSession& writer, TimePoint submit_time);
   /// Counts the writers that wait for a message.
   void add_waiting_count(int difference);
   /// Returns the interval between the opens of each refused writer that bounds their rate on this channel.
@@ -41,13 +42,21 @@ class WriterChannel final : public Session {
   [[nodiscard]] bool is_sender() const override { return true; }
 
   void handle_confirmed(const CommitsConfirmed& confirmed);
+  void open_requested_connection();
+  [[nodiscard]] bool has_sending_writer() const {
+    return !backlog_writers_.empty() || !sending_writers_.empty();
+  }
+  WriterSession& take_sending_writer();
   void send_runs();
   /// Keeps a shared socket open to each replica, so that a failover needs no handshake.
   void update_replica_links();
 
   std::map<uint64_t, WriterSession*> writers_;  ///< By open token.
   std::unordered_map<uint64_t, WriterSession*> writers_by_generation_;
+  TimePoint connect_time_;
+  std::multimap<TimePoint, WriterSession*> backlog_writers_;  ///< By the submission of their next commit.
   std::deque<WriterSession*> sending_writers_;
+  StandbyConnection standby_{core_};
   std::vector<std::shared_ptr<NodeLink>> replica_links_;
   int waiting_count_ = 0;
   bool is_connection_requested_ = false;

@@ -82,7 +82,7 @@ TimePoint WriterSession::advance() {
     send_open();
   if (get_time() >= get_renewal_time()) send_open();
   if (state_ == State::kOpen && queue_.has_unsent() && !std::exchange(is_send_requested_, true))
-    channel_.request_send(*this);
+    channel_.request_send(*this, queue_.get_unsent_submit_time());
   set_waiting(state_ == State::kOpening || queue_.has_sent());
   release_bytes(0);
   if (get_time() >= refusal_time_) report_refusals();
@@ -170,7 +170,7 @@ std::optional<CommitRun> WriterSession::take_run() {
   if (queue_.get_finished_bytes() != released_bytes_) schedule_advance();
   set_waiting(queue_.has_sent());
   is_send_requested_ = run && queue_.has_unsent();
-  if (is_send_requested_) channel_.request_send(*this);
+  if (is_send_requested_) channel_.request_send(*this, queue_.get_unsent_submit_time());
   return run;
 }
 

@@ -209,6 +209,40 @@ TEST_F(WriterSessionTest, KeepsConnectionWhenEpochKeepsPrimary) {
   EXPECT_THAT(take_sent_commits(), ElementsAre("b 1.2"));
 }
 
+TEST_F(WriterSessionTest, NeedsNoNewConnectionAfterFailover) {
+  open_and_submit("");
+  advance_time(1s);
+  submit_commit("a");
+  const ConnectionId previous_count = connection_count;
+  promote_node("n2");
+  EXPECT_EQ(get_session_address(), "n2");
+  EXPECT_EQ(connection_count, previous_count);
+  deliver_reopened(ClosedGeneration{});
+  EXPECT_THAT(take_sent_commits(), ElementsAre("a 1.1", "a 2.1"));
+}
+
+TEST_F(WriterSessionTest, ResendsOldestCommitsOfAllWritersFirst) {
+  open_and_submit("");
+  const uint64_t first_token = open_token;
+  WriterSession other(core, channel, budget, {});
+  other.open(now + 3s, [](const Result<Lsn>&) {});
+  finish_events();
+  const uint64_t other_token = open_token;
+  deliver_message(WriterOpened{kWriterId + 1, 5, Lsn{}, {}, kMiB});
+  other.get_buffer().submit_commit(std::array{Record("x")}, now, now + 3s, /*may_block=*/false, {});
+  advance_time(1ms);
+  submit_commit("a");
+  advance_time(1ms);
+  promote_node("n2");
+  messages.clear();
+  core.handle_message(session_connection,
+                      WriterOpened{kWriterId, 6, {}, ClosedGeneration{}, kMiB, first_token});
+  core.handle_message(session_connection,
+                      WriterOpened{kWriterId + 1, 7, {}, ClosedGeneration{}, kMiB, other_token});
+  finish_events();
+  EXPECT_THAT(take_sent_commits(), ElementsAre("x 7.1", "a 6.1"));
+}
+
 TEST_F(WriterSessionTest, ReplacesSilentConnection) {
   open_and_submit("a");
   const ConnectionId silent_connection = session_connection;

@@ -1,0 +1,55 @@
+#include "client/core/standby_connection.h"
+
+#include "base/jitter.h"
+
+namespace rwal {
+namespace {
+
+constexpr RetryPolicy kStandbyPolicy{.max_backoff = std::chrono::seconds(1),
+                                     .receive_timeout = std::chrono::seconds(1),
+                                     .purpose = ConnectionPurpose::kCommits};
+/// The handshakes then compete neither with a failover's backlog nor with the start of many clients, and a
+/// short-lived writer makes none.
+constexpr Duration kStandbyConnectDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+StandbyConnection::StandbyConnection(ClientCore& core) : Session(core, kStandbyPolicy) {}
+
+void StandbyConnection::set_primary_address(std::string primary_address) {
+  if (primary_address == primary_address_) return;
+  primary_address_ = std::move(primary_address);
+  postpone_connection();
+  schedule_advance();
+}
+
+void StandbyConnection::hand_over(const NodeAddress& primary, Session& session) {
+  if (is_connected() && get_peer() == primary) transfer_connection(session);
+}
+
+void StandbyConnection::postpone_connection() {
+  connect_time_ = get_time() + apply_jitter(kStandbyConnectDelay, loop_.generate_random());
+}
+
+bool StandbyConnection::is_useful(const std::string& address) const {
+  const Result<Topology>& report = get_watcher().get_reports().at(address);
+  if (primary_address_.empty() || address == primary_address_ || !report) return false;
+  return report->role == Role::kStandby || report->role == Role::kCandidate || report->role == Role::kPrimary;
+}
+
+TimePoint StandbyConnection::advance() {
+  if (is_connected() && !is_useful(get_peer().address)) {
+    disconnect();
+    postpone_connection();
+  }
+  if (is_connected() || primary_address_.empty()) return kNoDeadline;
+  if (get_time() < connect_time_) return connect_time_;
+  for (const auto& [address, report] : get_watcher().get_reports()) {
+    if (!is_useful(address) || report->role != Role::kStandby) continue;
+    connect({report->node, address});
+    break;
+  }
+  return kNoDeadline;
+}
+
+}  // namespace rwal
