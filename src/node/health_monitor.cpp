@@ -160,6 +160,14 @@ void HealthMonitor::handle_tick(Duration pause) {
   heartbeat_time_ = now_;
   detector_.update_timeouts();
   update_peer_list();
+  is_network_due_ |= tick_count_++ % kTicksPerNetworkReport == 0;
+  // A catalog requires format 4, which ends the rollback to release 0.4.
+  if (HostedReplica* initial = context_.replicas.find_replica(kInitialReplicaId);
+      !has_started_reports_ && !context_.catalog->logs.empty() && initial != nullptr &&
+      initial->is_started()) {
+    context_.replicas.wake_replica(*initial).start_reports();
+    has_started_reports_ = true;
+  }
   for (auto& [node, link] : links_) {
     const bool is_connected = health_.peers.at(node).session_id != 0;
     if (link.backoff.check_reconnection(options_, now_, pause, is_connected, network_, link.outbound,
@@ -168,19 +176,29 @@ void HealthMonitor::handle_tick(Duration pause) {
     if (is_connected) link.backoff.reset_delays();
     if (link.backoff.allows_retry(now_)) open_connection(node, link);
   }
-  is_network_due_ |= tick_count_++ % kTicksPerNetworkReport == 0;
   measure_links(ticks_.record_tick(now_, options_.get_tick_interval()));
 }
 
-void HealthMonitor::update_peer_list() {
-  // A node of release 0.4 shares only the initial log, and has no such heartbeats.
+AddressMap HealthMonitor::list_peer_addresses() const {
   AddressMap addresses;
+  // A node of release 0.4 shares only the initial log, and has no such heartbeats.
   if (const HostedReplica* initial = context_.replicas.find_replica(kInitialReplicaId);
-      initial != nullptr && initial->is_started())
+      initial != nullptr && initial->is_started()) {
     addresses = initial->get_replica().list_monitored_nodes();
+    // A peer that already has the catalog connects its initial log only within a session.
+    for (const auto& [connection, hello] : hellos_) {
+      const std::string* address = initial->get_replica().find_peer_address(hello.sender.node);
+      if (address != nullptr && *address == hello.address) addresses[hello.sender.node] = hello.address;
+    }
+  }
   for (const auto& [node, entry] : context_.catalog->nodes) {
     if (node != options_.node) addresses[node] = entry.address;
   }
+  return addresses;
+}
+
+void HealthMonitor::update_peer_list() {
+  const AddressMap addresses = list_peer_addresses();
   for (auto entry = links_.begin(); entry != links_.end();) {
     auto& [node, link] = *entry;
     if (const auto address = addresses.find(node);
@@ -210,9 +228,11 @@ void HealthMonitor::measure_links(size_t interval_count) {
     const Link& link = links_.at(node);
     std::map<ConnectionId, SegmentCounts> totals;
     for (const ConnectionId connection : {link.outbound, peer.stream_connection}) {
-      if (connection != 0) totals[connection] = network_.get_segment_counts(connection);
+      // Each count takes a system call, and the loss of an idle link affects no commit.
+      if (connection != 0 && had_traffic_) totals[connection] = network_.get_segment_counts(connection);
     }
-    if (peer.stream_connection != 0 && totals[peer.stream_connection].sent_count == 0)
+    if (const auto counts = totals.find(peer.stream_connection);
+        counts == totals.end() || counts->second.sent_count == 0)
       peer.stream_connection = 0;
     peer.link.advance(interval_count, std::move(totals));
     if (link.inbound != 0) peer.link.record_transits(link.transit, peer.heartbeat.transit);
@@ -305,7 +325,7 @@ void HealthMonitor::wake_affected_replicas() {
 
 void HealthMonitor::wake_replicas(const std::string& node) {
   for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
-    if (hosted->is_started() && (node.empty() || hosted->get_replica().has_peer(node)))
+    if (hosted->is_started() && (node.empty() || hosted->get_replica().find_peer_address(node) != nullptr))
       context_.replicas.request_tick(*hosted).handle_health_change();
   }
 }

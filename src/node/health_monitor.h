@@ -52,6 +52,7 @@ class HealthMonitor final : public NodeService {
   [[nodiscard]] Result<void> check_hello(const PeerHello& hello) const;
   void handle_heartbeat(ConnectionId connection, const PeerHello& hello, NodeHeartbeat heartbeat);
   void handle_tick(Duration pause);
+  [[nodiscard]] AddressMap list_peer_addresses() const;
   void update_peer_list();
   void measure_links(size_t interval_count);
   void open_connection(const std::string& node, Link& link);
@@ -78,6 +79,7 @@ class HealthMonitor final : public NodeService {
   std::map<ConnectionId, PeerHello> hellos_;
   uint64_t last_session_id_ = 0;
   bool is_shutting_down_ = false;
+  bool has_started_reports_ = false;  ///< For the initial log.
 
   TickMonitor ticks_;
   uint64_t tick_count_ = 0;

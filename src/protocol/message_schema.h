@@ -101,7 +101,7 @@ RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log)
                    (10, handover), (11, archive), (14, unix_time), (15, send_time), (16, network),
                    (18, blocking_problem), (30, supports_relay), (31, relayed_spares),
                    (40, name_holder_addresses), (70, timeout_counts), (71, padding), (50, is_tail_stale),
-                   (80, unreached_peers), (260, accepts_commits));
+                   (80, unreached_peers), (220, accepts_reports), (260, accepts_commits));
 RWAL_DEFINE_FIELDS(SocketHello, (1, role), (2, purpose), (3, is_from_node), (4, receiver), (5, group_token),
                    (0, origin));
 RWAL_DEFINE_FIELDS(NodeHeartbeat, (1, send_time), (2, unix_time), (3, interval), (4, transit), (5, disk),

@@ -98,8 +98,8 @@ struct Handover {
   std::string standby;  ///< Of the next epoch. If it is empty, the successor chooses.
 };
 
-/// The state of one replica. The initial log sends it periodically. A catalog log sends it as a *report*:
-/// when it changes, and without the fields that `NodeHeartbeat` has.
+/// The state of one replica. Until the cluster has a catalog, it is sent periodically. Afterwards it is a
+/// *report*: it is sent when it changes, and without the fields that `NodeHeartbeat` has.
 struct Heartbeat {
   Role role = Role::kStarting;
   Epoch fence_epoch;
@@ -127,6 +127,7 @@ struct Heartbeat {
   /// The sender's connected peers from which the receiver gets no heartbeats.
   std::vector<NodeAddress> unreached_peers;
   bool accepts_commits = false;  ///< Only without `disk.has_space`: the log still has room for commits.
+  bool accepts_reports = false;  ///< The sender needs no periodic `Heartbeat`.
 };
 
 /// Replaces `log` in the sender's last report.

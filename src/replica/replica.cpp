@@ -39,13 +39,12 @@ struct Replica::Components : ReplicaComponents {
         services->engines.leases.detach_holder(closure.connection);
       router.close_connection(closure);
     }
+    if (may_send_reports && !options.sends_reports) options.sends_reports = peers.has_all_sessions();
     // An idle replica was synchronized until the last heartbeat of a node that is lost now.
     if (options.sends_reports) replicator.update_synchronization();
     peers.handle_tick();
-    if (!options.sends_reports) {
-      handshake_priority.handle_tick();
-      prove_disk_progress();
-    }
+    if (!options.shares_connections) handshake_priority.handle_tick();
+    if (peers.needs_periodic_heartbeats()) prove_disk_progress();
     record_monitor.handle_tick();
     if (StreamSet* streams = replicator.find_stream_set()) streams->report_delays(links);
     links.handle_tick(log.get_committed_end());
@@ -72,6 +71,8 @@ struct Replica::Components : ReplicaComponents {
     if (!peers.is_settled() || !replicator.is_settled() || !epoch_change.is_idle() || !policy.is_idle() ||
         progress.has_commit_waited())
       return Activity::kChanging;
+    // A socket of its own can fail while the node's works, so its peers expect `LogProgress` at each tick.
+    if (!options.shares_connections) return Activity::kSteady;
     // No event reports that a disk has become responsive again.
     const bool is_idle = log.get_committed_end() == log.get_end() && disk_queue.get_pending_count() == 0 &&
                          disk.is_responsive() && peers.are_peers_idle(log.get_report()) &&
@@ -95,6 +96,7 @@ struct Replica::Components : ReplicaComponents {
   }
 
   TickSchedule schedule{options, now};
+  bool may_send_reports = false;
   TimePoint tick_time;  ///< Of the last tick.
 
   /// False while the current group has had only commit path events, which are frequent.
@@ -152,6 +154,8 @@ void Replica::handle_tick() {
 
 void Replica::handle_health_change() { components_->schedule.record_change(); }
 
+void Replica::start_reports() { components_->may_send_reports = true; }
+
 void Replica::probe_disk() { components_->disk_queue.submit_command(ProbeDisk{}); }
 
 void Replica::handle_message(ConnectionId connection, Message message) {
@@ -164,7 +168,7 @@ void Replica::handle_message(ConnectionId connection, Message message) {
   if (holds_any_of<StreamBatches, StreamAck, Heartbeat, LogProgress>(message))
     components_->peers.record_message(connection, message);
   if (const auto* open = std::get_if<OpenWriter>(&message);
-      open != nullptr && !open->name.empty() && !components_->options.sends_reports)
+      open != nullptr && !open->name.empty() && !components_->options.shares_connections)
     components_->handshake_priority.record_name_holder(connection);
   if (const auto result = components_->router.route_message(connection, std::move(message)); !result) {
     components_->router.close_connection({connection, result.error()});
@@ -188,8 +192,12 @@ void Replica::handle_storage_progress(uint64_t command_count, StorageState state
     components_->scheduler.record_flush(components_->now - components_->disk_queue.get_flush_start_time());
     components_->disk_queue.record_flush_duration(flush_duration);
   }
-  components_->log.handle_storage_progress(command_count, std::move(state));
-  components_->replicator.request_acks();
+  LocalLog& log = components_->log;
+  const LogPosition durable_end = log.get_durable_end();
+  const bool is_changed = state != log.get_storage();
+  log.handle_storage_progress(command_count, std::move(state));
+  if (is_changed || log.get_durable_end() != durable_end || components_->peers.needs_periodic_heartbeats())
+    components_->replicator.request_acks();
 }
 
 void Replica::handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches) {
@@ -272,8 +280,9 @@ bool Replica::is_tick_overdue() const {
   return components_->options.sends_reports && components_->schedule.is_overdue();
 }
 
-bool Replica::has_peer(const std::string& node) const {
-  return components_->peers.get_peers().contains(node);
+const std::string* Replica::find_peer_address(const std::string& node) const {
+  const auto peer = components_->peers.get_peers().find(node);
+  return peer != components_->peers.get_peers().end() ? &peer->second.address : nullptr;
 }
 
 AddressMap Replica::list_monitored_nodes() const { return components_->peers.list_monitored_nodes(); }

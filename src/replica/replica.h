@@ -35,6 +35,9 @@ class Replica {
   void handle_tick();
   /// The `NodeHealth` of this node or of a peer has changed. A tick must follow in the same group.
   void handle_health_change();
+  /// For the initial log, once no node can run release 0.4 again: ends its periodic heartbeats, as soon as
+  /// the node has sessions with its peers. Each peer still gets them until it has done the same.
+  void start_reports();
   /// Submits a flush that shows whether the idle disk works.
   void probe_disk();
   void handle_message(ConnectionId connection, Message message);
@@ -68,7 +71,8 @@ class Replica {
   /// Returns true if the replica has been idle. It then needs a group with only a tick before any other
   /// event.
   [[nodiscard]] bool is_tick_overdue() const;
-  [[nodiscard]] bool has_peer(const std::string& node) const;
+  /// Returns null unless `node` is a peer.
+  [[nodiscard]] const std::string* find_peer_address(const std::string& node) const;
   /// See `PeerTable::list_monitored_nodes`.
   [[nodiscard]] AddressMap list_monitored_nodes() const;
   /// The owner should run a group of events, possibly empty, by this time.

@@ -68,18 +68,16 @@ PeerTable::PeerTable(const ReplicaOptions& options, const TimePoint& now, const 
 
 void PeerTable::handle_tick() {
   // While this node itself was paused, its peers were not silent.
-  const Duration pause = options_.compute_pause(now_ - std::exchange(tick_time_, now_));
+  const Duration pause =
+      options_.compute_pause(now_ - std::exchange(tick_time_, now_) - options_.get_report_interval());
   apply_node_records();
   if (options_.shares_connections) apply_placement();
   add_unlisted_members();
   has_reached_active_epoch_ |= state_.end.epoch >= membership_.get_active_epoch() && has_continuous_member();
   for (auto& [node, peer] : peers_) {
     if (peer.duplicate && now_ - peer.duplicate->last_time > kDuplicateTimeout) peer.duplicate.reset();
-    if (options_.sends_reports) {
-      follow_session(peer);
-    } else {
-      detect_silence(peer, pause);
-    }
+    if (options_.sends_reports) follow_session(peer);
+    if (!options_.shares_connections) detect_silence(peer, pause);
     apply_node_health(peer);
     if (peer.is_connected) peer.backoff.reset_delays();
     if (peer.widened_connection != peer.stream_connection &&
@@ -90,9 +88,10 @@ void PeerTable::handle_tick() {
 }
 
 void PeerTable::detect_silence(Peer& peer, Duration pause) {
-  const Duration timeout = options_.failure_timeout;
-  peer.heartbeat_time = std::min(now_, peer.heartbeat_time + pause);
-  if (peer.heartbeat_connection != 0 && now_ - peer.heartbeat_time >= timeout) {
+  const Duration timeout = options_.failure_timeout + 2 * options_.get_report_interval();
+  peer.receive_time = std::min(now_, peer.receive_time + pause);
+  if (!options_.sends_reports) peer.heartbeat_time = peer.receive_time;
+  if (peer.heartbeat_connection != 0 && now_ - peer.receive_time >= timeout) {
     observer_.log(Severity::kWarning, "node={} sent no heartbeat for failure_timeout={}s", peer.member.node,
                   to_seconds(timeout));
     // Seconds after a partition, it could deliver stale heartbeats and then its end, which counts as a
@@ -190,6 +189,7 @@ void PeerTable::handle_heartbeat(ConnectionId connection, const PeerHello& hello
   peer.state = std::move(heartbeat);
   peer.heartbeat_connection = connection;
   peer.node_incarnation = hello.node_incarnation;
+  peer.receive_time = now_;
   if (!options_.sends_reports) {
     peer.heartbeat_time = now_;
     peer.heartbeat_transit = now_.time_since_epoch() - peer.state.send_time;
@@ -248,6 +248,7 @@ bool PeerTable::handle_disconnect(ConnectionId connection) {
 }
 
 void PeerTable::broadcast_heartbeat(Heartbeat heartbeat) {
+  report_encoding_.clear();
   heartbeat.send_time = now_.time_since_epoch();
   heartbeat.name_holder_addresses = name_holder_addresses_;
   Message message = std::move(heartbeat);

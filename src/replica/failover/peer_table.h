@@ -44,8 +44,9 @@ struct Peer : NodeView {
   ConnectionId widened_connection = 0;
   /// The connection from the peer that delivers its heartbeats or reports; zero while none arrive.
   ConnectionId heartbeat_connection = 0;
-  bool is_connected = false;  ///< Heartbeats arrive in both directions.
-  TimePoint heartbeat_time;
+  bool is_connected = false;     ///< Heartbeats arrive in both directions.
+  TimePoint heartbeat_time;      ///< With reports, that of its node.
+  TimePoint receive_time;        ///< Of the last message on `heartbeat_connection`.
   Duration heartbeat_transit{};  ///< See `LinkHealth`.
   /// The peer's monotonic clock minus this node's, less the shortest delay of a heartbeat.
   Duration monotonic_offset{};
@@ -127,6 +128,10 @@ class PeerTable {
   [[nodiscard]] bool is_node_removed(const std::string& node) const;
   /// Returns the peers with whose nodes this node should exchange heartbeats.
   [[nodiscard]] AddressMap list_monitored_nodes() const;
+  /// Returns true if the node has a session with the process of each peer whose heartbeats arrive.
+  [[nodiscard]] bool has_all_sessions() const;
+  /// Returns true unless this replica and each peer that it connects to are known to use reports.
+  [[nodiscard]] bool needs_periodic_heartbeats() const;
   /// With reports: returns true if each peer is connected and synchronized, or its node is lost.
   [[nodiscard]] bool is_settled() const;
   /// Returns true if each connected peer has a responsive disk, and has reported the same positions as `log`.
@@ -138,6 +143,7 @@ class PeerTable {
   [[nodiscard]] uint64_t find_session_id(const Peer& peer) const;
   /// Closes the connections of an ended session.
   void follow_session(Peer& peer);
+  /// For a replica with sockets of its own. Closes those that have failed without a reset.
   void detect_silence(Peer& peer, Duration pause);
   /// Recomputes `is_connected`, and the part of the peer's state that its node sends.
   void apply_node_health(Peer& peer);

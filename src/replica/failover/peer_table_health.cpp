@@ -103,8 +103,10 @@ void PeerTable::record_message(ConnectionId connection, const Message& message) 
 }
 
 void PeerTable::handle_progress(ConnectionId connection, const PeerHello& hello, const LogReport& log) {
-  if (Peer& peer = peers_.at(hello.sender.node); peer.heartbeat_connection == connection)
-    peer.state.log = log;
+  Peer& peer = peers_.at(hello.sender.node);
+  if (peer.heartbeat_connection != connection) return;
+  peer.state.log = log;
+  peer.receive_time = now_;
 }
 
 void PeerTable::publish_report(Heartbeat report, bool includes_progress) {
@@ -122,7 +124,7 @@ void PeerTable::publish_report(Heartbeat report, bool includes_progress) {
         is_changed) {
       std::get<Heartbeat>(message).unreached_peers = list_unreached_peers(peer);
       network_.send(peer.control_connection, message);
-    } else if (includes_progress && peer.reported_log != log) {
+    } else if (includes_progress && (peer.reported_log != log || !options_.shares_connections)) {
       network_.send(peer.control_connection, LogProgress{log});
     } else {
       continue;
@@ -131,8 +133,23 @@ void PeerTable::publish_report(Heartbeat report, bool includes_progress) {
   }
 }
 
+bool PeerTable::has_all_sessions() const {
+  return std::ranges::all_of(peers_, [&](const auto& entry) {
+    const PeerNode* node = find_peer_node(entry.second);
+    return entry.second.heartbeat_connection == 0 || (node != nullptr && node->session_id != 0);
+  });
+}
+
+bool PeerTable::needs_periodic_heartbeats() const {
+  if (!options_.sends_reports) return true;
+  return !options_.shares_connections && std::ranges::any_of(peers_, [](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.control_connection != 0 && (peer.heartbeat_connection == 0 || !peer.state.accepts_reports);
+  });
+}
+
 bool PeerTable::is_settled() const {
-  return std::ranges::all_of(peers_, [](const auto& entry) {
+  return !needs_periodic_heartbeats() && std::ranges::all_of(peers_, [](const auto& entry) {
     const Peer& peer = entry.second;
     // The node wakes this replica when a session starts or a suspicion ends.
     if (peer.session_id == 0 || peer.address.empty()) return true;

@@ -28,7 +28,7 @@ class ReconnectBackoff {
   /// be replaced: after a partition, an old connection can wait many seconds for its next retransmission.
   bool check_reconnection(const ReplicaOptions& options, TimePoint now, Duration pause, bool is_connected,
                           Network& network, ConnectionId heartbeat_connection, std::mt19937_64& random) {
-    const TimePoint latest_time = now + 2 * options.failure_timeout;
+    const TimePoint latest_time = now + 2 * options.failure_timeout + options.get_report_interval();
     reconnect_time_ = is_connected ? latest_time : std::min(reconnect_time_ + pause, latest_time);
     if (now < reconnect_time_) return false;
     reconnect_time_ = latest_time;

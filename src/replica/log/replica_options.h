@@ -50,7 +50,8 @@ struct ReplicaOptions {
   /// Peers and clients use `Network::open_channel`. False for the initial log, which release 0.4 may share.
   bool shares_connections = false;
   /// The node's heartbeats show which peers run, so the replica sends its state only when it changes, and
-  /// gets no tick while it is idle. `Replica` sets it for a catalog log whose environment has `node_health`.
+  /// gets no tick while it is idle. `Replica` sets it for a catalog log whose environment has `node_health`,
+  /// and for the initial log in `start_reports`.
   bool sends_reports = false;
   /// A checkpoint needs the `log_id` of its position. False for the initial log, whose programs may store
   /// only an lsn.

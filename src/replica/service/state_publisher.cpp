@@ -32,7 +32,8 @@ void StatePublisher::publish_changes() {
 
 void StatePublisher::publish_heartbeat() {
   const bool is_due = std::exchange(is_heartbeat_due_, false);
-  if (options_.sends_reports) return peers_.publish_report(create_report(), /*includes_progress=*/is_due);
+  if (!peers_.needs_periodic_heartbeats())
+    return peers_.publish_report(create_report(), /*includes_progress=*/is_due);
   Heartbeat heartbeat = create_heartbeat();
   if (!is_due && get_urgent_fields(heartbeat) == get_urgent_fields(sent_heartbeat_)) return;
   peers_.broadcast_heartbeat(heartbeat);
@@ -70,6 +71,7 @@ Heartbeat StatePublisher::create_report() const {
       !storage.is_file_system_full && retention_.has_space_for(SpaceClass::kRelease, storage.free_bytes);
   heartbeat.accepts_commits =
       !heartbeat.disk.has_space && retention_.has_space_for(SpaceClass::kCommit, storage.free_bytes);
+  heartbeat.accepts_reports = options_.sends_reports;
   heartbeat.timeout_counts = epoch_change_.get_timeout_counts();
   archiver_.fill_heartbeat(heartbeat);
   heartbeat.is_tail_stale = !replicator_.is_tail_current();
