@@ -10,6 +10,7 @@ namespace {
 constexpr int kBusyHeartbeatsPerTimeout = 25;
 /// The links of 12 nodes take most of a heartbeat, and their measurements span 30 ticks.
 constexpr uint64_t kTicksPerNetworkReport = 4;
+constexpr uint64_t kIdleTicksPerNetworkReport = 20;
 
 }  // namespace
 
@@ -156,11 +157,15 @@ void HealthMonitor::advance() {
 }
 
 void HealthMonitor::handle_tick(Duration pause) {
-  tick_time_ = now_ + options_.get_tick_interval();
+  // The heartbeats of all nodes then arrive together, and wake an idle node fewer times.
+  const Duration interval = options_.get_tick_interval();
+  const Duration unix_time = now_.time_since_epoch() + context_.environment.read_unix_time_offset();
+  tick_time_ = now_ + interval - std::chrono::abs(unix_time % interval);
   heartbeat_time_ = now_;
   detector_.update_timeouts();
   update_peer_list();
-  is_network_due_ |= tick_count_++ % kTicksPerNetworkReport == 0;
+  is_network_due_ |=
+      tick_count_++ % (had_traffic_ ? kTicksPerNetworkReport : kIdleTicksPerNetworkReport) == 0;
   // A catalog requires format 4, which ends the rollback to release 0.4.
   if (HostedReplica* initial = context_.replicas.find_replica(kInitialReplicaId);
       !has_started_reports_ && !context_.catalog->logs.empty() && initial != nullptr &&
