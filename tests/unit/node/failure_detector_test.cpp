@@ -1,0 +1,131 @@
+#include "node/failure_detector.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/replica/null_environment.h"
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A node with commits and three peers, whose heartbeats announce an interval of 10 ms.
+class FailureDetectorTest : public testing::Test, public NullEnvironment {
+ protected:
+  FailureDetectorTest() {
+    for (const char* node : {"n2", "n3", "n4"}) {
+      health_.peers[node].session_id = 1;
+      health_.peers[node].heartbeat.interval = 10ms;
+    }
+    run_for(20s, {});
+  }
+
+  /// Each millisecond, completes a flush unless one is stalled, and receives from all but `silent_nodes`.
+  void run_for(Duration duration, const std::vector<std::string>& silent_nodes) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += 1ms;
+      for (auto& [node, peer] : health_.peers) {
+        if (std::ranges::count(silent_nodes, node) > 0) continue;
+        peer.receive_time = now_;
+        peer.heartbeat.send_time = now_.time_since_epoch();
+      }
+      if (!health_.disk.find_flush_due_time()) {
+        health_.disk.record_submission(FlushGroup::kVolume, 0, /*has_commits=*/true);
+        health_.disk.record_completions(FlushGroup::kVolume, 1, 0);
+      }
+      detector_.update_timeouts();
+      detector_.evaluate();
+    }
+  }
+
+  /// Returns the time until n2 is suspected, or `failure_timeout`.
+  Duration measure_detection(const std::vector<std::string>& silent_nodes = {"n2"}) {
+    const TimePoint start_time = now_;
+    while (!health_.peers["n2"].is_suspected && now_ - start_time < 250ms) run_for(1ms, silent_nodes);
+    return now_ - start_time;
+  }
+
+  Duration measure_stall_detection(uint64_t byte_count) {
+    const TimePoint start_time = now_;
+    health_.disk.record_submission(FlushGroup::kVolume, byte_count, /*has_commits=*/true);
+    while (!health_.disk.is_stalled()) run_for(1ms, {});
+    return now_ - start_time;
+  }
+
+  void add_witness() { health_.peers["n3"].heartbeat.silent_nodes = {"n2"}; }
+
+  const ReplicaOptions options_{.node = "n1"};
+  TimePoint now_{1h};
+  NodeHealth health_{options_, now_};
+  FailureDetector detector_{options_, now_, *this, health_};
+};
+
+TEST_F(FailureDetectorTest, SuspectsAfterMinimumTimeoutWithWitness) {
+  add_witness();
+  EXPECT_EQ(measure_detection(), 46ms);
+  EXPECT_THAT(detector_.get_silent_nodes(), testing::ElementsAre("n2"));
+}
+
+TEST_F(FailureDetectorTest, WaitsTwiceAsLongWithoutWitness) { EXPECT_EQ(measure_detection(), 82ms); }
+
+TEST_F(FailureDetectorTest, TimeoutIsMultipleOfLongestRecentDelay) {
+  detector_.record_heartbeat_delay(30ms);
+  EXPECT_EQ(detector_.get_timeout(), 90ms);
+  detector_.record_heartbeat_delay(5s);
+  EXPECT_EQ(detector_.get_timeout(), options_.failure_timeout);
+  run_for(10s, {});
+  EXPECT_EQ(detector_.get_timeout(), options_.failure_timeout / 7);
+}
+
+TEST_F(FailureDetectorTest, FalseAlarmKeepsTimeoutLongForLonger) {
+  measure_detection();
+  run_for(1ms, {});
+  EXPECT_FALSE(health_.peers["n2"].is_suspected);
+  detector_.record_heartbeat_delay(80ms);
+  run_for(4s, {});
+  EXPECT_NEAR(to_seconds(detector_.get_timeout()), 0.120, 0.001);
+}
+
+TEST_F(FailureDetectorTest, RestartsItsWaitAfterOwnPause) {
+  add_witness();
+  now_ += 20ms;
+  run_for(20ms, {"n2"});
+  now_ += 18ms;
+  detector_.record_timer_delay(18ms);
+  EXPECT_GE(measure_detection(), 50ms);
+}
+
+TEST_F(FailureDetectorTest, SuspectsNoNodeWhileMostAreSilent) {
+  EXPECT_EQ(measure_detection({"n2", "n3"}), 250ms);
+  // The last node to resume gets a whole timeout.
+  add_witness();
+  EXPECT_GE(measure_detection(), 35ms);
+}
+
+TEST_F(FailureDetectorTest, DeclaresStallAfterMinimumTimeout) { EXPECT_EQ(measure_stall_detection(0), 36ms); }
+
+TEST_F(FailureDetectorTest, StallTimeoutGrowsWithSizeOfFlush) {
+  EXPECT_EQ(measure_stall_detection(10'000'000), 76ms);
+}
+
+TEST_F(FailureDetectorTest, DeclaresNoEarlyStallWhileOtherDisksAreLate) {
+  for (const char* node : {"n2", "n3"}) health_.peers[node].heartbeat.is_flush_late = true;
+  EXPECT_EQ(measure_stall_detection(0), options_.failure_timeout);
+}
+
+TEST_F(FailureDetectorTest, ReportsThirdLongestOfRecurringStallsForTenSeconds) {
+  for (const Duration stall : {150ms, 50ms, 100ms}) {
+    EXPECT_EQ(health_.disk.get_health().recurring_stall, 0ms);
+    health_.disk.record_submission(FlushGroup::kVolume, 0, /*has_commits=*/true);
+    now_ += stall;
+    health_.disk.record_flush_duration(FlushGroup::kVolume, stall);
+    health_.disk.record_completions(FlushGroup::kVolume, 1, 0);
+    run_for(1s, {});
+  }
+  EXPECT_EQ(health_.disk.get_health().recurring_stall, 50ms);
+  run_for(9s, {});
+  EXPECT_EQ(health_.disk.get_health().recurring_stall, 0ms);
+}
+
+}  // namespace
+}  // namespace rwal
