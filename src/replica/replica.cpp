@@ -272,7 +272,9 @@ Duration Replica::get_tick_delay() const {
     return std::max(time - parts.now, Duration{});
   }
   TimePoint time = parts.schedule.get_control_time(parts.log.get_end());
-  if (parts.has_timed_service()) time = std::min(time, parts.tick_time + interval);
+  // These ticks are short, so those of all replicas share one round of the node.
+  if (parts.has_timed_service())
+    time = std::min(time, parts.tick_time + interval - parts.tick_time.time_since_epoch() % interval);
   return time == TimePoint::max() ? Duration::max() : std::max(time - parts.now, Duration{});
 }
 
