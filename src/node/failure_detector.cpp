@@ -38,7 +38,7 @@ void FailureDetector::clear_suspicions() {
   std::erase_if(suspicion_times_, [&](const auto& entry) {
     PeerNode* peer = health_.find_peer(entry.first);
     if (peer == nullptr || !peer->is_suspected) return true;
-    if (peer->receive_time <= entry.second) return false;
+    if (peer->get_contact_time() <= entry.second) return false;
     observer_.log(Severity::kInfo, "node={} is no longer silent", entry.first);
     peer->is_suspected = false;
     timeout_.record_false_alarm();
@@ -49,23 +49,27 @@ void FailureDetector::clear_suspicions() {
 void FailureDetector::evaluate_peers() {
   const Duration timeout = timeout_.get_timeout();
   size_t session_count = 0;
+  size_t unheard_count = 0;
   silent_nodes_.clear();
   for (const auto& [node, peer] : health_.peers) {
     if (peer.session_id == 0) continue;
     ++session_count;
-    if (check_deadline(peer.receive_time + peer.heartbeat.interval + timeout / 2))
+    if (now_ >= peer.receive_time + peer.heartbeat.interval + timeout / 2) ++unheard_count;
+    if (check_deadline(peer.get_contact_time() + peer.heartbeat.interval + timeout / 2))
       silent_nodes_.push_back(node);
   }
   // The cause is more likely this node, or one that all nodes share. No pair of nodes would be better.
   if (2 * silent_nodes_.size() > session_count) restart_time_ = now_;
+  // Not `silent_nodes_`, because nodes that report their isolation would keep each other isolated.
+  is_isolated_ = 2 * unheard_count > session_count;
   if (!has_traffic()) return;
   for (const std::string& node : silent_nodes_) {
     PeerNode& peer = health_.peers.at(node);
-    const TimePoint start_time = std::max(peer.receive_time + peer.heartbeat.interval, restart_time_);
+    const TimePoint start_time = std::max(peer.get_contact_time() + peer.heartbeat.interval, restart_time_);
     if (peer.is_suspected || !check_deadline(start_time + (has_witness(node) ? 1 : 2) * timeout)) continue;
     observer_.log(Severity::kWarning,
                   "node={} is suspected: silence={:.3f}s exceeds suspicion_timeout={:.3f}s", node,
-                  to_seconds(now_ - peer.receive_time), to_seconds(timeout));
+                  to_seconds(now_ - peer.get_contact_time()), to_seconds(timeout));
     peer.is_suspected = true;
     suspicion_times_[node] = now_;
   }

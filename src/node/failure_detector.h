@@ -31,6 +31,7 @@ class FailureDetector {
   [[nodiscard]] Duration get_timeout() const { return timeout_.get_timeout(); }
   /// See `NodeHeartbeat`.
   [[nodiscard]] const std::vector<std::string>& get_silent_nodes() const { return silent_nodes_; }
+  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
   [[nodiscard]] bool is_flush_late() const { return is_flush_late_; }
 
  private:
@@ -54,6 +55,7 @@ class FailureDetector {
   TimePoint deadline_ = TimePoint::max();
   std::vector<std::string> silent_nodes_;
   std::map<std::string, TimePoint> suspicion_times_;
+  bool is_isolated_ = false;
   bool is_flush_late_ = false;
   TimePoint witnessed_due_time_;  ///< Identifies the late flush that other disks were last seen to overtake.
   TimePoint witness_time_;        ///< When that was first seen.

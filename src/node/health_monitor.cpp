@@ -94,6 +94,7 @@ void HealthMonitor::handle_heartbeat(ConnectionId connection, const PeerHello& h
   heartbeat.interval = std::clamp(heartbeat.interval, Duration{}, options_.failure_timeout);
   peer.heartbeat = std::move(heartbeat);
   peer.heartbeat_time = peer.receive_time = now_;
+  peer.isolation_time = peer.heartbeat.is_isolated ? std::min(peer.isolation_time, now_) : TimePoint::max();
   if (!peer.heartbeat.transit) {
     peer.session_id = 0;
     peer.is_suspected = false;
@@ -304,6 +305,7 @@ void HealthMonitor::send_heartbeats() {
                      .completion_age = now_ - health_.disk.get_completion_time(),
                      .is_flush_late = detector_.is_flush_late(),
                      .silent_nodes = detector_.get_silent_nodes(),
+                     .is_isolated = detector_.is_isolated(),
                      .is_shutting_down = is_shutting_down_,
                      .catalog_generation = catalog_tracker_.get_highest_generation()};
   Message message = sent_heartbeat_;

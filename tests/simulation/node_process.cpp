@@ -71,6 +71,7 @@ void NodeProcess::send_with_priority(ConnectionId connection, const Message& mes
   if (const auto log = connection_logs_.find(connection);
       log != connection_logs_.end() && log->second != nullptr) {
     log->second->checker.record_sent_message(name_, message);
+    ++log->second->message_count;
     if (is_in_extra_tick_)
       throw Violation(fmt::format("lost_wakeup: an extra tick of the idle log_name={} on node={} sends {}",
                                   log->second->entry.log_name, name_, describe(message)));

@@ -25,6 +25,7 @@ struct SimulatedLog {
   std::string record_name;
   HistoryChecker history;
   LogChecker checker;
+  uint64_t message_count = 0;         ///< Sent by its replicas.
   uint64_t disk_operation_count = 0;  ///< Of all replicas of a catalog log.
 };
 

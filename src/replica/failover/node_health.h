@@ -20,9 +20,13 @@ struct PeerNode {
   uint64_t session_id = 0;
   bool is_suspected = false;  ///< It has been silent for longer than the derived timeout.
   TimePoint receive_time;     ///< Of its last message to this node or to any replica.
+  /// The arrival of the first of its consecutive heartbeats with `is_isolated`, or the maximum.
+  TimePoint isolation_time = TimePoint::max();
   LinkEstimator link;
   ConnectionId stream_connection = 0;  ///< One that carries batches to it, for the counters of its socket.
 
+  /// A node that only sends is as useless as a silent one.
+  [[nodiscard]] TimePoint get_contact_time() const { return std::min(receive_time, isolation_time); }
   [[nodiscard]] bool is_connected() const { return session_id != 0 && !is_suspected; }
 };
 

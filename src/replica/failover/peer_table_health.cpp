@@ -12,6 +12,9 @@ void copy_node_times(const PeerNode& node, Peer& peer) {
   peer.state.unix_time = node.heartbeat.unix_time;
 }
 
+/// Returns true if `peer` makes no progress until it or its node reports a change.
+bool is_inactive(const Peer& peer) { return peer.state.role == Role::kStopped || peer.state.disk.is_stalled; }
+
 }  // namespace
 
 PeerNode* PeerTable::find_peer_node(const Peer& peer) const {
@@ -154,15 +157,14 @@ bool PeerTable::is_settled() const {
     // The node wakes this replica when a session starts or a suspicion ends.
     if (peer.session_id == 0 || peer.address.empty()) return true;
     return peer.control_connection != 0 && peer.stream_connection != 0 && peer.spare_stream_connection != 0 &&
-           peer.is_connected && !peer.duplicate &&
-           (peer.state.is_synchronized || peer.state.role == Role::kStopped);
+           peer.is_connected && !peer.duplicate && (peer.state.is_synchronized || is_inactive(peer));
   });
 }
 
 bool PeerTable::are_peers_idle(const LogReport& log) const {
   return std::ranges::all_of(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    return !peer.is_connected || peer.state.role == Role::kStopped ||
+    return !peer.is_connected || is_inactive(peer) ||
            (peer.state.log == log && peer.state.disk.is_responsive);
   });
 }

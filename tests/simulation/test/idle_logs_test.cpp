@@ -6,6 +6,8 @@
 namespace rwal::simulation {
 namespace {
 
+uint64_t count_outputs(const SimulatedLog& log) { return log.message_count + log.disk_operation_count; }
+
 /// Five nodes with ten catalog logs that have no client.
 struct IdleCluster {
   IdleCluster() : world(1, HealthyCluster::create_trace_sink(), create_scenario()) {
@@ -48,7 +50,7 @@ struct IdleCluster {
   }
 
   void reset_output_counts() {
-    for (SimulatedLog& log : world.logs) log.output_count = 0;
+    for (SimulatedLog& log : world.logs) log.message_count = log.disk_operation_count = 0;
   }
 
   World world;
@@ -61,10 +63,10 @@ TEST(IdleLogTest, SendsAndFlushesNothing) {
   simulation.world.scheduler.run_for(5s);
   simulation.reset_output_counts();
   simulation.world.scheduler.run_for(10s);
-  for (const SimulatedLog* log : simulation.logs) EXPECT_EQ(log->output_count, 0) << log->entry.log_name;
+  for (const SimulatedLog* log : simulation.logs) EXPECT_EQ(count_outputs(*log), 0) << log->entry.log_name;
   // Twice per second, each of five replicas sends its position to four peers, and answers three clients.
   // Periodic heartbeats would be 4,000 more messages.
-  EXPECT_LT(simulation.world.initial_log.output_count, 750);
+  EXPECT_LT(simulation.world.initial_log.message_count, 750);
 }
 
 TEST(IdleLogTest, CommitsWakeOnlyTheirLog) {
@@ -76,8 +78,8 @@ TEST(IdleLogTest, CommitsWakeOnlyTheirLog) {
   simulation.world.scheduler.run_for(10s);
   EXPECT_LT(writer.take_max_latency(), 5ms);
   // 100 commits take three flushes and at most seven messages each, and 120 messages report the positions.
-  EXPECT_LT(simulation.logs.front()->output_count, 1150);
-  for (const SimulatedLog* log : std::span(simulation.logs).subspan(1)) EXPECT_EQ(log->output_count, 0);
+  EXPECT_LT(count_outputs(*simulation.logs.front()), 1150);
+  for (const SimulatedLog* log : std::span(simulation.logs).subspan(1)) EXPECT_EQ(count_outputs(*log), 0);
   writer.set_enabled(false);
   simulation.wait_until_idle();
   EXPECT_EQ(simulation.world.counters["catalog_log.epoch_changed"], 0);
@@ -125,7 +127,7 @@ TEST_P(IdleLogFaultTest, MovesTheRolesOfTheNodeAndRestoresEveryLog) {
   simulation.world.scheduler.run_for(2s);
   simulation.wait_until_idle();
   for (const SimulatedLog* log : simulation.logs)
-    EXPECT_EQ(log->output_count > 0, log->has_replica(host.get_node())) << log->entry.log_name;
+    EXPECT_EQ(count_outputs(*log) > 0, log->has_replica(host.get_node())) << log->entry.log_name;
   EXPECT_EQ(simulation.world.counters["catalog_log.epoch_changed"], 4);
 }
 
