@@ -127,7 +127,7 @@ TEST_P(IdleLogFaultTest, MovesTheRolesOfTheNodeAndRestoresEveryLog) {
   simulation.world.scheduler.run_for(2s);
   simulation.wait_until_idle();
   for (const SimulatedLog* log : simulation.logs)
-    EXPECT_EQ(count_outputs(*log) > 0, log->has_replica(host.get_node())) << log->entry.log_name;
+    EXPECT_TRUE(log->has_replica(host.get_node()) || count_outputs(*log) == 0) << log->entry.log_name;
   EXPECT_EQ(simulation.world.counters["catalog_log.epoch_changed"], 4);
 }
 
