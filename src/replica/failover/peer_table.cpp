@@ -167,7 +167,11 @@ Result<void> PeerTable::check_incarnation(const PeerHello& hello) {
   const auto entry = peers_.find(hello.sender.node);
   if (entry == peers_.end()) return {};
   Peer& peer = entry->second;
-  if (peer.heartbeat_connection == 0 || peer.member.incarnation == hello.sender.incarnation) return {};
+  if (peer.heartbeat_connection == 0 || peer.member.incarnation == hello.sender.incarnation) {
+    // The messages of an ended process can arrive late, and nothing would end its report.
+    const PeerNode* node = options_.sends_reports ? node_health_->find_peer(hello.sender.node) : nullptr;
+    if (node == nullptr || node->session_id == 0 || node->incarnation == hello.node_incarnation) return {};
+  }
   peer.duplicate = {hello.address, peer.duplicate ? peer.duplicate->first_time : now_, now_};
   return make_error(ErrorCode::kUnavailable, "another process runs as node={} at address={}",
                     hello.sender.node, peer.address);
