@@ -20,7 +20,7 @@ struct ReplicaComponents : ReplicaEnvironment {
     return options;
   }
 
-  ReplicaOptions options;  ///< Only `Replica::update_placement` changes it.
+  ReplicaOptions options;  ///< Only `Replica` changes it: its placement, and `sends_reports`.
   TimePoint now;
   ProblemRegistry problems;
   Membership membership{options.get_self()};
