@@ -91,7 +91,7 @@ SpareFeed FeedPolicy::select_feed(const ClusterView& view, const NodeView& stand
   // A catch-up fills any link. It continues unless it takes bandwidth that commits need, whose queue then
   // grows.
   const bool may_shed = primary.get_link(name).was_synchronized ||
-                        get_link_delay(primary, standby) > options_.failure_timeout / 2;
+                        get_link_delay(primary, standby) > options_.failure_timeout / 4;
   if (had_feed(SpareFeed::kDirect) && may_shed && is_primary_link_full(primary, standby, node)) {
     shed_time_ = now_;
     spare.shedding.start_period(now_);
