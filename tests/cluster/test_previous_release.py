@@ -15,6 +15,7 @@ import rwal
 from balance_engine import BalanceInstance
 from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from engine_instances import Instance, check_wallet
+from many_logs import append_to_log, create_logs, wait_for_logs
 
 PREVIOUS_BUILD_DIRECTORY = os.environ.get("RWAL_PREVIOUS_BUILD_DIRECTORY")
 
@@ -89,3 +90,23 @@ def test_each_release_verifies_the_objects_of_the_other(deployment, file_url):
     for executable in old_executable, new_executable:
         output = deployment.run_program(executable, "verify", file_url, f"--digest={token}").stdout
         assert "lsn=1 to lsn=210" in output
+
+
+@pytest.mark.skipif(not PREVIOUS_BUILD_DIRECTORY, reason="RWAL_PREVIOUS_BUILD_DIRECTORY is not set")
+def test_upgraded_cluster_takes_more_logs_while_previous_clients_commit(deployment):
+    new_executable = deployment.executable
+    deployment.executable = Path(PREVIOUS_BUILD_DIRECTORY).resolve() / "bin/rwal"
+    deployment.start_cluster()
+    bench = rolling_upgrade.start_bench(deployment)
+    rolling_upgrade.install_on_all_nodes(deployment, (new_executable, 4), get_previous_format_version())
+    deployment.executable = new_executable
+    assert "rwal upgrade" in create_logs(deployment, "brand", expected_status=1)
+
+    deployment.run_command("upgrade", "--timeout=60s")
+    create_logs(deployment, "brand")
+    append_to_log(deployment, "brand", "before")
+    deployment.kill_node(wait_for_logs(deployment, lambda log: log["can_fail_over"])["brand"]["primary"])
+    append_to_log(deployment, "brand", "after")
+    assert deployment.read_records("--log=brand") == ["before", "after"]
+    deployment.wait_for_commits(100)
+    assert rolling_upgrade.stop_bench(bench) > 0
