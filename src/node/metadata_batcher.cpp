@@ -64,8 +64,8 @@ class MetadataBatcher::Port final : public MetadataPort {
     if (is_polled) return checked_reply && !are_replies_equal(*checked_reply, changes.reply);
     if (changes.is_incomplete || (checked_reply && !is_reply_conclusive(*checked_reply))) return true;
     const auto change = changes.revisions.find(record_name);
-    return change != changes.revisions.end() &&
-           !(checked_reply && *checked_reply && (*checked_reply)->revision == change->second);
+    if (change == changes.revisions.end()) return false;
+    return !checked_reply || !*checked_reply || (*checked_reply)->revision != change->second;
   }
 
   const ReplicaId replica;

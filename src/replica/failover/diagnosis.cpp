@@ -106,7 +106,7 @@ std::optional<NodePair> Diagnosis::select_faster_link(NodePair members, const Fe
   };
   const auto faster = select_pair(
       view_, options_, {nullptr, MemberRequirement::kResponsive, [&](NodePair pair) {
-                          return is_candidate(pair) && !(pair.primary == &primary && is_shedding(pair)) &&
+                          return is_candidate(pair) && (pair.primary != &primary || !is_shedding(pair)) &&
                                  has_slower_link(members, pair) && is_pair_slower(members, pair);
                         }});
   if (faster && (faster->primary == &primary || get_feed_link(*faster).was_synchronized)) return faster;

@@ -18,27 +18,8 @@ void SymptomBackoff::record_symptoms(const std::optional<ActiveEpoch>& active,
     has_pair_changed = std::exchange(pair_, pair) != pair;
   }
   for (size_t index = 0; index < states_.size(); ++index) {
-    State& state = states_.at(index);
-    if (state.occurrences.empty() && state.factor == 1) continue;
-    const auto kind = static_cast<SymptomKind>(index);
-    const SymptomRule rule = get_symptom_rule(kind, options_);
-    std::erase_if(state.occurrences, [&](const auto& entry) {
-      return !entry.second.is_current && now_ - entry.second.last_time >= kOccurrenceLifetime;
-    });
-    bool is_replaced = false;
-    std::erase_if(state.occurrences, [&](const auto& entry) {
-      const bool has_left = has_pair_changed && entry.first != pair_.first && entry.first != pair_.second;
-      is_replaced |= has_left && entry.second.had_remedy;
-      return has_left;
-    });
-    if (is_replaced) state.factor = std::min(rule.backoff_growth * state.factor, rule.max_factor);
-    for (auto& [node, occurrence] : state.occurrences) {
-      occurrence.is_current &= std::ranges::any_of(symptoms, [&, &name = node](const Symptom& symptom) {
-        return symptom.kind == kind && symptom.node == name;
-      });
-      if (occurrence.is_current) state.last_time = now_;
-    }
-    if (now_ - state.last_time >= rule.reset_delay) state.factor = 1;
+    if (const State& state = states_.at(index); !state.occurrences.empty() || state.factor > 1)
+      update_state(static_cast<SymptomKind>(index), has_pair_changed, symptoms);
   }
   for (const Symptom& symptom : symptoms) {
     State& state = get_state(symptom.kind);
@@ -53,6 +34,29 @@ void SymptomBackoff::record_symptoms(const std::optional<ActiveEpoch>& active,
     }
     state.last_time = occurrence.last_time = now_;
   }
+}
+
+void SymptomBackoff::update_state(SymptomKind kind, bool has_pair_changed,
+                                  std::span<const Symptom> symptoms) {
+  State& state = get_state(kind);
+  const SymptomRule rule = get_symptom_rule(kind, options_);
+  std::erase_if(state.occurrences, [&](const auto& entry) {
+    return !entry.second.is_current && now_ - entry.second.last_time >= kOccurrenceLifetime;
+  });
+  bool is_replaced = false;
+  std::erase_if(state.occurrences, [&](const auto& entry) {
+    const bool has_left = has_pair_changed && entry.first != pair_.first && entry.first != pair_.second;
+    is_replaced |= has_left && entry.second.had_remedy;
+    return has_left;
+  });
+  if (is_replaced) state.factor = std::min(rule.backoff_growth * state.factor, rule.max_factor);
+  for (auto& [node, occurrence] : state.occurrences) {
+    occurrence.is_current &= std::ranges::any_of(symptoms, [&, &name = node](const Symptom& symptom) {
+      return symptom.kind == kind && symptom.node == name;
+    });
+    if (occurrence.is_current) state.last_time = now_;
+  }
+  if (now_ - state.last_time >= rule.reset_delay) state.factor = 1;
 }
 
 void SymptomBackoff::restart_delays() {

@@ -41,6 +41,8 @@ class SymptomBackoff {
     std::map<std::string, Occurrence> occurrences;  ///< By `Symptom::node`. The current and the recent ones.
   };
 
+  /// Ends the occurrences that `symptoms` lacks, and updates the factor.
+  void update_state(SymptomKind kind, bool has_pair_changed, std::span<const Symptom> symptoms);
   [[nodiscard]] State& get_state(SymptomKind kind) { return states_.at(static_cast<size_t>(kind)); }
   [[nodiscard]] const State& get_state(SymptomKind kind) const {
     return states_.at(static_cast<size_t>(kind));

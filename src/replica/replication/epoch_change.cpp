@@ -17,15 +17,7 @@ void EpochChange::advance(const std::optional<EpochPlan>& plan) {
   const bool has_leader = replicator_.is_primary() || replicator_.find_leader() != nullptr;
   if (std::exchange(had_leader_, has_leader) || has_leader) refresh_time_ = now_ + options_.failure_timeout;
   update_priority();
-  if (attempt_) {
-    if (attempt_->step == Step::kSynchronize && is_overdue()) handle_synchronization_timeout();
-    if (const std::string abort_reason = find_abort_reason(); !abort_reason.empty())
-      return abandon_attempt(abort_reason);
-    if (plan && is_catch_up_avoidable(plan->standby))
-      return abandon_attempt(fmt::format("node={} lacks less of the log", plan->standby.node));
-    if (attempt_->step == Step::kSynchronize) activate_if_synchronized();
-    return;
-  }
+  if (attempt_) return advance_attempt(plan);
   if (is_request_pending_) return;
   if (replicator_.has_started() ? !replicator_.is_running() : monitor_.is_archive_mark_pending()) return;
   const bool has_space =
@@ -42,6 +34,15 @@ void EpochChange::advance(const std::optional<EpochPlan>& plan) {
     // A node without a leader may be a member of an epoch whose activation it has not received.
     read_record();
   }
+}
+
+void EpochChange::advance_attempt(const std::optional<EpochPlan>& plan) {
+  if (attempt_->step == Step::kSynchronize && is_overdue()) handle_synchronization_timeout();
+  if (const std::string abort_reason = find_abort_reason(); !abort_reason.empty())
+    return abandon_attempt(abort_reason);
+  if (plan && is_catch_up_avoidable(plan->standby))
+    return abandon_attempt(fmt::format("node={} lacks less of the log", plan->standby.node));
+  if (attempt_->step == Step::kSynchronize) activate_if_synchronized();
 }
 
 void EpochChange::handle_metadata_result(uint64_t request_id, const Result<MetadataReply>& result) {

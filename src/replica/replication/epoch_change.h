@@ -67,6 +67,7 @@ class EpochChange {
     TimePoint progress_time;
   };
 
+  void advance_attempt(const std::optional<EpochPlan>& plan);
   void read_record();
   void update_priority();
   uint64_t start_request();

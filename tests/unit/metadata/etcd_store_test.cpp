@@ -87,7 +87,7 @@ class EtcdStoreTest : public testing::Test {
 
   /// Answers a request to the last reserved port as a member without the key does, but gives `member_list` as
   /// the HTTP status and the body of the response to that request. Runs until the port is shut down.
-  std::jthread start_fake_member(std::pair<int, std::string> member_list) {
+  std::jthread start_fake_member(const std::pair<int, std::string>& member_list) {
     EXPECT_EQ(listen(reserved_sockets_.back(), 100), 0);
     return std::jthread([listener = reserved_sockets_.back(), member_list] {
       const std::pair<int, std::string> empty_range{
@@ -352,6 +352,7 @@ TEST_F(EtcdStoreTest, AcceptsNoResponseOfEndpointWithoutMemberList) {
 TEST_F(EtcdStoreTest, EachOperationOfBatchHasItsOwnResult) {
   EtcdStore store = open_store(start_etcd(1));
   std::vector<RecordOperation> operations;
+  operations.reserve(kMaxRecordOperationCount);
   for (size_t index = 0; index < kMaxRecordOperationCount; ++index)
     operations.push_back({fmt::format("log-{}", index), RecordSwap{0, make_record(index)}});
   const RecordResults created = store.execute_operations(operations, kTestTimeout);
