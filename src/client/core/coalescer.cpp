@@ -46,11 +46,15 @@ void Coalescer::cancel_dispatch(Source& source) {
   std::erase(requested_sources_, &source);
 }
 
-void Coalescer::record_confirmation(Duration latency, uint32_t connections_per_thread) {
+void Coalescer::record_confirmation(Duration latency, uint32_t connections_per_thread,
+                                    bool is_socket_shared) {
   const Duration interval = latency *
                             std::clamp(connections_per_thread, kMinConnectionCount, kMaxConnectionCount) /
                             kFramesPerLatency;
-  update_moving_average(interval_, std::min(interval, options_.max_interval), 1.0 / 16);
+  update_moving_average(
+      interval_,
+      std::min({interval, options_.max_interval, is_socket_shared ? kMaxSocketInterval : interval}),
+      1.0 / 16);
 }
 
 void Coalescer::record_busy_socket(uint64_t& window_index) {

@@ -39,8 +39,9 @@ class Coalescer {
   void dispatch_if_due(TimePoint now);
   /// Also postpones the owner's own dispatch, which the next burst will probably make unnecessary.
   void dispatch_for_caller(TimePoint now);
-  /// `latency` runs from the sending of a commit to its confirmation.
-  void record_confirmation(Duration latency, uint32_t connections_per_thread);
+  /// `latency` runs from the sending of a commit to its confirmation. On a shared socket it adds little to
+  /// the interval, so that one slow log does not delay the others.
+  void record_confirmation(Duration latency, uint32_t connections_per_thread, bool is_socket_shared);
 
   /// Reports a send of commits on a shared socket, which keeps its own `window_index` for this call.
   void record_busy_socket(uint64_t& window_index);

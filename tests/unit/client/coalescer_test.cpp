@@ -57,6 +57,13 @@ TEST_F(CoalescerTest, LengthensIntervalOnlyWhileManySharedSocketsAreBusy) {
   EXPECT_EQ(measure_interval(1), kTestInterval);
 }
 
+TEST_F(CoalescerTest, SlowLogOnSharedSocketBarelyDelaysOtherLogs) {
+  for (int count = 0; count < 100; ++count)
+    coalescer.record_confirmation(std::chrono::seconds(1), 1, /*is_socket_shared=*/true);
+  coalescer.dispatch_for_caller(now);
+  EXPECT_LE(coalescer.get_last_interval(), std::chrono::microseconds(400));
+}
+
 TEST_F(CoalescerTest, EarlyEndOfBurstWaitsOnlyForTheInterval) {
   EXPECT_TRUE(coalescer.end_burst(now + kTestInterval));
   EXPECT_EQ(wakeup_count, 1);
