@@ -131,6 +131,8 @@ class VolumeLoadCommand : public Command {
     options.add_option("--logs", log_count_, "The number of logs");
     options.add_option("--rate", rate_, "Commits per second, spread by Zipf");
     options.add_option("--hot-log-rate", hot_rate_, "Further commits per second on the coldest log");
+    options.add_flag("--bulk-log", has_bulk_log_,
+                     "Add a log that writes as much as its grant allows; its latency is not counted");
     options.add_option("--duration", duration_, "In simulated time");
     options.add_option("--seed", options_.random_seed, "Selects the arrivals");
     options.add_size_option("--node-budget", options_.node_budget, "The size of the volume");
@@ -141,7 +143,7 @@ class VolumeLoadCommand : public Command {
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(auto directory, open_data_directory(directory_));
     TimedFileSystem files(std::move(directory));
-    logs_.resize(log_count_);
+    logs_.resize(log_count_ + (has_bulk_log_ ? 1 : 0));
     RWAL_RETURN_IF_ERROR(open_volume(files));
     while (volume_->needs_growth()) {
       RWAL_RETURN_IF_ERROR(volume_->grow_file());
@@ -185,6 +187,7 @@ class VolumeLoadCommand : public Command {
       if (!volume_->has_pending_work()) device.now = std::max(device.now, arrival_time);
       for (; arrival_time <= device.now; arrival_time += Duration(std::llround(draw_interval(random))))
         logs_[draw_log(random)].unsealed_times.push_back(arrival_time);
+      if (has_bulk_log_) add_bulk_commits(device.now);
       for (StoreHandle handle = 0; handle < logs_.size(); ++handle) seal_batches(handle, device.now);
       const uint64_t old_bytes = device.unsynced_bytes;
       RWAL_RETURN_IF_ERROR(volume_->grow_file());
@@ -192,6 +195,12 @@ class VolumeLoadCommand : public Command {
       RWAL_RETURN_IF_ERROR(flush_volume(device));
     }
     return {};
+  }
+
+  void add_bulk_commits(Duration now) {
+    LoadedLog& log = logs_.back();
+    const uint64_t window_count = std::min(log.state.get_writable_bytes() / 4, 8 * kMiB) / kKiB;
+    log.unsealed_times.assign(subtract_saturating(window_count, log.pending_times.size()), now);
   }
 
   void seal_batches(StoreHandle handle, Duration now) {
@@ -253,7 +262,7 @@ class VolumeLoadCommand : public Command {
     std::vector<Duration> all;
     std::vector<Duration> pool;
     double worst_p99_ms = 0;
-    for (LoadedLog& log : logs_) {
+    for (const LoadedLog& log : std::span(logs_).first(log_count_)) {
       all.insert(all.end(), log.latencies.begin(), log.latencies.end());
       pool.insert(pool.end(), log.latencies.begin(), log.latencies.end());
       if (pool.size() < kMinPoolSize) continue;
@@ -271,6 +280,7 @@ class VolumeLoadCommand : public Command {
         static_cast<double>(device.byte_count - growth_bytes_) / stored_bytes,
         static_cast<double>(device.byte_count) / stored_bytes,
         static_cast<double>(device.write_count) / seconds, static_cast<double>(device.sync_count) / seconds);
+    fmt::print("stored_bytes_per_second={:.0f} ", stored_bytes / seconds);
     fmt::print("flush_cores={:.3f} batches_per_second={:.0f} grown_bytes={} min_writable_bytes={}\n",
                to_seconds(cpu_time_) / seconds, static_cast<double>(batch_count_) / seconds, growth_bytes_,
                min_writable_bytes_);
@@ -280,6 +290,7 @@ class VolumeLoadCommand : public Command {
   uint64_t log_count_ = 250;
   double rate_ = 87'500;
   double hot_rate_ = 0;
+  bool has_bulk_log_ = false;
   Duration duration_ = 30s;
   VolumeOptions options_{.node_budget = 4'000'000'000, .random_seed = 1};
 

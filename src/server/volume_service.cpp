@@ -11,9 +11,10 @@ constexpr Duration kVolumeScrubInterval = std::chrono::milliseconds(200);
 /// Bounds how long damage to the journal, the table or a superblock can stay on the disk.
 constexpr Duration kVolumeCheckpointInterval = std::chrono::minutes(1);
 
-/// Returns the size of a flush whose fixed cost is a quarter of its time, at 1000 MB/s.
+/// Returns the size of a flush whose fixed cost is a third of its time, at 1000 MB/s. A commit of a small log
+/// can wait for two such flushes.
 uint64_t derive_max_flush_bytes(Duration small_flush_duration) {
-  return std::clamp<uint64_t>(3 * small_flush_duration.count(), kMiB, 16 * kMiB);
+  return std::clamp<uint64_t>(2 * small_flush_duration.count(), kMiB, 16 * kMiB);
 }
 
 }  // namespace

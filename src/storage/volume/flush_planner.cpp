@@ -9,6 +9,7 @@ Volume::FlushPlanner::FlushPlanner(Volume& volume, uint64_t max_bytes)
       layout_(volume.layout_),
       flush_number_(volume.journal_.get_end().flush_number),
       max_bytes_(max_bytes),
+      growth_bytes_(std::exchange(volume.unsynced_growth_bytes_, 0)),
       max_record_bytes_(layout_.journal_bytes / 16),
       builder_(layout_, flush_number_),
       write_back_share_(max_bytes / 16) {}
@@ -21,8 +22,7 @@ bool Volume::FlushPlanner::plan_flush() {
   while (!write_backs.empty() &&
          (!stores.contains(write_backs.back()) || !holds_journal(stores[write_backs.back()])))
     write_backs.pop_back();
-  has_work_ =
-      std::exchange(volume_.is_sync_requested_, false) || checkpoint_writer.find_journal_start() != nullptr;
+  has_work_ = growth_bytes_ > 0 || checkpoint_writer.find_journal_start() != nullptr;
 
   add_pending_changes();
   // A store's first record precedes its commands.
@@ -79,8 +79,9 @@ void Volume::FlushPlanner::add_turns() {
       add_turn(*session, UINT64_MAX);
     }
   }
-  // Small stores and their write-backs never take the half that belongs to the large ones.
-  const uint64_t max_bytes = std::max(max_bytes_, builder_.get_byte_count() + max_bytes_ / 2);
+  // Small stores, write-backs and growth never take the half that belongs to the large ones.
+  const uint64_t max_bytes =
+      std::max(subtract_saturating(max_bytes_, growth_bytes_), builder_.get_byte_count() + max_bytes_ / 2);
   // What a store leaves of its equal share goes to the larger ones.
   const uint64_t share_bytes =
       (max_bytes - builder_.get_byte_count()) / std::max<size_t>(large_sessions.size(), 1);
@@ -112,8 +113,11 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
     builder_.write_runs(session.number, store, batches_, session.is_last_chunk_damaged());
   } else {
     for (Batch& batch : batches_) builder_.add_record(session.number, JournalBatch{std::move(batch)});
-    // Write-backs must keep up with the journal.
-    write_back_share_ += turn.batch_bytes;
+    // Write-backs must keep up with the journal, and overtake it before a blocking checkpoint is due.
+    write_back_share_ +=
+        turn.batch_bytes *
+        std::max<uint64_t>(
+            1, subtract_saturating(16 * volume_.journal_.get_used_bytes() / layout_.journal_bytes, 6));
   }
   if (turn.snapshot != nullptr) add_snapshot(session.number, *turn.snapshot);
   if (turn.truncation != nullptr) builder_.add_record(session.number, TruncateStore{turn.truncation->end});

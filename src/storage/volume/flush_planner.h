@@ -55,6 +55,7 @@ class Volume::FlushPlanner {
   const VolumeLayout& layout_;
   const uint64_t flush_number_;
   const uint64_t max_bytes_;
+  const uint64_t growth_bytes_;  ///< Prewrites that this flush syncs.
   const uint64_t max_record_bytes_;
   FlushBuilder builder_;
   uint64_t write_back_share_;  ///< No write-back starts once `write_back_bytes_` has reached it.

@@ -141,8 +141,8 @@ uint64_t SpaceManager::select_growth_bytes(bool is_busy) const {
   // On a full file system, the attempt shows when it has space again.
   if (urgency == 0 && !is_file_system_full_) return 0;
   if (!is_busy) return kMaxStepBytes;
-  return round_up_to_block(kMinStepBytes +
-                           static_cast<uint64_t>(urgency * urgency * (kMaxStepBytes - kMinStepBytes)));
+  return std::min(round_up_to_block(kMinStepBytes + static_cast<uint64_t>(urgency * urgency * kMaxStepBytes)),
+                  kMaxStepBytes / 2);
 }
 
 uint64_t SpaceManager::get_target_ungranted_count() const {

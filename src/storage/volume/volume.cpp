@@ -261,7 +261,7 @@ Result<bool> Volume::grow_file() {
   space_.set_file_system_full(!result);
   has_new_work_ = true;
   if (!result) return false;
-  is_sync_requested_ = true;
+  unsynced_growth_bytes_ += size;
   file_bytes_ += size;
   const uint64_t extent_count = layout_.get_extent_count(file_bytes_);
   for (uint64_t extent = layout_.get_extent_count(offset); extent < extent_count; ++extent)

@@ -65,9 +65,10 @@ class Volume {
   void submit_commands(std::span<StoreCommand> commands);
   /// See `StoragePort::repair_range`.
   void repair_range(StoreHandle handle, const DamagedRange& range, std::span<const Batch> batches);
-  /// Writes about `max_bytes` of the pending work with one sync, and reports each store whose state has
-  /// changed. After an error the process must end, except that after kNoSpace the call may be repeated.
-  Result<FlushResult> flush(uint64_t max_bytes = 3 * kMiB / 2);
+  /// Syncs about `max_bytes` of the pending work and of the file's growth at once, and reports each store
+  /// whose state has changed. After an error the process must end, except that after kNoSpace the call may be
+  /// repeated.
+  Result<FlushResult> flush(uint64_t max_bytes = kMiB);
 
   // Any number of threads may use these.
 
@@ -152,7 +153,7 @@ class Volume {
   std::vector<StoreSession*> report_queue_;
   std::vector<StoreNumber> write_back_queue_;  ///< The checkpoint in progress may wait for these.
   bool has_new_work_ = false;                  ///< Since the last flush, or that flush has left some.
-  bool is_sync_requested_ = false;
+  uint64_t unsynced_growth_bytes_ = 0;
   bool is_checkpoint_requested_ = false;
   uint64_t append_flush_number_ = 0;  ///< The last flush with a batch.
 

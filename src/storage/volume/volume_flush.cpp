@@ -22,10 +22,11 @@ Result<FlushResult> Volume::flush(uint64_t max_bytes) {
   review_space();
   result.stores = take_reports();
   // After a flush that had nothing to write, the queued commands wait for space.
-  has_new_work_ = is_sync_requested_ || (result.byte_count > 0 &&
-                                         (!queue_.empty() || !pending_changes_.empty() ||
-                                          is_checkpoint_requested_ || allocator_.get_released_count() > 0 ||
-                                          checkpoint_writer_.find_journal_start() != nullptr));
+  has_new_work_ =
+      unsynced_growth_bytes_ > 0 ||
+      (result.byte_count > 0 &&
+       (!queue_.empty() || !pending_changes_.empty() || is_checkpoint_requested_ ||
+        allocator_.get_released_count() > 0 || checkpoint_writer_.find_journal_start() != nullptr));
   return result;
 }
 
