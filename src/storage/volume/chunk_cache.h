@@ -9,7 +9,7 @@ namespace rwal {
 
 /// The last few chunks that were much larger than their read. In a large volume, a sequential reader would
 /// otherwise read each chunk many times.
-class ChunkCache {
+class VolumeChunkCache {
  public:
   /// Returns null unless the cache has exactly the present batches of `chunk`.
   [[nodiscard]] const std::vector<Batch>* find_batches(const ChunkBounds& chunk) const {

@@ -158,7 +158,7 @@ class Volume {
   uint64_t append_flush_number_ = 0;  ///< The last flush with a batch.
 
   ScrubCursor scrub_cursor_;
-  ChunkCache chunk_cache_;
+  VolumeChunkCache chunk_cache_;
 };
 
 }  // namespace rwal
