@@ -130,12 +130,18 @@ struct FormatVersionRecord {
   uint32_t format_version = kMinFormatVersion;
 };
 
-using ControlRecord =
-    std::variant<EpochStartRecord, WriterOpenRecord, WriterCloseRecord, CheckpointRecord,
-                 ConsumerRemovalRecord, TrimRecord, ArchiveRecord, ArchiveOverrideRecord, NodeRecord,
-                 TimeResetRecord, RelatedBranch, RequestRecord, NodePurgeRecord, ConsumerOwnerRecord,
-                 WriterRemovalRecord, SwitchoverRecord, ArchiveRewindRecord, LegacyDigestRecord,
-                 ArchiveExpiryRecord, FormatVersionRecord, EnginePrefixRecord, EngineConsumerRecord>;
+/// No commit follows in the log `log_id`, which `rwal log delete` is about to delete. A copy has another id.
+struct SealRecord {
+  LogId log_id;
+  Lsn last_lsn;
+};
+
+using ControlRecord = std::variant<EpochStartRecord, WriterOpenRecord, WriterCloseRecord, CheckpointRecord,
+                                   ConsumerRemovalRecord, TrimRecord, ArchiveRecord, ArchiveOverrideRecord,
+                                   NodeRecord, TimeResetRecord, RelatedBranch, RequestRecord, NodePurgeRecord,
+                                   ConsumerOwnerRecord, WriterRemovalRecord, SwitchoverRecord,
+                                   ArchiveRewindRecord, LegacyDigestRecord, ArchiveExpiryRecord,
+                                   FormatVersionRecord, EnginePrefixRecord, EngineConsumerRecord, SealRecord>;
 
 struct EpochHistoryEntry {
   Epoch epoch;

@@ -30,6 +30,7 @@ RWAL_DEFINE_FIELDS(ConsumerOwnerRecord, (1, consumer), (2, owner));
 RWAL_DEFINE_FIELDS(WriterRemovalRecord, (1, name));
 RWAL_DEFINE_FIELDS(SwitchoverRecord, (1, node));
 RWAL_DEFINE_FIELDS(FormatVersionRecord, (1, format_version));
+RWAL_DEFINE_FIELDS(SealRecord, (1, log_id), (2, last_lsn));
 RWAL_DEFINE_FIELDS(PrefixPeriod, (1, first_lsn), (2, commit_prefix));
 RWAL_DEFINE_FIELDS(EnginePrefixRecord, (1, engine), (2, period));
 RWAL_DEFINE_FIELDS(EngineConsumerRecord, (1, engine), (2, consumer));
@@ -41,6 +42,6 @@ RWAL_DEFINE_TYPES(ControlRecord, (1, EpochStartRecord), (2, WriterOpenRecord), (
                   (11, RequestRecord), (12, NodePurgeRecord), (13, ConsumerOwnerRecord),
                   (14, WriterRemovalRecord), (15, SwitchoverRecord), (16, ArchiveRewindRecord),
                   (17, LegacyDigestRecord), (18, ArchiveExpiryRecord), (31, FormatVersionRecord),
-                  (40, EnginePrefixRecord), (41, EngineConsumerRecord));
+                  (40, EnginePrefixRecord), (41, EngineConsumerRecord), (60, SealRecord));
 
 }  // namespace rwal

@@ -33,10 +33,14 @@ std::string encode_catalog_head(const CatalogHead& head) {
     nodes[name] = {
         {"rack", node.rack}, {"address", node.address}, {"is_draining", node.state == NodeState::kDraining}};
   }
+  json tombstones = json::object();
+  for (const auto& [log_id, waiting_nodes] : head.tombstones)
+    tombstones[format_log_id(log_id)] = waiting_nodes;
   return json{{"version", kCatalogFormatVersion},
               {"generation", head.generation},
               {"checksum", head.checksum},
-              {"nodes", nodes}}
+              {"nodes", nodes},
+              {"tombstones", tombstones}}
       .dump();
 }
 
@@ -47,6 +51,8 @@ Result<CatalogHead> decode_catalog_head(std::string_view text) {
       head.nodes[name] = {node.at("rack"), node.at("address"),
                           node.at("is_draining") ? NodeState::kDraining : NodeState::kActive};
     }
+    for (const auto& [log_id, waiting_nodes] : value.at("tombstones").items())
+      head.tombstones[LogId{std::stoull(log_id, nullptr, 16)}] = waiting_nodes;
     return head;
   });
 }

@@ -12,6 +12,7 @@ struct CatalogHead {
   uint64_t generation = 0;
   uint64_t checksum = 0;  ///< See `compute_logs_checksum`.
   std::map<std::string, CatalogNode> nodes;
+  Tombstones tombstones;
 };
 
 std::string encode_catalog_head(const CatalogHead& head);

@@ -15,7 +15,7 @@ constexpr std::string_view kCatalogKeyRoot = "/rwal/logs/";
 /// The transport limits a response to 1 MiB.
 constexpr size_t kCatalogKeysPerPage = 512;
 /// etcd's default `--max-txn-ops` of 128 limits the sum of the widths of a transaction and of a nested one.
-constexpr size_t kPutsPerNestedTransaction = 64;
+constexpr size_t kOperationsPerNestedTransaction = 64;
 
 struct KeyValue {
   std::string key;
@@ -55,16 +55,9 @@ std::string encode_prefix_end(std::string prefix) {
   return encode_base64(prefix);
 }
 
-json create_put(const std::string& key, const std::string& value) {
-  return {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
-}
-
-json nest_puts(std::vector<json> puts) {
-  json transactions = json::array();
-  for (size_t index = 0; index < puts.size(); ++index)
-    transactions[index / kPutsPerNestedTransaction]["request_txn"]["success"].push_back(
-        std::move(puts[index]));
-  return transactions;
+std::string encode_head(const Catalog& catalog) {
+  return encode_catalog_head(
+      {catalog.generation, compute_logs_checksum(catalog.logs), catalog.nodes, catalog.tombstones});
 }
 
 }  // namespace
@@ -84,7 +77,7 @@ Result<void> CatalogStore::refresh_catalog() {
   const Result<CatalogHead> head =
       response.entries.empty() ? CatalogHead{} : decode_catalog_head(stored.value);
   if (!head) return make_error(head.error().code, "etcd key {}: {}", stored.key, head.error().message);
-  Catalog catalog{catalog_->cluster_name, head->generation, head->nodes};
+  Catalog catalog{catalog_->cluster_name, head->generation, head->nodes, {}, head->tombstones};
   const auto matches_head = [&] { return compute_logs_checksum(catalog.logs) == head->checksum; };
   // The changed keys do not suffice after a deletion, or if etcd was restored from a backup.
   const bool reads_changes = head_revision_ > 0 && stored.revision > head_revision_;
@@ -125,44 +118,94 @@ Result<void> CatalogStore::read_logs(int64_t min_revision, int64_t revision, Cat
 
 Result<void> CatalogStore::swap_catalog(const Catalog& target) {
   RWAL_RETURN_IF_ERROR(check_integrity());
-  Catalog next{catalog_->cluster_name, catalog_->generation + 1, target.nodes, catalog_->logs};
-  std::vector<json> puts;
+  Catalog next{catalog_->cluster_name, catalog_->generation + 1, target.nodes, catalog_->logs,
+               target.tombstones};
+  std::vector<KeyOperation> operations;
+  add_deletions(*catalog_, target, operations);
+  std::erase_if(next.logs, [&](const auto& entry) { return !target.logs.contains(entry.first); });
   size_t changed_count = 0;
   for (const auto& [log_name, log] : target.logs) {
     if (changed_count == kMaxLogsPerSwap) break;
     const CatalogLog previous = std::exchange(next.logs[log_name], log);
     if (previous == log) continue;
     ++changed_count;
-    puts.push_back(create_put(get_log_key_prefix() + log_name, encode_catalog_log(log)));
+    operations.push_back({get_log_key_prefix() + log_name, encode_catalog_log(log)});
     if (previous.log_id == log.log_id) continue;
     const EpochRecord record{.log_id = log.log_id, .initial_format_version = kClusterFormatVersion};
-    puts.push_back(create_put(std::string(kCatalogKeyRoot) + format_record_name(next.cluster_name, log_name),
-                              encode_stored_record({record, /*write_id=*/log.log_id.value})));
+    operations.push_back(
+        {get_record_key(log_name), encode_stored_record({record, /*write_id=*/log.log_id.value})});
   }
-  std::string head_text =
-      encode_catalog_head({next.generation, compute_logs_checksum(next.logs), next.nodes});
-  puts.push_back(create_put(get_head_key(), head_text));
-
-  json comparison = {{"key", encode_base64(get_head_key())},
-                     {"target", "MOD"},
-                     {"result", "EQUAL"},
-                     {"mod_revision", std::to_string(head_revision_)}};
+  std::string head_text = encode_head(next);
+  operations.push_back({get_head_key(), head_text});
   // If only the head is lost, a new catalog must not replace the epoch records of the old one.
-  if (head_revision_ == 0)
-    comparison.update({{"key", encode_base64(key_prefix_)}, {"range_end", encode_prefix_end(key_prefix_)}});
-  const json request = {{"compare", json::array({comparison})}, {"success", nest_puts(std::move(puts))}};
-  RWAL_ASSIGN_OR_RETURN(const CatalogResponse response,
-                        post_catalog_request(session_, "/v3/kv/txn", request));
-  if (response.has_succeeded) {
+  RWAL_ASSIGN_OR_RETURN(const auto revision,
+                        execute_transaction(operations, /*requires_no_keys=*/head_revision_ == 0));
+  if (revision) {
     catalog_ = std::make_shared<Catalog>(std::move(next));
     head_text_ = std::move(head_text);
-    head_revision_ = response.revision;
+    head_revision_ = *revision;
     return {};
   }
   RWAL_RETURN_IF_ERROR(refresh_catalog());
   if (head_revision_ > 0) return {};
   return make_error(ErrorCode::kCorruption, "etcd has keys below {}, but not {}; run `rwal etcd rebuild`",
                     key_prefix_, get_head_key());
+}
+
+Result<void> CatalogStore::replace_catalog(const Catalog& target) {
+  // Without a head, the copy is empty, but entries may remain.
+  Catalog stored = *catalog_;
+  RWAL_RETURN_IF_ERROR(read_logs(/*min_revision=*/0, /*revision=*/0, stored));
+  std::vector<KeyOperation> operations;
+  add_deletions(stored, target, operations);
+  for (const auto& [log_name, log] : target.logs)
+    operations.push_back({get_log_key_prefix() + log_name, encode_catalog_log(log)});
+  operations.push_back({get_head_key(), encode_head(target)});
+  for (std::span<const KeyOperation> rest = operations; !rest.empty();) {
+    const size_t count = std::min(rest.size(), kMaxLogsPerSwap);
+    RWAL_ASSIGN_OR_RETURN(const auto revision, execute_transaction(rest.first(count)));
+    if (!revision)
+      return make_error(ErrorCode::kAlreadyExists, "another process has changed {}; repeat this command",
+                        get_head_key());
+    rest = rest.subspan(count);
+  }
+  return {};
+}
+
+void CatalogStore::add_deletions(const Catalog& stored, const Catalog& target,
+                                 std::vector<KeyOperation>& operations) const {
+  for (const auto& [log_name, log] : stored.logs) {
+    if (target.logs.contains(log_name)) continue;
+    operations.push_back({get_log_key_prefix() + log_name});
+    operations.push_back({get_record_key(log_name)});
+  }
+}
+
+Result<std::optional<int64_t>> CatalogStore::execute_transaction(std::span<const KeyOperation> operations,
+                                                                 bool requires_no_keys) {
+  json comparison = {{"key", encode_base64(get_head_key())},
+                     {"target", "MOD"},
+                     {"result", "EQUAL"},
+                     {"mod_revision", std::to_string(head_revision_)}};
+  if (requires_no_keys)
+    comparison.update({{"key", encode_base64(key_prefix_)}, {"range_end", encode_prefix_end(key_prefix_)}});
+  json transactions = json::array();
+  for (size_t index = 0; index < operations.size(); ++index) {
+    const auto& [key, value] = operations[index];
+    json& operation =
+        transactions[index / kOperationsPerNestedTransaction]["request_txn"]["success"].emplace_back();
+    json& arguments = operation[value ? "request_put" : "request_delete_range"];
+    arguments["key"] = encode_base64(key);
+    if (value) arguments["value"] = encode_base64(*value);
+  }
+  const json request = {{"compare", json::array({comparison})}, {"success", std::move(transactions)}};
+  RWAL_ASSIGN_OR_RETURN(const CatalogResponse response,
+                        post_catalog_request(session_, "/v3/kv/txn", request));
+  return response.has_succeeded ? std::optional(response.revision) : std::nullopt;
+}
+
+std::string CatalogStore::get_record_key(const std::string& log_name) const {
+  return std::string(kCatalogKeyRoot) + format_record_name(catalog_->cluster_name, log_name);
 }
 
 RecordResults CatalogStore::read_records(const std::vector<std::string>& record_names) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "metadata/catalog_codec.h"
 #include "metadata/etcd_session.h"
@@ -23,10 +24,14 @@ class CatalogStore {
   /// Makes the copy current, linearizably. An unchanged catalog costs the read of one key.
   Result<void> refresh_catalog();
   /// Stores the nodes of `target`, and the first `kMaxLogsPerSwap` of its logs that differ, as the next
-  /// generation. The same transaction creates the epoch record of each new log. If etcd no longer
-  /// has the copy, it only refreshes that. The caller then computes its `target` again.
+  /// generation. The same transaction creates the epoch record of each new log, and deletes that of each
+  /// missing one. If etcd no longer has the copy, it only refreshes that. The caller then computes its
+  /// `target` again.
   Result<void> swap_catalog(const Catalog& target);
 
+  /// Replaces all that etcd has by `target`, with its generation, and creates no epoch record. Nodes see none
+  /// of it before the last of several requests. Fails with kAlreadyExists if etcd no longer has the copy.
+  Result<void> replace_catalog(const Catalog& target);
   /// Reads epoch records linearizably.
   RecordResults read_records(const std::vector<std::string>& record_names);
 
@@ -36,8 +41,20 @@ class CatalogStore {
   [[nodiscard]] Result<void> check_integrity() const;
 
  private:
-  /// Adds the logs that have changed after `min_revision`, as of `revision`.
+  struct KeyOperation {
+    std::string key;
+    std::optional<std::string> value;  ///< Absent for a deletion.
+  };
+
+  /// Adds the logs that have changed after `min_revision`, as of `revision`, or with 0 of now.
   Result<void> read_logs(int64_t min_revision, int64_t revision, Catalog& catalog);
+  /// Executes `operations` atomically if etcd has the head of the copy. Returns the new revision, or nothing.
+  Result<std::optional<int64_t>> execute_transaction(std::span<const KeyOperation> operations,
+                                                     bool requires_no_keys = false);
+  /// Appends the deletions of the logs of `stored` that `target` lacks.
+  void add_deletions(const Catalog& stored, const Catalog& target,
+                     std::vector<KeyOperation>& operations) const;
+  [[nodiscard]] std::string get_record_key(const std::string& log_name) const;
   [[nodiscard]] std::string get_head_key() const { return key_prefix_ + "catalog"; }
   [[nodiscard]] std::string get_log_key_prefix() const { return key_prefix_ + "entries/"; }
 

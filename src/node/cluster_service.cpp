@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "config/config.h"
+#include "format/tagged_codec.h"
+#include "placement/catalog_schema.h"
 #include "protocol/authorization.h"
 #include "replica/routing/message_checks.h"
 
@@ -158,12 +160,20 @@ Result<void> ClusterService::start_call(const Call& call, const CreateLogs& requ
 }
 
 Result<void> ClusterService::start_call(const Call& call, const GetNodeSummary& request) {
-  if (request.requires_all_logs) RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
+  if (request.requires_all_logs || (request.includes_catalog && context_.catalog->generation > 0))
+    RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
   summarizer_.request_summary(
       [this, sender = call.sender](const HostedReplica& hosted) {
         return sender.covers_log(hosted.get_log_name(), context_.options.log_name);
       },
-      [this, call](NodeSummary summary) { finish_call(call, std::move(summary)); });
+      [this, call, request, catalog = context_.catalog](NodeSummary summary) {
+        if (request.includes_catalog) {
+          summary.catalog_generation = catalog->generation;
+          summary.encoded_catalog = encode_tagged(*catalog);
+          summary.highest_generation = tracker_.get_highest_generation();
+        }
+        finish_call(call, std::move(summary));
+      });
   return {};
 }
 
@@ -176,6 +186,18 @@ Result<void> ClusterService::start_call(const Call& call, const SetLogSettings& 
   return submit_change(call, [request](Catalog& catalog) {
     return set_log_settings(catalog, request.log_name, request.log_budget, request.primary_rack);
   });
+}
+
+Result<void> ClusterService::start_call(const Call& call, const DeleteLog& request) {
+  RWAL_RETURN_IF_ERROR(check_log_access(call, {request.log_name}));
+  const HostedReplica* hosted = context_.replicas.find_by_name(request.log_name);
+  if (hosted == nullptr || !hosted->is_started() || hosted->get_log_id() != request.log_id ||
+      !hosted->get_replica().is_sealed()) {
+    return make_error(ErrorCode::kUnavailable, "node={} has no sealed replica of log_id={:016x}",
+                      context_.options.node, request.log_id);
+  }
+  return submit_change(
+      call, [request](Catalog& catalog) { return delete_log(catalog, request.log_name, request.log_id); });
 }
 
 Result<void> ClusterService::start_call(const Call& call, const AddNode& request) {

@@ -52,6 +52,7 @@ class ClusterService final : public NodeService {
   Result<void> start_call(const Call& call, const CreateLogs& request);
   Result<void> start_call(const Call& call, const GetNodeSummary& request);
   Result<void> start_call(const Call& call, const SetLogSettings& request);
+  Result<void> start_call(const Call& call, const DeleteLog& request);
   Result<void> start_call(const Call& call, const AddNode& request);
   Result<void> start_call(const Call& call, const SetNodeState& request);
   Result<void> start_call(const Call& call, const RemoveNode& request);

@@ -75,7 +75,7 @@ class Node {
   ReplicaLauncher launcher_{context_};
   CatalogTracker catalog_tracker_{context_, std::bind_front(&Node::handle_catalog, this)};
   ReplicaSummarizer summarizer_{context_, cluster_options_};
-  PlacementService placement_{context_, cluster_options_, catalog_tracker_};
+  PlacementService placement_{context_, cluster_options_, catalog_tracker_, launcher_};
   ReplicaRemover remover_{context_, catalog_tracker_, launcher_};
   ClusterService cluster_service_{context_, cluster_options_, catalog_tracker_, summarizer_, placement_};
   HealthMonitor health_monitor_{context_, catalog_tracker_};

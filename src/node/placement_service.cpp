@@ -33,16 +33,19 @@ void PlacementService::advance() {
   std::map<std::string, LogId> finished_logs = list_synchronized_targets();
   const bool is_planned =
       std::exchange(planned_input_, input) == input && planned_generation_ == context_.catalog->generation;
-  if (finished_logs.empty() && (!input || is_planned)) return;
+  std::vector<LogId> deleted_ids = list_applied_tombstones();
+  if (finished_logs.empty() && deleted_ids.empty() && (!input || is_planned)) return;
 
   planned_generation_ = context_.catalog->generation;
   is_change_pending_ = true;
-  const auto change = [node = context_.options.node, finished_logs = std::move(finished_logs), input,
+  const auto change = [node = context_.options.node, finished_logs = std::move(finished_logs),
+                       deleted_ids = std::move(deleted_ids), input,
                        known_nodes = context_.catalog->nodes](Catalog& catalog) -> Result<void> {
     for (const auto& [log_name, log_id] : finished_logs) {
       const auto log = catalog.logs.find(log_name);
       if (log != catalog.logs.end() && log->second.log_id == log_id) finish_move(log->second, node);
     }
+    acknowledge_tombstones(catalog, node, deleted_ids);
     // `input` says nothing about a node that was added meanwhile.
     if (input && catalog.nodes == known_nodes) plan_moves(catalog, *input);
     return {};
@@ -56,7 +59,7 @@ void PlacementService::advance() {
 }
 
 TimePoint PlacementService::get_next_deadline() const {
-  const bool has_work = context_.environment.catalog != nullptr && !context_.catalog->logs.empty();
+  const bool has_work = context_.environment.catalog != nullptr && context_.catalog->generation > 0;
   return has_work && !is_change_pending_ ? evaluation_time_ : TimePoint::max();
 }
 
@@ -104,6 +107,15 @@ std::map<std::string, LogId> PlacementService::list_synchronized_targets() const
       logs.emplace(log_name, log_id);
   }
   return logs;
+}
+
+std::vector<LogId> PlacementService::list_applied_tombstones() const {
+  std::vector<LogId> log_ids;
+  for (const auto& [log_id, nodes] : context_.catalog->tombstones) {
+    if (std::ranges::count(nodes, context_.options.node) > 0 && !launcher_.may_have_data(log_id))
+      log_ids.push_back(log_id);
+  }
+  return log_ids;
 }
 
 }  // namespace rwal

@@ -1,20 +1,23 @@
 #pragma once
 
 #include "node/catalog_tracker.h"
+#include "node/replica_launcher.h"
 #include "node/role_balancer.h"
 #include "placement/controller.h"
 
 namespace rwal {
 
 /// A node's part in moving replicas. It ends each move to this node once the replica is synchronized,
-/// restores the preferred roles of its logs, and runs the controller while this node is elected.
+/// acknowledges tombstones, restores the preferred roles of its logs, and runs the controller while this node
+/// is elected.
 ///
 /// The elected node is the first active one that a majority can reach. Each change is a compare-and-swap, so
 /// a second controller is harmless, and a successor needs no state.
 class PlacementService final : public NodeService {
  public:
-  PlacementService(const NodeContext& context, const ClusterOptions& options, CatalogTracker& tracker)
-      : context_(context), options_(options), tracker_(tracker) {}
+  PlacementService(const NodeContext& context, const ClusterOptions& options, CatalogTracker& tracker,
+                   const ReplicaLauncher& launcher)
+      : context_(context), options_(options), tracker_(tracker), launcher_(launcher) {}
 
   // It has no connections.
   [[nodiscard]] bool accepts_hello(const Message& /*hello*/) const override { return false; }
@@ -35,10 +38,12 @@ class PlacementService final : public NodeService {
 
   [[nodiscard]] bool is_elected(const ControllerInput& input) const;
   [[nodiscard]] std::map<std::string, LogId> list_synchronized_targets() const;
+  [[nodiscard]] std::vector<LogId> list_applied_tombstones() const;
 
   const NodeContext& context_;
   const ClusterOptions& options_;
   CatalogTracker& tracker_;
+  const ReplicaLauncher& launcher_;
   RoleBalancer roles_{context_};
   TimePoint role_time_;
   std::map<std::string, Contact> contacts_;

@@ -21,6 +21,7 @@ void ReplicaLauncher::apply_catalog() {
   const bool have_nodes_changed = std::exchange(known_nodes_, catalog.nodes) != catalog.nodes;
   // With another address, this process may belong to a copy of the cluster.
   const bool creates_replicas = !is_shutting_down_ && !find_foreign_address();
+  if (creates_replicas) apply_tombstones();
   for (const auto& [log_name, log] : catalog.logs) {
     if (const auto replica = replicas_.find(log.log_id); replica != replicas_.end()) {
       update_replica(replica->second, log, have_nodes_changed);
@@ -39,6 +40,19 @@ void ReplicaLauncher::load_volume_contents() {
     if (!key.starts_with(kRemovedEpochPrefix)) continue;
     if (const Result<LogId> log_id = parse_log_id(key.substr(kRemovedEpochPrefix.size())))
       removed_epochs_[*log_id] = {parse_unsigned(value).value_or(0)};
+  }
+}
+
+void ReplicaLauncher::apply_tombstones() {
+  for (const auto& [log_id, nodes] : context_.catalog->tombstones) {
+    if (suspended_ids_.contains(log_id)) continue;
+    if (const auto replica = replicas_.find(log_id); replica != replicas_.end()) {
+      if (!context_.replicas.find_replica(replica->second.id)->is_started()) continue;
+      stop_replica(log_id);
+    }
+    if (removed_epochs_.erase(log_id) == 0 && !stored_ids_.contains(log_id)) continue;
+    suspended_ids_.insert(log_id);
+    delete_store("log_id=" + format_log_id(log_id), log_id, /*removed_epoch=*/"");
   }
 }
 
@@ -124,6 +138,7 @@ HostedReplica* ReplicaLauncher::handle_store_opened(ReplicaId id, const Result<O
     if (const CatalogLog* log = context_.catalog->find_log(hosted.get_log_name(), hosted.get_log_id());
         log != nullptr && id != kInitialReplicaId)
       update_replica(replicas_.at(log->log_id), *log, /*have_nodes_changed=*/true);
+    if (context_.catalog->tombstones.contains(hosted.get_log_id())) retry_time_ = context_.now;
     return &hosted;
   }
   if (open_errors_.insert_or_assign(hosted.get_log_name(), store.error()).second) {
@@ -154,16 +169,19 @@ void ReplicaLauncher::resume_replica(LogId log_id) {
 
 void ReplicaLauncher::delete_replica(const std::string& log_name, LogId log_id, Epoch active_epoch) {
   removed_epochs_[log_id] = active_epoch;
-  NodeProperties properties{
-      {std::string(kRemovedEpochPrefix) + format_log_id(log_id), fmt::to_string(active_epoch)}};
-  context_.environment.volume->delete_store(
-      log_id, std::move(properties), [this, log_name, log_id](const Result<void>& result) {
-        if (result) {
-          stored_ids_.erase(log_id);
-          context_.environment.observer.log(Severity::kInfo, "log_name={}: deleted the replica", log_name);
-        }
-        resume_replica(log_id);
-      });
+  delete_store("log_name=" + log_name, log_id, fmt::to_string(active_epoch));
+}
+
+void ReplicaLauncher::delete_store(const std::string& description, LogId log_id,
+                                   const std::string& removed_epoch) {
+  NodeProperties properties{{std::string(kRemovedEpochPrefix) + format_log_id(log_id), removed_epoch}};
+  const auto handle_result = [this, description, log_id](const Result<void>& result) {
+    suspended_ids_.erase(log_id);
+    retry_time_ = std::min(retry_time_, context_.now + (result ? Duration{} : kOpenRetryInterval));
+    if (result && stored_ids_.erase(log_id) > 0)
+      context_.environment.observer.log(Severity::kInfo, "{}: deleted the replica", description);
+  };
+  context_.environment.volume->delete_store(log_id, std::move(properties), handle_result);
 }
 
 void ReplicaLauncher::advance() {

@@ -14,7 +14,7 @@ class ReplicaLauncher {
       : context_(context), random_(context.options.random_seed) {}
 
   /// Creates each replica that the catalog places on this node, or whose data this node has, and passes
-  /// changed entries to the existing ones. Never stops one.
+  /// changed entries to the existing ones. Stops and deletes only those with a tombstone.
   void apply_catalog();
   /// Returns the replica if it has started. After an error it is destroyed, and created again later.
   HostedReplica* handle_store_opened(ReplicaId id, const Result<OpenedStore>& store);
@@ -29,6 +29,10 @@ class ReplicaLauncher {
   void resume_replica(LogId log_id);
   /// Deletes the data of a suspended replica. A later one refuses a record that precedes `active_epoch`.
   void delete_replica(const std::string& log_name, LogId log_id, Epoch active_epoch);
+  /// Returns false once this node durably has nothing of `log_id`.
+  [[nodiscard]] bool may_have_data(LogId log_id) const {
+    return stored_ids_.contains(log_id) || suspended_ids_.contains(log_id) || find_foreign_address();
+  }
 
   /// Retries the stores that could not be opened.
   void advance();
@@ -43,6 +47,8 @@ class ReplicaLauncher {
   };
 
   void load_volume_contents();
+  void apply_tombstones();
+  void delete_store(const std::string& description, LogId log_id, const std::string& removed_epoch);
   void create_replica(const CatalogLog& log);
   void update_replica(LaunchedReplica& replica, const CatalogLog& log, bool have_nodes_changed);
   void stop_replica(LogId log_id);

@@ -62,12 +62,16 @@ struct CatalogLog {
   friend bool operator==(const CatalogLog&, const CatalogLog&) = default;
 };
 
+/// By `log_id`: the nodes that have not yet reported that they have no data of that deleted log.
+using Tombstones = std::map<LogId, std::vector<std::string>>;
+
 /// Omits the cluster's *initial log*, which `rwal init` creates as `log_name` on all configured nodes.
 struct Catalog {
   std::string cluster_name;
   uint64_t generation = 0;  ///< Increases with each change. Zero before the first one.
   std::map<std::string, CatalogNode> nodes;
   std::map<std::string, CatalogLog> logs;  ///< By `log_name`.
+  Tombstones tombstones;                   ///< Only these delete the last replicas of a log.
 
   [[nodiscard]] const CatalogLog* find_log(const std::string& log_name, LogId log_id) const {
     const auto entry = logs.find(log_name);

@@ -68,6 +68,29 @@ Result<void> set_log_settings(Catalog& catalog, const std::string& log_name,
   return {};
 }
 
+Result<void> delete_log(Catalog& catalog, const std::string& log_name, LogId log_id) {
+  // Each node reads the tombstones once a second.
+  constexpr size_t kMaxTombstoneCount = 1000;
+  if (catalog.find_log(log_name, log_id) == nullptr) return {};
+  if (catalog.tombstones.size() >= kMaxTombstoneCount) {
+    return make_error(ErrorCode::kNoSpace, "log_count={} deletions wait for node={}; start or remove it",
+                      catalog.tombstones.size(), catalog.tombstones.begin()->second.front());
+  }
+  catalog.logs.erase(log_name);
+  // A node that the entry no longer lists may still have a replica.
+  for (const auto& [name, node] : catalog.nodes) catalog.tombstones[log_id].push_back(name);
+  return {};
+}
+
+void acknowledge_tombstones(Catalog& catalog, const std::string& node, const std::vector<LogId>& log_ids) {
+  for (const LogId log_id : log_ids) {
+    const auto tombstone = catalog.tombstones.find(log_id);
+    if (tombstone == catalog.tombstones.end()) continue;
+    std::erase(tombstone->second, node);
+    if (tombstone->second.empty()) catalog.tombstones.erase(tombstone);
+  }
+}
+
 Result<void> add_node(Catalog& catalog, const std::string& name, const std::string& rack,
                       const std::string& address) {
   RWAL_RETURN_IF_ERROR(validate_identifier(name));
@@ -117,6 +140,9 @@ Result<void> remove_node(Catalog& catalog, const std::string& name) {
                       replica_count);
   }
   catalog.nodes.erase(name);
+  std::vector<LogId> deleted_ids;
+  for (const auto& [log_id, nodes] : catalog.tombstones) deleted_ids.push_back(log_id);
+  acknowledge_tombstones(catalog, name, deleted_ids);
   return {};
 }
 

@@ -24,6 +24,11 @@ Result<void> set_log_settings(Catalog& catalog, const std::string& log_name,
                               std::optional<uint64_t> log_budget,
                               const std::optional<std::string>& primary_rack);
 
+/// Replaces the log by its tombstone. Succeeds if the catalog does not have `log_id`.
+Result<void> delete_log(Catalog& catalog, const std::string& log_name, LogId log_id);
+/// Records that `node` has no data of `log_ids`, and drops each tombstone that no node needs any more.
+void acknowledge_tombstones(Catalog& catalog, const std::string& node, const std::vector<LogId>& log_ids);
+
 /// Adds a node, or changes its address or rack. An existing node keeps its rack if `rack` is empty.
 Result<void> add_node(Catalog& catalog, const std::string& name, const std::string& rack,
                       const std::string& address);

@@ -24,7 +24,8 @@ AccessRole get_required_role(const Type& /*message*/) {
   }
   if (OneOf<Type, StartSwitchover, UpgradeFormat, TimeResetRecord, ConsumerRemovalRecord, ConsumerOwnerRecord,
             WriterRemovalRecord, NodePurgeRecord, ArchiveOverrideRecord, ArchiveExpiryRecord, NodeRecord,
-            InjectFault, RetireEngine, CreateLogs, SetLogSettings, AddNode, SetNodeState, RemoveNode>) {
+            InjectFault, RetireEngine, CreateLogs, SetLogSettings, AddNode, SetNodeState, RemoveNode,
+            DeleteLog, SealRecord>) {
     return AccessRole::kAdmin;
   }
   return AccessRole::kNode;

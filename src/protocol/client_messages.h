@@ -303,7 +303,7 @@ using RequestBody =
                  ArchiveExpiryRecord, UnknownType, CheckPosition, TimeResetRecord, GetAdminHistory,
                  ListClients, ListWriters, ConsumerOwnerRecord, WriterRemovalRecord, NodePurgeRecord,
                  UpgradeFormat, RetireEngine, GetEngineInfo, LocateLogs, ListLogs, CreateLogs, GetNodeSummary,
-                 SetLogSettings, AddNode, SetNodeState, RemoveNode, CheckHistories>;
+                 SetLogSettings, AddNode, SetNodeState, RemoveNode, CheckHistories, DeleteLog, SealRecord>;
 
 /// Returns true if `body` may be executed any number of times. Any other request is applied at most once.
 bool is_query(const RequestBody& body);

@@ -26,13 +26,19 @@ struct CreateLogs {
   std::string primary_rack;
 };
 
-// The answer to each of the next four is a `LogLocations` without logs. Each is idempotent.
+// The answer to each of the next five is a `LogLocations` without logs. Each is idempotent.
 
 /// Changes the settings that are given.
 struct SetLogSettings {
   std::string log_name;
   std::optional<uint64_t> log_budget;
   std::optional<std::string> primary_rack;
+};
+
+/// Only a node whose replica has committed a `SealRecord` accepts it.
+struct DeleteLog {
+  std::string log_name;
+  LogId log_id;
 };
 
 /// Adds a node to the catalog, or changes its address. Without `rack`, it creates no first catalog.
@@ -90,6 +96,7 @@ struct LogLocations {
 /// The answer is the `NodeSummary` of the node that receives it.
 struct GetNodeSummary {
   bool requires_all_logs = false;  ///< Fails unless the certificate is one for the whole cluster.
+  bool includes_catalog = false;   ///< Likewise, if the node has a catalog.
 };
 
 /// The few fields of a `NodeStatus` that a list of many logs shows.
@@ -124,6 +131,9 @@ struct NodeSummary {
   uint64_t node_budget = 0;
   std::vector<ReplicaSummary> replicas;  ///< Of the logs that the client's certificate covers.
   uint64_t used_bytes = 0;               ///< By those of `replicas` that count toward `node_budget`.
+  // With `includes_catalog`.
+  std::string encoded_catalog;      ///< The tagged `Catalog` of `catalog_generation`.
+  uint64_t highest_generation = 0;  ///< That any node has reported to this one.
 };
 
 }  // namespace rwal

@@ -10,6 +10,7 @@ RWAL_DEFINE_FIELDS(CreateLogs, (1, log_names), (2, log_budget), (3, primary_rack
 RWAL_DEFINE_FIELDS(LogLocation, (1, log_name), (2, log_id), (3, replicas), (4, shares_connections),
                    (5, log_budget), (6, primary_rack), (7, move_source), (8, move_target));
 RWAL_DEFINE_FIELDS(SetLogSettings, (1, log_name), (2, log_budget), (3, primary_rack));
+RWAL_DEFINE_FIELDS(DeleteLog, (1, log_name), (2, log_id));
 RWAL_DEFINE_FIELDS(AddNode, (1, node), (2, rack), (3, address));
 RWAL_DEFINE_FIELDS(SetNodeState, (1, node), (2, is_draining));
 RWAL_DEFINE_FIELDS(RemoveNode, (1, node));
@@ -18,13 +19,13 @@ RWAL_DEFINE_FIELDS(CheckHistories, (1, positions));
 RWAL_DEFINE_FIELDS(HistoriesChecked, (1, node), (2, log_ids));
 RWAL_DEFINE_FIELDS(LogLocations, (1, logs), (2, nodes), (3, catalog_generation), (4, racks),
                    (5, draining_nodes));
-RWAL_DEFINE_FIELDS(GetNodeSummary, (1, requires_all_logs));
+RWAL_DEFINE_FIELDS(GetNodeSummary, (1, requires_all_logs), (2, includes_catalog));
 RWAL_DEFINE_FIELDS(ReplicaSummary, (1, log_name), (2, log_id), (3, role), (4, active), (5, commit_lsn),
                    (6, is_synchronized), (7, is_writable), (8, can_fail_over), (9, used_bytes),
                    (10, held_bytes), (11, confirmed_count), (12, commits_per_second), (13, bytes_per_second),
                    (14, p99_latency), (15, problems), (16, is_initial_log), (17, log_budget),
                    (18, fence_epoch), (19, last_stored_epoch));
 RWAL_DEFINE_FIELDS(NodeSummary, (1, node), (2, rack), (3, catalog_generation), (4, node_budget),
-                   (5, replicas), (6, used_bytes));
+                   (5, replicas), (6, used_bytes), (7, encoded_catalog), (8, highest_generation));
 
 }  // namespace rwal

@@ -144,7 +144,7 @@ RWAL_DEFINE_TYPES(RequestBody, (1, GetStatus), (2, GetHistory), (3, InjectFault)
                   (1000, UnknownType), (12, CheckPosition), (13, TimeResetRecord), (21, UpgradeFormat),
                   (40, GetEngineInfo), (50, RetireEngine), (60, LocateLogs), (61, ListLogs), (62, CreateLogs),
                   (63, GetNodeSummary), (64, SetLogSettings), (65, AddNode), (66, SetNodeState),
-                  (67, RemoveNode), (68, CheckHistories));
+                  (67, RemoveNode), (68, CheckHistories), (69, DeleteLog), (70, SealRecord));
 RWAL_DEFINE_TYPES(ResponseBody, (1, std::monostate), (2, Error), (3, NodeStatus),
                   (4, std::vector<EpochHistoryEntry>), (5, Lsn), (6, std::vector<Consumer>), (7, Outcome),
                   (8, CheckpointAdvanced), (9, NodeAddress), (10, AdminHistory),

@@ -9,6 +9,7 @@
 #include "archive/format/archive_head.h"
 #include "archive/format/archive_marker.h"
 #include "archive/format/completion_mark.h"
+#include "archive/format/deletion_mark.h"
 #include "archive/format/supersession_mark.h"
 #include "archive/format/unmarked_logs.h"
 #include "placement/catalog.h"
@@ -62,6 +63,9 @@ Result<bool> is_replaced(ObjectStore& store, const ArchiveMarker& marker,
 Result<bool> is_abandoned_init(ObjectStore& store, const ArchiveMarker& marker,
                                const std::vector<ArchiveMarker>& markers) {
   if (marker.parent || marker.log_name.empty()) return false;
+  RWAL_ASSIGN_OR_RETURN(const bool is_deleted,
+                        parse_record_name(marker.log_name) ? has_deletion_mark(store, marker.log_id) : false);
+  if (is_deleted) return false;
   for (const ArchiveMarker& other : markers) {
     if (other.log_id == marker.log_id || other.log_name != marker.log_name) continue;
     RWAL_ASSIGN_OR_RETURN(const bool other_has_objects, has_archived_objects(store, other.log_id));
@@ -70,6 +74,17 @@ Result<bool> is_abandoned_init(ObjectStore& store, const ArchiveMarker& marker,
     return !has_objects;
   }
   return false;
+}
+
+/// A name that was created again selects the new log, even if that has archived nothing.
+Result<void> omit_replaced_deletions(ObjectStore& store, std::vector<ArchiveMarker>& markers) {
+  std::vector<ArchiveMarker> remaining;
+  for (const ArchiveMarker& marker : markers) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_deleted, has_deletion_mark(store, marker.log_id));
+    if (!is_deleted) remaining.push_back(marker);
+  }
+  if (!remaining.empty()) markers = std::move(remaining);
+  return {};
 }
 
 /// Omits the markers that failed commands have left.
@@ -129,6 +144,7 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
   if (markers.empty() && !log_name.empty())
     return make_error(ErrorCode::kNotFound, "the archive holds no log with log_name={}", log_name);
   if (log_id_text.empty()) {
+    if (!log_name.empty()) RWAL_RETURN_IF_ERROR(omit_replaced_deletions(store, markers));
     RWAL_ASSIGN_OR_RETURN(markers, list_created_logs(store, markers));
   }
   if (markers.empty())

@@ -313,6 +313,10 @@ bool Replica::is_member(const std::string& node) const {
 
 bool Replica::is_synchronized() const { return components_->replicator.is_synchronized(); }
 
+bool Replica::is_sealed() const {
+  return components_->log.get_state().sealed_log_id == components_->options.log_id;
+}
+
 RemovalState Replica::get_removal_state() const {
   return {components_->replicator.get_known_epochs(), components_->log.get_committed_end()};
 }

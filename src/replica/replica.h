@@ -85,6 +85,8 @@ class Replica {
   /// Returns true if `node` is a member of the last active epoch that this replica knows.
   [[nodiscard]] bool is_member(const std::string& node) const;
   [[nodiscard]] bool is_synchronized() const;
+  /// Returns true if a `SealRecord` of this log is committed.
+  [[nodiscard]] bool is_sealed() const;
   [[nodiscard]] RemovalState get_removal_state() const;
   /// Returns true if the replica is running, and has flushed the batch that ends at `position`, or released
   /// it.

@@ -1,6 +1,7 @@
 #include "server/catalog_service.h"
 
 #include "archive/format/archive_marker.h"
+#include "archive/format/deletion_mark.h"
 #include "recovery/operations/log_setup.h"
 #include "recovery/stored_catalog.h"
 
@@ -47,7 +48,7 @@ Result<void> CatalogService::apply_change(const CatalogChange& change, uint64_t 
     Catalog target = *current;
     RWAL_RETURN_IF_ERROR(change(target));
     if (target == *current) return {};
-    RWAL_RETURN_IF_ERROR(write_new_markers(target, marked_ids));
+    RWAL_RETURN_IF_ERROR(write_archive_marks(target, marked_ids));
     RWAL_RETURN_IF_ERROR(store_.swap_catalog(target));
   }
   return make_error(ErrorCode::kUnavailable, "the change of the catalog has not finished within {}s",
@@ -64,8 +65,12 @@ Result<void> CatalogService::check_generation(uint64_t min_generation) const {
       store_.get_catalog()->generation, known_generation);
 }
 
-Result<void> CatalogService::write_new_markers(const Catalog& target, std::set<LogId>& marked_ids) {
+Result<void> CatalogService::write_archive_marks(const Catalog& target, std::set<LogId>& marked_ids) {
   if (archive_ == nullptr) return {};
+  for (const auto& [log_id, nodes] : target.tombstones) {
+    if (!store_.get_catalog()->tombstones.contains(log_id))
+      RWAL_RETURN_IF_ERROR(write_deletion_mark(*archive_, log_id));
+  }
   const auto& existing_logs = store_.get_catalog()->logs;
   std::vector<CatalogLog> new_logs;
   for (const auto& [log_name, log] : target.logs) {

@@ -34,8 +34,8 @@ class CatalogService final : public CatalogPort {
   Result<void> apply_change(const CatalogChange& change, uint64_t min_generation);
   /// Fails if the copy of `store_` is older than `min_generation` or than `catalog_`.
   [[nodiscard]] Result<void> check_generation(uint64_t min_generation) const;
-  /// Skips `marked_ids`, and adds the new logs to it.
-  Result<void> write_new_markers(const Catalog& target, std::set<LogId>& marked_ids);
+  /// Marks the logs that `target` creates or deletes. Skips `marked_ids`, and adds the new logs to it.
+  Result<void> write_archive_marks(const Catalog& target, std::set<LogId>& marked_ids);
   void load_stored_catalog();
   void store_catalog();
 

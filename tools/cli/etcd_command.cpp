@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "cli/admin_calls.h"
+#include "cli/catalog_repair.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "recovery/operations/log_setup.h"
@@ -66,6 +67,22 @@ class RebuildRecordCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
     RWAL_ASSIGN_OR_RETURN(const MetadataReply current, read_record_if_present(etcd));
     const std::vector<NodeProbe> probes = probe_all_nodes(config);
+    // The initial log's format_version does not tell: a node that waits for its record has not applied it.
+    const bool may_have_catalog = std::ranges::any_of(probes, [](const NodeProbe& probe) {
+      return probe.status && probe.status->max_format_version >= kClusterFormatVersion;
+    });
+    // One log's trouble must not prevent the repair of the others.
+    const Result<ExitStatus> status = rebuild_initial_record(config, etcd, current, probes);
+    const Result<void> repaired = may_have_catalog ? repair_catalog(config, etcd) : Result<void>();
+    if (repaired) return status;
+    if (!status) report_failure(status.error());
+    return make_error(repaired.error());
+  }
+
+ private:
+  static Result<ExitStatus> rebuild_initial_record(const ClusterConfig& config, EtcdStore& etcd,
+                                                   const MetadataReply& current,
+                                                   const std::vector<NodeProbe>& probes) {
     RWAL_ASSIGN_OR_RETURN(EpochRecord record, rebuild_epoch_record(current.record, probes));
     if (record == current.record) {
       fmt::print("the record of log {:?} is current; nothing was changed\n", config.log_name);
@@ -88,13 +105,12 @@ class RebuildRecordCommand : public Command {
     return ExitStatus::kSuccess;
   }
 
- private:
   ConfigOptions config_options_;
 };
 
-const CommandRegistration kEtcdCommand("etcd", "Repair the log's record in etcd");
+const CommandRegistration kEtcdCommand("etcd", "Repair the cluster's keys in etcd");
 const CommandRegistration kEtcdRebuildCommand(
-    "etcd rebuild", "Rebuild a lost or stale record from the running nodes, without loss",
+    "etcd rebuild", "Rebuild lost or stale records and the catalog from the running nodes, without loss",
     make_command<RebuildRecordCommand>);
 
 }  // namespace

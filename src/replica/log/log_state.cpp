@@ -108,6 +108,7 @@ void LogState::apply_record(const ControlRecord& record, uint64_t max_generation
                  [&](const NodePurgeRecord& purge) { nodes.erase(purge.node); },
                  [&](const RequestRecord& request) { requests.apply_record(request, unix_time); },
                  [](const SwitchoverRecord&) {},
+                 [&](const SealRecord& seal) { sealed_log_id = seal.log_id; },
                  [&](const FormatVersionRecord& upgrade) { format_version = upgrade.format_version; },
                  [&](const TrimRecord& trim) {
                    trimmed = trim.end;

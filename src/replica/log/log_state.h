@@ -34,6 +34,7 @@ struct LogState {
   uint32_t format_version = kMinFormatVersion;  ///< Nodes write nothing that needs a later one.
   EngineTable engines;
   std::optional<TrimRecord> last_timed_trim;  ///< The last trim with a `unix_time`.
+  std::optional<LogId> sealed_log_id;
 
   /// `batch` must be the successor of `end`.
   void apply_batch(const Batch& batch, uint64_t max_generation_count);

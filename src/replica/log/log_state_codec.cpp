@@ -25,7 +25,7 @@ RWAL_DEFINE_FIELDS(EngineTable, (1, periods), (2, engines_by_consumer), (3, skip
 RWAL_DEFINE_FIELDS(LogState, (1, end), (2, trimmed), (3, archived), (4, is_archive_overridden), (5, history),
                    (6, consumers), (7, nodes), (8, writers), (9, lineage), (10, time_runs),
                    (11, consumer_owners), (12, requests), (13, archive), (14, format_version), (40, engines),
-                   (45, last_timed_trim));
+                   (45, last_timed_trim), (200, sealed_log_id));
 
 // Format 1.
 RWAL_DEFINE_LAYOUT(Generation, writer_id, last_sequence, last_use, is_closed, runs);

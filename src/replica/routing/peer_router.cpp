@@ -46,8 +46,10 @@ void PeerRouter::route_reply(ConnectionId connection, Message message) {
     repairer_.handle_batches(std::move(fetched->batches));
   } else if (now_ >= rejection_log_time_) {
     rejection_log_time_ = now_ + kRejectionLogInterval;
-    observer_.log(Severity::kError, "a peer rejects this node: {}",
-                  std::get<ConnectionRejected>(message).reason.message);
+    // The nodes of a log create and drop their replicas at slightly different times.
+    const Error& reason = std::get<ConnectionRejected>(message).reason;
+    observer_.log(reason.code == ErrorCode::kUnavailable ? Severity::kInfo : Severity::kError,
+                  "a peer rejects this node: {}", reason.message);
   }
 }
 

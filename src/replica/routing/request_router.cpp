@@ -57,6 +57,12 @@ Result<void> RequestRouter::execute_request(ConnectionId connection, const Clien
 RequestExecutor RequestRouter::select_executor(const RequestBody& body, PrimaryServices& services) {
   if (const auto* start = std::get_if<StartSwitchover>(&body))
     return [this, start, &services] { return switchover_.start_switchover(start->node, services.sequencer); };
+  if (const auto* seal = std::get_if<SealRecord>(&body)) {
+    return [seal, &services]() -> Result<ResponseBody> {
+      RWAL_RETURN_IF_ERROR(services.writers.seal_log(*seal));
+      return ResponseBody{};
+    };
+  }
   if (const auto* retirement = std::get_if<RetireEngine>(&body)) {
     return [retirement, &services]() -> Result<ResponseBody> {
       RWAL_RETURN_IF_ERROR(services.engines.monitor.retire_engine(retirement->engine, services.sequencer));

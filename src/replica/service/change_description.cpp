@@ -56,6 +56,8 @@ std::string describe_body(const NodePurgeRecord& record) {
   return fmt::format("node purge node={:?}", record.node);
 }
 
+std::string describe_body(const SealRecord& /*record*/) { return "log delete"; }
+
 std::string describe_body(const UpgradeFormat& /*request*/) { return "upgrade"; }
 
 }  // namespace

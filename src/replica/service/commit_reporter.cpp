@@ -20,7 +20,11 @@ void CommitReporter::add_primary_status(NodeStatus& status) const {
   const PrimaryServices& services = *primary_.find_services();
   const bool has_standby = replicator_.find_shipper()->has_standby_stream();
   const Result<void> space = services.sequencer.check_log_space(SpaceClass::kCommit);
-  status.is_writable = has_standby && space && !are_commits_stalled();
+  const bool is_sealed = log_.get_state().sealed_log_id == options_.log_id;
+  if (is_sealed)
+    status.problems.push_back(
+        {"the log is sealed, and accepts no writer", "repeat `rwal log delete`", "log_sealed"});
+  status.is_writable = !is_sealed && has_standby && space && !are_commits_stalled();
   status.intake_bytes = services.writers.get_intake_bytes();
   status.writer_count = services.writers.get_writer_count();
   if (!has_standby) {

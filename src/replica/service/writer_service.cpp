@@ -43,6 +43,11 @@ Result<uint64_t> find_named_writer_id(const LogState& tail, const OpenWriter& op
 
 void WriterService::handle_open(ConnectionId connection, const ClientHello& client, const OpenWriter& open,
                                 std::optional<Duration> lease_timeout) {
+  if (sequencer_.get_tail_state().sealed_log_id == options_.log_id) {
+    const Error reason =
+        format_error(ErrorCode::kLogMismatch, "`rwal log delete` has sealed log_name={}", options_.log_name);
+    return network_.send(connection, WriterEnded{reason, open.open_token});
+  }
   const Result<Session*> added = admit_session(connection, client, open.open_token);
   if (!added) return network_.send(connection, WriterEnded{added.error(), open.open_token});
   Session& session = **added;
@@ -100,6 +105,19 @@ void WriterService::handle_release(ConnectionId connection, const ReleaseWriter&
   expiry_.mark_finished(session->awaited_generation);
   expiry_.mark_finished(session->reported_generation);
   close_session(*session);
+}
+
+Result<void> WriterService::seal_log(const SealRecord& seal) {
+  if (!options_.shares_connections || seal.log_id != options_.log_id)
+    return make_error(ErrorCode::kLogMismatch, "log_name={} is not a created log with log_id={:016x}",
+                      options_.log_name, seal.log_id);
+  if (sequencer_.get_tail_state().sealed_log_id == seal.log_id) return {};
+  if (get_writer_count() > 0 || sequencer_.get_end_lsn() != seal.last_lsn) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the log is in use: it has writer_count={} and last_lsn={}, expected 0 and {}",
+                      get_writer_count(), sequencer_.get_end_lsn(), seal.last_lsn);
+  }
+  return sequencer_.append_record(seal, SpaceClass::kRecovery);
 }
 
 void WriterService::handle_disconnect(ConnectionId connection) {

@@ -65,6 +65,9 @@ class WriterService final : private MemoryBudget::Intake {
   [[nodiscard]] TimePoint get_refusal_time() const {
     return std::min(intake_.get_refusal_time(), reservations_.get_release_time());
   }
+  /// Fails while a writer is open, or unless the log ends at `seal.last_lsn`. No writer opens afterwards, so
+  /// no commit can follow.
+  Result<void> seal_log(const SealRecord& seal);
   [[nodiscard]] uint64_t get_writer_count() const { return sessions_.size(); }
   /// Returns the token of each writer of `connection`.
   [[nodiscard]] std::vector<uint64_t> list_open_tokens(ConnectionId connection) const {

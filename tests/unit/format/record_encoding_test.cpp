@@ -54,6 +54,7 @@ TEST(RecordEncodingTest, KeepsTheEncodingOfFormatVersion2) {
                   "000000001807");
   expect_encoding(30, RelatedBranch{LogId{1}, Lsn{2}}, "08011002");
   expect_encoding(31, FormatVersionRecord{3}, "0803");
+  expect_encoding(60, SealRecord{LogId{1}, Lsn{2}}, "08011002");
 }
 
 TEST(RecordEncodingTest, ReportsUndecodableVerifiedBytesAsUnsupported) {
