@@ -11,6 +11,7 @@ from datetime import datetime
 from functools import partial
 from operator import itemgetter
 
+from cases.many_logs import HOT_LOG_RATE, ZIPF_RATE
 from deployment import Deployment
 from many_logs import create_logs, list_logs, wait_for_logs
 from measurements import (REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics, create_deployment,
@@ -20,6 +21,7 @@ from timeline import get_latency_ms
 
 NODE_COUNT = 12
 RACK_COUNT = 3
+SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP}
 PHASES = ["detected", "reserved", "synchronized", "activated"]
 ACTIVATION_PATTERN = re.compile(
     r"^(\S+) \S+ info: log_name=(\S+): activated epoch=\d+ after reservation=(\S+)ms synchronization=(\S+)ms "
@@ -56,7 +58,8 @@ def summarize_changes(deployment: Deployment, fault_time: float, log_names: set[
 
 
 def measure_phases(options: MeasurementOptions, signal_number: int | None, log_count: int = 1000,
-                   rate: int = 100_000, hot_log_rate: int = 50_000, fails_rack: bool = False) -> Metrics:
+                   rate: int = ZIPF_RATE, hot_log_rate: int = HOT_LOG_RATE,
+                   fails_rack: bool = False) -> Metrics:
     """Each phase has the milliseconds from the fault until half, 90% and all of the logs had finished it."""
     log_count = options.scale_value(log_count)
     seconds = options.get_seconds(8)
@@ -101,9 +104,12 @@ def measure_phases(options: MeasurementOptions, signal_number: int | None, log_c
 measure_idle_phases = partial(measure_phases, signal_number=signal.SIGKILL, rate=0)
 
 CASES: dict[str, Case] = {
-    "failover-phases": {name: partial(measure_phases, signal_number=signal.Signals[f"SIG{name.upper()}"])
-                        for name in ("kill", "stop")},
+    "failover-phases": {name: partial(measure_phases, signal_number=number)
+                        for name, number in SIGNALS.items()},
+    "failover-phases-light": {name: partial(measure_phases, signal_number=number, rate=35_000,
+                                            hot_log_rate=25_000)
+                              for name, number in SIGNALS.items()},
     "failover-batches": {"8": partial(measure_idle_phases, log_count=48), "168": measure_idle_phases,
                          "672": partial(measure_idle_phases, fails_rack=True)},
-    "overload-changes": partial(measure_phases, signal_number=None, rate=1_000_000, hot_log_rate=250_000),
+    "overload-changes": partial(measure_phases, signal_number=None, rate=1_000_000),
 }
