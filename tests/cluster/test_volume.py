@@ -134,18 +134,19 @@ def test_a_log_that_fills_the_volume_is_refused_alone_and_resumes_after_a_checkp
 def test_an_idle_log_gives_its_released_space_to_another(deployment, file_url, has_archive):
     archive_options = [f"--set=archive_url={file_url}"] if has_archive else []
     deployment.start_cluster("--set=failure_timeout=10s", "--set=node_budget=256MiB", *archive_options)
-    create_logs(deployment, "idle", "busy-1", "busy-2", "busy-3")
+    create_logs(deployment, "idle", "busy-1", "busy-2")
     log_id = wait_until_redundant(deployment)["idle"]["log_id"]
 
     def get_status():
         return json.loads(deployment.run_command("status", "--json", "--log=idle", "--timeout=30s"))
 
-    append_to_log(deployment, "idle", *["x" * 500_000] * 8)
+    append_to_log(deployment, "idle", *["x" * 500_000] * 120)
     if has_archive:
-        wait_until(lambda: get_status()["archived_lsn"] == 8)
+        wait_until(lambda: get_status()["archived_lsn"] == 120)
     else:
-        deployment.run_command("checkpoint", "--log=idle", "--consumer=audit", "--lsn=8",
+        deployment.run_command("checkpoint", "--log=idle", "--consumer=audit", "--lsn=120",
                                f"--log-id={log_id}")
-    for number in range(1, 4):
-        append_to_log(deployment, f"busy-{number}", *["y" * 500_000] * 90)
-    wait_until(lambda: get_status()["first_lsn"] > 6)
+    # The largest log trims first, so it must have done so whether or not the others have.
+    for name in "busy-1", "busy-2":
+        append_to_log(deployment, name, *["y" * 500_000] * 60)
+    wait_until(lambda: get_status()["first_lsn"] > 1)
