@@ -135,6 +135,7 @@ class VolumeLoadCommand : public Command {
                      "Add a log that writes as much as its grant allows; its latency is not counted");
     options.add_option("--duration", duration_, "In simulated time");
     options.add_option("--seed", options_.random_seed, "Selects the arrivals");
+    options.add_size_option("--max-flush-bytes", max_flush_bytes_, "The bound of a flush");
     options.add_size_option("--node-budget", options_.node_budget, "The size of the volume");
     options.add_size_option("--min-direct-bytes", options_.min_direct_bytes,
                             "0 writes no batch to the journal");
@@ -240,7 +241,7 @@ class VolumeLoadCommand : public Command {
   Result<void> flush_volume(const SimulatedDevice& device) {
     const Duration start_time = read_thread_cpu_time();
     volume_->submit_commands(commands_);
-    RWAL_ASSIGN_OR_RETURN(FlushResult result, volume_->flush());
+    RWAL_ASSIGN_OR_RETURN(FlushResult result, volume_->flush(max_flush_bytes_));
     cpu_time_ += read_thread_cpu_time() - start_time;
     commands_.clear();
     for (StoreProgress& progress : result.stores) {
@@ -291,6 +292,7 @@ class VolumeLoadCommand : public Command {
   double rate_ = 87'500;
   double hot_rate_ = 0;
   bool has_bulk_log_ = false;
+  uint64_t max_flush_bytes_ = kMiB;
   Duration duration_ = 30s;
   VolumeOptions options_{.node_budget = 4'000'000'000, .random_seed = 1};
 
