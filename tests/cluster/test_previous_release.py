@@ -98,7 +98,7 @@ def test_upgraded_cluster_takes_more_logs_while_previous_clients_commit(deployme
     deployment.executable = Path(PREVIOUS_BUILD_DIRECTORY).resolve() / "bin/rwal"
     deployment.start_cluster()
     bench = rolling_upgrade.start_bench(deployment)
-    rolling_upgrade.install_on_all_nodes(deployment, (new_executable, 4), get_previous_format_version())
+    rolling_upgrade.install_on_all_nodes(deployment, (new_executable, 4), 3)
     deployment.executable = new_executable
     assert "rwal upgrade" in create_logs(deployment, "brand", expected_status=1)
 
