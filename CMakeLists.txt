@@ -3,6 +3,7 @@ project(rwal VERSION 0.5.0 DESCRIPTION "Replicated write-ahead log" LANGUAGES C 
 
 option(RWAL_BUILD_SERVER "Build the rwal command, not only the client library" ${PROJECT_IS_TOP_LEVEL})
 option(RWAL_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(RWAL_SELF_CONTAINED "Make the client library need only the C runtime and OpenSSL" OFF)
 option(RWAL_BUILD_FUZZERS "Link the fuzz targets with libFuzzer, which needs Clang" OFF)
 
 include(cmake/targets.cmake)
@@ -29,4 +30,5 @@ if(RWAL_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
   add_subdirectory(benchmarks)
+  add_subdirectory(bindings/java)
 endif()

@@ -1,3 +1,5 @@
+add_executable(binding-load binding_load.cpp)
+target_link_libraries(binding-load PRIVATE rwal::rwal)
 add_executable(commit-threads commit_threads.cpp)
 target_link_libraries(commit-threads PRIVATE rwal_engine rwal_load)
 add_executable(compare-apis compare_apis.cpp)

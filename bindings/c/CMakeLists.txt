@@ -4,7 +4,10 @@ include(GNUInstallDirs)
 find_package(tl-expected REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_library(rwal_shared SHARED ${sources})
+# The Java binding links the same objects.
+add_library(rwal_c_api OBJECT ${sources})
+target_link_libraries(rwal_c_api PUBLIC rwal_engine)
+add_library(rwal_shared SHARED $<TARGET_OBJECTS:rwal_c_api>)
 add_library(rwal::rwal ALIAS rwal_shared)
 set(version_script ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(rwal_shared PROPERTIES
@@ -29,3 +32,9 @@ install(FILES rwal-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/rwal-config-version.
 file(RELATIVE_PATH relative_include_directory ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(rwal.pc.in rwal.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/rwal.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT client)
+# With this directory in PKG_CONFIG_PATH, cgo uses the build tree.
+configure_file(rwal-uninstalled.pc.in rwal-uninstalled.pc @ONLY)
+
+# The Go module is source code, which cgo links with this library.
+install(DIRECTORY ../go/ DESTINATION ${CMAKE_INSTALL_DATADIR}/rwal/go COMPONENT client
+        PATTERN internal EXCLUDE PATTERN *_test.go EXCLUDE)

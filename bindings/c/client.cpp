@@ -2,7 +2,6 @@
 #include <string_view>
 
 #include "conversion.h"
-#include "named_options.h"
 
 using rwal::Lsn;
 using rwal::Result;
@@ -10,22 +9,6 @@ using rwal::run_guarded;
 using rwal::Timeout;
 
 namespace {
-
-Result<rwal::ClientOptions> convert_options(const rwal_client_options& source) {
-  using rwal::copy_nullable;
-  Result<rwal::ClientOptions> options;
-  if (source.config_path != nullptr) options = rwal::load_client_options(source.config_path);
-  if (!options) return options;
-  if (source.server_count > 0) options->servers.assign(source.servers, source.servers + source.server_count);
-  if (source.tls_ca_file != nullptr || source.tls_certificate_file != nullptr ||
-      source.tls_key_file != nullptr) {
-    options->tls = {copy_nullable(source.tls_ca_file), copy_nullable(source.tls_certificate_file),
-                    copy_nullable(source.tls_key_file)};
-  }
-  if (source.thread_count > 0) options->thread_count = source.thread_count;
-  if (source.max_buffered_bytes > 0) options->max_buffered_bytes = source.max_buffered_bytes;
-  return options;
-}
 
 /// `visit` runs outside `run_guarded`, which would abort at a `pthread_exit` in the application's callback.
 /// CPython ends a thread that way if it calls back while the interpreter exits.
@@ -65,8 +48,8 @@ rwal_status rwal_connect_client_with_options(const rwal_client_options* options,
                                              const rwal_option* named_options, size_t option_count,
                                              int64_t timeout_ns, rwal_client** client) {
   return run_guarded([&]() -> Result<void> {
-    RWAL_ASSIGN_OR_RETURN(rwal::ClientOptions converted, convert_options(*options));
-    RWAL_RETURN_IF_ERROR(apply_options({named_options, option_count}, converted));
+    RWAL_ASSIGN_OR_RETURN(const auto converted,
+                          rwal::convert_client_options(options, {named_options, option_count}));
     return store_handle(rwal::Client::connect(converted, Timeout(timeout_ns)), client);
   });
 }

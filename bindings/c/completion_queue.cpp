@@ -8,7 +8,7 @@
 #include "client/runtime/fork_detector.h"
 #include "conversion.h"
 
-/// Deletes itself once it is closed and has no pending commit.
+/// Deletes itself once it is closed and has neither a pending operation nor a notifier.
 struct rwal_completion_queue {
  public:
   rwal_completion_queue() : event_fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
@@ -28,24 +28,38 @@ struct rwal_completion_queue {
 
   bool try_submit_commit(rwal::Writer& writer, const char* data, std::span<const size_t> record_sizes,
                          rwal::Timeout timeout, rwal::Timeout max_block_time, uint64_t tag) noexcept {
-    if (fork_detector_.is_inherited()) {
-      inherited_.completions.push_back({tag,
-                                        {.kind = RWAL_REFUSED,
-                                         .reason = RWAL_CLOSED,
-                                         .message = "the completion queue was inherited through fork"}});
-      return true;
-    }
+    if (refuse_if_inherited(tag)) return true;
     ++pending_count_;
     bool is_submitted = true;
     const auto refusal = submit_guarded(writer, [&] {
-      rwal::RecordList list;
-      for (const size_t size : record_sizes) list.emplace_back(std::exchange(data, data + size), size);
+      const rwal::RecordList list = rwal::unpack_records(data, record_sizes);
       is_submitted =
           writer.try_submit_commit({list.data(), list.size()}, timeout, max_block_time, make_callback(tag));
     });
     if (refusal) add_completion({tag, *refusal}, {});
     if (!is_submitted) --pending_count_;
     return is_submitted;
+  }
+
+  void submit_operation(uint64_t tag, const std::function<void(rwal::CompletionCallback)>& submit) noexcept {
+    if (refuse_if_inherited(tag)) return;
+    ++pending_count_;
+    const rwal::CancellationBlocker blocker;
+    submit([this, tag](const rwal::Result<rwal::Lsn>& lsn) { add_result(tag, lsn); });
+  }
+
+  rwal::Result<std::function<void()>> create_notifier(uint64_t tag) {
+    RWAL_RETURN_IF_ERROR(fork_detector_.check_process());
+    ++notifier_count_;
+    const std::shared_ptr<rwal_completion_queue> reference(this, [](rwal_completion_queue* queue) {
+      std::unique_lock lock(queue->mutex_);
+      --queue->notifier_count_;
+      queue->delete_if_unused(lock);
+    });
+    return [reference, tag] {
+      ++reference->pending_count_;
+      reference->add_completion({tag, {.kind = RWAL_CONFIRMED}}, {});
+    };
   }
 
   std::span<const rwal_completion> take_completions() {
@@ -72,6 +86,26 @@ struct rwal_completion_queue {
     std::vector<rwal_completion> taken_completions;
   };
 
+  bool refuse_if_inherited(uint64_t tag) {
+    if (!fork_detector_.is_inherited()) return false;
+    inherited_.completions.push_back({tag,
+                                      {.kind = RWAL_REFUSED,
+                                       .reason = RWAL_CLOSED,
+                                       .message = "the completion queue was inherited through fork"}});
+    return true;
+  }
+
+  void add_result(uint64_t tag, const rwal::Result<rwal::Lsn>& lsn) {
+    if (lsn) return add_completion({tag, {.kind = RWAL_CONFIRMED, .lsn = lsn->value}}, {});
+    rwal::OutcomeStrings strings{lsn.error().message};
+    const bool is_unknown = lsn.error().code == rwal::ErrorCode::kOutcomeUnknown;
+    const rwal_outcome outcome{.kind = is_unknown ? RWAL_UNKNOWN : RWAL_REFUSED,
+                               .reason = static_cast<rwal_status>(lsn.error().code),
+                               .message = strings.front().c_str(),
+                               .commit_id = is_unknown ? "" : nullptr};
+    add_completion({tag, outcome}, std::move(strings));
+  }
+
   rwal::OutcomeCallback make_callback(uint64_t tag) {
     return [this, tag](const rwal::Outcome& outcome) {
       rwal::OutcomeStrings strings;
@@ -96,7 +130,7 @@ struct rwal_completion_queue {
   }
 
   void delete_if_unused(std::unique_lock<std::mutex>& lock) {
-    if (event_fd_ >= 0 || pending_count_ > 0) return;
+    if (event_fd_ >= 0 || pending_count_ > 0 || notifier_count_ > 0) return;
     lock.unlock();
     delete this;
   }
@@ -107,9 +141,19 @@ struct rwal_completion_queue {
   std::mutex mutex_;
   std::condition_variable all_completed_;
   std::atomic<size_t> pending_count_ = 0;
+  std::atomic<size_t> notifier_count_ = 0;
   CompletionList ready_;
   CompletionList taken_;
 };
+
+void rwal::submit_operation(rwal_completion_queue& queue, uint64_t tag,
+                            const std::function<void(CompletionCallback)>& submit) noexcept {
+  queue.submit_operation(tag, submit);
+}
+
+rwal::Result<std::function<void()>> rwal::create_notifier(rwal_completion_queue& queue, uint64_t tag) {
+  return queue.create_notifier(tag);
+}
 
 rwal_status rwal_open_completion_queue(rwal_completion_queue** queue) {
   return rwal::run_guarded([&] {

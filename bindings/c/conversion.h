@@ -51,6 +51,42 @@ rwal_status run_guarded(const Function& function) noexcept {
   }
 }
 
+/// Returns the owned form of a result of `run_guarded`. Must run on the same thread, before any other call.
+inline rwal_error* capture_error(rwal_status status) noexcept {
+  return status == RWAL_OK ? nullptr : rwal_create_error(status, rwal_get_error_message());
+}
+
+/// Like `run_guarded`, for a C function that returns its error.
+template <typename Function>
+rwal_error* run_reentrant(const Function& function) noexcept {
+  return capture_error(run_guarded(function));
+}
+
+inline Result<void> validate_position(rwal_position position) {
+  if (position.lsn == 0 || position.log_id != 0) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the position with lsn={} has no log_id", position.lsn);
+}
+
+/// `data` holds the concatenated records.
+inline RecordList unpack_records(const char* data, std::span<const size_t> record_sizes) {
+  RecordList list;
+  for (const size_t size : record_sizes) list.emplace_back(std::exchange(data, data + size), size);
+  return list;
+}
+
+/// `source` may be null.
+Result<ClientOptions> convert_client_options(const rwal_client_options* source,
+                                             std::span<const rwal_option> named_options);
+
+/// Receives the result of one operation. Call it exactly once.
+using CompletionCallback = std::function<void(const Result<Lsn>&)>;
+/// Calls `submit`, whose operation then completes in `queue`. An exception ends the process, because the
+/// operation may have started, and its result must be neither lost nor wrong.
+void submit_operation(rwal_completion_queue& queue, uint64_t tag,
+                      const std::function<void(CompletionCallback)>& submit) noexcept;
+/// Returns a function that adds a completion with `tag` at each call. It may outlive the closing of `queue`.
+Result<std::function<void()>> create_notifier(rwal_completion_queue& queue, uint64_t tag);
+
 template <typename Handle>
 void close_handle(Handle* handle) noexcept {
   const CancellationBlocker blocker;

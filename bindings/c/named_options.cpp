@@ -5,6 +5,7 @@
 #include <map>
 
 #include "config/units.h"
+#include "conversion.h"
 
 namespace rwal {
 namespace {
@@ -45,16 +46,74 @@ Result<void> assign_options(std::span<const rwal_option> options,
 
 }  // namespace
 
-Result<void> apply_options(std::span<const rwal_option> named_options, ClientOptions& options) {
-  return assign_options(
+Result<ClientOptions> convert_client_options(const rwal_client_options* source,
+                                             std::span<const rwal_option> named_options) {
+  const rwal_client_options fields = source == nullptr ? rwal_client_options{} : *source;
+  const char* config_path = fields.config_path;
+  for (const rwal_option& option : named_options) {
+    if (std::string_view(option.name) == "config_path") config_path = option.value;
+  }
+  ClientOptions options;
+  if (config_path != nullptr) {
+    RWAL_ASSIGN_OR_RETURN(options, load_client_options(config_path));
+  }
+  if (fields.thread_count > 0) options.thread_count = fields.thread_count;
+  if (fields.max_buffered_bytes > 0) options.max_buffered_bytes = fields.max_buffered_bytes;
+  std::vector<std::string> servers(fields.servers, fields.servers + fields.server_count);
+  std::optional<TlsOptions> tls;
+  if (fields.tls_ca_file != nullptr || fields.tls_certificate_file != nullptr ||
+      fields.tls_key_file != nullptr) {
+    tls = {copy_nullable(fields.tls_ca_file), copy_nullable(fields.tls_certificate_file),
+           copy_nullable(fields.tls_key_file)};
+  }
+  const auto make_tls_assigner = [&tls](std::string TlsOptions::*field) {
+    return [&tls, field](std::string_view path) {
+      (tls ? *tls : tls.emplace()).*field = path;
+      return Result<void>();
+    };
+  };
+  const auto add_server = [&servers](std::string_view server) {
+    servers.emplace_back(server);
+    return Result<void>();
+  };
+  RWAL_RETURN_IF_ERROR(assign_options(
       named_options,
-      {{"log_name", make_assigner(options.log_name, parse_text)},
+      {{"config_path", [](std::string_view) { return Result<void>(); }},
+       {"server", add_server},
+       {"tls_ca_file", make_tls_assigner(&TlsOptions::ca_file)},
+       {"tls_certificate_file", make_tls_assigner(&TlsOptions::certificate_file)},
+       {"tls_key_file", make_tls_assigner(&TlsOptions::key_file)},
+       {"thread_count", make_assigner(options.thread_count, parse_unsigned)},
+       {"max_buffered_bytes", make_assigner(options.max_buffered_bytes, parse_size)},
+       {"log_name", make_assigner(options.log_name, parse_text)},
        {"log_id", make_assigner(options.log_id, parse_log_id)},
        {"deny_list_file", make_assigner(options.deny_list_file, parse_text)},
        {"is_operator", make_assigner(options.is_operator, parse_boolean)},
        {"connections_per_thread", make_assigner(options.connections_per_thread, parse_unsigned)},
        {"coalescing_interval", make_assigner(options.coalescing_interval, parse_duration)},
-       {"poll_duration", make_assigner(options.poll_duration, parse_duration)}});
+       {"poll_duration", make_assigner(options.poll_duration, parse_duration)}}));
+  if (!servers.empty()) options.servers = std::move(servers);
+  if (tls) options.tls = std::move(tls);
+  return options;
+}
+
+Result<void> apply_options(std::span<const rwal_option> named_options, LogOptions& options) {
+  return assign_options(named_options, {{"log_budget", make_assigner(options.log_budget, parse_size)},
+                                        {"primary_rack", make_assigner(options.primary_rack, parse_text)}});
+}
+
+Result<void> apply_options(std::span<const rwal_option> named_options, EngineOptions& options) {
+  return assign_options(
+      named_options, {{"name", make_assigner(options.name, parse_text)},
+                      {"instance", make_assigner(options.instance, parse_text)},
+                      {"address", make_assigner(options.address, parse_text)},
+                      {"timeout", make_assigner(options.timeout, parse_duration)},
+                      {"lease_timeout", make_assigner(options.lease_timeout, parse_duration)},
+                      {"checkpoint_interval", make_assigner(options.checkpoint_interval, parse_duration)},
+                      {"eviction_timeout", make_assigner(options.eviction_timeout, parse_duration)},
+                      {"is_new_engine", make_assigner(options.is_new_engine, parse_boolean)},
+                      {"commit_prefix", make_assigner(options.commit_prefix, parse_text)},
+                      {"previous_commit_prefix", make_assigner(options.previous_commit_prefix, parse_text)}});
 }
 
 Result<void> apply_options(std::span<const rwal_option> named_options, WriterOptions& options) {

@@ -32,6 +32,19 @@ void convert_commits(rwal_reader& reader) {
   reader.unconverted_commits = {};
 }
 
+/// Without `timeout`, it does not block.
+Result<void> read_commits(rwal_reader& reader, std::optional<Timeout> timeout, const rwal_commit** commits,
+                          size_t* commit_count) {
+  if (reader.unconverted_commits.empty()) {
+    RWAL_ASSIGN_OR_RETURN(reader.unconverted_commits,
+                          timeout ? reader.reader.read_commits(*timeout) : reader.reader.poll_commits());
+  }
+  convert_commits(reader);
+  *commits = reader.commits.data();
+  *commit_count = reader.commits.size();
+  return {};
+}
+
 }  // namespace
 
 rwal_status rwal_open_reader(rwal_client* client, uint64_t from_lsn, const char* node, rwal_reader** reader) {
@@ -55,14 +68,32 @@ void rwal_close_reader(rwal_reader* reader) { rwal::close_handle(reader); }
 
 rwal_status rwal_read_commits(rwal_reader* reader, int64_t timeout_ns, const rwal_commit** commits,
                               size_t* commit_count) {
-  return run_guarded([&]() -> Result<void> {
-    if (reader->unconverted_commits.empty()) {
-      RWAL_ASSIGN_OR_RETURN(reader->unconverted_commits, reader->reader.read_commits(Timeout(timeout_ns)));
-    }
-    convert_commits(*reader);
-    *commits = reader->commits.data();
-    *commit_count = reader->commits.size();
+  return run_guarded([&] { return read_commits(*reader, Timeout(timeout_ns), commits, commit_count); });
+}
+
+rwal_error* rwal_poll_commits(rwal_reader* reader, const rwal_commit** commits, size_t* commit_count) {
+  return rwal::run_reentrant([&] { return read_commits(*reader, std::nullopt, commits, commit_count); });
+}
+
+rwal_error* rwal_watch_reader(rwal_reader* reader, rwal_completion_queue* queue, uint64_t tag) {
+  return rwal::run_reentrant([&]() -> Result<void> {
+    RWAL_ASSIGN_OR_RETURN(auto notifier, rwal::create_notifier(*queue, tag));
+    reader->reader.set_ready_callback(std::move(notifier));
     return {};
+  });
+}
+
+rwal_error* rwal_open_reader_r(rwal_client* client, const rwal_position* after, const rwal_option* options,
+                               size_t option_count, rwal_reader** reader) {
+  return rwal::run_reentrant([&]() -> Result<void> {
+    rwal::ReaderOptions converted;
+    RWAL_RETURN_IF_ERROR(apply_options({options, option_count}, converted));
+    if (after != nullptr) {
+      RWAL_RETURN_IF_ERROR(rwal::validate_position(*after));
+      converted.from_lsn = Lsn{after->lsn} + 1;
+      converted.log_id = {after->log_id};
+    }
+    return store_handle(client->client.open_reader(converted), reader);
   });
 }
 

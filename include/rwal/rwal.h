@@ -124,6 +124,24 @@ typedef struct rwal_consumer {
   uint64_t lsn;
 } rwal_consumer;
 
+/// An lsn and its branch. The text form of `log_id` is its 16 hexadecimal digits.
+typedef struct rwal_position {
+  uint64_t log_id;
+  uint64_t lsn;
+} rwal_position;
+
+/// The error of one call. Free it with `rwal_free_error`.
+typedef struct rwal_error {
+  rwal_status status;
+  const char* message;
+} rwal_error;
+
+typedef struct rwal_resolution {
+  rwal_outcome_kind kind;
+  uint64_t lsn;        ///< Zero unless confirmed.
+  rwal_error* reason;  ///< NULL if confirmed.
+} rwal_resolution;
+
 /// `outcome` and its strings are valid during the call. Must not block.
 typedef void (*rwal_outcome_callback)(void* context, const rwal_outcome* outcome);
 typedef void (*rwal_consumer_callback)(void* context, const char* consumer, uint64_t lsn);
@@ -132,6 +150,7 @@ typedef void (*rwal_name_callback)(void* context, const char* name);
 /// Returns the snake_case name of `status`, for example "log_full".
 const char* rwal_get_status_name(rwal_status status);
 /// Returns the message of this thread's last failed call. It is valid until the thread's next failed call.
+/// Where a caller can move between threads, use the functions that return an `rwal_error` instead.
 const char* rwal_get_error_message(void);
 
 rwal_status rwal_connect_client(const rwal_client_options* options, int64_t timeout_ns, rwal_client** client);
@@ -243,6 +262,132 @@ bool rwal_try_submit_packed_commit(rwal_writer* writer, const char* data, const 
 /// Removes all completions without blocking and returns their count. They are valid until the next call with
 /// `queue`, so only one thread may make it.
 size_t rwal_take_completions(rwal_completion_queue* queue, const rwal_completion** completions);
+/// Like `rwal_advance_checkpoint_r`, but does not block. The completion is RWAL_CONFIRMED with the last
+/// released lsn, or has the error as its `reason`.
+void rwal_submit_checkpoint(rwal_client* client, const char* consumer, rwal_position position,
+                            int64_t timeout_ns, rwal_completion_queue* queue, uint64_t tag);
+
+// Each remaining function that returns `rwal_error*` returns NULL on success. The caller owns the error, so
+// it does not depend on the calling thread.
+
+/// Copies `message`. Never returns NULL.
+rwal_error* rwal_create_error(rwal_status status, const char* message);
+/// Accepts NULL.
+void rwal_free_error(rwal_error* error);
+
+// The reentrant forms of the functions above. A position above lsn 0 needs a nonzero `log_id`.
+
+/// `options` may be NULL. `named_options` also include config_path, server (once for each), tls_ca_file,
+/// tls_certificate_file, tls_key_file, thread_count and max_buffered_bytes.
+rwal_error* rwal_connect_client_r(const rwal_client_options* options, const rwal_option* named_options,
+                                  size_t option_count, int64_t timeout_ns, rwal_client** client);
+rwal_error* rwal_get_log_id_r(rwal_client* client, int64_t timeout_ns, uint64_t* log_id);
+rwal_error* rwal_get_commit_lsn_r(rwal_client* client, int64_t timeout_ns, uint64_t* commit_lsn);
+rwal_error* rwal_check_position_r(rwal_client* client, rwal_position position, int64_t timeout_ns);
+/// `log_id` may be zero. The caller frees `resolution->reason`.
+rwal_error* rwal_resolve_commit_r(rwal_client* client, const char* commit_id, uint64_t log_id,
+                                  int64_t timeout_ns, rwal_resolution* resolution);
+rwal_error* rwal_advance_checkpoint_r(rwal_client* client, const char* consumer, rwal_position position,
+                                      int64_t timeout_ns, rwal_released_range* released);
+rwal_error* rwal_remove_consumer_r(rwal_client* client, const char* consumer, int64_t timeout_ns);
+rwal_error* rwal_copy_consumers_r(rwal_client* client, int64_t timeout_ns, rwal_consumer* consumers,
+                                  size_t capacity, size_t* count);
+rwal_error* rwal_copy_lagging_consumers_r(const rwal_client* client, rwal_consumer* consumers,
+                                          size_t capacity, size_t* count);
+rwal_error* rwal_get_active_instance_r(rwal_client* client, const char* engine, int64_t timeout_ns,
+                                       rwal_active_instance* active);
+rwal_error* rwal_wait_for_instance_change_r(rwal_client* client, const char* engine,
+                                            const rwal_active_instance* previous, int64_t timeout_ns,
+                                            rwal_active_instance* active);
+rwal_error* rwal_open_writer_r(rwal_client* client, const rwal_option* options, size_t option_count,
+                               int64_t timeout_ns, rwal_writer** writer);
+rwal_error* rwal_reset_writer_r(rwal_writer* writer, int64_t timeout_ns, uint64_t* end_lsn);
+rwal_error* rwal_advance_writer_checkpoint_r(rwal_writer* writer, const char* consumer,
+                                             rwal_position position, int64_t timeout_ns);
+/// The reader starts after `after`, or as `options` specify if it is NULL.
+rwal_error* rwal_open_reader_r(rwal_client* client, const rwal_position* after, const rwal_option* options,
+                               size_t option_count, rwal_reader** reader);
+rwal_error* rwal_read_commits_r(rwal_reader* reader, int64_t timeout_ns, const rwal_commit** commits,
+                                size_t* commit_count);
+rwal_error* rwal_get_reader_start_lsn_r(rwal_reader* reader, int64_t timeout_ns, uint64_t* start_lsn);
+rwal_error* rwal_open_completion_queue_r(rwal_completion_queue** queue);
+
+/// Like `rwal_read_commits`, but never blocks. It also returns no commit while no node serves the reader.
+rwal_error* rwal_poll_commits(rwal_reader* reader, const rwal_commit** commits, size_t* commit_count);
+/// Adds a completion with `tag` to `queue` whenever `rwal_poll_commits` gets a result, until `reader` is
+/// closed. Call `rwal_poll_commits` after each, or no further one follows. `queue` may be closed first.
+rwal_error* rwal_watch_reader(rwal_reader* reader, rwal_completion_queue* queue, uint64_t tag);
+
+// A cluster: see rwal/cluster.h. Its clients share its threads and connections, and may outlive it.
+
+typedef struct rwal_cluster rwal_cluster;
+
+typedef struct rwal_log_info {
+  const char* log_name;
+  uint64_t log_id;
+  const char* const* replicas;
+  size_t replica_count;
+} rwal_log_info;
+
+typedef struct rwal_log_list {
+  const rwal_log_info* logs;
+  size_t log_count;
+} rwal_log_list;
+
+/// Takes the options of `rwal_connect_client_r`.
+rwal_error* rwal_connect_cluster(const rwal_client_options* options, const rwal_option* named_options,
+                                 size_t option_count, int64_t timeout_ns, rwal_cluster** cluster);
+void rwal_close_cluster(rwal_cluster* cluster);
+rwal_error* rwal_open_log(rwal_cluster* cluster, const char* log_name, int64_t timeout_ns,
+                          rwal_client** client);
+/// `options`: log_budget, primary_rack.
+rwal_error* rwal_create_log(rwal_cluster* cluster, const char* log_name, const rwal_option* options,
+                            size_t option_count, int64_t timeout_ns, rwal_client** client);
+rwal_error* rwal_list_logs(rwal_cluster* cluster, int64_t timeout_ns, rwal_log_list** list);
+void rwal_free_log_list(rwal_log_list* list);
+
+// The host of an engine that is not pipelined: see rwal/engine_host.h. All its functions are thread-safe, but
+// the engine's callbacks must not call one that blocks.
+
+typedef struct rwal_engine_host rwal_engine_host;
+
+/// The methods of `rwal::Engine`. They run on threads of the host, or on a thread that is in a call of the
+/// host. Each returns NULL, or a result of `rwal_create_error`, which ends the host.
+typedef struct rwal_engine {
+  uintptr_t context;
+  rwal_error* (*load_checkpoint)(uintptr_t context, rwal_position* position);
+  /// Applies all `commits`, which are valid during the call. They belong to the branch `log_id`.
+  rwal_error* (*apply_commits)(uintptr_t context, uint64_t log_id, const rwal_commit* commits,
+                               size_t commit_count);
+  rwal_error* (*save_checkpoint)(uintptr_t context, rwal_position position);
+  /// May be NULL, for standard error.
+  void (*report_warning)(uintptr_t context, const char* message);
+} rwal_engine;
+
+/// Copies `engine`. `options`: name, instance, address, timeout, lease_timeout, checkpoint_interval,
+/// eviction_timeout, is_new_engine, commit_prefix, previous_commit_prefix.
+rwal_error* rwal_start_engine_host(rwal_client* client, const rwal_engine* engine, const rwal_option* options,
+                                   size_t option_count, rwal_engine_host** host);
+/// No callback of the engine runs after it returns. Later calls fail with RWAL_CLOSED.
+rwal_error* rwal_stop_engine_host(rwal_engine_host* host);
+/// Stops `host` if necessary.
+void rwal_close_engine_host(rwal_engine_host* host);
+rwal_error* rwal_follow_log(rwal_engine_host* host, int64_t timeout_ns, bool* is_active);
+rwal_error* rwal_take_over(rwal_engine_host* host);
+rwal_error* rwal_keep_active(rwal_engine_host* host, int64_t timeout_ns);
+bool rwal_is_engine_active(const rwal_engine_host* host);
+rwal_error* rwal_check_engine_active(const rwal_engine_host* host);
+rwal_position rwal_get_engine_position(const rwal_engine_host* host);
+void rwal_request_engine_checkpoint(rwal_engine_host* host);
+/// `data` holds the concatenated records. Returns once the engine has applied the commit.
+rwal_error* rwal_commit_engine_records(rwal_engine_host* host, const char* data, const size_t* record_sizes,
+                                       size_t record_count, uint64_t* lsn);
+rwal_error* rwal_confirm_read(rwal_engine_host* host);
+/// The previous two functions without a waiting thread. The completion is RWAL_CONFIRMED on success,
+/// RWAL_UNKNOWN with an empty `commit_id` for RWAL_OUTCOME_UNKNOWN, and otherwise RWAL_REFUSED.
+void rwal_submit_engine_commit(rwal_engine_host* host, const char* data, const size_t* record_sizes,
+                               size_t record_count, rwal_completion_queue* queue, uint64_t tag);
+void rwal_submit_read_confirmation(rwal_engine_host* host, rwal_completion_queue* queue, uint64_t tag);
 
 #ifdef __cplusplus
 }

@@ -1,4 +1,15 @@
 find_package(fmt REQUIRED)
 find_package(tl-expected REQUIRED)
-pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
-rwal_add_library(base PUBLIC fmt::fmt tl::expected Threads::Threads PRIVATE PkgConfig::ISAL)
+rwal_add_library(base PUBLIC $<IF:$<BOOL:${RWAL_SELF_CONTAINED}>,fmt::fmt-header-only,fmt::fmt> tl::expected
+                             Threads::Threads)
+if(RWAL_SELF_CONTAINED)
+  target_link_options(rwal_base INTERFACE -static-libstdc++ -static-libgcc)
+endif()
+# Debian has no static ISA-L.
+if(RWAL_SELF_CONTAINED AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_compile_definitions(rwal_base PRIVATE RWAL_USES_CRC_INSTRUCTION)
+  target_compile_options(rwal_base PRIVATE -mcrc32)
+else()
+  pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET libisal)
+  target_link_libraries(rwal_base PRIVATE PkgConfig::ISAL)
+endif()

@@ -1,13 +1,31 @@
 #include "base/bytes.h"
 
+#ifdef RWAL_USES_CRC_INSTRUCTION
+#include <nmmintrin.h>
+
+#include <cstring>
+#else
 #include <isa-l/crc.h>
+#endif
 
 namespace rwal {
 
+#ifdef RWAL_USES_CRC_INSTRUCTION
+uint32_t compute_crc32c(std::string_view bytes, uint32_t prefix_checksum) {
+  uint32_t checksum = ~prefix_checksum;
+  for (uint64_t word = 0; bytes.size() >= sizeof(word); bytes.remove_prefix(sizeof(word))) {
+    std::memcpy(&word, bytes.data(), sizeof(word));
+    checksum = static_cast<uint32_t>(_mm_crc32_u64(checksum, word));
+  }
+  for (const char byte : bytes) checksum = _mm_crc32_u8(checksum, static_cast<uint8_t>(byte));
+  return ~checksum;
+}
+#else
 uint32_t compute_crc32c(std::string_view bytes, uint32_t prefix_checksum) {
   // ISA-L applies neither the initial nor the final inversion, and does not modify the buffer.
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
   return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~prefix_checksum);
 }
+#endif
 
 }  // namespace rwal

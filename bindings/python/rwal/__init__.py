@@ -2,14 +2,19 @@
 
 from ._asyncio import AsyncClient, AsyncReader, AsyncWriter
 from ._client import Client
+from ._cluster import Cluster
+from ._engine_host import Engine, EngineHost
 from ._reader import Reader
 from ._types import (
     ActiveInstance,
     ClientOptions,
     Commit,
     Confirmed,
+    EngineOptions,
     Error,
+    LogInfo,
     Outcome,
+    Position,
     Refused,
     TlsOptions,
     Unknown,
@@ -23,10 +28,16 @@ __all__ = [
     "AsyncWriter",
     "Client",
     "ClientOptions",
+    "Cluster",
     "Commit",
     "Confirmed",
+    "Engine",
+    "EngineHost",
+    "EngineOptions",
     "Error",
+    "LogInfo",
     "Outcome",
+    "Position",
     "Reader",
     "Refused",
     "TlsOptions",

@@ -9,6 +9,7 @@ from typing import Self
 
 from ._calls import call_interruptibly, split_timeout
 from ._completion_queue import CompletionQueue
+from ._engine_host import Engine, EngineHost
 from ._handle import Handle, Resource
 from ._library import (
     ActiveInstanceStruct,
@@ -29,7 +30,7 @@ from ._library import (
     library,
 )
 from ._reader import Reader
-from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, Outcome
+from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, EngineOptions, Outcome
 from ._writer import Writer
 
 _LOG_ID_SIZE = 17
@@ -62,6 +63,24 @@ def _encode_options(options: ClientOptions) -> ClientOptionsStruct:
     )
 
 
+def encode_client_options(options: ClientOptions) -> tuple[object, ...]:
+    """Returns the first arguments of the functions that connect."""
+    named_options = encode_named_options(
+        log_name=options.log_name,
+        log_id=options.log_id,
+        is_operator=bool(options.is_operator),
+        connections_per_thread=options.connections_per_thread or None,
+        coalescing_interval=format_duration(options.coalescing_interval),
+        poll_duration=format_duration(options.poll_duration),
+        deny_list_file=None if options.deny_list_file is None else os.fsdecode(options.deny_list_file),
+    )
+    return ctypes.byref(_encode_options(options)), *named_options
+
+
+def get_cluster_key(options: ClientOptions) -> Hashable:
+    return str(options.config_path), frozenset(options.servers)
+
+
 class Client(Resource):
     """A connection to one log. Thread-safe. Writers and readers may outlive it.
 
@@ -76,19 +95,9 @@ class Client(Resource):
     @classmethod
     def connect(cls, options: ClientOptions, timeout: float = DEFAULT_TIMEOUT) -> Self:
         """Returns once one node has answered."""
-        named_options = encode_named_options(
-            log_name=options.log_name,
-            log_id=options.log_id,
-            is_operator=bool(options.is_operator),
-            connections_per_thread=options.connections_per_thread or None,
-            coalescing_interval=format_duration(options.coalescing_interval),
-            poll_duration=format_duration(options.poll_duration),
-            deny_list_file=None if options.deny_list_file is None else os.fsdecode(options.deny_list_file),
-        )
         open_handle = partial(Handle, library.rwal_connect_client_with_options, library.rwal_close_client,
-                              ctypes.byref(_encode_options(options)), *named_options)
-        log_key = str(options.config_path), frozenset(options.servers)
-        return cls(call_interruptibly(open_handle, timeout), log_key)
+                              *encode_client_options(options))
+        return cls(call_interruptibly(open_handle, timeout), get_cluster_key(options))
 
     def open_writer(
         self,
@@ -135,6 +144,10 @@ class Client(Resource):
                               self._get_handle(), *options)
         return Reader(call_interruptibly(lambda _timeout_ns: open_handle(), DEFAULT_TIMEOUT), from_lsn,
                       to_lsn)
+
+    def start_engine_host(self, engine: Engine, options: EngineOptions) -> EngineHost:
+        """Loads the checkpoint of `engine`, and applies the log through its current end."""
+        return EngineHost(self._get_handle(), engine, options)
 
     def get_log_id(self, timeout: float = DEFAULT_TIMEOUT) -> str:
         """Returns the branch of every lsn that this client returns. Store it with each lsn."""

@@ -70,8 +70,32 @@ class ConsumerStruct(ctypes.Structure):
     _fields_ = [("name", ctypes.c_char * _NAME_SIZE), ("lsn", c_uint64)]
 
 
-# The result type, then the argument types. No function takes a callback, because a call can outlive the
-# interpreter.
+class ErrorStruct(ctypes.Structure):
+    _fields_ = [("status", c_int), ("message", c_char_p)]
+
+
+class PositionStruct(ctypes.Structure):
+    _fields_ = [("log_id", c_uint64), ("lsn", c_uint64)]
+
+
+class LogInfoStruct(ctypes.Structure):
+    _fields_ = [
+        ("log_name", c_char_p),
+        ("log_id", c_uint64),
+        ("replicas", POINTER(c_char_p)),
+        ("replica_count", c_size_t),
+    ]
+
+
+class LogListStruct(ctypes.Structure):
+    _fields_ = [("logs", POINTER(LogInfoStruct)), ("log_count", c_size_t)]
+
+
+# A function with this result type raises its error, and otherwise returns the status 0.
+_ERROR = POINTER(ErrorStruct)
+
+# The result type, then the argument types. Only an engine host takes callbacks, because a call can outlive
+# the interpreter.
 _SIGNATURES: dict[str, list[Any]] = {
     "rwal_get_status_name": [c_char_p, c_int],
     "rwal_get_error_message": [c_char_p],
@@ -109,7 +133,35 @@ _SIGNATURES: dict[str, list[Any]] = {
         c_bool, c_void_p, c_char_p, c_char_p, c_size_t, c_int64, c_int64, c_void_p, c_uint64
     ],
     "rwal_take_completions": [c_size_t, c_void_p, c_void_p],
+    "rwal_create_error": [c_void_p, c_int, c_char_p],
+    "rwal_free_error": [None, c_void_p],
+    "rwal_connect_cluster": [_ERROR, c_void_p, c_void_p, c_size_t, c_int64, c_void_p],
+    "rwal_close_cluster": [None, c_void_p],
+    "rwal_open_log": [_ERROR, c_void_p, c_char_p, c_int64, c_void_p],
+    "rwal_create_log": [_ERROR, c_void_p, c_char_p, c_void_p, c_size_t, c_int64, c_void_p],
+    "rwal_list_logs": [_ERROR, c_void_p, c_int64, c_void_p],
+    "rwal_free_log_list": [None, c_void_p],
+    "rwal_start_engine_host": [_ERROR, c_void_p, c_void_p, c_void_p, c_size_t, c_void_p],
+    "rwal_stop_engine_host": [_ERROR, c_void_p],
+    "rwal_close_engine_host": [None, c_void_p],
+    "rwal_follow_log": [_ERROR, c_void_p, c_int64, POINTER(c_bool)],
+    "rwal_take_over": [_ERROR, c_void_p],
+    "rwal_keep_active": [_ERROR, c_void_p, c_int64],
+    "rwal_check_engine_active": [_ERROR, c_void_p],
+    "rwal_get_engine_position": [PositionStruct, c_void_p],
+    "rwal_request_engine_checkpoint": [None, c_void_p],
+    "rwal_commit_engine_records": [_ERROR, c_void_p, c_char_p, c_char_p, c_size_t, POINTER(c_uint64)],
+    "rwal_confirm_read": [_ERROR, c_void_p],
 }
+
+
+def _raise_returned_error(error: Any, *_call: object) -> int:
+    if not error:
+        return 0
+    try:
+        raise Error(get_status_name(error.contents.status), decode_text(error.contents.message))
+    finally:
+        library.rwal_free_error(error)
 
 
 def _load_library() -> ctypes.CDLL:
@@ -118,6 +170,8 @@ def _load_library() -> ctypes.CDLL:
         function = getattr(loaded, name)
         function.restype = result_type
         function.argtypes = argument_types
+        if result_type is _ERROR:
+            function.errcheck = _raise_returned_error
     return loaded
 
 

@@ -102,3 +102,39 @@ class ActiveInstance:
     instance: str
     address: str
     takeover_id: int
+
+
+@dataclass(frozen=True)
+class LogInfo:
+    """One log of a cluster. `replicas` holds the names of nodes."""
+
+    log_name: str
+    log_id: str
+    replicas: list[str]
+
+
+@dataclass(frozen=True)
+class Position:
+    """An lsn and its branch. The default precedes the first commit of every log."""
+
+    log_id: str = "0" * 16
+    lsn: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
+class EngineOptions:
+    """All instances share `name`. `instance` identifies this one's durable state, also across restarts.
+
+    The other fields are those of the C++ `EngineOptions`. None selects the default. Durations are in seconds.
+    """
+
+    name: str
+    instance: str
+    address: str | None = None
+    timeout: float | None = None
+    lease_timeout: float | None = None
+    checkpoint_interval: float | None = None
+    eviction_timeout: float | None = None
+    is_new_engine: bool = False
+    commit_prefix: str | None = None
+    previous_commit_prefix: str | None = None

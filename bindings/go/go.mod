@@ -1,0 +1,3 @@
+module rwal.example/rwal
+
+go 1.19
