@@ -133,20 +133,6 @@ Result<Batch> Batch::consume(SharedBytes& bytes) {
   return batch;
 }
 
-LogPosition Batch::get_end() const {
-  return {.epoch = header_.epoch,
-          .batch_index = header_.batch_index,
-          .lsn = header_.first_lsn + header_.commit_count - 1,
-          .offset = header_.start_offset + header_.size,
-          .checksum = header_.checksum};
-}
-
-bool Batch::is_successor_of(const LogPosition& position) const {
-  return header_.batch_index == position.batch_index + 1 && header_.previous_checksum == position.checksum &&
-         header_.first_lsn == position.lsn + 1 && header_.start_offset == position.offset &&
-         header_.epoch >= position.epoch;
-}
-
 void BatchBuilder::add_entry(EntryHeader header, SharedBytes body) {
   header.body_size = static_cast<uint32_t>(body.size());
   size_ += sizeof header + body.size();

@@ -5,7 +5,9 @@
 namespace rwal {
 
 void ConnectionTable::handle_disconnect(ConnectionId connection) {
-  if (const auto entry = owners_.extract(connection)) entry.mapped()->handle_disconnect(connection);
+  ConnectionOwner* owner = find_owner(connection);
+  owners_.erase(connection);
+  if (owner != nullptr) owner->handle_disconnect(connection);
 }
 
 void ConnectionTable::close_connection(ConnectionId connection) {

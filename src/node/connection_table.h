@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "protocol/network.h"
@@ -44,7 +44,7 @@ class ConnectionTable {
 
  private:
   Network& network_;
-  std::unordered_map<ConnectionId, ConnectionOwner*> owners_;
+  boost::unordered_flat_map<ConnectionId, ConnectionOwner*> owners_;
   std::vector<ConnectionId> full_connections_;  ///< Sorted.
 };
 

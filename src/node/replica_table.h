@@ -2,6 +2,7 @@
 
 #include <map>
 #include <queue>
+#include <unordered_map>
 
 #include "node/hosted_replica.h"
 #include "replica/failover/node_health.h"
@@ -68,7 +69,7 @@ class ReplicaTable {
   NodeHealth& health_;
   ReplicaId last_id_ = 0;
   std::map<ReplicaId, std::unique_ptr<HostedReplica>> replicas_;
-  std::unordered_map<ReplicaId, HostedReplica*> id_index_;
+  boost::unordered_flat_map<ReplicaId, HostedReplica*> id_index_;
   std::unordered_map<std::string, HostedReplica*> name_index_;
   std::vector<HostedReplica*> ready_replicas_;
   /// An entry is valid if it has its replica's `timer_time_`. A later deadline leaves the entry unchanged, so

@@ -44,6 +44,15 @@ struct NodeHealth {
     return peer != peers.end() ? &peer->second : nullptr;
   }
 
+  /// Returns true for the first message of each round, and for some of the others. Finding the sender of each
+  /// took 4% of a busy node's time.
+  bool select_message_sample(TimePoint now) {
+    constexpr uint64_t kSampleInterval = 7;
+    return std::exchange(sample_time, now) != now || ++message_count % kSampleInterval == 0;
+  }
+
+  TimePoint sample_time;
+  uint64_t message_count = 0;
   uint64_t incarnation = 0;  ///< Of this process. Zero without a `HealthMonitor`.
   DiskMonitor disk;
   NetworkHealth network;

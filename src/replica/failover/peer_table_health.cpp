@@ -88,7 +88,8 @@ void PeerTable::copy_node_state(const PeerNode& node, Peer& peer) const {
 }
 
 void PeerTable::record_message(ConnectionId connection, const Message& message) {
-  if (node_health_ == nullptr) return;
+  if (node_health_ == nullptr || (options_.shares_connections && !node_health_->select_message_sample(now_)))
+    return;
   const PeerHello* hello = find_hello(connection);
   for (const auto& [name, peer] : peers_) {
     if (hello != nullptr ? hello->sender != peer.member : !peer.has_connection(connection)) continue;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "replica/log/epoch_history.h"
 
 namespace rwal {
@@ -112,7 +113,7 @@ void LocalLog::handle_storage_progress(uint64_t command_count, StorageState stor
   if (commands_until_truncated_ == 0)
     durable_end_ = gap ? select_later(durable_end_, gap->acknowledged_end) : storage_.durable_end;
   remove_segment_ends_after(durable_end_, storage_);
-  evict_batches();
+  evict_excess_batches();
   if (storage_.needs_compaction || gap || is_snapshot_damaged_) save_snapshot_if_due();
 }
 
@@ -162,9 +163,15 @@ std::vector<EpochBoundary> LocalLog::list_epoch_boundaries() const {
 const Batch* LocalLog::find_cached_batch(ReadStart start) const {
   if (is_within(start, cache_start_) || !is_within(start, end_)) return nullptr;
   if (const auto* index = std::get_if<BatchIndex>(&start)) return &get_cached_batch(*index);
-  return &std::ranges::partition_point(cache_, [&](const CachedBatch& entry) {
-            return !is_within(start, entry.batch.get_end());
-          })->batch;
+  // Most readers are near the end, where the cache's memory has been used recently.
+  const auto is_before_start = [&](const CachedBatch& entry) {
+    return !is_within(start, entry.batch.get_end());
+  };
+  ptrdiff_t distance = 2;
+  while (distance < std::ssize(cache_) && !is_before_start(cache_.end()[-distance])) distance *= 4;
+  return &std::partition_point(cache_.end() - std::min(distance, std::ssize(cache_)), cache_.end(),
+                               is_before_start)
+              ->batch;
 }
 
 void LocalLog::cache_batch(const Batch& batch) {
@@ -180,24 +187,35 @@ void LocalLog::apply_through(BatchIndex batch_index) {
   while (state_.end.batch_index < std::min(batch_index, end_.batch_index)) {
     state_.apply_batch(get_cached_batch(state_.end.batch_index + 1), options_.max_generation_count);
   }
-  evict_batches();
+  evict_excess_batches();
 }
 
-void LocalLog::evict_batches() {
-  const BatchIndex last_evictable = std::min(state_.end.batch_index, durable_end_.batch_index);
-  while (cache_start_.batch_index < last_evictable && is_oldest_batch_expired()) {
-    cache_start_ = cache_.front().batch.get_end();
-    cache_bytes_ -= cache_.front().batch.size() + kCacheOverheadBytes;
-    cache_.pop_front();
+void LocalLog::evict_excess_batches() {
+  // The recovery of many logs must not fill a cache for each.
+  const uint64_t max_bytes = budget_ == nullptr && options_.shares_connections ? 0 : options_.max_cache_bytes;
+  while (cache_bytes_ > max_bytes && can_evict_batch()) evict_batch();
+}
+
+void LocalLog::evict_expired_batches() {
+  constexpr size_t kPrefetchDistance = 8;
+  while (!cache_.empty() && can_evict_batch() &&
+         budget_->is_cache_position_expired(cache_.front().position)) {
+    if (cache_.size() > 2 * kPrefetchDistance) {
+      prefetch_object(cache_[2 * kPrefetchDistance]);
+      cache_[kPrefetchDistance].batch.get_bytes().prefetch_owner();
+    }
+    evict_batch();
   }
 }
 
-bool LocalLog::is_oldest_batch_expired() const {
-  if (cache_.empty()) return false;
-  if (cache_bytes_ > options_.max_cache_bytes) return true;
-  // The recovery of many logs must not fill a cache for each.
-  return budget_ != nullptr ? budget_->is_cache_position_expired(cache_.front().position)
-                            : options_.shares_connections;
+bool LocalLog::can_evict_batch() const {
+  return cache_start_.batch_index < std::min(state_.end.batch_index, durable_end_.batch_index);
+}
+
+void LocalLog::evict_batch() {
+  cache_start_ = cache_.front().batch.get_end();
+  cache_bytes_ -= cache_.front().batch.size() + kCacheOverheadBytes;
+  cache_.pop_front();
 }
 
 void LocalLog::reset_cache(const LogPosition& end) {

@@ -70,8 +70,10 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
 
   void cache_batch(const Batch& batch);
   void apply_through(BatchIndex batch_index);
-  void evict_batches() override;
-  [[nodiscard]] bool is_oldest_batch_expired() const;
+  void evict_excess_batches();
+  void evict_expired_batches() override;
+  [[nodiscard]] bool can_evict_batch() const;
+  void evict_batch();
   void reset_cache(const LogPosition& end);
   void save_snapshot_if_due();
   [[nodiscard]] const Batch& get_cached_batch(BatchIndex index) const {

@@ -9,6 +9,9 @@ namespace {
 /// Each visit of all logs frees this fraction of a limit, which amortizes its cost.
 constexpr uint64_t kStepsPerLimit = 8;
 
+/// Bounds the time of one visit if there are few logs.
+constexpr size_t kMinVisitsPerStep = 64;
+
 /// The backlogs of one client in one log.
 struct LogBacklogs {
   uint64_t byte_count = 0;
@@ -27,10 +30,13 @@ auto find_largest_entry(auto& entries) {
 }  // namespace
 
 void MemoryBudget::enforce_limits() {
-  if (cache_end_ - swept_cache_end_ > max_cache_bytes_ / kStepsPerLimit) {
-    swept_cache_end_ = cache_end_;
-    for (Cache* cache : caches_) cache->evict_batches();
-  }
+  // Each cache is visited once for an eighth of the limit, so each visit evicts several batches together.
+  const uint64_t step_bytes =
+      max_cache_bytes_ / kStepsPerLimit / std::max<size_t>(caches_.size(), kMinVisitsPerStep) + 1;
+  const uint64_t step_count = (cache_end_ - swept_cache_end_) / step_bytes;
+  swept_cache_end_ += step_count * step_bytes;
+  for (uint64_t count = std::min<uint64_t>(step_count, caches_.size()); count > 0; --count)
+    caches_[next_cache_index_++ % caches_.size()]->evict_expired_batches();
   if (intake_pool_.used_bytes > intake_pool_.max_bytes) refuse_largest_backlogs();
 }
 

@@ -64,7 +64,7 @@ class MemoryBudget {
    public:
     virtual ~Cache() = default;
     /// Drops the batches for which `is_cache_position_expired` is true, as far as it may.
-    virtual void evict_batches() = 0;
+    virtual void evict_expired_batches() = 0;
   };
 
   class Intake {
@@ -97,7 +97,7 @@ class MemoryBudget {
   [[nodiscard]] BytePool& get_intake_pool() { return intake_pool_; }
   [[nodiscard]] BytePool& get_uncommitted_pool() { return uncommitted_pool_; }
 
-  /// Call it after each round. Evicts from the caches of idle logs. Above the limit of the intake, refuses
+  /// Call it after each round. Evicts from the caches in turn. Above the limit of the intake, refuses
   /// the largest writer, of the largest log, of the largest client, and so on.
   void enforce_limits();
 
@@ -106,7 +106,8 @@ class MemoryBudget {
 
   const uint64_t max_cache_bytes_;
   uint64_t cache_end_ = 0;
-  uint64_t swept_cache_end_ = 0;  ///< `cache_end_` when all caches were last visited.
+  uint64_t swept_cache_end_ = 0;  ///< The part of `cache_end_` for which caches have been visited.
+  size_t next_cache_index_ = 0;
   std::vector<Cache*> caches_;
   BytePool intake_pool_;
   std::vector<Intake*> intakes_;

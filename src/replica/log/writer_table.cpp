@@ -18,7 +18,7 @@ void expire_generations(WriterTable& table) {
   last_uses.reserve(table.generations.size());
   for (const auto& [id, generation] : table.generations) last_uses.push_back(generation.last_use);
   const uint64_t cutoff = find_lower_quartile(std::move(last_uses));
-  std::erase_if(table.generations, [&](const auto& entry) {
+  boost::unordered::erase_if(table.generations, [&](const auto& entry) {
     const bool is_expired = entry.second.last_use <= cutoff;
     if (is_expired) table.run_count -= entry.second.runs.size();
     return is_expired;

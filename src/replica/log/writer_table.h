@@ -1,9 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "protocol/client_messages.h"
@@ -41,7 +41,7 @@ struct WriterTable {
   uint64_t next_generation = 1;
   uint64_t use_count = 0;
   uint64_t run_count = 0;
-  std::unordered_map<uint64_t, Generation> generations;
+  boost::unordered_flat_map<uint64_t, Generation> generations;
   std::map<std::string, NameHolder> names;
 
   void apply_open(const WriterOpenRecord& record, uint64_t max_generation_count);

@@ -30,7 +30,7 @@ Result<void> Follower::handle_snapshot(const InstallSnapshot& message) {
 }
 
 Result<void> Follower::handle_batches(ConnectionId connection, const StreamBatches& message, TimePoint now) {
-  if (connections_.insert(connection).second) {
+  if (connection != connection_ && connections_.insert(connection).second) {
     network_.send(connection, StreamStarted{stream_id_, options_.get_self().incarnation, log_.get_end()});
     return {};
   }

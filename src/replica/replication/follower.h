@@ -24,6 +24,7 @@ class Follower {
   /// Call when the durable end or the free space may have changed.
   void request_ack() { is_ack_due_ = true; }
 
+  [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   [[nodiscard]] uint64_t get_stream_id() const { return stream_id_; }
   [[nodiscard]] const Member& get_sender() const { return sender_; }
 

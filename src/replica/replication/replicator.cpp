@@ -257,6 +257,13 @@ const Peer* Replicator::find_leader() const {
   return is_leading ? peer : nullptr;
 }
 
+const Member* Replicator::find_stream_sender(ConnectionId connection) const {
+  for (const std::optional<Follower>* follower : {&follower_, &relay_follower_}) {
+    if (*follower && (*follower)->get_connection() == connection) return &(*follower)->get_sender();
+  }
+  return nullptr;
+}
+
 StreamSet* Replicator::find_stream_set() {
   if (shipper_) return &shipper_->get_stream_set();
   return relay_ ? &relay_->get_stream_set() : nullptr;

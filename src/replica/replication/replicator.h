@@ -93,6 +93,8 @@ class Replicator {
   [[nodiscard]] KnownEpochs get_known_epochs() const;
   [[nodiscard]] std::optional<ActiveEpoch> find_last_stored_epoch() const;
   /// Returns the connected candidate or primary that this node follows, or null.
+  /// Returns null unless a stream to this node was started on `connection`.
+  [[nodiscard]] const Member* find_stream_sender(ConnectionId connection) const;
   [[nodiscard]] const Peer* find_leader() const;
 
   /// Each returns null unless the node has that part.

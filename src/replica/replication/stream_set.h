@@ -31,6 +31,10 @@ class StreamSet {
   void handle_ack(ConnectionId connection, const StreamAck& ack);
   void report_delays(LinkMonitor& links);
 
+  [[nodiscard]] bool has_stream(ConnectionId connection) const {
+    return std::ranges::any_of(
+        streams_, [&](const auto& entry) { return entry.second.get_connection() == connection; });
+  }
   [[nodiscard]] std::map<std::string, OutboundStream>& get_streams() { return streams_; }
   [[nodiscard]] const std::map<std::string, OutboundStream>& get_streams() const { return streams_; }
 

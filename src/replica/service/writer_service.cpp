@@ -1,5 +1,7 @@
 #include "replica/service/writer_service.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "replica/log/names.h"
 #include "replica/service/engine_registry.h"
 #include "replica/service/shared_limit.h"
@@ -212,19 +214,25 @@ Result<void> WriterService::check_run(const QueuedCommits& queued) const {
 
 void WriterService::confirm_commits() {
   const Lsn commit_lsn = log_.get_committed_end().lsn;
+  const auto has_committed_run = [&] {
+    return !unconfirmed_.empty() && unconfirmed_.front().confirmed.run.first_lsn <= commit_lsn;
+  };
+  if (!has_committed_run()) return;
   const uint64_t previous_count = counters_.confirmed_count;
   // In the order of each connection's oldest commit.
-  std::vector<std::pair<ConnectionId, CommitsConfirmed>> messages;
-  std::unordered_map<ConnectionId, size_t> message_indexes;
-  for (; !unconfirmed_.empty() && unconfirmed_.front().confirmed.run.first_lsn <= commit_lsn;
-       unconfirmed_.pop_front()) {
+  boost::container::small_vector<std::pair<ConnectionId, CommitsConfirmed>, 4> messages;
+  boost::unordered_flat_map<ConnectionId, size_t> message_indexes;
+  for (; has_committed_run(); unconfirmed_.pop_front()) {
     const auto& [connection, confirmed] = unconfirmed_.front();
     counters_.confirmed_count += confirmed.run.commit_count;
-    const auto [index, is_new] = message_indexes.try_emplace(connection, messages.size());
-    if (is_new)
+    // Most logs confirm on one connection, which needs no entry.
+    const size_t index = messages.empty() || messages.front().first == connection
+                             ? 0
+                             : message_indexes.try_emplace(connection, messages.size()).first->second;
+    if (index == messages.size())
       messages.emplace_back(connection,
                             CommitsConfirmed{.window_bytes = get_writer_window_bytes(connection)});
-    messages[index->second].second.runs.push_back(confirmed);
+    messages[index].second.runs.push_back(confirmed);
   }
   // Waiting longer merges no frames if a connection has about one commit in each flush.
   const bool can_coalesce = counters_.confirmed_count - previous_count >= 2 * messages.size();

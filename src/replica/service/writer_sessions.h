@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <map>
 #include <unordered_map>
@@ -68,7 +69,7 @@ class WriterSessions {
   std::unordered_map<uint64_t, ClientWriters> clients_;
   std::set<std::pair<size_t, uint64_t>> clients_by_count_;  ///< The session count and the id of each client.
   std::map<std::pair<ConnectionId, uint64_t>, Session> sessions_;
-  std::unordered_map<uint64_t, Session*> sessions_by_generation_;
+  boost::unordered_flat_map<uint64_t, Session*> sessions_by_generation_;
   uint64_t last_id_ = 0;
 };
 
