@@ -26,8 +26,6 @@ class SharedBytes {
   [[nodiscard]] const char* data() const { return view_.data(); }
   [[nodiscard]] size_t size() const { return view_.size(); }
   [[nodiscard]] bool empty() const { return view_.empty(); }
-  /// Prepares for a copy or a destruction. The reference count usually precedes the owner.
-  void prefetch_owner() const { __builtin_prefetch(owner_.get(), /*rw=*/1); }
   [[nodiscard]] SharedBytes slice(size_t offset, size_t size = std::string_view::npos) const {
     return {owner_, view_.substr(offset, size)};
   }

@@ -50,6 +50,14 @@ class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
   void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) override;
   void record_stage(CommitStage stage, Duration latency) override { observer_.record_stage(stage, latency); }
 
+  // The state of `ReplicaTable`.
+  bool is_started_ = false;
+  bool is_ready_ = false;                     ///< Its group of events has begun.
+  TimePoint tick_time_ = TimePoint::max();    ///< Of the next tick.
+  TimePoint wakeup_time_ = TimePoint::max();  ///< Of the next group, unless an event comes first.
+  TimePoint timer_time_ = TimePoint::max();   ///< Of its valid entry in the heap. At most `wakeup_time_`.
+  TimePoint load_period_end_;                 ///< See `NodeLoad::record_event`.
+
   const ReplicaId id_;
   const std::string log_name_;
   const LogId log_id_;
@@ -59,13 +67,6 @@ class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
   OwnerNetwork network_;
   LogTraffic traffic_;
   Replica replica_;
-
-  // The state of `ReplicaTable`.
-  bool is_started_ = false;
-  bool is_ready_ = false;                     ///< Its group of events has begun.
-  TimePoint tick_time_ = TimePoint::max();    ///< Of the next tick.
-  TimePoint wakeup_time_ = TimePoint::max();  ///< Of the next group, unless an event comes first.
-  TimePoint timer_time_ = TimePoint::max();   ///< Of its valid entry in the heap. At most `wakeup_time_`.
 };
 
 }  // namespace rwal

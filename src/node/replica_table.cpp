@@ -3,6 +3,7 @@
 namespace rwal {
 
 HostedReplica& ReplicaTable::add_replica(ReplicaId id, ReplicaOptions options, ReplicaPorts ports) {
+  if (options.shares_connections) options.node_load = &load_;
   HostedReplica& hosted =
       *(replicas_[id] = std::make_unique<HostedReplica>(id, std::move(options), std::move(ports), *this,
                                                         connections_, environment_.observer));

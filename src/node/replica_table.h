@@ -6,6 +6,7 @@
 
 #include "node/hosted_replica.h"
 #include "replica/failover/node_health.h"
+#include "replica/log/node_load.h"
 
 namespace rwal {
 
@@ -37,6 +38,7 @@ class ReplicaTable {
   /// Begins the group of events of a started replica, unless it has begun in this round.
   Replica& wake_replica(HostedReplica& hosted) {
     if (!std::exchange(hosted.is_ready_, true)) {
+      load_.record_event(now_, hosted.load_period_end_);
       hosted.replica_.begin_events(now_);
       if (hosted.replica_.is_tick_overdue()) resume_replica(hosted);
       ready_replicas_.push_back(&hosted);
@@ -67,6 +69,7 @@ class ReplicaTable {
   ConnectionTable& connections_;
   const NodeEnvironment& environment_;
   NodeHealth& health_;
+  NodeLoad load_;
   ReplicaId last_id_ = 0;
   std::map<ReplicaId, std::unique_ptr<HostedReplica>> replicas_;
   boost::unordered_flat_map<ReplicaId, HostedReplica*> id_index_;

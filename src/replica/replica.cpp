@@ -1,13 +1,11 @@
 #include "replica/replica.h"
 
-#include "base/prefetch.h"
 #include "replica/log/epoch_history.h"
 #include "replica/replica_components.h"
 #include "replica/tick_schedule.h"
 
 namespace rwal {
 
-static const bool getenv_np = getenv("NP") != nullptr;
 struct Replica::Components : ReplicaComponents {
   using ReplicaComponents::ReplicaComponents;
 
@@ -91,27 +89,6 @@ struct Replica::Components : ReplicaComponents {
            state.needs_compaction || (services != nullptr && services->engines.has_clients());
   }
 
-  /// With hundreds of replicas, most of this memory has left the cache since the last group of events.
-  void prefetch_commit_path() const {
-    prefetch_object(schedule);
-    prefetch_object(options);
-    prefetch_object(membership);
-    prefetch_object(scheduler);
-    prefetch_object(disk_queue);
-    prefetch_object(log);
-    prefetch_object(retention);
-    prefetch_object(replicator);
-    prefetch_object(readers);
-    prefetch_object(request_router);
-    prefetch_object(client_router);
-    prefetch_object(peer_router);
-    prefetch_object(router);
-    if (const PrimaryServices* services = primary.find_services()) {
-      prefetch_object(services->sequencer);
-      prefetch_object(services->writers, sizeof(WriterService) - sizeof(std::mt19937_64));
-    }
-  }
-
   /// An event that is not on the commit path.
   void record_control_event() {
     is_control_path_due = true;
@@ -149,10 +126,7 @@ void Replica::start(TimePoint now, const StorageState& storage, std::optional<Ta
   finish_events();
 }
 
-void Replica::begin_events(TimePoint now) {
-  if (!getenv_np) components_->prefetch_commit_path();
-  components_->now = now;
-}
+void Replica::begin_events(TimePoint now) { components_->now = now; }
 
 void Replica::finish_events() {
   Components& parts = *components_;

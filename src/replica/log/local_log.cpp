@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
 #include "replica/log/epoch_history.h"
 
 namespace rwal {
@@ -197,15 +196,8 @@ void LocalLog::evict_excess_batches() {
 }
 
 void LocalLog::evict_expired_batches() {
-  constexpr size_t kPrefetchDistance = 8;
-  while (!cache_.empty() && can_evict_batch() &&
-         budget_->is_cache_position_expired(cache_.front().position)) {
-    if (cache_.size() > 2 * kPrefetchDistance) {
-      prefetch_object(cache_[2 * kPrefetchDistance]);
-      cache_[kPrefetchDistance].batch.get_bytes().prefetch_owner();
-    }
+  while (!cache_.empty() && can_evict_batch() && budget_->is_cache_position_expired(cache_.front().position))
     evict_batch();
-  }
 }
 
 bool LocalLog::can_evict_batch() const {

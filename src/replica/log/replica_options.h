@@ -9,6 +9,7 @@
 namespace rwal {
 
 class MemoryBudget;
+class NodeLoad;
 
 /// Connections beyond `max_connections` that only operators' commands can use.
 inline constexpr uint64_t kOperatorConnectionCount = 64;
@@ -34,6 +35,7 @@ struct ReplicaOptions {
   uint64_t max_cache_bytes = 96 * kMiB;   ///< Recent batches that are served from memory.
   /// What the replicas of a node share, in addition to the limits above. `Node` sets it. May be null.
   MemoryBudget* memory_budget = nullptr;
+  const NodeLoad* node_load = nullptr;  ///< `Node` sets it for catalog logs.
   /// Prewrites only the segments that commits may soon need, because the disk is mainly for other logs.
   bool prewrites_on_demand = false;
   /// A stream that always has this much in the network uses several connections.

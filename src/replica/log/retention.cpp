@@ -183,19 +183,26 @@ SpaceReport Retention::create_space_report() const {
   report.log_budget = options_.log_budget;
   report.min_checkpoint_lsn = find_min_checkpoint_lsn();
   if (!storage.segment_ends.empty()) report.oldest_segment_end = storage.segment_ends.front();
+  report.requested_trim = find_requested_trim();
+  return report;
+}
+
+std::optional<LogPosition> Retention::find_requested_trim() const {
+  const StorageState& storage = log_.get_storage();
   const uint64_t low_bytes =
       std::max(storage.capacity_bytes / 8, 3 * get_required_space(SpaceClass::kCommit));
   // Released segments also replace those that a member does not prewrite in time. See journal/prewriting.md.
   const bool is_prewriting_late =
-      membership_.is_member() && report.writable_bytes < 3 * get_required_space(SpaceClass::kCommit) / 2;
+      membership_.is_member() &&
+      storage.get_writable_bytes() < 3 * get_required_space(SpaceClass::kCommit) / 2;
   uint64_t trim_bytes = storage.requested_trim_bytes;
   if (storage.free_bytes < low_bytes || is_prewriting_late) {
     // Each trim costs every node a snapshot, so it frees several segments.
     trim_bytes = std::max(trim_bytes,
                           subtract_saturating(low_bytes, storage.free_bytes) + storage.capacity_bytes / 16);
   }
-  if (trim_bytes > 0) report.requested_trim = find_trim_position(trim_bytes / storage.segment_bytes + 1);
-  return report;
+  if (trim_bytes == 0) return std::nullopt;
+  return find_trim_position(trim_bytes / storage.segment_bytes + 1);
 }
 
 uint64_t Retention::get_bytes_after(Lsn lsn) const {

@@ -74,6 +74,8 @@ class Retention {
   /// Returns the last released end among this node's oldest `segment_count` segments.
   [[nodiscard]] std::optional<LogPosition> find_trim_position(uint64_t segment_count = UINT64_MAX) const;
   [[nodiscard]] SpaceReport create_space_report() const;
+  /// See `SpaceReport::requested_trim`.
+  [[nodiscard]] std::optional<LogPosition> find_requested_trim() const;
   /// Returns the space of this node's segments that hold a commit above `lsn`, and of the current segment.
   [[nodiscard]] uint64_t get_bytes_after(Lsn lsn) const;
   [[nodiscard]] bool is_checkpoint_requested() const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/log/node_load.h"
+
 namespace rwal {
 namespace {
 
@@ -95,7 +97,9 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
   const bool is_commit_due =
       sent_commit_index_ < std::min(commit_index, sent_end_.batch_index) &&
       (log_.get_uncommitted_bytes() == 0 || now_ - send_time_ >= options_.get_tick_interval());
-  for (bool is_message_due = is_commit_due || barrier != sent_barrier_;; is_message_due = false) {
+  const BatchIndex end_index = is_standby_ ? log_.get_end().batch_index : commit_index;
+  for (bool is_message_due = is_commit_due || barrier != sent_barrier_;
+       is_message_due || sent_end_.batch_index < end_index; is_message_due = false) {
     const ConnectionId connection = select_connection();
     if (connection == 0) return;
     std::vector<Batch> batches =
@@ -113,8 +117,12 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
 void OutboundStream::send_message(ConnectionId connection, StreamBatches message, bool is_urgent) {
   const bool is_commit_index_only =
       message.batches.empty() && message.barrier == sent_barrier_ && !has_unacknowledged_batch();
-  if (options_.shares_connections && is_commit_index_only)
-    return network_.send_deferrable(connection, std::move(message), Duration{});
+  if (options_.shares_connections && is_commit_index_only) {
+    // The standby feeds the spare when this message leaves it without an uncommitted batch.
+    if (now_ >= commit_index_time_)
+      commit_index_time_ = std::max(now_, commit_index_time_ + get_feed_interval());
+    return network_.send_deferrable(connection, std::move(message), commit_index_time_ - now_);
+  }
   // A delay that the network adds on purpose says nothing about the link.
   const bool may_wait =
       options_.shares_connections && !is_urgent && !message.batches.empty() &&
@@ -144,9 +152,17 @@ ConnectionId OutboundStream::select_connection() {
 
 bool OutboundStream::should_collect_more(BatchIndex commit_index) {
   if (std::exchange(seen_commit_index_, commit_index) != commit_index) ++unsent_flush_count_;
-  return unsent_flush_count_ < kFlushesPerSpareMessage && log_.get_uncommitted_bytes() > 0 &&
-         log_.get_committed_end().offset < sent_end_.offset + kTransferBytes &&
+  const uint64_t unsent_bytes = subtract_saturating(log_.get_committed_end().offset, sent_end_.offset);
+  if (log_.get_uncommitted_bytes() == 0 || unsent_bytes >= kTransferBytes) return false;
+  if (now_ - send_time_ < get_feed_interval() && unsent_bytes < kMinUnheldFrameBytes) return true;
+  return unsent_flush_count_ < kFlushesPerSpareMessage &&
          now_ - send_time_ < options_.get_tick_interval() / 16;
+}
+
+Duration OutboundStream::get_feed_interval() const {
+  return options_.node_load != nullptr
+             ? std::min(options_.node_load->get_feed_interval(), options_.get_tick_interval())
+             : Duration{};
 }
 
 bool OutboundStream::check_timeout(unsigned timeout_count) {

@@ -68,6 +68,7 @@ class OutboundStream {
   ConnectionId select_connection();
   /// Returns true if a spare can wait for the commits of further flushes.
   bool should_collect_more(BatchIndex commit_index);
+  [[nodiscard]] Duration get_feed_interval() const;
   void start_at(const LogPosition& position);
   void schedule_reseed();
   void reseed_if_due(bool needs_standby);
@@ -114,6 +115,7 @@ class OutboundStream {
   BatchIndex sent_trim_index_;
   uint64_t sent_barrier_ = 0;
   TimePoint send_time_;
+  TimePoint commit_index_time_;  ///< When the last message with only a commit index is due.
   TimePoint ack_time_;
   Duration max_delay_{};
   TimePoint progress_time_;

@@ -186,7 +186,11 @@ Result<uint64_t> ReaderService::serve_subscription(Subscription& subscription, b
       // One batch always remains: it shows a reader without `from_lsn` where the log starts.
       while (batches.size() > 1 && batches.back().get_header().first_lsn > subscription.to_lsn)
         batches.pop_back();
-      mark_ready(subscription);
+      if (subscription.sent_lsn == commit_lsn_ && !subscription.is_replaying) {
+        wait_for_batches(subscription);
+      } else {
+        mark_ready(subscription);
+      }
     }
   }
   assign_pending_read(subscription);

@@ -115,7 +115,7 @@ LogPosition Sequencer::find_requested_trim() const {
       end = *requested;
     }
   };
-  extend_trim(retention_.create_space_report().requested_trim);
+  extend_trim(retention_.find_requested_trim());
   for (const auto& [node, stream] : shipper_->get_streams()) {
     if (const auto& ack = stream.get_ack()) {
       extend_trim(ack->space.requested_trim);
@@ -201,6 +201,11 @@ AdmissionLimits Sequencer::get_admission_limits() const {
 }
 
 Result<void> Sequencer::check_log_space(SpaceClass space_class) const {
+  uint64_t min_free_bytes = log_.get_storage().free_bytes;
+  for (const auto& [node, stream] : shipper_->get_streams()) {
+    if (const auto& ack = stream.get_ack()) min_free_bytes = std::min(min_free_bytes, ack->space.free_bytes);
+  }
+  if (retention_.has_space_for(space_class, min_free_bytes)) return {};
   Result<void> result;
   visit_space_reports([&](const std::string& node, const SpaceReport& space) {
     if (retention_.has_space_for(space_class, space.free_bytes)) return;

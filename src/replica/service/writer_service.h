@@ -119,8 +119,8 @@ class WriterService final : private MemoryBudget::Intake {
   std::vector<QueuedCommits> arrivals_;
   PrefixReservations reservations_;
   IntakeQueue intake_;
+  std::mt19937_64 random_;
   std::deque<UnconfirmedRun> unconfirmed_;
-  std::mt19937_64 random_;  ///< The last member, because it is large and is not prefetched.
 };
 
 }  // namespace rwal

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/types.h"
+
+namespace rwal {
+
+/// Counts the replicas of a node that have had an event recently. See journal/handler-cost.md.
+class NodeLoad {
+ public:
+  /// `period_end` is the replica's own state, which lets it count once in each period.
+  void record_event(TimePoint now, TimePoint& period_end) {
+    if (now >= period_end_) {
+      previous_count_ = now < period_end_ + kPeriod ? count_ : 0;
+      count_ = 0;
+      period_end_ = now + kPeriod;
+    }
+    if (std::exchange(period_end, period_end_) != period_end_) ++count_;
+  }
+
+  /// Returns for how long a log collects batches for its spare and that spare's readers. Feeding them each
+  /// batch takes a third of the time of a node with many active logs, and commits wait behind that work.
+  [[nodiscard]] Duration get_feed_interval() const {
+    return previous_count_ < kMinReplicaCount ? Duration{}
+                                              : std::min(previous_count_ * kIntervalPerReplica, kMaxInterval);
+  }
+
+ private:
+  static constexpr Duration kPeriod = std::chrono::milliseconds(50);
+  static constexpr int64_t kMinReplicaCount = 32;
+  static constexpr Duration kIntervalPerReplica = std::chrono::microseconds(160);
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(30);
+
+  TimePoint period_end_;
+  int64_t count_ = 0;
+  int64_t previous_count_ = 0;
+};
+
+}  // namespace rwal
