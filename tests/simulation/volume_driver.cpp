@@ -90,7 +90,11 @@ void VolumeDriver::open_store(ReplicaId replica, const CatalogLog& log, Recovery
   tasks_.emplace_back([=, this, &handler] {
     const Result<void> result =
         volume_->open_store(replica, create_store_description(log), log.settings.log_budget);
-    require(result.has_value(), "volume: node={} cannot open log_name={}", name_, log.log_name);
+    if (!result) {
+      world_.count_event("volume.open_failure");
+      return process_.post_event(
+          [=, this] { node_.handle_store_opened(replica, make_error(result.error())); });
+    }
     world_.scheduler.schedule(disk_.draw_latency(), [=, this, &handler] {
       if (!process_.is_running()) return;
       tasks_.emplace_back([=, this, &handler] { start_store(replica, *simulated, handler); });
