@@ -18,7 +18,8 @@ should cache the same period. One queue for all logs does that without measuring
 400 KB, or 2 ms, which is less than the interval at which its spare is fed.
 
 There is no list of all batches. Each batch stores the node's count of cached bytes at its insertion, and has expired when that count has grown
-by the limit. A busy log evicts its own batches. Each eighth of the limit, the node visits all caches for the idle ones.
+by the limit. The node visits the caches in turn, each once for an eighth of the limit. At first each log checked its oldest batch
+in every group of events, which was a cache miss each time.
 
 A batch keeps its frame in memory, and each frame has its own allocation. Frames of one age also expire together.
 
