@@ -37,9 +37,9 @@ Writers of a catalog log hold the link to each replica's node, so the channel to
 log open an idle second connection to the standby, 0.5 to 1 s after the first. The delay keeps those handshakes away from a failover's backlog, and
 spares short-lived clients. After a new connection, the writers' oldest commits go first. Neither gain was measured by itself.
 
-The second connection shifts every random draw of the simulator. In four builds with it, six different scripted tests failed once or twice each, with
-thresholds on epoch counts, archive pacing and a latency of 1.03 s against 1 s. Their causes were not analysed. Scripted scenarios therefore keep
-the connections of 0.4, and half of the random scenarios use the second connection. One of those failures was a real bug, which also occurs without
+The second connection shifts every random draw of the simulator. In five builds with it, six different scripted tests failed at least once, with
+thresholds on epoch counts, archive pacing and a latency of 1.03 s against 1 s. Only one cause was analysed. Scripted scenarios therefore keep
+the connections of 0.4, and half of the random scenarios use the second connection. That one was a real bug, which also occurs without
 the change among 150 seeds: a reader claimed to be at the tail for seconds while one large message was arriving. It now stops after 300 ms.
 
 ## Where the client's time goes

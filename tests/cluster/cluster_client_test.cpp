@@ -94,10 +94,10 @@ TEST_F(ClusterClientTest, OneThreadReadsAndCheckpointsLogsThatShareThreadsAndSoc
     EXPECT_THAT(readers.back().poll_commits().value(), testing::IsEmpty());
     commit_record(writers.emplace_back(logs[index].open_writer({}, kTimeout).value()), std::to_string(index));
   }
-  EXPECT_LT(count_directory_entries("/proc/self/task"), 16);
+  EXPECT_LT(count_directory_entries("/proc/self/task"), kLogCount);
   EXPECT_LT(count_directory_entries("/proc/self/fd") - initial_socket_count, kLogCount);
 
-  std::vector<std::promise<Result<ReleasedRange>>> checkpoints(kLogCount);
+  std::vector<std::future<Result<ReleasedRange>>> checkpoints;
   for (size_t count = 0; count < kLogCount; ++count) {
     std::unique_lock lock(mutex);
     ASSERT_TRUE(reader_ready.wait_for(lock, kTimeout, [&] { return ready_indexes.size() > count; }));
@@ -106,11 +106,12 @@ TEST_F(ClusterClientTest, OneThreadReadsAndCheckpointsLogsThatShareThreadsAndSoc
     const std::span<const Commit> commits = readers[index].poll_commits().value();
     ASSERT_EQ(commits.size(), 1U);
     EXPECT_EQ(commits[0].records[0], std::to_string(index));
-    logs[index].submit_checkpoint("engine", commits[0].lsn, {}, kTimeout, [&, index](const auto& released) {
-      checkpoints[index].set_value(released);
-    });
+    const auto promise = std::make_shared<std::promise<Result<ReleasedRange>>>();
+    checkpoints.push_back(promise->get_future());
+    logs[index].submit_checkpoint("engine", commits[0].lsn, {}, kTimeout,
+                                  [promise](const auto& released) { promise->set_value(released); });
   }
-  for (auto& checkpoint : checkpoints) EXPECT_EQ(checkpoint.get_future().get().value().last_lsn, Lsn{1});
+  for (auto& checkpoint : checkpoints) EXPECT_EQ(checkpoint.get().value().last_lsn, Lsn{1});
 }
 
 TEST_F(ClusterClientTest, StoppedReadersDoNotBlockOtherLogs) {

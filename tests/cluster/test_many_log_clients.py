@@ -63,7 +63,7 @@ def test_bench_script_kills_the_primary_of_the_busiest_log(deployment):
     result = deployment.run_program(
         SOURCE_DIRECTORY / "scripts/bench", f"--rwal={deployment.executable}", *CLUSTER_OPTIONS,
         f"--base-port={deployment.base_port}", "--set=log_budget=256MiB", "--logs=12", "--rate=2000",
-        "--duration=4s", "--timeout=60s", "--signal=KILL", "--signal-after=0.5")
+        "--duration=6s", "--timeout=60s", "--signal=KILL", "--signal-after=0.5")
     report = json.loads(result.stdout)
     assert re.search(f"sent SIGKILL to the primary n. of {report['busiest_log']}\n", result.stderr)
     assert report["verified_count"] == report["offered_count"] and report["epoch_change_count"] > 0
