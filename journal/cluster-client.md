@@ -28,8 +28,8 @@ The writer, reader, lease and request sessions are unchanged, because a channel 
 - **A query is hedged, a change of the catalog is not.** A copy of `CreateLogs` that waits in a paused node could create a log again after its
   deletion. So a query first finds a node that answers, and the change goes only there.
 - **A log holds at most as much of the buffer as is free.** The rule for each writer alone let the 64 writers of a stalled log take 99.8% of it.
-- **The send interval grows by 30 µs for each busy socket**, to 360 µs with 12 nodes. The commit latency adds nothing beyond 400 µs on shared sockets:
-  the earlier rule, a sixteenth of the latency up to 2 ms, would let one overloaded log delay all others.
+- **The send interval grows by 30 µs for each busy socket**, to 360 µs with 12 nodes. It is also at least a sixteenth of the median log's latency, so that
+  overloaded nodes get fewer and larger messages. The rule of 0.4, a mean over all confirmations, would let one overloaded log delay all others by up to 2 ms. The median rule itself is not measured yet: compare `--coalescing-interval 1ms` with the default.
 
 ## Failover
 

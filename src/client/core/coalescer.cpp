@@ -1,5 +1,7 @@
 #include "client/core/coalescer.h"
 
+#include <algorithm>
+
 #include "base/moving_average.h"
 
 namespace rwal {
@@ -16,6 +18,9 @@ constexpr uint32_t kPostponedIntervalCount = kFramesPerLatency / kMinConnectionC
 constexpr Duration kIntervalPerBusySocket = std::chrono::microseconds(30);
 constexpr Duration kMaxSocketInterval = std::chrono::microseconds(400);
 constexpr Duration kBusyWindow = std::chrono::milliseconds(2);
+constexpr Duration kLatencyPeriod = std::chrono::milliseconds(20);
+/// Fewer slow channels do not show that the nodes are overloaded.
+constexpr size_t kMinOverloadChannelCount = 8;
 
 }  // namespace
 
@@ -46,15 +51,15 @@ void Coalescer::cancel_dispatch(Source& source) {
   std::erase(requested_sources_, &source);
 }
 
-void Coalescer::record_confirmation(Duration latency, uint32_t connections_per_thread,
-                                    bool is_socket_shared) {
+void Coalescer::record_confirmation(Duration latency, uint32_t connections_per_thread) {
   const Duration interval = latency *
                             std::clamp(connections_per_thread, kMinConnectionCount, kMaxConnectionCount) /
                             kFramesPerLatency;
-  update_moving_average(
-      interval_,
-      std::min({interval, options_.max_interval, is_socket_shared ? kMaxSocketInterval : interval}),
-      1.0 / 16);
+  update_moving_average(interval_, std::min(interval, options_.max_interval), 1.0 / 16);
+}
+
+void Coalescer::record_channel_confirmation(Duration latency, uint64_t& period_index) {
+  if (std::exchange(period_index, period_index_) != period_index_) channel_latencies_.push_back(latency);
 }
 
 void Coalescer::record_busy_socket(uint64_t& window_index) {
@@ -78,14 +83,7 @@ TimePoint Coalescer::get_due_time() const {
   return dispatch_time_.load() + (is_postponed_ ? kPostponedIntervalCount * get_interval() : Duration{});
 }
 
-void Coalescer::dispatch_sources(TimePoint now) {
-  is_urgent_ = false;
-  {
-    const std::scoped_lock lock(mutex_);
-    dispatched_sources_.swap(requested_sources_);
-    is_active_ = !dispatched_sources_.empty();
-  }
-  if (dispatched_sources_.empty()) return;
+void Coalescer::update_shared_intervals(TimePoint now) {
   if (const Duration elapsed = now - window_start_time_; elapsed >= kBusyWindow) {
     const bool was_busy = busy_socket_count_ > 1 && elapsed < 2 * kBusyWindow;
     socket_interval_ =
@@ -94,6 +92,28 @@ void Coalescer::dispatch_sources(TimePoint now) {
     ++window_index_;
     busy_socket_count_ = 0;
   }
+  if (now - period_start_time_ < kLatencyPeriod || channel_latencies_.empty()) return;
+  const auto median = channel_latencies_.begin() + (std::ssize(channel_latencies_) - 1) / 2;
+  std::ranges::nth_element(channel_latencies_, median);
+  const Duration interval =
+      std::min(*median * kMinConnectionCount / kFramesPerLatency, options_.max_interval);
+  channel_interval_ = channel_latencies_.size() < kMinOverloadChannelCount
+                          ? std::min(interval, kMaxSocketInterval)
+                          : interval;
+  period_start_time_ = now;
+  ++period_index_;
+  channel_latencies_.clear();
+}
+
+void Coalescer::dispatch_sources(TimePoint now) {
+  is_urgent_ = false;
+  {
+    const std::scoped_lock lock(mutex_);
+    dispatched_sources_.swap(requested_sources_);
+    is_active_ = !dispatched_sources_.empty();
+  }
+  if (dispatched_sources_.empty()) return;
+  update_shared_intervals(now);
   last_interval_.store(get_interval(), std::memory_order_relaxed);
   dispatch_time_ = now + get_interval();
   for (Source* source : dispatched_sources_) source->dispatch_submissions();

@@ -39,10 +39,11 @@ class Coalescer {
   void dispatch_if_due(TimePoint now);
   /// Also postpones the owner's own dispatch, which the next burst will probably make unnecessary.
   void dispatch_for_caller(TimePoint now);
-  /// `latency` runs from the sending of a commit to its confirmation. On a shared socket it adds little to
-  /// the interval, so that one slow log does not delay the others.
-  void record_confirmation(Duration latency, uint32_t connections_per_thread, bool is_socket_shared);
-
+  /// `latency` runs from the sending of a commit to its confirmation.
+  void record_confirmation(Duration latency, uint32_t connections_per_thread);
+  /// Likewise for a channel on a shared socket, which keeps its own `period_index` for this call. The
+  /// interval follows the median channel, so that one slow log does not delay the others.
+  void record_channel_confirmation(Duration latency, uint64_t& period_index);
   /// Reports a send of commits on a shared socket, which keeps its own `window_index` for this call.
   void record_busy_socket(uint64_t& window_index);
 
@@ -54,9 +55,10 @@ class Coalescer {
 
  private:
   [[nodiscard]] Duration get_interval() const {
-    return std::max({options_.min_interval, interval_, socket_interval_});
+    return std::max({options_.min_interval, interval_, socket_interval_, channel_interval_});
   }
   [[nodiscard]] TimePoint get_due_time() const;
+  void update_shared_intervals(TimePoint now);
   void dispatch_sources(TimePoint now);
 
   const CoalescerOptions options_;
@@ -64,7 +66,11 @@ class Coalescer {
   Duration socket_interval_{};  ///< For the shared sockets that were busy in the previous window.
   TimePoint window_start_time_;
   uint64_t window_index_ = 1;
-  int busy_socket_count_ = 0;  ///< In the current window.
+  int busy_socket_count_ = 0;    ///< In the current window.
+  Duration channel_interval_{};  ///< For the median latency of the previous period.
+  TimePoint period_start_time_;
+  uint64_t period_index_ = 1;
+  std::vector<Duration> channel_latencies_;  ///< The first one of each channel in the current period.
   std::atomic<Duration> last_interval_ = options_.min_interval;
   std::atomic<TimePoint> dispatch_time_;
   std::atomic<bool> is_postponed_ = false;

@@ -91,8 +91,11 @@ void WriterChannel::handle_confirmed(const CommitsConfirmed& confirmed) {
     if (auto* writer = find_writer(writers_by_generation_, generation))
       max_latency = std::max(max_latency, writer->handle_confirmed(run, confirmed.window_bytes));
   }
-  loop_.get_coalescer().record_confirmation(max_latency, confirmed.connections_per_thread,
-                                            find_link() != nullptr);
+  if (find_link() != nullptr) {
+    loop_.get_coalescer().record_channel_confirmation(max_latency, latency_period_index_);
+  } else {
+    loop_.get_coalescer().record_confirmation(max_latency, confirmed.connections_per_thread);
+  }
 }
 
 void WriterChannel::handle_connection_failure(const Error& cause) {

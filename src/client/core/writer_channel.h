@@ -58,6 +58,7 @@ class WriterChannel final : public Session {
   std::deque<WriterSession*> sending_writers_;
   StandbyConnection standby_{core_};
   std::vector<std::shared_ptr<NodeLink>> replica_links_;
+  uint64_t latency_period_index_ = 0;
   int waiting_count_ = 0;
   bool is_connection_requested_ = false;
   Message frame_ = SubmitCommits{};  ///< Reused for its capacity.

@@ -57,11 +57,24 @@ TEST_F(CoalescerTest, LengthensIntervalOnlyWhileManySharedSocketsAreBusy) {
   EXPECT_EQ(measure_interval(1), kTestInterval);
 }
 
-TEST_F(CoalescerTest, SlowLogOnSharedSocketBarelyDelaysOtherLogs) {
-  for (int count = 0; count < 100; ++count)
-    coalescer.record_confirmation(std::chrono::seconds(1), 1, /*is_socket_shared=*/true);
-  coalescer.dispatch_for_caller(now);
-  EXPECT_LE(coalescer.get_last_interval(), std::chrono::microseconds(400));
+TEST_F(CoalescerTest, OnlyManySlowLogsLengthenTheIntervalOfSharedSockets) {
+  TimePoint time = now;
+  std::vector<uint64_t> period_indexes(16);
+  const auto measure_interval = [&](size_t slow_count, size_t channel_count) {
+    for (size_t index = 0; index < channel_count; ++index) {
+      for (int count = 0; count < (index < slow_count ? 100 : 1); ++count) {
+        coalescer.record_channel_confirmation(std::chrono::milliseconds(index < slow_count ? 16 : 1),
+                                              period_indexes[index]);
+      }
+    }
+    coalescer.request_dispatch(*this);
+    coalescer.dispatch_for_caller(time += std::chrono::milliseconds(20));
+    return coalescer.get_last_interval();
+  };
+  EXPECT_EQ(measure_interval(1, 2), kTestInterval);
+  EXPECT_EQ(measure_interval(1, 1), std::chrono::microseconds(400));
+  EXPECT_EQ(measure_interval(16, 16), std::chrono::milliseconds(1));
+  EXPECT_EQ(measure_interval(4, 16), kTestInterval);
 }
 
 TEST_F(CoalescerTest, EarlyEndOfBurstWaitsOnlyForTheInterval) {
