@@ -38,23 +38,44 @@ A run lasts 30 s and includes the growth of the file. `--min-direct-bytes 0` sel
 | Logs | Commits/s | Extents alone: worst log's p99, ms | With the journal | Writes/s, alone | With | Bytes written for each stored byte, alone | With |
 |---|---|---|---|---|---|---|---|
 | 1 | 250,000 | 1.42-1.43 | 1.42-1.43 | 3,500 | 3,500 | 1.05 | 1.05 |
-| 16 | 250,000 | 2.09 | 2.09-2.10 | 19,500 | 6,900 | 1.18 | 1.52 |
-| 250 | 87,500 | 3.82-3.84 | 1.65-1.66 | 42,200 | 4,200 | 2.64 | 2.07 |
-| 250 | 87,500 + 250,000 on one | 6.73-6.78 | 2.42-2.44 | 36,200 | 4,400 | 1.38 | 1.29 |
-| 1,000 | 250,000 | Overloaded | 2.99-3.01 | 54,600 | 8,700 | 1.53 | 1.91 |
-| 2,500 | 87,500 + 250,000 on one | Overloaded | 2.79-2.87 | 48,200 | 7,200 | 1.18 | 1.32 |
+| 16 | 250,000 | 2.09 | 2.05 | 19,500 | 6,900 | 1.18 | 1.52 |
+| 250 | 87,500 | 3.82-3.83 | 1.56 | 42,200 | 4,200 | 2.64 | 2.07 |
+| 250 | 87,500 + 250,000 on one | Overloaded | 2.36-2.41 | 36,700 | 4,400 | 1.32 | 1.29 |
+| 1,000 | 250,000 | Overloaded | 4.16-4.18 | 54,100 | 8,800 | 1.43 | 1.91 |
+| 2,500 | 87,500 + 250,000 on one | Overloaded | 2.93-2.97 | 49,400 | 7,200 | 1.08 | 1.32 |
 
-The fourth row is a node of the hot log in the platform load, and the third is any other node. The bytes exclude prewriting, which adds 0.23 in the fourth row, and 0.09 over 90 s.
-At the fourth row's 340 MB/s, two evenly loaded flushes take 1.5 ms, so 2.4 ms is 1.6 times the limit. Over 90 s its p99 is 2.27 ms.
+The fourth row is a node of the hot log in the platform load, and the third is any other node. The bytes exclude prewriting, which adds 0.23 in the fourth row.
+At that row's 340 MB/s, two evenly loaded flushes take 1.5 ms, so 2.4 ms is 1.6 times the limit. The rest comes from the write-backs and the growth, which make flushes uneven.
 
 The overloaded cases are worse than a model without bounds predicts (18 ms for 1,000 logs). The small logs fill each flush with padded blocks, and the large ones get only their bounded share.
+With a bound of 1.5 MiB, extents alone carried the fourth row at 6.7-6.8 ms.
 The switch stays because the tests and the simulator use it to reach more direct writes. No user is better served by it.
 
-The flush thread took 0.12-0.19 cores in the fourth row, on a busy machine. In a profile of that run, the kernel's copy into tmpfs was the largest part.
+## The bound of a flush
+
+`--bulk-log` adds a log that writes all that its grant allows, beside the third row. One seed, 20 s:
+
+| Bound | Worst p99 of the other logs, ms | Stored MB/s, all logs |
+|---|---|---|
+| 1 MiB | 3.4 | 488 |
+| 2 MiB | 5.3 | 617 |
+| 4 MiB | 9.6 | 700 |
+
+A commit also needs a second disk, the network and the CPU, so the node uses 1 MiB, or more if twice its flush latency at 1000 MB/s is more. That caps a bulk import at about half of the disk.
+The earlier bound of 1.5 MiB was better for 1,000 logs on one node: 3.0 ms against 4.2. Write-backs get a sixteenth of the bound, and must then catch up in bursts.
+
+Two attempts on the way failed. Lowering the bound alone let the journal fill, which gave 44 ms for 1,000 logs; the share of write-backs now grows as the journal fills.
+Subtracting the file's growth from the whole bound left a hot log 165 MB/s beside 2,500 others, and 151 ms; large logs now always get half of it.
+
+## Costs
+
+The flush thread took 0.17-0.21 cores in the fourth row, on a busy machine. In a profile of that run, the kernel's copy into tmpfs was the largest part.
 On a real node with 250 replicas and 40,000 commits/s, the thread had 15% of the process's CPU time, and the handler 56%.
-At a restart with 250 replicas, the volume read for 0.3-0.45 s of disk time, and with 2,500 for 1.1 s.
+At a restart with 250 replicas, the volume read for 0.34-0.45 s of disk time, and with 2,500 for 1.1 s.
 
 ## What each change gained
+
+These runs had a bound of 1.5 MiB.
 
 | Change | Case | Worst log's p99 before, ms | After |
 |---|---|---|---|
