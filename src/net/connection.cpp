@@ -76,8 +76,7 @@ Result<void> Connection::admit_event(NetworkEvent& event) {
     return make_error({ErrorCode::kPermissionDenied, "a message preceded the end of the TLS handshake"});
   RWAL_RETURN_IF_ERROR(check_socket_hello(event));
   if (!event.message) return {};
-  if (const auto result =
-          tls_ ? authorize_message(*tls_->get_remote_identity(), *event.message) : Result<void>();
+  if (auto result = tls_ ? authorize_message(*tls_->get_remote_identity(), *event.message) : Result<void>();
       !result) {
     if (event.header.kind == FrameKind::kPlain) return result;
     event.message = make_error(result.error());

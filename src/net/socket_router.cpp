@@ -14,12 +14,15 @@ namespace {
 constexpr uint64_t kListenerKey = UINT64_MAX;
 /// Unidentified connections that are allowed beyond `max_connections`, so that a peer can always connect.
 constexpr uint64_t kReservedConnectionCount = 64;
-/// A loop stops reading while this many of its rounds wait for the handler.
+/// A loop stops reading while this many of its rounds wait for the handler, and they have this much work. The
+/// rounds alone would throttle a heavy socket, whose reads are small while the handler's rounds are long.
 constexpr int kMaxForwardedRounds = 16;
+constexpr uint64_t kMaxForwardedWorkBytes = 4 * kMiB;
+constexpr uint64_t kEventWorkBytes = 4 * kKiB;
 constexpr Duration kFullHandlerDelay = std::chrono::microseconds(50);
 constexpr int64_t kMinOutputSpaceBytes = 256 * kKiB;
 /// Another thread writes a bulk socket, and must have output until the handler's next round.
-constexpr int64_t kBulkOutputSpaceBytes = kMiB;
+constexpr int64_t kBulkOutputSpaceBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -237,7 +240,8 @@ TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::Ready
   Loop& loop = *loops_[index].loop;
   const TimePoint start_time = TimePoint::clock::now();
   const TimePoint accept_deadline = index == get_acceptor_index() ? accept_sockets(ready) : TimePoint::max();
-  if (loop.forwarded_round_count < kMaxForwardedRounds) {
+  if (loop.forwarded_round_count < kMaxForwardedRounds ||
+      loop.forwarded_work_bytes < kMaxForwardedWorkBytes) {
     loop.sockets.read_sockets(ready, /*has_completion=*/index == 0 && wakeup_time_ == TimePoint{});
   } else {
     std::this_thread::sleep_for(kFullHandlerDelay);
@@ -300,8 +304,12 @@ void SocketRouter::forward_events(Loop& loop) {
   if (loop.sockets.get_events().empty()) return;
   ++loop.forwarded_round_count;
   const size_t event_count = loop.sockets.get_events().size();
-  post_task([this, &loop, events = std::exchange(loop.sockets.get_events(), {})]() mutable {
+  uint64_t work_bytes = event_count * kEventWorkBytes;
+  for (const NetworkEvent& event : loop.sockets.get_events()) work_bytes += event.frame_bytes;
+  loop.forwarded_work_bytes += work_bytes;
+  post_task([this, &loop, work_bytes, events = std::exchange(loop.sockets.get_events(), {})]() mutable {
     --loop.forwarded_round_count;
+    loop.forwarded_work_bytes -= work_bytes;
     add_events(events);
   });
   loop.sockets.get_events().reserve(event_count);

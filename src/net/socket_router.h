@@ -79,6 +79,7 @@ class SocketRouter final : public SocketNetwork {
     EventLoop thread;
     SocketSet sockets;
     std::atomic<int> forwarded_round_count = 0;
+    std::atomic<uint64_t> forwarded_work_bytes = 0;
     std::vector<Output> staged_output;  ///< Used only on the handler's loop.
   };
 

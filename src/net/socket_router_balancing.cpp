@@ -141,7 +141,8 @@ void SocketRouter::move_socket(ConnectionId id, size_t target_index) {
 void SocketRouter::finish_transfer(ConnectionId id, const std::shared_ptr<Socket>& socket) {
   Transfer transfer = std::move(transfers_.extract(id).mapped());
   if (!socket) return;
-  run_on_loop(transfer.target_index, [socket, transfer = std::move(transfer)](SocketSet& sockets) mutable {
+  const size_t target_index = transfer.target_index;
+  run_on_loop(target_index, [socket, transfer = std::move(transfer)](SocketSet& sockets) mutable {
     const ConnectionId id = transfer.output.connection;
     sockets.add_established_socket(socket);
     Encoder* encoder =

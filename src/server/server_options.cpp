@@ -71,7 +71,7 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Cer
   TransportOptions options{
       .socket_loop_count = is_automatic ? std::min(get_core_count() / 4, 7U) : config.network_threads - 1,
       .handler_connection_count = is_automatic ? kHandlerConnectionCount : 0,
-      .background_loop_count = std::clamp(get_core_count() / 4, 1U, 4U),
+      .background_loop_count = std::clamp(get_core_count() / 4, 1U, 8U),
       .certificates = certificates.get_node_certificates(),
       .poll_duration = config.poll_duration,
       .client_limits = {.max_connections = max_connections + 2 * kOperatorConnectionCount},
