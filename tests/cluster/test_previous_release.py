@@ -11,9 +11,7 @@ from pathlib import Path
 import pytest
 
 import rolling_upgrade
-import rwal
-from balance_engine import BalanceInstance
-from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from deployment import BUILD_DIRECTORY, TIMEOUT_SECONDS
 from engine_instances import Instance, check_wallet
 from many_logs import append_to_log, create_logs, wait_for_logs
 

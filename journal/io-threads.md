@@ -1,0 +1,71 @@
+# Bytes on other threads
+
+## Problem
+
+With TLS one log saturated at 0.8 million commits/s on 32 cores, and at 1.7 million without. The primary's handler decrypted, built batches and encrypted.
+In a profile on a busy machine, a commit cost about 600 ns to encrypt and send to the standby, as much to receive, and 430 ns of the handler's own work. Giving the stream
+its own thread (`network_threads=8`) only moved the limit to that thread, at 1.05 million, because libssl processes a connection in sequence.
+
+## Design
+
+1. A busy connection gets further sockets, and the receiver orders its frames ([channels.md](channels.md)). Each socket has its own TLS session, so it can have its own thread.
+   Replicas and sessions do not notice. Acknowledgments stay on the main socket, and so on the handlers.
+2. `LoopBalancer` moves sockets between threads by their measured bytes. A move is asynchronous: the old loop forwards its last events, and the handler holds the output meanwhile.
+   The earlier move needed the old loop to be blocked, which a busy one never is.
+
+Not built: a pipeline of an encrypting and a sending thread for one socket, which gains less than a factor of two, and batches as lists of the clients' buffers.
+The copy into the batch is 23% of the handler at saturation, but the handler is then only 65% busy.
+
+## When to offload
+
+All runs are on an otherwise idle 32-core virtual machine, with TLS and flush-only disks, for 3.5 s, in a Clang build. Each cell has three runs.
+
+The first rule offloaded above 75% utilization and 100 MB/s. The guess was that a hand-off costs 20-30 µs. Forcing it on and off at 250,000/s showed otherwise:
+
+| 250,000/s, two connections | p50, ms | p99, ms | CPU seconds per million, both members |
+|---|---|---|---|
+| 32 cores, on the handlers | 1.61, 1.43, 1.47 | 2.56, 2.13, 2.18 | 9.3, 8.6, 8.8 |
+| 32 cores, offloaded | 2.42, 2.13, 2.15 | 5.47, 3.47, 3.34 | 11.5, 11.5, 12.1 |
+| 8 cores, on the handlers | 1.66, 1.53, 1.48 | 2.83, 2.23, 2.23 | 9.0, 8.6, 8.5 |
+| 8 cores, offloaded | 2.46, 2.29, 2.44 | 3.92, 3.57, 3.83 | 10.7, 10.7, 10.8 |
+
+The client was offloaded too, so a commit had six hand-offs, of over 100 µs each. Utilization is the wrong signal: the handler is over 80% busy at this rate, because its rounds shrink until
+they fill the time. A message waits about one round for the handler, so the rule now looks at the length of rounds. It counts only the thread's CPU time, since more threads do not help a process that waits for a core.
+
+| Rule | p99 at 1,000,000/s, ms | p99 at 250,000/s on 8 cores, ms |
+|---|---|---|
+| Utilization | 6.00, 4.98, 4.65 | Not run |
+| The same, with 700 MB/s for each loop and 500 for each socket instead of 350 and 300 | 5.54, 5.05, 4.88 | Not run |
+| Half the time in rounds of over 250 µs | 4.39, 4.88, 6.36 | 2.06, 2.93, 2.70 |
+
+The host withheld CPU time during the third run of the last row.
+
+## Where the time goes at 1,000,000/s
+
+Mean stages of the first run of the last row. The limit for p99 is 1.24 ms.
+
+| Stage | µs |
+|---|---|
+| Submission | 202 |
+| Client to primary | 247 |
+| Sequencing | 25 |
+| Primary to standby | 619 |
+| Waiting for the running flush | 359 |
+| Flush, with the copy to tmpfs | 734 |
+| Acknowledgment | 221 |
+| Confirmation and callback | 331 |
+
+The way to the standby is the largest part that is not the disk. It has two hand-offs, two passes of AES-GCM over a whole batch, and the wait for the slowest socket.
+
+## Many logs
+
+1,000 logs on 12 nodes that share the 32 cores, 600,000/s offered, with 250,000/s on one log. No variant carried the whole load.
+
+| Variant | Confirmed, thousands/s | Cores of the nodes |
+|---|---|---|
+| No offloading | 467, 446, 457 | 19.4, 19.4, 18.5 |
+| Offloading | 447, 570, 550 | 20.8, 20.6, 19.3 |
+| Offloading, and a handler with four busy shared sockets reads them only every 300 µs | 581, 573, 560 | 20.2, 20.4, 19.6 |
+
+The first run with offloading had two epoch changes. Reading at intervals was meant to save wake-ups, but the rounds were already longer than the interval, so it was dropped.
+A socket loop used to stop reading after 16 rounds that the handler had not taken. Its rounds are small, so that can throttle the hot log when the handler's are long. It now also needs 4 MiB of such work.
