@@ -65,22 +65,30 @@ func createLog(t *testing.T) (context.Context, *rwal.Client, *rwal.Writer) {
 	return ctx, client, writer
 }
 
+// isProcessStopped is false while threads keep running, which they do until one of them takes the signal.
+func isProcessStopped(pid string) bool {
+	for _, path := range getValue(filepath.Glob("/proc/" + pid + "/task/*/stat")) {
+		if text, _ := os.ReadFile(path); !strings.Contains(string(text), ") T ") {
+			return false
+		}
+	}
+	return true
+}
+
 func signalNodes(signal syscall.Signal) {
 	for _, name := range []string{"n1.pid", "n2.pid", "n3.pid"} {
-		text := getValue(os.ReadFile(filepath.Join(filepath.Dir(os.Getenv("RWAL_CONFIG")), name)))
-		checkSuccess(syscall.Kill(getValue(strconv.Atoi(strings.TrimSpace(string(text)))), signal))
+		path := filepath.Join(filepath.Dir(os.Getenv("RWAL_CONFIG")), name)
+		pid := strings.TrimSpace(string(getValue(os.ReadFile(path))))
+		checkSuccess(syscall.Kill(getValue(strconv.Atoi(pid)), signal))
+		for signal == syscall.SIGSTOP && !isProcessStopped(pid) {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 
-// stopNodes returns once a request has timed out, because a signal is asynchronous.
-func stopNodes(t *testing.T, client *rwal.Client) {
+func stopNodes(t *testing.T) {
 	t.Cleanup(func() { signalNodes(syscall.SIGCONT) })
 	signalNodes(syscall.SIGSTOP)
-	for err := error(nil); err == nil; {
-		ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
-		_, err = client.GetCommitPosition(ctx)
-		cancel()
-	}
 }
 
 func runConcurrently(count int, function func(index int)) *sync.WaitGroup {
@@ -106,7 +114,7 @@ func TestEachErrorBelongsToItsCall(t *testing.T) {
 
 func TestCancelledCommitsAreUnknownAndUseNoThread(t *testing.T) {
 	ctx, client, writer := createLog(t)
-	stopNodes(t, client)
+	stopNodes(t)
 	threadCount := pprof.Lookup("threadcreate").Count()
 	cancellable, cancel := context.WithCancel(ctx)
 	commits := make([]*rwal.PendingCommit, 2000)
@@ -134,7 +142,7 @@ func TestCancellationAtAFullBufferRefusesTheSuccessors(t *testing.T) {
 	ctx, client, _ := createLog(t)
 	named := getValue(client.OpenWriter(ctx, rwal.WriterOptions{Name: "named"}))
 	defer named.Close()
-	stopNodes(t, client)
+	stopNodes(t)
 	cancellable, cancel := context.WithCancel(ctx)
 	time.AfterFunc(500*time.Millisecond, cancel)
 	var commits []*rwal.PendingCommit

@@ -1,5 +1,6 @@
 """Runs the tests that are specific to one language, each against its own cluster."""
 
+import asyncio
 import os
 import subprocess
 import sys
@@ -71,3 +72,17 @@ def test_python_host_reports_exceptions_and_stops_at_exit(deployment, environmen
     with (rwal.Client.connect(client_options, TIMEOUT_SECONDS) as client,
           pytest.raises(rwal.Error, match=r"(?s)io_error.*KeyError: \[b'a'\]")):
         client.start_engine_host(FailingEngine(), options)
+
+
+def test_asyncio_cluster_creates_opens_and_lists_logs(deployment, environment):
+    async def run_cluster():
+        options = rwal.ClientOptions(config_path=deployment.config_path)
+        async with await rwal.AsyncCluster.connect(options, TIMEOUT_SECONDS) as cluster:
+            created = await cluster.create_log("bets", TIMEOUT_SECONDS)
+            opened = await cluster.open_log("bets", TIMEOUT_SECONDS)
+            assert [log.log_name for log in await cluster.list_logs(TIMEOUT_SECONDS)] == ["bets", "default"]
+        async with created, opened, await created.open_writer(timeout=TIMEOUT_SECONDS) as writer:
+            assert await writer.commit_records([b"a"], TIMEOUT_SECONDS) == rwal.Confirmed(1)
+            assert await opened.get_commit_lsn(TIMEOUT_SECONDS) == 1
+
+    asyncio.run(run_cluster())

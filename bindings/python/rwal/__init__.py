@@ -1,6 +1,6 @@
 """Client of the rwal replicated write-ahead log. Timeouts are in seconds."""
 
-from ._asyncio import AsyncClient, AsyncReader, AsyncWriter
+from ._asyncio import AsyncClient, AsyncCluster, AsyncReader, AsyncWriter
 from ._client import Client
 from ._cluster import Cluster
 from ._engine_host import Engine, EngineHost
@@ -24,6 +24,7 @@ from ._writer import Writer
 __all__ = [
     "ActiveInstance",
     "AsyncClient",
+    "AsyncCluster",
     "AsyncReader",
     "AsyncWriter",
     "Client",

@@ -17,11 +17,12 @@ from weakref import WeakValueDictionary
 
 from ._calls import BackgroundCall, Value
 from ._client import Client
+from ._cluster import DEFAULT_CREATE_TIMEOUT, Cluster
 from ._completion_queue import CompletionQueue, pack_commit
 from ._handle import Resource, is_interruption
 from ._library import encode_timeout
 from ._reader import Reader
-from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, Commit, Error, Outcome
+from ._types import DEFAULT_TIMEOUT, ActiveInstance, ClientOptions, Commit, Error, LogInfo, Outcome
 from ._writer import Writer
 
 BlockingResource = TypeVar("BlockingResource", bound=Resource)
@@ -300,3 +301,22 @@ class AsyncClient(AsyncResource[Client]):
 
     def list_lagging_consumers(self) -> list[str]:
         return self._resource.list_lagging_consumers()
+
+
+class AsyncCluster(AsyncResource[Cluster]):
+    @classmethod
+    async def connect(cls, options: ClientOptions, timeout: float = DEFAULT_TIMEOUT) -> Self:
+        return cls(await _run_request(Cluster.connect, options, timeout=timeout))
+
+    async def open_log(self, log_name: str, timeout: float = DEFAULT_TIMEOUT) -> AsyncClient:
+        return AsyncClient(await _run_request(self._resource.open_log, log_name, timeout=timeout))
+
+    async def create_log(
+        self, log_name: str, timeout: float = DEFAULT_CREATE_TIMEOUT, *, log_budget: int = 0,
+        primary_rack: str = ""
+    ) -> AsyncClient:
+        return AsyncClient(await _run_request(self._resource.create_log, log_name, timeout=timeout,
+                                              log_budget=log_budget, primary_rack=primary_rack))
+
+    async def list_logs(self, timeout: float = DEFAULT_TIMEOUT) -> list[LogInfo]:
+        return await _run_request(self._resource.list_logs, timeout=timeout)

@@ -11,7 +11,7 @@ from ._handle import Handle, Resource
 from ._library import LogListStruct, decode_text, encode_named_options, encode_text, encode_unsigned, library
 from ._types import DEFAULT_TIMEOUT, ClientOptions, LogInfo
 
-_DEFAULT_CREATE_TIMEOUT = 30.0
+DEFAULT_CREATE_TIMEOUT = 30.0
 
 
 class Cluster(Resource):
@@ -33,7 +33,7 @@ class Cluster(Resource):
         return self._open_client(library.rwal_open_log, log_name, (), timeout)
 
     def create_log(
-        self, log_name: str, timeout: float = _DEFAULT_CREATE_TIMEOUT, *, log_budget: int = 0,
+        self, log_name: str, timeout: float = DEFAULT_CREATE_TIMEOUT, *, log_budget: int = 0,
         primary_rack: str = ""
     ) -> Client:
         """Creates and opens a log, and returns once it is writable. Repeatable with the same options."""

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <limits>
 #include <memory>
+#include <numeric>
 #include <stdexcept>
 
 namespace rwal::java {
@@ -48,8 +49,8 @@ void load_runtime(JavaVM* machine, JNIEnv* env) {
       .report_warning = find_callback("reportWarning", "(Ljava/lang/String;)V")};
 }
 
-std::string copy_bytes(JNIEnv* env, jbyteArray source) {
-  std::string bytes(env->GetArrayLength(source), '\0');
+std::string copy_bytes(JNIEnv* env, jbyteArray source, size_t size) {
+  std::string bytes(size, '\0');
   env->GetByteArrayRegion(source, 0, static_cast<jsize>(bytes.size()),
                           reinterpret_cast<jbyte*>(bytes.data()));
   return bytes;
@@ -69,7 +70,7 @@ void check_error(JNIEnv* env, rwal_error* error) {
 
 std::string encode_text(JNIEnv* env, jobject text) {
   auto* const encoded = static_cast<jbyteArray>(create_object(env, loaded_runtime.encode_text, text));
-  std::string bytes = copy_bytes(env, encoded);
+  std::string bytes = copy_bytes(env, encoded, env->GetArrayLength(encoded));
   env->DeleteLocalRef(encoded);
   return bytes;
 }
@@ -124,11 +125,11 @@ OptionList::OptionList(JNIEnv* env, jobjectArray pairs) {
     options_.push_back({copy_element(index), copy_element(index + 1)});
 }
 
-PackedRecords::PackedRecords(JNIEnv* env, jbyteArray source_data, jintArray source_sizes)
-    : data(copy_bytes(env, source_data)) {
+PackedRecords::PackedRecords(JNIEnv* env, jbyteArray source_data, jintArray source_sizes) {
   std::vector<jint> narrow_sizes(env->GetArrayLength(source_sizes));
   env->GetIntArrayRegion(source_sizes, 0, static_cast<jsize>(narrow_sizes.size()), narrow_sizes.data());
   sizes.assign(narrow_sizes.begin(), narrow_sizes.end());
+  data = copy_bytes(env, source_data, std::reduce(sizes.begin(), sizes.end()));
 }
 
 }  // namespace rwal::java

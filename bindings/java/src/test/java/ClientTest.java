@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,6 +109,23 @@ final class ClientTest {
     for (String node : List.of("n1", "n2", "n3")) {
       String pid = Files.readString(CONFIG_PATH.resolveSibling(node + ".pid")).strip();
       assertEquals(0, new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid).start().waitFor());
+      while (signal.equals("STOP") && !isProcessStopped(pid)) {
+        Thread.sleep(1);
+      }
+    }
+  }
+
+  /** Threads keep running until one of them takes the signal. */
+  private static boolean isProcessStopped(String pid) throws Exception {
+    try (Stream<Path> tasks = Files.list(Path.of("/proc", pid, "task"))) {
+      for (Path task : tasks.toList()) {
+        if (!Files.readString(task.resolve("stat")).contains(") T ")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException exception) {
+      return false; // A thread has ended.
     }
   }
 
@@ -163,7 +181,6 @@ final class ClientTest {
     } finally {
       signalNodes("CONT");
     }
-    // A thread that waits for the antecedent could run the dependent action itself.
     assertInstanceOf(IllegalStateException.class, assertThrows(CompletionException.class, futures.get(2000)::join).getCause());
     for (int index = 0; index < 2000; ++index) {
       assertEquals(new Outcome.Confirmed(new Position(client.getLogId(), index + 2)), futures.get(index).get());

@@ -3,15 +3,22 @@ package rwal;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A copy of the records of one commit, concatenated. */
+/** A copy of the records of one commit, concatenated at the start of {@code data}. */
 record PackedRecords(byte[] data, int[] sizes) {
   static final PackedRecords EMPTY = new PackedRecords(new byte[0], new int[0]);
   /** Far above every limit of a log, and below that of an array. */
   static final long MAX_BYTES = 1 << 30;
+  private static final int MAX_REUSED_BYTES = 64 << 10;
+  /** A new array for each commit would be most of a writer's garbage. */
+  private static final ThreadLocal<byte[]> REUSED_DATA = ThreadLocal.withInitial(() -> EMPTY.data);
 
-  /** Returns null if the records exceed {@link #MAX_BYTES}. Leaves the positions of the buffers unchanged. */
-  static PackedRecords pack(List<ByteBuffer> records) {
-    int[] sizes = new int[records.size()];
+  /**
+   * The result is valid until this thread's next call, or null if the records exceed {@link #MAX_BYTES}. Leaves the
+   * positions of the buffers unchanged.
+   */
+  static PackedRecords pack(List<ByteBuffer> list) {
+    ByteBuffer[] records = list.toArray(new ByteBuffer[0]);
+    int[] sizes = new int[records.length];
     long byteCount = 0;
     int index = 0;
     for (ByteBuffer record : records) {
@@ -21,14 +28,20 @@ record PackedRecords(byte[] data, int[] sizes) {
     if (byteCount > MAX_BYTES) {
       return null;
     }
-    ByteBuffer data = ByteBuffer.allocate((int) byteCount);
+    byte[] data = REUSED_DATA.get();
+    if (data.length < byteCount) {
+      data = new byte[(int) byteCount];
+      if (byteCount <= MAX_REUSED_BYTES) {
+        REUSED_DATA.set(data);
+      }
+    }
     int offset = 0;
     index = 0;
     for (ByteBuffer record : records) {
-      data.put(offset, record, record.position(), sizes[index]);
+      record.get(record.position(), data, offset, sizes[index]);
       offset += sizes[index++];
     }
-    return new PackedRecords(data.array(), sizes);
+    return new PackedRecords(data, sizes);
   }
 
   static PendingOutcome refuseTooLarge(PendingOutcome pending) {
