@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Clients
 
 - [Client library](client-library.md)
+- [Clients for Java and Go](java-and-go.md)
 - [Clients that survive interruption](client-interruption.md)
 - [Exactly-once commits across failover](writer-generations.md)
 - [The limit on runs expired the outcome of a writer with one commit in flight](outcome-runs.md)

@@ -82,7 +82,7 @@ def test_asyncio_cluster_creates_opens_and_lists_logs(deployment, environment):
             opened = await cluster.open_log("bets", TIMEOUT_SECONDS)
             assert [log.log_name for log in await cluster.list_logs(TIMEOUT_SECONDS)] == ["bets", "default"]
         async with created, opened, await created.open_writer(timeout=TIMEOUT_SECONDS) as writer:
-            assert await writer.commit_records([b"a"], TIMEOUT_SECONDS) == rwal.Confirmed(1)
+            assert await writer.submit_commit([b"a"], TIMEOUT_SECONDS) == rwal.Confirmed(1)
             assert await opened.get_commit_lsn(TIMEOUT_SECONDS) == 1
 
     asyncio.run(run_cluster())

@@ -1,0 +1,47 @@
+# Clients for Java and Go
+
+## Problem
+
+The C API kept the last error for each thread. A goroutine can move between two cgo calls, and got another call's message in 69 of 100,000 calls.
+The API also had neither clusters nor the engine host, so a wallet in another language would have had to write takeover itself.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Errors | New functions return an owned `rwal_error*`; older ones get an `_r` form | C wrappers in each binding that copy the message: no help for a caller without a C compiler |
+| Options | Names and text values, parsed in C++ | A struct for each: its layout would be frozen, and each binding would validate again |
+| Outcomes | One completion queue for the process | A callback for each commit: it enters the managed runtime on a network thread, where a collection would stop all logs |
+| Full buffer | `try_submit` without blocking, repeated each millisecond | Blocking in C: one thread for each waiting goroutine |
+| Engine callbacks | Direct calls, with up to 64 commits each | Through the queue: the host needs the result before its next step |
+| Java's native interface | JNI, with the header that `javac` generates | The foreign function API needs Java 22 |
+| Go's library | pkg-config | A module cannot hold files outside its directory, so it would need a binary in git |
+
+The alternatives in this table were not built or measured.
+
+A binding sometimes refuses a commit itself, after a cancellation or an interrupt at a full buffer. It then submits an empty commit, whose refusal makes
+a named writer refuse the successors. Otherwise a later commit could enter the log without its predecessor.
+
+A cancelled Go request keeps running in C until its deadline. An abandoned `OpenWriter` could then fence its own retry, so calls that change one writer
+name or consumer exclude each other, as in Python.
+
+Pipelined engines stay in C++. `discard_unconfirmed` requires that no callback is pending, and a completion that waits in the queue would violate that.
+
+## A library without dependencies
+
+Debian has no static fmt, toml++ or ISA-L. `RWAL_SELF_CONTAINED` uses the first two as headers, and links libstdc++ statically. On x86-64 it computes
+CRC-32C with the processor's instruction; other architectures still need ISA-L. The jar of the normal build links the shared libraries, so that
+`scripts/test` compiles the client again only in the installation tests.
+
+## Java's garbage
+
+The first version packed each commit into a new array. 1,250,000 commits of 750 bytes then filled 1.5 GB of the young generation, with three collections.
+With one reused array for each thread there are two, and no third after the young generation has grown. These runs were on a busy machine, so their
+latencies mean nothing.
+
+## Kills
+
+`pytest -m extended tests/bindings/test_ledgers.py` kills 25 instances and 25 nodes under load for each of the Go, Java and Python ledgers. All three kept
+every balance, over 11,551 to 16,648 accepted transfers each. The default run has 6 kills.
+
+A wrong guess: a test called `FollowLog` on a new log with a lease of 60 s and expected an immediate takeover. The call returned after the whole lease timeout.
