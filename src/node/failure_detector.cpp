@@ -11,6 +11,7 @@ constexpr Duration kTrafficLifetime = std::chrono::seconds(1);
 
 void FailureDetector::update_timeouts() {
   timeout_.update_timeout();
+  health_.suspicion_timeout = timeout_.get_timeout();
   health_.disk.get_stall_timeout().update_timeout();
 }
 

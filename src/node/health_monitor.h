@@ -24,8 +24,6 @@ class HealthMonitor final : public NodeService {
   void advance() override;
   [[nodiscard]] TimePoint get_next_deadline() const override { return deadline_; }
 
-  [[nodiscard]] const FailureDetector& get_detector() const { return detector_; }
-
  private:
   /// What the replicas react to.
   struct Condition {

@@ -43,7 +43,8 @@ RWAL_DEFINE_FIELDS(NodeStatus, (1, node), (2, rack), (3, log_id), (4, role), (5,
                    (34, repair_count), (35, refusal_counts), (60, last_stored_epoch), (61, consumer_owners),
                    (62, lagging_consumers), (63, removed_nodes), (64, certificate_expiry_times),
                    (70, time_runs), (71, min_archive_retention), (121, is_ready), (122, has_archive),
-                   (123, format_version), (124, max_format_version), (150, engines));
+                   (123, format_version), (124, max_format_version), (150, engines),
+                   (220, suspicion_timeout));
 RWAL_DEFINE_FIELDS(ClosedGeneration, (1, last_sequence), (2, runs));
 RWAL_DEFINE_FIELDS(CheckpointAdvanced, (1, previous_released_lsn), (2, released_lsn));
 RWAL_DEFINE_FIELDS(LogReport, (1, end), (2, commit_batch_index), (3, is_tail_damaged));

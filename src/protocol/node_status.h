@@ -79,6 +79,8 @@ struct NodeStatus {
   uint64_t uncommitted_bytes = 0;
   uint64_t writer_count = 0;
   uint64_t reader_count = 0;
+  /// The silence after which this node suspects another one while it has commits. Zero for release 0.4.
+  Duration suspicion_timeout{};
 
   // Counters since the process started.
   uint64_t flush_count = 0;

@@ -63,6 +63,8 @@ Families collect_unlabeled_metrics(const NodeStatus& status) {
                  status.seconds_until_full.value_or(kInfinity)),
       make_gauge("rwal_lag_bytes", "Committed on the primary, but not durable on this node.",
                  status.lag_bytes),
+      make_gauge("rwal_suspicion_timeout_seconds", "The silence after which another node is replaced.",
+                 to_seconds(status.suspicion_timeout)),
       make_gauge("rwal_intake_queue_bytes", "Received commits that have no lsn yet.", status.intake_bytes),
       make_gauge("rwal_uncommitted_bytes", "Batches that wait for the flushes of both members.",
                  status.uncommitted_bytes),

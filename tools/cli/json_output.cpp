@@ -50,6 +50,7 @@ Json encode_node(const NodeReport& report) {
           {"used_bytes", status.used_bytes},
           {"unprepared_bytes", status.unprepared_bytes},
           {"lag_bytes", status.lag_bytes},
+          {"suspicion_timeout_seconds", to_seconds(status.suspicion_timeout)},
           {"intake_bytes", status.intake_bytes},
           {"uncommitted_bytes", status.uncommitted_bytes},
           {"writer_count", status.writer_count},

@@ -53,7 +53,8 @@ struct NodeHealth {
 
   TimePoint sample_time;
   uint64_t message_count = 0;
-  uint64_t incarnation = 0;  ///< Of this process. Zero without a `HealthMonitor`.
+  uint64_t incarnation = 0;      ///< Of this process. Zero without a `HealthMonitor`.
+  Duration suspicion_timeout{};  ///< See `FailureDetector::get_timeout`.
   DiskMonitor disk;
   NetworkHealth network;
   std::map<std::string, PeerNode> peers;

@@ -77,6 +77,7 @@ TEST(FalseSuspicionTest, OneFalseAlarmPreventsTheNextOnes) {
     simulation.world.scheduler.run_for(3s);
   }
   EXPECT_EQ(simulation.count_epoch_changes(), 1);
+  EXPECT_GT(simulation.get_status().suspicion_timeout, 100ms);
 }
 
 TEST(FalseSuspicionTest, NodesThatPauseTogetherChangeNoEpoch) {
