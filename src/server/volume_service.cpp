@@ -246,14 +246,7 @@ void VolumeService::run_maintenance() {
     // sync.
     if (grows) std::this_thread::sleep_for(growth_delay);
     if (grows || (growth_time != TimePoint{} && now >= growth_time)) {
-      const Result<bool> has_grown = volume_->grow_file();
-      if (!has_grown)
-        logger_.exit_process(EXIT_FAILURE, "cannot prewrite the volume: " + has_grown.error().message);
-      if (!*has_grown) {
-        logger_.log_rate_limited_warning(fmt::format(
-            "the file system is full, so the volume stays below node_budget={}", options_.node_budget));
-      }
-      growth_time = *has_grown ? TimePoint{} : now + kNoSpaceRetryInterval;
+      growth_time = grow_volume() ? TimePoint{} : now + kNoSpaceRetryInterval;
     }
     if (now < scrub_time) continue;
     if (const Result<void> result = volume_->scrub_step(); !result)
@@ -263,6 +256,17 @@ void VolumeService::run_maintenance() {
     volume_->request_checkpoint();
     checkpoint_time = now + kVolumeCheckpointInterval;
   }
+}
+
+bool VolumeService::grow_volume() {
+  const Result<bool> has_grown = volume_->grow_file();
+  if (!has_grown)
+    logger_.exit_process(EXIT_FAILURE, "cannot prewrite the volume: " + has_grown.error().message);
+  if (!*has_grown) {
+    logger_.log_rate_limited_warning(fmt::format(
+        "the file system is full, so the volume stays below node_budget={}", options_.node_budget));
+  }
+  return *has_grown;
 }
 
 void VolumeService::check_pending_work() {
