@@ -53,6 +53,37 @@ TEST_F(SharedNodeTest, NewLogIsWritableSoonAfterItsMembersKnowIt) {
   }
 }
 
+TEST_F(SharedNodeTest, SpareOfLightLogStaysCurrentWithFewAcknowledgments) {
+  start_cluster(32 * kMiB);
+  SimulatedLog& log = create_log();
+  world_->scheduler.run_for(2s);
+  ASSERT_EQ(get_status("n3", log).role, Role::kSpare);
+  const auto count_acks_of_spare = [&] {
+    static uint64_t ack_count = 0;
+    const LinkFault counter{.drops_frame = [](const Message& message, size_t /*byte_count*/) {
+      ack_count += std::holds_alternative<StreamAck>(message) ? 1 : 0;
+      return false;
+    }};
+    for (const char* node : {"n1", "n2"}) {
+      world_->network.set_link_fault(cluster_->get_host(node).get_index(),
+                                     cluster_->get_host("n3").get_index(), counter);
+    }
+    ack_count = 0;
+    world_->scheduler.run_for(1s);
+    return ack_count;
+  };
+  const uint64_t idle_count = count_acks_of_spare();
+  writers_.emplace_back(*world_, 4ms, 100, &log);
+  world_->scheduler.run_for(500ms);
+  const Lsn start_lsn = get_status("n3", log).durable_lsn;
+  // One for each commit would be 250 on the relay alone.
+  const uint64_t ack_count = count_acks_of_spare();
+  EXPECT_GT(ack_count, idle_count);
+  EXPECT_LT(ack_count, idle_count + 60);
+  EXPECT_GT(get_status("n3", log).durable_lsn, start_lsn + 200);
+  EXPECT_GT(get_status("n3", log).durable_lsn + 10, get_status("n1", log).commit_lsn);
+}
+
 TEST_F(SharedNodeTest, StoreThatCannotBeOpenedStopsOnlyItsReplica) {
   // The volume has room for fewer replicas than there are logs.
   start_cluster(8 * kMiB);

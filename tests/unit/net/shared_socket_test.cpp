@@ -1,7 +1,11 @@
+#include <poll.h>
+#include <sys/socket.h>
+
 #include <filesystem>
 #include <map>
 #include <set>
 
+#include "net/socket.h"
 #include "unit/net/test_endpoint.h"
 
 namespace rwal {
@@ -91,6 +95,42 @@ TEST(BusyConnectionTest, GetsBulkSocketAndKeepsOrderInBothDirections) {
   const NetworkEvent event = server.take_event();
   EXPECT_EQ(event.connection, accepted);
   EXPECT_FALSE(event.message);
+}
+
+TEST(BusyConnectionTest, KeepsItsFramesPlainForProtocol2) {
+  const ListeningSocket listener = open_listener("127.0.0.1:0").value();
+  TestEndpoint client(
+      {.socket_loop_count = 2, .handler_connection_count = 64, .min_bulk_connection_load = 0});
+  const Message hello = ClientHello{.purpose = ConnectionPurpose::kCommits};
+  const ConnectionId connection = client.run_task([&] {
+    const ConnectionId id = client.get_transport().connect(fmt::format("127.0.0.1:{}", listener.port));
+    client.get_transport().send(id, hello);
+    return id;
+  });
+  const auto wait_for_input = [](const FileDescriptor& descriptor) {
+    pollfd request{.fd = descriptor.get(), .events = POLLIN};
+    return poll(&request, 1, 60'000) == 1;
+  };
+  ASSERT_TRUE(wait_for_input(listener.descriptor));
+  const FileDescriptor accepted = accept_socket(listener.descriptor).value().descriptor;
+  const std::string answer = std::string("RWAL\x02\0\x02\0", 8) + encode_frame(Fence{});
+  ASSERT_EQ(send(accepted.get(), answer.data(), answer.size(), 0), std::ssize(answer));
+  client.take_message<Fence>();
+
+  std::string expected = std::string(kConnectionPreamble) + encode_frame(hello);
+  for (uint64_t number = 0; number < 100; ++number) {
+    client.send_message(connection, make_payload(number, 100));
+    expected += encode_frame(make_payload(number, 100));
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  std::string received(expected.size(), '\0');
+  for (size_t size = 0; size < received.size();) {
+    ASSERT_TRUE(wait_for_input(accepted));
+    const ssize_t byte_count = recv(accepted.get(), received.data() + size, received.size() - size, 0);
+    ASSERT_GT(byte_count, 0);
+    size += byte_count;
+  }
+  EXPECT_TRUE(received == expected);
 }
 
 }  // namespace
