@@ -27,6 +27,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The model's nine bugs in the C++ code](seeded-bugs.md)
 - [The failover gap and the slowest commit](failover-gap.md)
 - [Catch-up while commits wait](catch-up.md)
+- [Derived suspicion](derived-suspicion.md)
+- [Health for each node, and idle logs](idle-logs.md)
 - [Slow links](slow-links.md)
 - [True health](true-health.md)
 - [Two standbys](two-standbys.md)

@@ -333,10 +333,6 @@ bool Replica::has_durable_position(const LogPosition& position) const {
 
 Role Replica::get_role() const { return components_->epoch_change.get_role(); }
 
-NodeStatus Replica::get_status() const {
-  NodeStatus status = components_->reporter.create_status();
-  status.suspicion_timeout = components_->health.suspicion_timeout;
-  return status;
-}
+NodeStatus Replica::get_status() const { return components_->reporter.create_status(); }
 
 }  // namespace rwal

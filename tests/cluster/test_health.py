@@ -27,6 +27,12 @@ def get_response(deployment, node, path):
         return response.status, response.read().decode()
 
 
+def test_suspicion_timeout_is_within_its_bounds(deployment):
+    deployment.start_cluster()
+    deployment.wait_until_synchronized()
+    assert all(0.035 < node["suspicion_timeout_seconds"] <= 0.25 for node in deployment.get_status()["nodes"])
+
+
 def test_node_with_other_settings_is_named(deployment):
     deployment.start_cluster()
     spare = deployment.wait_until_synchronized()["spare"]

@@ -126,6 +126,9 @@ class PeerTable {
   [[nodiscard]] std::vector<NodeAddress> list_addresses() const;
   /// Includes a removal that is not known to be committed since this node's restart.
   [[nodiscard]] bool is_node_removed(const std::string& node) const;
+  [[nodiscard]] Duration get_suspicion_timeout() const {
+    return node_health_ != nullptr ? node_health_->suspicion_timeout : options_.failure_timeout;
+  }
   /// Returns the peers with whose nodes this node should exchange heartbeats.
   [[nodiscard]] AddressMap list_monitored_nodes() const;
   /// Returns true if the node has a session with the process of each peer whose heartbeats arrive.

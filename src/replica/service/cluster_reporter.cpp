@@ -9,6 +9,7 @@ void ClusterReporter::add_status(NodeStatus& status) const {
   status.fence_epoch = replicator_.get_fence();
   status.active = membership_.active;
   status.nodes = peers_.list_addresses();
+  status.suspicion_timeout = peers_.get_suspicion_timeout();
   status.is_synchronized = replicator_.is_synchronized();
   status.last_stored_epoch = replicator_.find_last_stored_epoch();
 }

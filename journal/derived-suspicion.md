@@ -1,0 +1,33 @@
+# Derived suspicion
+
+## Problem
+
+Detection was about 90% of the gap after a frozen node or a stalled disk, because it always took `failure_timeout`. A short fixed value is no answer:
+20 ms caused 23 false epoch changes in 30 s on separate machines. With many logs, one false alarm costs about 170 epoch changes.
+
+## Rule
+
+`SuspicionTimeout` is three times the longest recent delay, from `failure_timeout / 7` to `failure_timeout`. One instance covers silence, and one the node's own flushes.
+
+| Choice | Reason |
+|---|---|
+| A delay is the time beyond the interval that the previous heartbeat announced. | Idle nodes send every 50 ms and busy ones every 10 ms, and both give samples. |
+| The peak decays with a half-life of 2 s. | A window forgets at once, just when a periodic pause may return. |
+| It starts at `failure_timeout`. | Nothing is known yet, and a start is noisy. |
+| The minimum is 36 ms. | A first pause of 30 ms on a quiet host has no earlier sample, and must not count. |
+| The lateness of the node's own timers is a sample too. | On a shared host it predicts the others' pauses, and an overloaded node becomes slower to suspect. |
+| Only a node that has stored a commit within 1 s suspects early. | An idle cluster gains nothing. The first commit after a freeze of an idle cluster can therefore wait for `failure_timeout`. |
+| A suspicion closes no connection. | A false alarm ends with the next message. |
+| A false alarm doubles the half-life. | Doubling the timeout would be forgotten as quickly as the delay itself. |
+
+## Cases that the first rule got wrong
+
+- **Disks that stall together.** Members reach their timeouts at different times, and the spare has no pending flush, so it looks healthy. A node with a late flush therefore asks
+  the others for a probe, and declares a stall only if half of them have completed a flush since. It waits another half timeout, because such disks do not resume at the same instant.
+- **A node that only sends.** With its input cut, it sees most peers silent and does nothing, while they keep hearing it. In the simulator the slowest commit took 215 ms. It now reports `is_isolated`, which
+  the others count as silence, and the test's bound of 100 ms holds. The flag must depend only on real silence, or nodes that have paused together would keep each other isolated.
+
+The constants were chosen from the targets, and not tuned. `tests/simulation/test/suspicion_test.cpp` has each case. With the default settings the slowest commit there is below 70 ms for a frozen member,
+below 60 ms for a stalled disk, and below 100 ms for each kind of partition. Twenty pauses of 30 ms change no epoch, and eight pauses of 80 ms change one.
+
+The cluster tests ran with this detector on a machine with a load average of up to 88 on 32 cores. 423 passed, and 3 failed because of missing or outdated programs.
