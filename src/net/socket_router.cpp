@@ -49,7 +49,8 @@ void SocketRouter::create_loop(size_t index) {
   limits.max_partial_frame_bytes =
       std::max(limits.max_partial_frame_bytes / loop_count,
                std::min(limits.max_partial_frame_bytes, 4 * kMaxClientFrameBytes));
-  limits.max_unsent_bytes /= 1 + options_.background_loop_count;
+  // A loop must hold more than the output space of a single reader, which is an eighth of the limit.
+  limits.max_unsent_bytes /= std::min<size_t>(1 + options_.background_loop_count, 5);
   const SocketSet::Callbacks callbacks{
       [this](std::shared_ptr<Socket> socket, std::vector<NetworkEvent> events) {
         post_task([this, socket = std::move(socket), events = std::move(events)]() mutable {
