@@ -33,7 +33,7 @@ EDITS = {
     "format/record_schema.h": (r"RWAL_DEFINE_TYPES\(ControlRecord,",
                                rf"{NEXT_RECORD_SCHEMA}\g<0> (2047, NextCheckpointRecord),"),
     "replica/service/sequencer.cpp": (r"builder_\.add_control_record\(record\);(?=\s+\+\+record_count_)",
-                                   NEXT_RECORD_SELECTION),
+                                      NEXT_RECORD_SELECTION),
 }
 
 

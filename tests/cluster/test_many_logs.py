@@ -1,4 +1,4 @@
-"""Many logs on shared nodes: faults of a node concern all its logs, and the trouble of one log stays its own."""
+"""Many logs on shared nodes: a fault of a node affects all its logs, and a fault of one log no other."""
 
 import json
 import signal
@@ -21,13 +21,14 @@ def wait_for_commits_in_each_log(deployment):
 def test_every_commit_of_64_logs_survives_a_killed_node_a_handover_and_a_power_loss(deployment):
     deployment.start_cluster("--nodes=6", "--racks=3", "--logs=64")
     wait_until_redundant(deployment)
-    bench = deployment.start_command("bench", "--json", "--logs=64", "--rate=2000", "--clients=2", "--duration=1h",
-                                     "--timeout=60s")
+    bench = deployment.start_command("bench", "--json", "--logs=64", "--rate=2000", "--clients=2",
+                                     "--duration=1h", "--timeout=60s")
     wait_for_commits_in_each_log(deployment)
 
     for node, signal_number in ("n2", signal.SIGKILL), ("n3", signal.SIGTERM):
         deployment.kill_node(node, signal_number)
-        wait_for_logs(deployment, lambda log: log["writable"] and node not in [log["primary"], *log["standbys"]])
+        wait_for_logs(deployment,
+                      lambda log: log["writable"] and node not in [log["primary"], *log["standbys"]])
         wait_for_commits_in_each_log(deployment)
         deployment.start_node(node)
         wait_until_redundant(deployment)
@@ -57,8 +58,8 @@ def test_a_full_log_with_a_stopped_reader_changes_no_other_log(deployment):
     reader.send_signal(signal.SIGSTOP)
 
     lines = format_commit_line("x" * 500_000) * 100
-    wait_until(lambda: "log_full" in deployment.run_command("append", "--log=full", "--timeout=60s", input_text=lines,
-                                                            expected_status=None))
+    wait_until(lambda: "log_full" in deployment.run_command("append", "--log=full", "--timeout=60s",
+                                                            input_text=lines, expected_status=None))
     for name in "quiet-1", "quiet-2", "quiet-3":
         append_to_log(deployment, name, *["y" * 500_000] * 8)
         assert len(deployment.read_records(f"--log={name}")) == 8
@@ -72,8 +73,9 @@ def test_each_log_has_its_own_archive(deployment, file_url):
     for name in names:
         append_to_log(deployment, name, f"first of {name}", f"second of {name}")
     for name in names:
-        wait_until(lambda: json.loads(deployment.run_command("status", "--json", f"--log={name}", "--timeout=30s"))
-                   ["archived_lsn"] == 2, interval_seconds=0.25)
+        arguments = "status", "--json", f"--log={name}", "--timeout=30s"
+        wait_until(lambda: json.loads(deployment.run_command(*arguments))["archived_lsn"] == 2,
+                   interval_seconds=0.25)
     logs = list_logs(deployment)
     deployment.kill_nodes()
     for name in names:
