@@ -21,6 +21,46 @@ The poll reads one record, as a write probe every 3 s. Only if etcd's revision h
 A deletion leaves no key to list, so the poll also compares the number of keys with the number that it expects. After a deletion, a lower revision or an error, every replica
 reads its record again.
 
+## Where the time goes
+
+`benchmarks/run 'failover-phases*' failover-batches --duration 6` at `bb9b064`, on an otherwise idle 32-core machine: 12 nodes, 1,000 logs, TLS, reference disks, and three members of etcd 3.4 on tmpfs.
+The failed node is a member of 167 logs. A cell has the milliseconds from the fault until half, 90% and all of them had finished the phase. No other log changed its epoch in any run.
+
+| Load | Fault | Detected | Reserved | Synchronized | Activated | Slowest commit |
+|---|---|---|---|---|---|---|
+| 60,000/s | Killed | 28, 36, 36 | 53, 54, 55 | 59, 62, 62 | 77, 82, 83 | 92 |
+| | | 17, 28, 28 | 37, 43, 43 | 46, 49, 49 | 67, 69, 73 | 79 |
+| | | 24, 31, 33 | 46, 51, 51 | 52, 58, 58 | 66, 75, 75 | 82 |
+| 60,000/s | Frozen | 46, 53, 55 | 66, 69, 71 | 77, 79, 80 | 87, 93, 94 | 112 |
+| | | 46, 51, 52 | 70, 73, 76 | 80, 83, 84 | 94, 99, 99 | 119 |
+| | | 47, 52, 52 | 66, 68, 68 | 75, 80, 80 | 87, 95, 95 | 102 |
+| 600,000/s | Killed | 31, 40, 41 | 62, 65, 67 | 93, 105, 119 | 128, 138, 139 | 404,200 refused |
+| | | 29, 45, 46 | 61, 67, 68 | 92, 151, 159 | 110, 170, 171 | 94,979 refused |
+| | | 34, 45, 46 | 64, 74, 74 | 96, 100, 153 | 121, 124, 162 | 35,255 refused |
+| 600,000/s | Frozen | 50, 57, 57 | 68, 87, 87 | 121, 127, 181 | 133, 144, 203 | 126,240 refused |
+| | | 58, 59, 60 | 97, 98, 99 | 124, 129, 133 | 134, 149, 156 | 69,059 refused |
+| | | 49, 58, 58 | 77, 86, 86 | 101, 113, 113 | 113, 134, 134 | 49,356 refused |
+
+**The target of 250 ms is met at a tenth of the platform load, and missed at the full load.** There the epoch changes end in time, but the nodes confirm only 469,000-573,000 commits/s,
+so the backlog does not drain. Runs of that time without a fault confirmed at most 581,000/s too.
+
+These runs kill idle nodes: one of a cluster with 48 logs, one with 1,000, and a rack. A step's time is the median log's; the last column has the last log of each run.
+
+| Logs | Reservation, ms | Activation, ms | From the fault to the last activation, ms |
+|---|---|---|---|
+| 8 | 6, 4, 5 | 4, 5, 4 | 21, 29, 22 |
+| 167 | 15, 14, 14 | 13, 14, 9 | 67, 59, 67 |
+| 666 | 28, 36, 33 | 21, 18, 20 | 104, 117, 109 |
+
+Both steps together take 23-28 ms for 167 logs and 49-54 ms for 666. A script with nested transactions had needed 39-58 and 78-144 ms, on 8 cores, so the figures do not isolate the flat transaction.
+`rwal log create` of 1,000 logs took 1.7-2.0 s in 17 of 18 runs, and 2.5 s in the first.
+
+The tail is short at the low load, because the logs of a survivor move in one or two requests. One traced run, on a busy machine, showed why the last were last. Four survivors led all the changes, with 21, 22, 61 and 64 logs.
+The two with the most sent a second request of 41-42 logs, which took 16 ms against 9-15 ms, and their activations ended last. At the full load the tail is in the synchronization, up to 60 ms. Its cause was not traced.
+
+Detection is the largest phase, and the reservation the second. A reservation takes longer than an activation, probably because it also carries the old value: 1,530 bytes for each log against 940.
+Omitting the record's empty fields would save a fifth of both. That was not tried, and neither was a gRPC client, which would bypass the gateway's JSON.
+
 ## Wrong guesses
 
 | Guess | What is true | Change |

@@ -17,7 +17,7 @@ To tell which member had a slow link, the primary withheld a spare's batches and
 
 The most severe symptom that has a remedy and is due starts the change. Each node keeps the backoff from its own observations, so the heartbeat no longer carries a trial.
 
-It is not shorter. These files and the view have about 1,400 lines against 1,148. About 150 of them are new features: the placement, the return to the preferred pair, pauses and overload.
+It is not shorter. These files and the view have 1,365 lines against 1,148. That includes new features: the placement, the return to the preferred pair, pauses and overload.
 One cost function could not replace the table. The existing tests fix a different requirement and delay for a stall, a lack of space and a shutdown, and each had its reason in a bug.
 
 ## Links without a probe
@@ -35,9 +35,10 @@ The logs of a node see one slow link together. Their delays differ by up to 3 s,
 | A symptom exists only while it has a remedy. | After a replacement the old member catches up, so there is no remedy for seconds, and the backoff would end. | The backoff counts from the onset. Only the first delay needs a remedy throughout. |
 | A slow relay always blames the standby. | While the spare lags, the relay's delay is its own catch-up queue, of 0.5-1 s. No second change followed a first one that had not helped. | If the primary's link is full and the spare lags, the members exchange their roles, as in 0.4. |
 | A primary with a full file system can keep its role until it refuses commits. | That fixed handover-5 and brought back handover-4: 187 of 480 commits were refused during the takeover's delay. | The standby keeps feeding a spare that has lost only the primary, so the early takeover needs no catch-up. |
-| Subtracting the delay of ticks removes overload from a link's delay. | Rounds are bounded, so ticks stay on time while sockets queue. An overloaded platform changed 590 epochs in 8 s: 285 for links, 61 for acknowledgments and 103 in the wake of those. | A node reports that a network thread is over two thirds busy, and its queues then are no evidence. The next run had 57. Both were single runs on a busy machine. |
+| Subtracting the delay of ticks removes overload from a link's delay. | Rounds are bounded, so ticks stay on time while sockets queue. An overloaded platform changed 590 epochs in 8 s: 285 for links, 61 for acknowledgments and 103 in the wake of those. | A node reports that a network thread is over two thirds busy, and its queues then are no evidence. The next run had 57. Both were single runs on a busy machine. On an idle one, six saturated runs with a failed node had no further change. |
 
 The last change has a cost. A node of the platform is usually that busy, so a lack of bandwidth is found only once it has lowered the load. Delay and packet loss are still found.
+A node whose flush thread gets no core still looks like a disk that stalls repeatedly: at a load average of 77, one node lost its 175 roles for that.
 
 ## Faults of 0.4
 
