@@ -46,9 +46,8 @@ with a load average of 20-28 from other work, which makes each wake-up expensive
 - A delayed channel delivered an old report after the new one, and then its end. The peer stayed unreachable. A report now closes the previous channel.
 - The report of a process that had lost power arrived after its successor's session had started. The successor was rejected as a duplicate forever. A hello now names its node's process.
 - Two ticks can be 2 ms apart, so "no event between two ticks" did not ensure that a delayed acknowledgment had left. The rule is now a whole period.
+- A slow archiver is demoted for an hour, which kept the primary of an idle log awake for that long. The demotion now ends only with a new batch.
 
 ## Open
 
 - An engine's lease is renewed for each log, and its primary gets a short tick every 50 ms. Those ticks share one round. One renewal for each connection needs a new rule for the holder's liveness check.
-- In 2 of about 1,000 seeds, both with an archive, a replica kept its ticks after the load had ended. The cause is unknown.
-  They did not recur after other changes had shifted the random numbers.

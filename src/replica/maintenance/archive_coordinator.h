@@ -46,8 +46,7 @@ class ArchiveCoordinator {
   }
   /// Returns true if `assign_roles` can change with time alone.
   [[nodiscard]] bool has_penalized_node() const {
-    return slow_nodes_.has_demoted_node() ||
-           std::ranges::any_of(excluded_until_, [this](const auto& entry) { return now_ < entry.second; });
+    return std::ranges::any_of(excluded_until_, [this](const auto& entry) { return now_ < entry.second; });
   }
 
  private:

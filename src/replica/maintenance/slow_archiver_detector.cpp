@@ -1,12 +1,17 @@
 #include "replica/maintenance/slow_archiver_detector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rwal {
 
 void SlowArchiverDetector::update_backlogs(const std::vector<ArchiveBacklog>& backlogs) {
   constexpr unsigned kMaxTrialExponent = 6;
   constexpr int kIntervalsPerDemotion = 720;
+  // A demotion ends only with a new batch, so an idle log needs no timer for it.
+  if (const BatchIndex index = log_.get_end().batch_index;
+      std::exchange(end_index_, index) != index && now_ >= demotion_end_time_)
+    demoted_node_.clear();
   const StorageState& storage = log_.get_storage();
   // With small flushes, few log bytes can fill the segments.
   const bool is_space_low = storage.free_bytes < storage.capacity_bytes / 4;

@@ -23,10 +23,7 @@ class SlowArchiverDetector {
 
   /// Each call lists the same steps, or none during an outage of the store.
   void update_backlogs(const std::vector<ArchiveBacklog>& backlogs);
-  [[nodiscard]] bool has_demoted_node() const { return now_ < demotion_end_time_; }
-  [[nodiscard]] bool is_demoted(const std::string& node) const {
-    return node == demoted_node_ && now_ < demotion_end_time_;
-  }
+  [[nodiscard]] bool is_demoted(const std::string& node) const { return node == demoted_node_; }
 
  private:
   const ReplicaOptions& options_;
@@ -38,6 +35,7 @@ class SlowArchiverDetector {
   unsigned trial_count_ = 0;  ///< Since all backlogs were small.
   std::string demoted_node_;
   TimePoint demotion_end_time_;
+  BatchIndex end_index_;  ///< Of the log at the last update.
 };
 
 }  // namespace rwal
