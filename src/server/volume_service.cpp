@@ -249,13 +249,17 @@ void VolumeService::run_maintenance() {
       growth_time = grow_volume() ? TimePoint{} : now + kNoSpaceRetryInterval;
     }
     if (now < scrub_time) continue;
-    if (const Result<void> result = volume_->scrub_step(); !result)
-      logger_.log_rate_limited_warning("cannot scrub the volume: " + result.error().message);
+    scrub_volume();
     scrub_time = TimePoint::clock::now() + kVolumeScrubInterval;
     if (now < checkpoint_time) continue;
     volume_->request_checkpoint();
     checkpoint_time = now + kVolumeCheckpointInterval;
   }
+}
+
+void VolumeService::scrub_volume() {
+  if (const Result<void> result = volume_->scrub_step(); !result)
+    logger_.log_rate_limited_warning("cannot scrub the volume: " + result.error().message);
 }
 
 bool VolumeService::grow_volume() {

@@ -59,6 +59,7 @@ class VolumeService final : public VolumePort {
   void flush_volume(TimePoint dispatch_time);
 
   void run_maintenance();
+  void scrub_volume();
   /// Returns false if the file system is full.
   bool grow_volume();
   /// Thread-safe. Has the flush thread run if the volume has work for it.
