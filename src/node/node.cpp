@@ -47,6 +47,7 @@ Replica* Node::wake_replica(ReplicaId id) {
 void Node::handle_message(ConnectionId connection, Message message) {
   if (ConnectionOwner* owner = connections_.find_owner(connection))
     return owner->handle_message(connection, std::move(message));
+  if (const auto* hello = std::get_if<PeerHello>(&message)) launcher_.handle_peer_hello(*hello);
   hello_router_.route_hello(connection, std::move(message));
 }
 

@@ -33,6 +33,13 @@ void ReplicaLauncher::apply_catalog() {
   }
 }
 
+void ReplicaLauncher::handle_peer_hello(const PeerHello& hello) {
+  const CatalogLog* log = context_.catalog->find_log(hello.log_name, hello.log_id);
+  if (log != nullptr && log->has_replica(hello.sender.node) && !removed_epochs_.contains(log->log_id) &&
+      stored_ids_.insert(log->log_id).second)
+    retry_time_ = context_.now;
+}
+
 void ReplicaLauncher::load_volume_contents() {
   const VolumeContents& contents = context_.environment.volume->get_initial_contents();
   for (const CatalogLog& log : contents.logs) stored_ids_.insert(log.log_id);

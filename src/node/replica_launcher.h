@@ -16,6 +16,9 @@ class ReplicaLauncher {
   /// Creates each replica that the catalog places on this node, or whose data this node has, and passes
   /// changed entries to the existing ones. Stops and deletes only those with a tombstone.
   void apply_catalog();
+  /// Creates an empty replica if a peer expects one that the catalog has moved and this node has not deleted.
+  /// This node has then lost its disk before it handed its role over, and the next epoch may need its reply.
+  void handle_peer_hello(const PeerHello& hello);
   /// Returns the replica if it has started. After an error it is destroyed, and created again later.
   HostedReplica* handle_store_opened(ReplicaId id, const Result<OpenedStore>& store);
   /// No replica is created afterwards.

@@ -24,11 +24,13 @@ void ReplicaRemover::handle_catalog() {
 void ReplicaRemover::advance() {
   if (context_.now < get_next_deadline()) return;
   if (step_ == Step::kAskMembers) finish_check();
-  if (context_.now >= step_deadline_) start_check();
+  if (context_.now >= get_next_deadline()) start_check();
 }
 
 TimePoint ReplicaRemover::get_next_deadline() const {
   if (step_ == Step::kReadRecords || context_.environment.catalog == nullptr) return TimePoint::max();
+  // The launcher can create an unlisted replica without a change of the catalog.
+  if (step_deadline_ == TimePoint::max() && !launcher_.get_unlisted_replicas().empty()) return context_.now;
   return step_ == Step::kAskMembers && queries_.empty() ? context_.now : step_deadline_;
 }
 

@@ -34,7 +34,7 @@ void ArchiveDriver::transfer_bytes(uint64_t job_id, uint64_t byte_count, const A
       link != store.host_bandwidths.end())
     delay += Duration(transferred_bytes_.size() * step_bytes * std::nano::den / link->second);
   if (step_bytes == 0 || delay == Duration{}) return finish();
-  owner_.process.post_event_after(delay, [=, this] {
+  post_event_after(delay, [=, this] {
     transferred_bytes_.at(job_id) += step_bytes;
     transfer_bytes(job_id, byte_count - step_bytes, finish);
   });
@@ -73,7 +73,13 @@ void ArchiveDriver::read_batches(uint64_t read_id, const ReadRequest& request, c
 }
 
 void ArchiveDriver::post_call(Action call) {
-  owner_.process.post_event_after(owner_.world.object_store.draw_latency(), std::move(call));
+  post_event_after(owner_.world.object_store.draw_latency(), std::move(call));
+}
+
+void ArchiveDriver::post_event_after(Duration delay, Action action) {
+  owner_.process.post_event_after(delay, [lifetime = std::weak_ptr(lifetime_), action = std::move(action)] {
+    if (!lifetime.expired()) action();
+  });
 }
 
 }  // namespace rwal::simulation

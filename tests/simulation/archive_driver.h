@@ -22,6 +22,8 @@ class ArchiveDriver final : public ArchivePort {
 
  private:
   void post_call(Action call);
+  /// Drops `action` if the replica, which owns this port, is removed before `delay` has passed.
+  void post_event_after(Duration delay, Action action);
   ArchiveJobResult run_job(const ArchiveJob& job);
   /// Calls `finish` once the store's link has carried `byte_count` bytes of the job.
   void transfer_bytes(uint64_t job_id, uint64_t byte_count, const Action& finish);
@@ -32,6 +34,7 @@ class ArchiveDriver final : public ArchivePort {
   const ReplicaOptions options_;
   ArchiveReader reader_;
   std::map<uint64_t, uint64_t> transferred_bytes_;  ///< By job id.
+  const std::shared_ptr<void> lifetime_ = std::make_shared<bool>();
 };
 
 }  // namespace rwal::simulation

@@ -1,5 +1,7 @@
 #include "simulation/catalog_logs.h"
 
+#include <fmt/ranges.h>
+
 #include "archive/format/archive_marker.h"
 
 namespace rwal::simulation {
@@ -8,7 +10,8 @@ SimulatedLog& create_catalog_log(World& world, std::vector<std::string> replicas
   auto catalog = std::make_shared<Catalog>(*world.catalog);
   catalog->cluster_name = "simulated";
   ++catalog->generation;
-  for (const auto& [node, rack] : world.scenario.racks) catalog->nodes[node] = {rack, node};
+  for (const auto& [node, rack] : world.scenario.racks)
+    catalog->nodes.try_emplace(node, CatalogNode{rack, node});
   const uint64_t number = world.logs.size();
   const std::string log_name = fmt::format("log{}", number);
   const LogId log_id{world.scenario.node_options.log_id.value + number};
@@ -26,6 +29,20 @@ SimulatedLog& create_catalog_log(World& world, std::vector<std::string> replicas
       encode_archive_marker({.log_id = log_id, .log_name = log_name});
   world.catalog = std::move(catalog);
   return log;
+}
+
+Result<void> change_catalog(World& world, const CatalogChange& change) {
+  auto catalog = std::make_shared<Catalog>(*world.catalog);
+  RWAL_RETURN_IF_ERROR(change(*catalog));
+  if (*catalog == *world.catalog) return {};
+  ++catalog->generation;
+  for (SimulatedLog& log : world.logs) {
+    if (!log.is_catalog_log() || log.entry == catalog->logs.at(log.entry.log_name)) continue;
+    log.entry = catalog->logs.at(log.entry.log_name);
+    world.trace("the catalog places {} on {}", log.entry.log_name, fmt::join(log.entry.replicas, ","));
+  }
+  world.catalog = std::move(catalog);
+  return {};
 }
 
 std::vector<std::string> draw_replicas(World& world) {

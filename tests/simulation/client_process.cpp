@@ -8,7 +8,8 @@ SingleLogClientOptions draw_options(World& world, const SimulatedLog& log) {
     return {.servers = log.entry.replicas,
             .random_seed = world.random.draw_seed(),
             .log_name = log.entry.log_name,
-            .is_catalog_log = true};
+            .is_catalog_log = true,
+            .may_locate_log = world.scenario.replacement_delay.has_value()};
   }
   const std::vector<NodeAddress>& nodes = world.scenario.node_options.nodes;
   return {.servers = {nodes[world.random.draw_index(nodes.size())].address},

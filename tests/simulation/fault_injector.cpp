@@ -77,7 +77,8 @@ void FaultInjector::inject_fault(const Fault& fault, NodeHost& host) {
     damaged_host_ = &host;
     lost_copies_.clear();
     for (const SimulatedLog& log : world_.logs) {
-      if (log.has_replica(host.get_node()))
+      // A node keeps a replica for some time after the catalog has moved it.
+      if (log.has_replica(host.get_node()) || world_.scenario.replacement_delay)
         lost_copies_.push_back(
             {&log, world_.etcd.get_record(log.record_name).reserved_epoch, log.history.get_commit_lsn()});
     }

@@ -24,6 +24,8 @@ class LogChecker {
   void record_durable_end(const std::string& node, const LogPosition& end);
   /// A disk that no fault has damaged must still hold every batch that was durable on it.
   void record_recovery(const std::string& node, const LogPosition& end, bool is_disk_intact);
+  /// `node` has begun to delete its replica, and may recover all of it or nothing.
+  void record_deletion(const std::string& node) { nodes_.at(node).durable = &get_batch({}); }
   void record_sent_message(const std::string& node, const Message& message);
   void record_swap(const EpochRecord& previous, const EpochRecord& current);
 

@@ -74,7 +74,70 @@ void run_many_log_phases(World& world) {
   require_convergence(cluster);
 }
 
+Scenario draw_move_scenario(uint64_t seed) {
+  Scenario scenario = draw_many_log_scenario(seed);
+  Random random(seed + read_seed_offset());
+  scenario.racks.clear();
+  scenario.node_options.nodes.clear();
+  const uint64_t node_count = random.draw_integer(4, 6);
+  add_nodes(scenario, node_count, random.draw_integer(3, node_count));
+  scenario.replacement_delay = random.draw_element<Duration>({1s, 2s, 600s});
+  return scenario;
+}
+
+void toggle_random_drain(Cluster& cluster) {
+  World& world = cluster.world;
+  const std::string node = cluster.hosts[world.random.draw_index(cluster.hosts.size())].get_node();
+  // A drain is refused if no other node can take a replica.
+  std::ignore = change_catalog(world, [&](Catalog& catalog) {
+    for (auto& [name, entry] : catalog.nodes) {
+      if (world.random.draw_bool(0.5)) entry.state = NodeState::kActive;
+    }
+    return set_node_state(catalog, node, NodeState::kDraining, {UINT64_MAX});
+  });
+}
+
+void require_finished_moves(Cluster& cluster) {
+  // A spare with a slow disk never catches up under load.
+  for (LogClients& clients : cluster.catalog_clients) clients.writer.set_load_enabled(false);
+  cluster.wait_until("moves: a replica does not arrive, or remains on its source", [&] {
+    return std::ranges::all_of(cluster.world.logs, [&](const SimulatedLog& log) {
+      const EpochRecord& record = cluster.world.etcd.get_record(log.record_name);
+      // After an abandoned reservation, a source keeps its replica until the next epoch change.
+      if (record.reserved_epoch != record.get_active_epoch()) return !log.entry.move;
+      return !log.entry.move && std::ranges::all_of(cluster.hosts, [&](const NodeHost& host) {
+        return log.has_replica(host.get_node()) == (host.get_status(log).log_id != LogId{});
+      });
+    });
+  });
+}
+
+void run_move_phases(World& world) {
+  prepare_world(world);
+  world.network.enable_backoff();
+  Cluster cluster(world);
+  for (uint64_t count = world.random.draw_integer(2, 4); count > 0; --count) add_log(cluster);
+  FaultInjector injector(cluster);
+  for (uint64_t count = world.random.draw_integer(4, 12); count > 0; --count) {
+    world.scheduler.run_for(world.random.draw_duration(20ms, 1500ms));
+    toggle_random_drain(cluster);
+  }
+  injector.heal();
+  require_progress(cluster);
+  require_finished_moves(cluster);
+  require_convergence(cluster);
+}
+
 }  // namespace
+
+SimulationResult run_move_simulation(uint64_t seed, TraceSink trace_sink) {
+  return run_world(seed, std::move(trace_sink), draw_move_scenario(seed), run_move_phases);
+}
+
+std::vector<std::string> list_missing_move_events(const Counters& counters) {
+  if (counters.contains("catalog_log.replica_deleted")) return {};
+  return {"catalog_log.replica_deleted"};
+}
 
 SimulationResult run_many_log_simulation(uint64_t seed, TraceSink trace_sink) {
   return run_world(seed, std::move(trace_sink), draw_many_log_scenario(seed), run_many_log_phases);

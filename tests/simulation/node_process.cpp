@@ -21,7 +21,9 @@ NodeProcess::NodeProcess(World& world, size_t host_index, const ReplicaOptions& 
       storage_({world, *this, node_}, name_, disk, handle_exit),
       archive_({world, *this, node_}, options, std::bind_front(&StorageDriver::read_store, &storage_)),
       volume_(world, *this, node_, name_, disk, handle_exit),
-      node_(options, create_environment()) {}
+      catalog_(world, *this, node_, name_),
+      node_(options, create_environment(),
+            {.replacement_delay = world.scenario.replacement_delay.value_or(Duration{})}) {}
 
 NodeEnvironment NodeProcess::create_environment() {
   const bool has_archive = world_.has_archive_url && name_ != world_.scenario.node_without_archive;
@@ -32,7 +34,8 @@ NodeEnvironment NodeProcess::create_environment() {
           .initial_storage = storage_,
           .initial_archive = has_archive ? &archive_ : nullptr,
           .volume = has_volume_ ? &volume_ : nullptr,
-          .archive = has_archive ? static_cast<ArchiveProvider*>(this) : nullptr};
+          .archive = has_archive ? static_cast<ArchiveProvider*>(this) : nullptr,
+          .catalog = world_.scenario.replacement_delay ? &catalog_ : nullptr};
 }
 
 void NodeProcess::start() {
@@ -40,7 +43,7 @@ void NodeProcess::start() {
   storage_.start_node();
   world_.network.listen(*this);
   schedule_wakeup();
-  if (has_volume_) schedule_catalog_poll();
+  if (has_volume_ && !world_.scenario.replacement_delay) schedule_catalog_poll();
 }
 
 void NodeProcess::kill() {

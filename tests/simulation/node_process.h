@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/archive_driver.h"
+#include "simulation/catalog_driver.h"
 #include "simulation/storage_driver.h"
 #include "simulation/volume_driver.h"
 
@@ -57,6 +58,7 @@ class NodeProcess final : public Process,
   StorageDriver storage_;
   ArchiveDriver archive_;
   VolumeDriver volume_;
+  CatalogDriver catalog_;
   const bool has_volume_ = world_.scenario.volume_options.node_budget > 0;
   std::map<ConnectionId, SimulatedLog*> connection_logs_;  ///< Null for a connection of the whole node.
   uint64_t catalog_generation_ = 0;

@@ -23,6 +23,8 @@ struct Scenario {
   std::string node_without_archive;  ///< Lacks `archive_url`, unless it is empty.
 
   VolumeOptions volume_options;  ///< Without a `node_budget`, the nodes host only the initial log.
+  /// If it is set, the nodes read and change the catalog, so that their controller moves replicas.
+  std::optional<Duration> replacement_delay;
 
   Duration network_latency{};
   Duration flush_latency{};

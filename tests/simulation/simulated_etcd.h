@@ -23,6 +23,9 @@ class SimulatedEtcd {
                           std::function<void(const RecordResults&)> callback);
   void poll_records(Process& process, RecordPoll poll,
                     std::function<void(const Result<RecordChanges>&)> callback);
+  /// `apply` executes the request, and returns the event that answers it. Otherwise `fail` runs.
+  void submit_request(Process& process, bool is_write, std::function<Action()> apply,
+                      const std::function<void(const Error&)>& fail);
   void add_observer(SwapObserver observer) { add_observer(initial_name_, std::move(observer)); }
   void add_observer(const std::string& record_name, SwapObserver observer) {
     entries_.at(record_name).observers.push_back(std::move(observer));
@@ -60,9 +63,6 @@ class SimulatedEtcd {
     std::vector<SwapObserver> observers;
   };
 
-  /// `apply` executes the request, and returns the event that answers it. Otherwise `fail` runs.
-  void submit_request(Process& process, bool is_write, std::function<Action()> apply,
-                      const std::function<void(const Error&)>& fail);
   Result<MetadataReply> apply_operation(size_t host_index, const RecordOperation& operation);
 
   Context& context_;

@@ -10,10 +10,11 @@ struct SingleLogClientOptions {
   std::string log_name;
   CoalescerOptions coalescer;
   bool is_catalog_log = false;
+  bool may_locate_log = false;
   bool connects_to_standby = true;
 };
 
-/// A loop with one log, which makes no lookups.
+/// A loop with one log.
 class SingleLogClient : public ClientLoop, public ClientCore {
  public:
   SingleLogClient(const SingleLogClientOptions& options, Network& network, TimePoint now)
@@ -21,7 +22,7 @@ class SingleLogClient : public ClientLoop, public ClientCore {
         ClientCore(*this, {.servers = options.servers,
                            .log_name = options.log_name,
                            .is_catalog_log = options.is_catalog_log,
-                           .may_locate_log = false,
+                           .may_locate_log = options.may_locate_log,
                            .connects_to_standby = options.connects_to_standby}) {}
 };
 

@@ -128,6 +128,14 @@ void VolumeDriver::close_store(ReplicaId replica) {
 }
 
 void VolumeDriver::delete_store(LogId log_id, NodeProperties properties, Completion handle_result) {
+  SimulatedLog& log =
+      *std::ranges::find(world_.logs, log_id, [](const SimulatedLog& other) { return other.entry.log_id; });
+  const std::optional<ActiveEpoch>& active = world_.etcd.get_record(log.record_name).active;
+  require(active && active->find_member(name_) == nullptr,
+          "removal: node={} deletes its replica of log_name={}, which the active epoch needs", name_,
+          log.entry.log_name);
+  log.checker.record_deletion(name_);
+  world_.count_event("catalog_log.replica_deleted");
   tasks_.emplace_back([=, this] {
     volume_->delete_store(log_id, properties);
     completions_.push_back(handle_result);

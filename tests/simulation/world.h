@@ -61,6 +61,7 @@ struct World : Context {
   HistoryChecker& history = initial_log.history;
   LogChecker& log_checker = initial_log.checker;
   std::shared_ptr<const Catalog> catalog = std::make_shared<Catalog>();
+  std::map<std::string, std::shared_ptr<const Catalog>> stored_catalogs;  ///< By node.
 };
 
 }  // namespace rwal::simulation

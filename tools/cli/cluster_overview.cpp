@@ -31,6 +31,22 @@ bool survives_rack_loss(const SurveyedLog& log, const std::string& lost_rack, co
   return log.summary.is_writable && racks.size() >= 2;
 }
 
+void add_surveyed_node(const SurveyedNode& node, ClusterOverview& overview) {
+  const char* reachable_state = node.is_draining ? "draining" : "active";
+  overview.nodes.push_back({.node = node.identity.node,
+                            .rack = node.rack,
+                            .address = node.identity.address,
+                            .state = node.summary ? reachable_state : "unreachable",
+                            .used_bytes = node.summary ? node.summary->used_bytes : 0,
+                            .node_budget = node.summary ? node.summary->node_budget : 0});
+  if (!node.rack.empty()) overview.dependent_log_counts[node.rack] = 0;
+  if (node.summary) return;
+  add_to_problem_group({"unreachable: " + node.summary.error().message,
+                        "check the machine, its network and its certificate, or start it with `rwal serve`",
+                        "node_unreachable"},
+                       node.identity.node, "", overview.problems);
+}
+
 void add_log_load(const SurveyedLog& log, const NodeIndex& nodes) {
   for (const NodeAddress& replica : log.location.replicas) {
     if (nodes.contains(replica.node)) ++nodes.at(replica.node)->replica_count;
@@ -92,21 +108,7 @@ std::string format_move_line(const ClusterOverview& overview) {
 
 ClusterOverview create_overview(const ClusterSurvey& survey) {
   ClusterOverview overview{survey.catalog_generation, survey.logs.size()};
-  for (const SurveyedNode& node : survey.nodes) {
-    const char* reachable_state = node.is_draining ? "draining" : "active";
-    overview.nodes.push_back({.node = node.identity.node,
-                              .rack = node.rack,
-                              .address = node.identity.address,
-                              .state = node.summary ? reachable_state : "unreachable",
-                              .used_bytes = node.summary ? node.summary->used_bytes : 0,
-                              .node_budget = node.summary ? node.summary->node_budget : 0});
-    if (!node.rack.empty()) overview.dependent_log_counts[node.rack] = 0;
-    if (node.summary) continue;
-    add_to_problem_group({"unreachable: " + node.summary.error().message,
-                          "check the machine, its network and its certificate, or start it with `rwal serve`",
-                          "node_unreachable"},
-                         node.identity.node, "", overview.problems);
-  }
+  for (const SurveyedNode& node : survey.nodes) add_surveyed_node(node, overview);
   NodeIndex nodes;
   for (NodeOverview& node : overview.nodes) nodes[node.node] = &node;
   for (const SurveyedLog& log : survey.logs) {

@@ -72,7 +72,7 @@ class RebuildRecordCommand : public Command {
       return probe.status && probe.status->max_format_version >= kClusterFormatVersion;
     });
     // One log's trouble must not prevent the repair of the others.
-    const Result<ExitStatus> status = rebuild_initial_record(config, etcd, current, probes);
+    Result<ExitStatus> status = rebuild_initial_record(config, etcd, current, probes);
     const Result<void> repaired = may_have_catalog ? repair_catalog(config, etcd) : Result<void>();
     if (repaired) return status;
     if (!status) report_failure(status.error());

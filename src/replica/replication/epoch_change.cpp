@@ -308,8 +308,9 @@ bool EpochChange::is_in_own_rack(const Member& standby) const {
 
 void EpochChange::handle_synchronization_timeout() {
   const Shipper* shipper = replicator_.find_shipper();
-  if (shipper == nullptr) return;
   const std::string& standby = attempt_->plan.standby.node;
+  // The standby's replica may have moved to another node.
+  if (shipper == nullptr || !peers_.get_peers().contains(standby)) return;
   const auto stream = shipper->get_streams().find(standby);
   const bool has_stream = stream != shipper->get_streams().end();
   if (has_stream)

@@ -17,6 +17,16 @@ TEST(ManyLogSimulationTest, FixedSeedsPassAndReachEveryEvent) {
   EXPECT_THAT(list_missing_many_log_events(totals), testing::IsEmpty());
 }
 
+TEST(ManyLogSimulationTest, ReplicasMoveDuringFaults) {
+  Counters totals;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const SimulationResult result = run_move_simulation(seed);
+    EXPECT_EQ(result.violation, "") << "replay with: rwal-simulate --moves --trace --seed " << seed;
+    for (const auto& [name, count] : result.counters) totals[name] += count;
+  }
+  EXPECT_THAT(list_missing_move_events(totals), testing::IsEmpty());
+}
+
 TEST(ManyLogSimulationTest, TraceDependsOnlyOnSeed) {
   const auto compute_checksum = [] {
     uint32_t checksum = 0;

@@ -19,6 +19,7 @@ struct SweepOptions {
   bool is_traced = false;
   bool has_engines = false;
   bool has_many_logs = false;
+  bool has_moves = false;
 };
 
 struct Workload {
@@ -29,6 +30,7 @@ struct Workload {
 Workload select_workload(const SweepOptions& options) {
   if (options.has_engines) return {run_engine_simulation, list_missing_engine_events};
   if (options.has_many_logs) return {run_many_log_simulation, list_missing_many_log_events};
+  if (options.has_moves) return {run_move_simulation, list_missing_move_events};
   return {run_simulation, list_missing_events};
 }
 
@@ -78,6 +80,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--engines", options.has_engines, "Run engine hosts on the log, and check their states");
   app.add_flag("--many-logs", options.has_many_logs, "Run several catalog logs on the same nodes")
       ->excludes("--engines");
+  app.add_flag("--moves", options.has_moves, "Move the replicas of catalog logs during the faults")
+      ->excludes("--engines", "--many-logs");
   app.add_flag("--trace", options.is_traced,
                "Print every message, storage command and fault to standard error");
   CLI11_PARSE(app, argc, argv);
