@@ -26,6 +26,24 @@ NodeStatus convert_to_status(const NodeAddress& node, const ReplicaSummary& repl
   return status;
 }
 
+/// A silent node may still be a member, although its replica has moved. A pair spans two racks, so one
+/// failure for each rack suffices. A node that has left the catalog counts only if it is the sole failure.
+void add_unlisted_failures(const Catalog& catalog, std::span<const NodeProbe> unlisted_failures,
+                           std::vector<NodeProbe>& replicas) {
+  std::set<std::string> silent_racks;
+  const auto record_silent_rack = [&](const NodeProbe& probe) {
+    const auto node = catalog.nodes.find(probe.target.node);
+    return node != catalog.nodes.end() && silent_racks.insert(node->second.rack).second;
+  };
+  for (const NodeProbe& probe : replicas) {
+    if (!probe.status) record_silent_rack(probe);
+  }
+  for (const NodeProbe& probe : unlisted_failures) {
+    if (record_silent_rack(probe)) replicas.push_back(probe);
+  }
+  if (silent_racks.empty() && !unlisted_failures.empty()) replicas.push_back(unlisted_failures.front());
+}
+
 }  // namespace
 
 Result<Catalog> select_newest_catalog(std::span<const CatalogProbe> probes) {
@@ -60,8 +78,8 @@ Result<std::optional<uint64_t>> select_rebuilt_generation(const Catalog& newest,
                     silent_racks.size(), fmt::join(failures, "; "));
 }
 
-Result<EpochRecord> rebuild_log_record(const CatalogLog& log, const EpochRecord& current,
-                                       std::span<const CatalogProbe> probes) {
+Result<EpochRecord> rebuild_log_record(const Catalog& catalog, const CatalogLog& log,
+                                       const EpochRecord& current, std::span<const CatalogProbe> probes) {
   std::vector<NodeProbe> replicas;
   std::vector<NodeProbe> unlisted_failures;
   for (const auto& [target, summary] : probes) {
@@ -80,10 +98,7 @@ Result<EpochRecord> rebuild_log_record(const CatalogLog& log, const EpochRecord&
                                  : make_error({ErrorCode::kUnavailable, "it has not opened its replica"})});
     }
   }
-  // A silent node may still be a member, although its replica has moved.
-  if (!unlisted_failures.empty() &&
-      std::ranges::all_of(replicas, [](const NodeProbe& probe) { return probe.status.has_value(); }))
-    replicas.push_back(unlisted_failures.front());
+  add_unlisted_failures(catalog, unlisted_failures, replicas);
   // Another log_id is that of a deleted log with the same name.
   RWAL_ASSIGN_OR_RETURN(
       EpochRecord record,

@@ -25,7 +25,7 @@ Result<std::optional<uint64_t>> select_rebuilt_generation(const Catalog& newest,
                                                           std::span<const CatalogProbe> probes);
 
 /// Like `rebuild_epoch_record`, from all replicas of `log`, including those that have moved away.
-Result<EpochRecord> rebuild_log_record(const CatalogLog& log, const EpochRecord& current,
-                                       std::span<const CatalogProbe> probes);
+Result<EpochRecord> rebuild_log_record(const Catalog& catalog, const CatalogLog& log,
+                                       const EpochRecord& current, std::span<const CatalogProbe> probes);
 
 }  // namespace rwal

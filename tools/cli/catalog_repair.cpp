@@ -73,7 +73,7 @@ void repair_records(EtcdStore& etcd, const Catalog& catalog, std::span<const Cat
     const bool is_absent = !replies[index] && replies[index].error().code == ErrorCode::kNotFound;
     const MetadataReply current = replies[index].value_or(MetadataReply{});
     const Result<EpochRecord> record = replies[index] || is_absent
-                                           ? rebuild_log_record(*logs[index], current.record, probes)
+                                           ? rebuild_log_record(catalog, *logs[index], current.record, probes)
                                            : make_error(replies[index].error());
     if (!record) {
       record_error(reads[index].record_name, record.error(), !is_absent);
