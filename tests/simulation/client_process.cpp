@@ -13,8 +13,7 @@ SingleLogClientOptions draw_options(World& world, const SimulatedLog& log) {
   }
   const std::vector<NodeAddress>& nodes = world.scenario.node_options.nodes;
   return {.servers = {nodes[world.random.draw_index(nodes.size())].address},
-          .random_seed = world.random.draw_seed(),
-          .connects_to_standby = world.scenario.connects_to_standby};
+          .random_seed = world.random.draw_seed()};
 }
 
 }  // namespace

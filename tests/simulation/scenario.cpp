@@ -21,7 +21,6 @@ Scenario draw_scenario(Random& random, uint64_t min_generation_count) {
   options.log_budget = std::max(kMiB, scenario.segment_bytes * random.draw_element<uint64_t>({16, 16, 32}));
   options.max_commit_bytes = 8 * kKiB;
   options.max_intake_bytes = random.draw_magnitude(16 * kKiB, kMiB);
-  scenario.connects_to_standby = options.max_intake_bytes % 2 == 0;
   options.max_cache_bytes = random.draw_magnitude(16 * kKiB, kMiB);
   if (options.max_cache_bytes % 2 == 0) options.parallel_stream_bytes = 0;
   options.max_generation_count = std::max(min_generation_count, random.draw_magnitude(8, 64));

@@ -33,7 +33,6 @@ struct Scenario {
   Duration etcd_latency{};
 
   size_t writer_count = 0;
-  bool connects_to_standby = false;  ///< Otherwise writers connect after a failover, as those of 0.4 do.
   uint64_t max_record_bytes = 0;
   Duration max_burst_interval{};  ///< Of each writer.
   CheckpointMode checkpoint_mode = CheckpointMode::kPeriodic;

@@ -11,7 +11,6 @@ struct SingleLogClientOptions {
   CoalescerOptions coalescer;
   bool is_catalog_log = false;
   bool may_locate_log = false;
-  bool connects_to_standby = true;
 };
 
 /// A loop with one log.
@@ -22,8 +21,7 @@ class SingleLogClient : public ClientLoop, public ClientCore {
         ClientCore(*this, {.servers = options.servers,
                            .log_name = options.log_name,
                            .is_catalog_log = options.is_catalog_log,
-                           .may_locate_log = options.may_locate_log,
-                           .connects_to_standby = options.connects_to_standby}) {}
+                           .may_locate_log = options.may_locate_log}) {}
 };
 
 }  // namespace rwal

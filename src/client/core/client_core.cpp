@@ -3,10 +3,7 @@
 namespace rwal {
 
 ClientCore::ClientCore(ClientLoop& loop, const ClientCoreOptions& options)
-    : loop_(loop),
-      branch_(options.branch),
-      connects_to_standby_(options.connects_to_standby),
-      watcher_(*this, options, [this] { handle_topology_change(); }) {}
+    : loop_(loop), branch_(options.branch), watcher_(*this, options, [this] { handle_topology_change(); }) {}
 
 void ClientCore::schedule_disconnected_sessions() {
   for (Session* session : sessions_) {

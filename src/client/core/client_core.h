@@ -13,8 +13,7 @@ struct ClientCoreOptions {
   std::string log_name;  ///< If it is empty, the nodes that answer must agree on the log.
   /// `servers` are the replicas of a catalog log, and `branch` is bound to it.
   bool is_catalog_log = false;
-  bool may_locate_log = true;       ///< If nodes do not have `log_name`, the client asks them where it is.
-  bool connects_to_standby = true;  ///< See `StandbyConnection`.
+  bool may_locate_log = true;  ///< If nodes do not have `log_name`, the client asks them where it is.
 };
 
 /// What the sessions of one log share on a `ClientLoop`, which must outlive it. Not thread-safe.
@@ -25,7 +24,6 @@ class ClientCore {
   [[nodiscard]] ClientLoop& get_loop() { return loop_; }
   [[nodiscard]] TopologyWatcher& get_watcher() { return watcher_; }
   [[nodiscard]] BranchTracker& get_branch() { return *branch_; }
-  [[nodiscard]] bool connects_to_standby() const { return connects_to_standby_; }
 
   /// Advances `session` after each change of the topology, until the result is passed to `remove_session`.
   Session::Registration add_session(Session& session) { return sessions_.insert(sessions_.end(), &session); }
@@ -41,7 +39,6 @@ class ClientCore {
 
   ClientLoop& loop_;
   std::shared_ptr<BranchTracker> branch_;
-  const bool connects_to_standby_;
   std::list<Session*> sessions_;
   std::optional<NodeAddress> reachable_primary_;
   TopologyWatcher watcher_;

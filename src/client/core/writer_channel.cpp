@@ -122,8 +122,7 @@ void WriterChannel::open_requested_connection() {
   if (!connect_to_primary()) return;
   is_connection_requested_ = false;
   connect_time_ = get_time();
-  if (core_.connects_to_standby() && !get_watcher().is_catalog_log())
-    standby_.set_primary_address(get_peer().address);
+  if (!get_watcher().is_catalog_log()) standby_.set_primary_address(get_peer().address);
   for (const auto& [open_token, writer] : writers_) writer->schedule_advance();
 }
 

@@ -13,7 +13,7 @@ TEST(SymptomBackoffTest, AllowsAtMostThreeChangesForSlowLinksInAnyTenMinutes) {
   const ReplicaOptions options;
   const std::array symptoms{Symptom{.kind = SymptomKind::kSlowLink, .remedy = NodePair{}}};
   // Each congestion lasts for half of its period.
-  for (Duration period = 2s; period < 60min; period += 97s) {
+  for (Duration period = 2s; period < 60min; period += period < 30min ? 7s : 97s) {
     TimePoint now;
     SymptomBackoff backoff(options, now);
     ActiveEpoch active{.primary = {"n1"}, .standbys = {{"n2"}}};
