@@ -80,13 +80,14 @@ void ReplicaLauncher::create_replica(const CatalogLog& log) {
 
 void ReplicaLauncher::update_replica(LaunchedReplica& replica, const CatalogLog& log,
                                      bool have_nodes_changed) {
-  if (replica.log == log && (!have_nodes_changed || replica.nodes == list_nodes(log))) return;
+  // Also for an equal entry: the catalog may have changed and changed back while the store was being opened.
   const bool is_listed = log.has_replica(context_.options.node);
   if (is_listed) {
     unlisted_replicas_.erase(log.log_id);
   } else {
     unlisted_replicas_[log.log_id] = replica.id;
   }
+  if (replica.log == log && (!have_nodes_changed || replica.nodes == list_nodes(log))) return;
   HostedReplica& hosted = *context_.replicas.find_replica(replica.id);
   if (!hosted.is_started()) return;
   if (std::exchange(replica.log, log) != log) context_.environment.volume->update_store(replica.id, log);
