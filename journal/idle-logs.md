@@ -37,6 +37,7 @@ with a load average of 20-28 from other work, which makes each wake-up expensive
 - The first guess was that one periodic log would not matter. It is on all 12 nodes, so it ran its control path with 12 views for each of 2,640 heartbeats per second.
   It now changes to reports when the catalog has a log, which excludes release 0.4. It keeps its own sockets, which can fail alone, so it still sends `LogProgress` twice per second.
 - The remaining profile is flat, and half of it is the kernel. The cost is in wake-ups, not in messages: aligning the ticks reduced those of the handlers from about 4,500 to 1,500 per second, with the same messages.
+- One commit per second kept three nodes at 100 heartbeats per second for each peer. That rate now needs 20 batches per second.
 - Not tried: an idle interval of 100 ms. It would halve the rest, but a pause of 150 ms instead of 200 ms would then move every log of the node.
 
 ## What the simulator found

@@ -5,9 +5,11 @@
 namespace rwal {
 namespace {
 
-/// While a node has traffic, its peers should notice a silence soon. The heartbeats of idle nodes are most of
+/// While a node is busy, its peers should notice a silence soon. The heartbeats of idle nodes are most of
 /// their CPU time.
 constexpr int kBusyHeartbeatsPerTimeout = 25;
+/// A node is busy while it stores one batch of commits per tick, on average over about this many ticks.
+constexpr double kAveragingTickCount = 10;
 /// The links of 12 nodes take most of a heartbeat, and their measurements span 30 ticks.
 constexpr uint64_t kTicksPerNetworkReport = 4;
 constexpr uint64_t kIdleTicksPerNetworkReport = 20;
@@ -146,9 +148,8 @@ void HealthMonitor::advance() {
   detector_.evaluate();
   if (std::exchange(is_probe_requested_, false)) probe_disk_if_idle({});
   if (is_tick) probe_disk_if_idle(health_.disk.get_probe_interval());
-  const bool has_traffic = detector_.has_traffic();
-  if (std::exchange(had_traffic_, has_traffic) != has_traffic || now_ >= heartbeat_time_ ||
-      sent_heartbeat_.disk.is_stalled != health_.disk.is_stalled() ||
+  had_traffic_ = detector_.has_traffic();
+  if (now_ >= heartbeat_time_ || sent_heartbeat_.disk.is_stalled != health_.disk.is_stalled() ||
       (detector_.is_flush_late() && !sent_heartbeat_.is_flush_late) ||
       !std::ranges::includes(sent_heartbeat_.silent_nodes, detector_.get_silent_nodes()))
     send_heartbeats();
@@ -164,9 +165,12 @@ void HealthMonitor::handle_tick(Duration pause) {
   tick_time_ = now_ + interval - std::chrono::abs(unix_time % interval);
   heartbeat_time_ = now_;
   detector_.update_timeouts();
+  // The limit ends the busy state within about a second after any load.
+  const double batch_count =
+      std::min(static_cast<double>(health_.disk.take_batch_count()), kAveragingTickCount);
+  batches_per_tick_ += (batch_count - batches_per_tick_) / kAveragingTickCount;
   update_peer_list();
-  is_network_due_ |=
-      tick_count_++ % (had_traffic_ ? kTicksPerNetworkReport : kIdleTicksPerNetworkReport) == 0;
+  is_network_due_ |= tick_count_++ % (is_busy() ? kTicksPerNetworkReport : kIdleTicksPerNetworkReport) == 0;
   // A catalog requires format 4, which ends the rollback to release 0.4.
   if (HostedReplica* initial = context_.replicas.find_replica(kInitialReplicaId);
       !has_started_reports_ && !context_.catalog->logs.empty() && initial != nullptr &&
@@ -296,7 +300,7 @@ void HealthMonitor::probe_disk_if_idle(Duration interval) {
 
 void HealthMonitor::send_heartbeats() {
   Duration interval = tick_time_ - now_;
-  if (had_traffic_) interval = std::min(interval, options_.failure_timeout / kBusyHeartbeatsPerTimeout);
+  if (is_busy()) interval = std::min(interval, options_.failure_timeout / kBusyHeartbeatsPerTimeout);
   heartbeat_time_ = now_ + interval;
   sent_heartbeat_ = {.send_time = now_.time_since_epoch(),
                      .unix_time = now_.time_since_epoch() + context_.environment.read_unix_time_offset(),

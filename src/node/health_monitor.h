@@ -59,6 +59,7 @@ class HealthMonitor final : public NodeService {
   /// Returns the time of the next expiry.
   TimePoint expire_silent_links();
   void probe_disk_if_idle(Duration interval);
+  [[nodiscard]] bool is_busy() const { return batches_per_tick_ >= 1; }
   void send_heartbeats();
   void wake_affected_replicas();
   /// An empty `node` selects all replicas.
@@ -81,8 +82,9 @@ class HealthMonitor final : public NodeService {
 
   TickMonitor ticks_;
   uint64_t tick_count_ = 0;
-  TimePoint tick_time_;       ///< Of the next tick.
-  TimePoint heartbeat_time_;  ///< Of the next heartbeat.
+  double batches_per_tick_ = 0;  ///< A moving average.
+  TimePoint tick_time_;          ///< Of the next tick.
+  TimePoint heartbeat_time_;     ///< Of the next heartbeat.
   TimePoint deadline_;
   NodeHeartbeat sent_heartbeat_;
   OverloadDetector overload_;

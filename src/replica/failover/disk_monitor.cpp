@@ -30,7 +30,9 @@ void DiskMonitor::record_submission(FlushGroup group, uint64_t byte_count, bool 
   if (flush.pending_count++ == 0) flush.start_time = now_;
   flush.pending_bytes += byte_count;
   if (flush.start_time == now_) flush.start_bytes = flush.pending_bytes;
-  if (has_commits) commit_time_ = now_;
+  if (!has_commits) return;
+  commit_time_ = now_;
+  ++batch_count_;
 }
 
 void DiskMonitor::record_flush_duration(FlushGroup group, Duration duration) {

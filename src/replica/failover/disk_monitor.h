@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "replica/failover/suspicion_timeout.h"
 #include "replica/log/environment.h"
@@ -40,6 +41,8 @@ class DiskMonitor {
   [[nodiscard]] TimePoint get_completion_time() const { return completion_time_; }
   /// Returns when a replica last submitted a batch with commits.
   [[nodiscard]] std::optional<TimePoint> find_commit_time() const { return commit_time_; }
+  /// Returns the number of such batches since the last call.
+  uint64_t take_batch_count() { return std::exchange(batch_count_, 0); }
   /// Applies after `find_flush_due_time`.
   [[nodiscard]] SuspicionTimeout& get_stall_timeout() { return stall_timeout_; }
 
@@ -69,6 +72,7 @@ class DiskMonitor {
   std::array<Flush, 2> flushes_;
   TimePoint completion_time_;
   std::optional<TimePoint> commit_time_;
+  uint64_t batch_count_ = 0;
   /// An average weighted by time, so that a single stall is forgotten within a second.
   Duration flush_latency_{};
   SuspicionTimeout stall_timeout_{now_, options_.failure_timeout};
