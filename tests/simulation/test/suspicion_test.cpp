@@ -7,7 +7,9 @@ namespace {
 
 /// Has measured its nodes for long enough to use the shortest timeouts.
 struct CalibratedCluster : HealthyCluster {
-  CalibratedCluster() : HealthyCluster(1, /*commit_interval=*/4ms) {
+  // The budget holds all commits of a latency test, because the simulated consumer may release none.
+  CalibratedCluster()
+      : HealthyCluster(1, /*commit_interval=*/4ms, 3, /*record_bytes=*/500, /*log_budget=*/32 * kMiB) {
     world.scheduler.run_for(6s);
     writer.take_max_latency();
   }
