@@ -61,7 +61,8 @@ The switch stays because the tests and the simulator use it to reach more direct
 | 2 MiB | 5.3 | 617 |
 | 4 MiB | 9.6 | 700 |
 
-A commit also needs a second disk, the network and the CPU, so the node uses 1 MiB, or more if twice its flush latency at 1000 MB/s is more. That caps a bulk import at about half of the disk.
+A commit also needs a second disk, the network and the CPU, so the node first used 1 MiB. On real nodes that throttled the hot log of the platform load
+([measurements](handler-cost.md#the-hot-log)). It now uses 2 MiB, or more if four times its flush latency at 1000 MB/s is more.
 The earlier bound of 1.5 MiB was better for 1,000 logs on one node: 3.0 ms against 4.2. Write-backs get a sixteenth of the bound, and must then catch up in bursts.
 
 Two attempts on the way failed. Lowering the bound alone let the journal fill, which gave 44 ms for 1,000 logs; the share of write-backs now grows as the journal fills.

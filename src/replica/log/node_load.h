@@ -20,8 +20,8 @@ class NodeLoad {
     if (std::exchange(period_end, period_end_) != period_end_) ++count_;
   }
 
-  /// Returns for how long a log collects batches for its spare and that spare's readers. Feeding them each
-  /// batch takes a third of the time of a node with many active logs, and commits wait behind that work.
+  /// Returns for how long a log collects batches for its spare and that spare's readers. On a node with many
+  /// active logs, commits otherwise wait behind a message and a flush result for each such batch.
   [[nodiscard]] Duration get_feed_interval() const {
     return previous_count_ < kMinReplicaCount ? Duration{}
                                               : std::min(previous_count_ * kIntervalPerReplica, kMaxInterval);

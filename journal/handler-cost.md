@@ -1,0 +1,83 @@
+# Where the time goes under the platform load
+
+    scripts/bench --tls --nodes 12 --racks 3 --logs 1000 --set node_budget=4GB --rate 350000 --hot-log-rate 250000 --clients 4 --duration 10s
+
+**`9517d8e` is the first commit that ran this load**, with every commit verified. It confirmed 410,000-480,000 of 600,000 commits/s.
+The figures below are from an otherwise idle 32-core virtual machine, with Clang unity builds. They are runs of 10 s, not the 90 s of the target, so the volumes were still growing.
+**The targets are missed:** commits were refused, p99 is far above 5 ms, and the nodes take 20 cores instead of 16. Memory meets its aim, at 330 MiB for a node.
+
+## The table
+
+With `fc19c4e`, and flushes of at most 1 MiB. One run: 520,000 commits/s, p50 12.9 ms, no epoch change. The limit is a p99 of about 1.8 ms, which is two flush periods.
+The phases are from the histograms of all nodes, so each percentile is the upper bound of a bucket. A batch has 4.0 commits on average, and the median one has 1.
+
+| Phase | Mean, ms | Half | 90% | 99% | Limit |
+|---|---|---|---|---|---|
+| Arrival at the primary to its batch | 0.63 | 0.02 | 0.02 | 0.02 | 0 |
+| Batch to its commit, of which each member spends the next three rows | 5.2 | 8 | 16 | 32 | 1.8 |
+| Oldest command to the start of a flush | 0.75 | 1 | 2 | 4 | 0.9 |
+| Flush | 1.06 | 1 | 2 | 4 | 0.9 |
+| End of the flush to the handler | 0.27 | 0.25 | 1 | 2 | 0 |
+
+| Threads | Cores |
+|---|---|
+| The 12 handlers | About 11 |
+| The 12 flush threads, with the disk model | 3.1 |
+| Loops for the sockets of spares and readers | 2.2 |
+| Growth of the volumes | 1.1 |
+| All of the nodes | 20 |
+| The benchmark's clients | 6 |
+
+| Part of a handler's time | Share |
+|---|---|
+| rwal's code | 53% |
+| Kernel | 26% |
+| TLS | 9% |
+| libc, mostly copies | 6% |
+| Allocator | 4% |
+
+The handlers compute, and almost never wait. A commit passes four of their rounds, and waits for the rest of a round each time. The last commits were those of the hot log,
+which waited for an lsn until they were refused.
+
+No function of rwal has more than 2.3%. The largest are those that first touch a replica or a table: a replica is 28 KB, and a batch visits its three replicas about eight times.
+
+## What was tried
+
+The hot log hides the handlers' cost, so most rows omit it: 350,000 commits/s, none refused. Each value is one run. Only the rows of one series are comparable.
+
+| Series | Variant | p50, ms | p99, ms | Cores of the nodes |
+|---|---|---|---|---|
+| 1 | `57e1d01` without its prefetching | 7.9 | 16.9 | 19.5 |
+| 1 | Prefetch the hot members of a replica when its group begins | 8.5 | 20.7 | 19.3 |
+| 1 | The same, with each handler pinned to its own core | 5.5 | 10.3 | 19.7 |
+| 2 | Feed spares every 5 ms | 6.7, 6.6 | 14.2, 13.4 | 19.4, 19.7 |
+| 2 | Feed them every 30 ms (`NodeLoad`) | 5.9, 5.6 | 16.3, 10.7 | 19.5, 19.6 |
+| 2 | The same, with 288 MiB of the heap in huge pages instead of 96 | 6.7 | 15.5 | 19.6 |
+
+- **Cores do not show a gain.** A handler with less work for each batch runs more and shorter rounds, and spends the difference on system calls. Only latency shows it.
+- **Lookups** (`57e1d01`). Flat hash tables, streams that know their connection, a sample of the messages for the failure detector, and eviction in turns. They were not timed alone.
+  In the profile of a busy machine, `PeerTable::record_message` fell from 4.1% to 2.2%, and `ClientTable::find_connection` from 2.0% to 0.6%.
+- **Prefetching gave nothing.** It was added in `57e1d01` and removed in `fc19c4e`. The guess was that the misses are in the replica's own object. They are also in map nodes, batches and channels.
+- **The feed interval** saves about 1 ms of p50, and its effect on p99 is within the noise. The p99 of the readers' lag rises from 17 to 40 ms. The guess was a third of the handler's time,
+  because three of the eight visits are for the spare. But the spare still handles each batch.
+- **Pinning** gave the most. It is not in the product, because a node does not know which cores other processes use.
+- A coalescing interval of 1 ms at the clients changed nothing: p50 12.5 against 13.0 ms, with the hot log.
+
+## The hot log
+
+The whole load confirmed 573,000-581,000 commits/s before `d4556a8`, and 513,000-525,000 after it. That commit lowered the bound of a flush from 1.5 to 1 MiB, of which a large log is sure to get only half.
+On a busy machine, with 3 nodes, 250 logs at 70,000 commits/s and the hot log at 250,000:
+
+| Bound | p50, ms | Refused |
+|---|---|---|
+| 1 MiB | 23.5, 27.3, 9.5 | 0, 22,798, 0 |
+| 1.5 MiB | 5.9 | 0 |
+| 2 MiB | 6.7, 6.9, 7.9 | 0, 0, 0 |
+
+The bound is now 2 MiB. The runs above with 12 nodes precede that change. The first run on a fresh machine confirmed only 451,000-457,000/s, while growing the volumes took 3.4-3.9 cores instead of 1.
+
+## What stands in the way
+
+Twelve handlers are saturated by about 130,000 batches per second (the commit rate divided by 4.0), at roughly 80 µs for a batch on its three nodes. The model of this load assumed 2 µs for each node. A p99 of 5 ms needs about half of today's cost.
+No single function can give that. It needs a compact commit path, with the state of a replica's streams, writers and channels in a few adjacent cache lines, and one message for the batches of all logs
+between two nodes. More handler threads would not help on 32 cores, of which 26 are busy.
