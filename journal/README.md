@@ -3,8 +3,18 @@
 Each file records one design decision: the problem, the options with their numbers, and what failed. Files describe the code of their time.
 [`bugs/SUBJECT/ID.md`](bugs) has a note on each bug, and `tests/reproductions/cases.toml` names its scripts.
 
+## Many logs
+
+- [Where the time goes under the platform load](handler-cost.md)
+- [The catalog, placement and moves](catalog.md)
+- [Channels on shared sockets](channels.md)
+- [Fewer and cheaper messages for many logs](cheap-messages.md)
+- [One client runtime for many logs](cluster-client.md)
+- [One memory budget for a node](memory-budget.md)
+
 ## Commit path and speed
 
+- [Bytes on other threads](io-threads.md)
 - [Commit latency](commit-latency.md)
 - [Trade-offs of the commit path](commit-path-trade-offs.md)
 - [The commit path with libssl](commit-path.md)
@@ -23,6 +33,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Failover and health
 
+- [Batched epoch changes](batched-epoch-changes.md)
+- [Selecting the pair](pair-selection.md)
 - [Protocol model](protocol-model.md)
 - [The model's nine bugs in the C++ code](seeded-bugs.md)
 - [The failover gap and the slowest commit](failover-gap.md)
@@ -51,6 +63,9 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Clients
 
+- [Certificate files, and the role `consume`](certificate-identities.md)
+- [A checkpoint names its log](checkpoint-log-id.md)
+- [A checkpoint request without a consumer, and the guide's certificate](status-corrections.md)
 - [Client library](client-library.md)
 - [Clients for Java and Go](java-and-go.md)
 - [Clients that survive interruption](client-interruption.md)
@@ -64,6 +79,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Engines
 
+- [An engine's prefix changes only on request](engine-prefix.md)
+- [The wallet's rule for ids](wallet-ids.md)
 - [The engine host](engine-host.md)
 - [The engine host as a state machine](engine-core.md)
 - [Reads, groups and waiting threads in the engine host](engine-calls.md)
@@ -75,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Archive and evidence
 
+- [Paging of listings](s3-paging.md)
 - [Archive layout and upload](archive.md)
 - [Archive format 2](archive-format-2.md)
 - [The archive as a pipeline](archive-pipeline.md)
