@@ -41,9 +41,9 @@ All on one busy 32-core machine, with TLS, and including the start of the comman
 
 | Operation | Time |
 |---|---|
-| Create 1 log | 0.16 to 0.32 s |
-| Create 1,000 logs on 12 nodes | 2.2 s |
-| `rwal cluster status` with 1,003 logs | 0.13 s |
+| Create 1 log | 0.07 s; 0.22 to 0.26 s if it is the first on its nodes, before the stores open |
+| Create 1,000 logs on 12 nodes | 0.7 s; 2.2 to 3.6 s with more load on the machine |
+| `rwal cluster status` with 1,000 logs | 0.09 to 0.13 s |
 | Drain 251 replicas at 10,000 commits/s | 8.4 s |
 | Replace a killed node's replicas, with `replacement_delay = "3s"` | 11 s |
 
