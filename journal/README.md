@@ -130,6 +130,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One test harness and one benchmark front end](one-harness.md)
 - [CI time](ci-time.md)
 - [Independent check of changed tests](changed-tests.md)
+- [Independent check of the tests changed since release 0.4](changed-tests-0.5.md)
 - [The test of each wrong answer of 0.2](wrong-answer-tests.md)
 - [The promise check of release 0.1](promise-check-0.1.md)
 - [The promise check of release 0.2](promise-check-0.2.md)

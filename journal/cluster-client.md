@@ -38,8 +38,8 @@ log open an idle second connection to the standby, 0.5 to 1 s after the first. T
 spares short-lived clients. After a new connection, the writers' oldest commits go first. Neither gain was measured by itself.
 
 The second connection shifts every random draw of the simulator. In five builds with it, six different scripted tests failed at least once, with
-thresholds on epoch counts, archive pacing and a latency of 1.03 s against 1 s. Only one cause was analysed. Scripted scenarios therefore keep
-the connections of 0.4, and half of the random scenarios use the second connection. That one was a real bug, which also occurs without
+thresholds on epoch counts, archive pacing and a latency of 1.03 s against 1 s. Only one cause was analysed. Scripted scenarios at first kept
+the connections of 0.4, and [now use the second one too](changed-tests-0.5.md#the-connection-to-the-standby). The analysed cause was a real bug, which also occurs without
 the change among 150 seeds: a reader claimed to be at the tail for seconds while one large message was arriving. It now stops after 300 ms.
 
 ## Where the client's time goes

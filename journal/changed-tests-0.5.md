@@ -1,0 +1,57 @@
+# Independent check of the tests changed since release 0.4
+
+A model that wrote none of these changes read each changed line of the existing tests, from 00feb70 to e7cd48c. No existing file of `tests/fault` changed,
+and no test file was deleted. Renames, added assertions and the change from format 3 to 4 are not listed. The model's own changes have had no further check.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Scripted simulator scenarios | Their writers did not connect to the standby, unlike production writers. | Restored, see below. |
+| `TrialBackoffTest`, now `SymptomBackoffTest` | It sampled 38 periods of congestion instead of 257. It requires four changes only for periods above 1,100 s, and not for all. | The 257 periods below 30 minutes are restored, and pass. **Weaker** for short periods: the new delay counts from the onset of a congestion, so after a few changes one that recurs within 10 minutes and lasts under 500 s causes no more. |
+| `client/python-signal-drops-commit` | The loop with `next(reader)` is gone, and known-43 is no longer open. | **Weaker.** That loop can still drop a commit at a signal. `docs/clients.md` now advises against it. |
+| `ScatteredIdsExpireNoIdOfCounter` | 100,000 ids instead of 200,000. | **Weaker** by design: the window now holds the last 131,073 pages, so enough scattered ids expire the counter's receipts. |
+| `IdWindowTest` | Each id is repeated at once, and not after up to 1,000 others. The window has 64 pages. | **Weaker** for the lifetime of a receipt. Stricter otherwise: no unused id may be refused. |
+| Six `LedgerTest`s of id admission, `wallet-occasional-ascending-ids-expire-counter --single`, `test_wallet_integrity.py` | Removed or inverted with the refusal of distant ids. | As strict. Every unused id must now be accepted. |
+| Two `RecyclingCheckTest`s | `log_full` must show in 75 of 100 samples, instead of at one instant. | As strict. The advice is checked in all samples, and `first_lsn` as before. |
+| `SlowTransferTest` | The spare fails 10 ms after the writer starts. | As strict. The spare is still down when the standby is killed. |
+| `SlownessTest` | Its helper tests the standby before the primary. | As strict. The expectations are unchanged. |
+| `FailoverPolicyTest` | `select_pair` replaces `rank_partners`. | As strict. The same nodes must be selected. |
+| `LoopSelectorTest.KeepsWritersOffTheStreamLoop`, `StreamTest` | The stream loop no longer exists. | As strict for what remains. |
+| `WriterOwnershipTest`, `test_revocation.py`, `security/renewal-ends-engine` | Instances with different certificate names need `writer_certificates`. | Stricter. The old cases run on an engine of 0.4, and new ones require the refusal. |
+| `engine_state_test.cpp` and six scripts | They set `previous_commit_prefix`. One test writes the checkpoint of 0.4 itself. | As strict. Without the option the start is refused earlier, which new tests require. |
+| `test_security.py`, `AuthorizationTest` | A plain checkpoint needs the role `consume`. | As strict. `consume` must be denied commits and the checkpoints of engines. |
+| Tests that issue a certificate again | They delete the old files first. | As strict. A new test requires the refusal to overwrite. |
+| `test_deleted_files.py` | The 20th `getdents64` fails, instead of the 14th. | As strict. The scrub must still report the error. |
+| `test_previous_release.py` | The discovery test is gone. | As strict. It was skipped for every release after 0.2. |
+| `test_reproductions.py` | A list selects the cases of CI. | No case is newly open. Four that were open and are now closed run only in the extended suite: engine-21, handover-2, known-43 and takeover-4. |
+| `CalibratedCluster`, which is new | Its log has 32 MiB instead of 8. | As strict. The limits are unchanged, and only an unrelated `log_full` is gone. |
+| `MemoryFileSystem` | A power loss tears unsynced writes. Opening a file syncs it. | Stricter. The real `open_file` also calls `fsync`. |
+| `SimulatedEtcd` | The timeout is the greater of 500 ms and seven times the latency. | As strict. The latency of existing scenarios is at most 10 ms. |
+| The simulator's network, faults and checkers | They cover channels, the volume and several logs. | As strict for the initial log. `stream.parallel_connection` counts fewer messages. |
+
+## The connection to the standby
+
+Every simulated writer of the initial log now connects to the standby, and the option is gone. That change is part of 7afae53, whose subject omits it.
+
+The six failures of [cluster-client.md](cluster-client.md) could not be traced, because their builds and names were not kept. With the connection, all 509 simulator tests,
+many-log seeds 1 to 60, 200 random seeds and 100 engine seeds passed. So the question became whether it changes how often tests fail with other seeds (`RWAL_SEED_OFFSET`).
+The two builds also differ by a few minutes of other commits.
+
+| Tests | Without | With | Cause |
+|---|---|---|---|
+| The tests without `Seed` in their name, at 8 offsets | 4 failures, at 3 offsets | 11 failures, at 3 offsets | The next three rows. Nine share one fixture and offset. |
+| `EarlyFailoverTest`, `FalseSuspicionTest` | 1 | 10 | The consumer `backup` fills the log of 8 MiB, so commits get `log_full`. With 32 MiB, they pass at 16 of 16 offsets. |
+| `NewLogIsWritableSoonAfterItsMembersKnowIt` | 1 | 1 | In the trace, the first epoch waited until the spare had started, 190 ms later. |
+| `SecondsUntilFullCountsThePaddingOfSmallFlushes` | 2 | 0 | The estimate is 10 to 11% too high, against a tolerance of 10%. |
+| The two takeover times of `TakeoverTest` and `DiscoveryTest`, 240 runs | 24 | 26 | Mostly the same seeds. Not traced, and not compared with 0.4. |
+
+None of these failures points to the connection. They show that any change that shifts the random draws can fail a scripted test.
+
+## Removal, deletion and batched etcd requests
+
+The same model read `ReplicaRemover`, the deletion of a log, `MetadataBatcher` and the rebuild of the catalog for a lost commit or two primaries.
+
+- **Fixed.** `rwal etcd rebuild` counted at most one silent node that the catalog no longer lists for a log, and none beside a silent listed node. Such a node can
+  still be a member. If etcd's catalog was current and only the record was lost or stale, two silent nodes could be the pair of a later epoch, beside which the rebuilt
+  record permitted a second primary. Each silent rack now counts. This was found by reading, and has a unit test, but no reproduction on a cluster.
+- **Open.** A node holds its reservations for a stale etcd only once a read of the catalog has confirmed it. After a peer reports a higher generation, swaps continue
+  until that read returns. This matters only after etcd was restored from an old backup.
