@@ -35,7 +35,7 @@ func submitCommits(ctx context.Context, logs []*rwal.Client, rate, commitCount i
 	var queues []chan *rwal.PendingCommit
 	var collectors sync.WaitGroup
 	for logIndex, client := range logs {
-		queue := make(chan *rwal.PendingCommit, rate/len(logs)+1)
+		queue := make(chan *rwal.PendingCommit, commitCount/len(logs)) // A slow log must not delay the others.
 		writers, queues = append(writers, getValue(client.OpenWriter(ctx, rwal.WriterOptions{}))), append(queues, queue)
 		collectors.Add(1)
 		go func(index int) {
