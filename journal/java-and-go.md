@@ -45,3 +45,15 @@ latencies mean nothing.
 every balance, over 11,551 to 16,648 accepted transfers each. The default run has 6 kills.
 
 A wrong guess: a test called `FollowLog` on a new log with a lease of 60 s and expected an immediate takeover. The call returned after the whole lease timeout.
+
+## Speed
+
+[Performance](../docs/performance.md#java-go-and-python) has the series of `8cbfc8f`. On one log, the medians of the p99 are 0.15 ms (Java) and 0.42 ms (Go)
+above those of C++. One of Go's three pairs differs by 0.59 ms.
+
+On 100 logs the targets are not shown. The p99 of the C++ generator itself was 1.4-3.7 s in all six runs, so no comparison at 0.5 ms is possible. The cause is
+not known. One run on a busy machine, without the disk model and with a `log_budget` of 256 MiB, had a p99 of 4.3 ms.
+
+Go had a p50 of 66-80 ms and 240,000-249,000 commits/s in that series. Its generator queued at most one second of commits for each log, so one stalled log
+stopped the submissions to all. The queue now holds the whole run. The series was not repeated on the idle machine. Beside the C++ run with 4.3 ms, Go kept
+250,000/s in two runs, with a p50 of 2.9-4.0 ms and a p99 of 13-15 ms, so a gap to C++ probably remains.
