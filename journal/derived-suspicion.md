@@ -31,3 +31,23 @@ The constants were chosen from the targets, and not tuned. `tests/simulation/tes
 below 60 ms for a stalled disk, and below 100 ms for each kind of partition. Twenty pauses of 30 ms change no epoch, and eight pauses of 80 ms change one.
 
 The cluster tests ran with this detector on a machine with a load average of up to 88 on 32 cores. 423 passed, and 3 failed because of missing or outdated programs.
+
+## A frozen node
+
+Commit `86adf8c` on an otherwise idle 32-core machine, three runs for each role. Nothing was refused or unknown.
+
+    scripts/bench --tls --set log_budget=1GB --rate 250000 --writers 64 --connections 2 --duration 9s --signal STOP --signal-role ROLE --signal-after 8
+
+| ms | Primary | Standby |
+|---|---|---|
+| Silence until the suspicion | 46 / 46 / 46 | 46 / 46 / 46 |
+| Reservation | 2.3 / 2.3 / 2.9 | 2.6 / 3.0 / 3.6 |
+| Synchronization | 2.1 / 2.1 / 2.2 | 14.9 / 18.4 / 18.0 |
+| Activation | 4.1 / 1.7 / 2.1 | 2.1 / 2.5 / 3.7 |
+| Slowest commit | 71 / 68 / 96 | 74 / 77 / 78 |
+
+The required bound is 100 ms, and the aim of 60 ms is missed. Release 0.4 was not run beside it; its detection alone takes 250 ms. The fault came after 8 s, when the timeout had reached its minimum.
+Detection is still the largest phase, and it is fixed by the 30 ms pause that must not count. A new standby synchronizes for longer, probably because it first copies the primary's uncommitted batches.
+For a primary, 16-43 ms follow the activation: the writers reopen, and the backlog drains. That part was not broken down.
+
+[Batched epoch changes](batched-epoch-changes.md) has the phases for 1,000 logs.

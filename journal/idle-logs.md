@@ -40,6 +40,10 @@ with a load average of 20-28 from other work, which makes each wake-up expensive
 - One commit per second kept three nodes at 100 heartbeats per second for each peer. That rate now needs 20 batches per second.
 - Not tried: an idle interval of 100 ms. It would halve the rest, but a pause of 150 ms instead of 200 ms would then move every log of the node.
 
+On an otherwise idle 32-core machine, commit `86adf8c` used 0.44 / 0.47 / 0.44 cores with four clients, open writers and readers on every log, and one commit per second:
+`scripts/bench --tls --nodes 12 --racks 3 --logs 1000 --set node_budget=1GB --set log_budget=256MiB --rate 1 --clients 4 --duration 10s`. The required bound is 0.5, and the aim of 0.2 is missed.
+The 12 nodes still exchange 2,640 heartbeats per second, whatever the number of logs. That run was not profiled.
+
 ## What the simulator found
 
 `rwal-simulate --many-logs` gives idle replicas extra ticks, and waits until all replicas are idle. Periodic heartbeats repair any lost state within 50 ms, and reports do not.
