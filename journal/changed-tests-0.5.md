@@ -55,3 +55,9 @@ The same model read `ReplicaRemover`, the deletion of a log, `MetadataBatcher` a
   record permitted a second primary. Each silent rack now counts. This was found by reading, and has a unit test, but no reproduction on a cluster.
 - **Open.** A node holds its reservations for a stale etcd only once a read of the catalog has confirmed it. After a peer reports a higher generation, swaps continue
   until that read returns. This matters only after etcd was restored from an old backup.
+
+## A later change
+
+`RecurringStallTest.StandbyThatStallsOrPausesInEachSecondIsReplaced` failed in GCC's build, and at 4 of 24 seed offsets, with a commit of 24-28 ms.
+The trace of such a run showed the cause: the simulated consumer let the log of 8 MiB fill, seconds after the standby had been replaced. Runs without any stall had
+such commits too. The log now holds all commits of the test, which also requires that none is refused. Its limit, timing and seed are unchanged. It passes at 60 offsets.

@@ -211,7 +211,8 @@ TEST(LaggingSpareTest, ReturningPrimaryEndsTheWaitForTheCatchUp) {
 
 TEST(RecurringStallTest, StandbyThatStallsOrPausesInEachSecondIsReplaced) {
   for (const bool is_disk : {true, false}) {
-    HealthyCluster simulation(1, /*commit_interval=*/4ms);
+    // The budget holds all commits, so that a late checkpoint of the consumer delays none.
+    HealthyCluster simulation(1, /*commit_interval=*/4ms, 3, /*record_bytes=*/500, /*log_budget=*/64 * kMiB);
     NodeHost& standby = simulation.get_host(Role::kStandby);
     for (int second = 0; second < 15; ++second) {
       if (second == 8) simulation.writer.take_max_latency();
@@ -219,6 +220,7 @@ TEST(RecurringStallTest, StandbyThatStallsOrPausesInEachSecondIsReplaced) {
       simulation.world.scheduler.run_for(1s);
     }
     EXPECT_LT(simulation.writer.take_max_latency(), 20ms);
+    EXPECT_EQ(simulation.writer.get_unconfirmed_count(), 0);
     EXPECT_EQ(simulation.world.counters["epoch.changed"], 1);
     EXPECT_EQ(simulation.has_problem("disk_stalls_repeatedly"), is_disk);
   }
