@@ -69,3 +69,23 @@ The way to the standby is the largest part that is not the disk. It has two hand
 
 The first run with offloading had two epoch changes. Reading at intervals was meant to save wake-ups, but the rounds were already longer than the interval, so it was dropped.
 A socket loop used to stop reading after 16 rounds that the handler had not taken. Its rounds are small, so that can throttle the hot log when the handler's are long. It now also needs 4 MiB of such work.
+The gain of that change has not been measured by itself.
+
+## Against release 0.4
+
+Three alternating runs of 3.5 s with `scripts/bench --tls --profile flush-only`, both in Clang builds. Saturation is `--closed-loop 48000`. Nothing was refused.
+
+| Case | 0.4 | This release |
+|---|---|---|
+| Saturation, million/s | 0.77, 0.89, 0.79 | 1.87, 1.85, 1.85 |
+| p99 at 1,000,000/s, ms | 103, 1,183, 826 | 6.3, 5.2, 6.1 |
+| p99 at 250,000/s on 8 cores, ms | 2.28, 2.23, 2.23 | 2.52, 2.36, 2.56 |
+| p99.9 there, ms | 3.2, 2.6, 2.9 | 7.7, 4.6, 5.7 |
+| CPU seconds per million there, both members | 8.6, 8.5, 8.5 | 8.5, 8.5, 8.7 |
+
+With four background loops, an earlier series saturated at 1.74-1.80 million, but the verifying readers fell 0.8 s behind and the log filled. A node now has up to eight.
+
+The tail at 250,000/s is worse than in 0.4, and the cause is not determined. The first suspects are a brief offload after a stall, and the handshake of a second bulk socket during a burst.
+Without the rule for long rounds, two of three runs had a p99.9 below 2.8 ms.
+
+What stands in the way of a lower p99 at 1,000,000/s is the hand-offs: the two to the standby alone take about 0.6 ms. Bursts, 10,000 connections, large commits and reference disks were not measured.
