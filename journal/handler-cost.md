@@ -76,6 +76,22 @@ On a busy machine, with 3 nodes, 250 logs at 70,000 commits/s and the hot log at
 
 The bound is now 2 MiB. The runs above with 12 nodes precede that change. The first run on a fresh machine confirmed only 451,000-457,000/s, while growing the volumes took 3.4-3.9 cores instead of 1.
 
+## The whole 90 s
+
+`cacfcf7` in the release build, three runs on a fresh machine. All confirmed commits were verified, and no epoch changed.
+
+| Run | Refused of 54.0 million | p50, ms | p99, ms | Worst log's p99, ms | Slowest, ms | Cores of the nodes | Withheld by the host, CPU s |
+|---|---|---|---|---|---|---|---|
+| 1 | 2.31 million | 14.7 | Refused | Refused | Refused | 19.9 | 38 |
+| 2 | 0 | 9.2 | 116 | 357 | 1,124 | 20.0 | 10 |
+| 3 | 0 | 10.1 | 109 | 221 | 428 | 19.9 | 20 |
+
+The first run confirmed 499,000-578,000/s for 50 s, and kept up afterwards. That fits the volumes' growth into memory that the machine had never touched, but it was not measured.
+The clients took 5.6-6.2 cores. The last column covers the three smaller cases of each run too.
+
+A separate finding has no known cause yet: one client that spreads 250,000/s evenly over 100 new logs on 3 nodes had a p99 of 1.4-3.7 s in runs of 6 s (`benchmarks/run binding-java`).
+That was with flushes of 1 MiB, and while the volumes grew.
+
 ## What stands in the way
 
 Twelve handlers are saturated by about 130,000 batches per second (the commit rate divided by 4.0), at roughly 80 µs for a batch on its three nodes. The model of this load assumed 2 µs for each node. A p99 of 5 ms needs about half of today's cost.

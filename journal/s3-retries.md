@@ -30,6 +30,12 @@ One run of `benchmarks/run s3-faults s3-faults-baseline --rate 4000 --duration 3
 | `rwal verify` | 1.2 s | 0.9 s |
 | `rwal restore` | 3.6 s | 1.1 s |
 
+### A stalled attempt and quick failures
+
+The test with random faults failed once in five runs, with `attempt_count=4`. Its seeded sequence has the faults `drop_response`, `truncate_response`, `InternalError`
+and `drop_request` in a row, and that time one request got them all. The threshold doubled whenever any attempt was running, so the attempts started at 0, 2, 4 and 8 s,
+and the fifth would have been after the 20 s. It now doubles only if the latest attempt has stalled. A new test gives one request that sequence.
+
 ## Checksum
 
 The first choice was `x-amz-checksum-sha256`, which is free because the signature needs that hash. It was wrong: when the

@@ -61,6 +61,15 @@ def test_transient_faults_are_retried_in_upload_verify_and_restore(deployment, s
     assert proxy.fault_counts.keys() >= set(TRANSIENT_FAULTS)
 
 
+def test_quick_failures_beside_a_stalled_attempt_leave_time_for_more_attempts(deployment, s3_url, proxy):
+    deployment.start_cluster(f"--set=archive_url={s3_url}")
+    log_id = deployment.get_status()["log_id"]
+    deployment.kill_nodes()
+    inject_faults(proxy, "GET", "drop_response", "truncate_response", "InternalError", "drop_request")
+    assert log_id in deployment.run_executable("inspect", s3_url, "--allow-insecure-network").stdout
+    assert proxy.fault_counts["drop_request"] == 1
+
+
 def test_data_object_that_is_corrupted_in_transit_is_sent_again(deployment, s3_url, proxy):
     deployment.start_cluster(f"--set=archive_url={s3_url}")
     entropy_bytes = 50_000  # Compression cannot make the object smaller.

@@ -94,6 +94,7 @@ class S3Transport::Exchange {
       while (const CURLMsg* message = curl_multi_info_read(multi_, &unused_count)) {
         const auto attempt = std::ranges::find(attempts_, message->easy_handle, &S3Attempt::get_handle);
         if (auto result = finish_attempt(*attempt, message->data.result)) return std::move(*result);
+        if (std::next(attempt) == attempts_.end()) is_last_attempt_running_ = false;
         attempts_.erase(attempt);
         backoff_end_time_ = TimePoint::clock::now() + draw_backoff(attempt_count_);
       }
@@ -142,7 +143,8 @@ class S3Transport::Exchange {
       backoff_end_time_ = TimePoint::clock::now() + draw_backoff(++attempt_count_);
       return {};
     }
-    if (!attempts_.empty()) stall_threshold_ *= 2;
+    // A quick failure beside a stalled attempt must not use up kRetryPeriod.
+    if (std::exchange(is_last_attempt_running_, true)) stall_threshold_ *= 2;
     // On a server that is merely slow, the oldest attempt finishes first.
     if (std::ssize(attempts_) == kMaxRunningAttemptCount) attempts_.pop_back();
     attempts_.emplace_back(multi_, transport_.options_, request_, std::move(credentials), *resolve_entry,
@@ -190,6 +192,7 @@ class S3Transport::Exchange {
   TimePoint start_time_ = TimePoint::clock::now();
   TimePoint backoff_end_time_ = start_time_;
   unsigned attempt_count_ = 0;
+  bool is_last_attempt_running_ = false;
   uint64_t download_offset_ = 0;  ///< At the last `update_progress`.
   std::string failure_cause_;
   std::list<S3Attempt> attempts_;  ///< The running ones, oldest first.
