@@ -89,3 +89,18 @@ The tail at 250,000/s is worse than in 0.4, and the cause is not determined. The
 Without the rule for long rounds, two of three runs had a p99.9 below 2.8 ms.
 
 What stands in the way of a lower p99 at 1,000,000/s is the hand-offs: the two to the standby alone take about 0.6 ms. Bursts, 10,000 connections, large commits and reference disks were not measured.
+
+## Both suspects are cleared
+
+Four alternating runs of 10 s at 250,000/s on 8 cores, with `--writers 64 --connections 2`, in Clang builds of `00feb70` and `a0132e7`. Nothing was refused.
+
+| Variant | p99, ms | p99.9, ms |
+|---|---|---|
+| 0.4 | 2.70, 2.43, 2.84, 2.33 | 5.1, 4.3, 5.4, 5.4 |
+| This release | 2.92, 2.56, 2.69, 2.90 | 5.8, 5.9, 5.0, 6.5 |
+| Without the rule for long rounds | 2.57, 2.54, 2.92, 2.85 | 5.5, 5.0, 6.1, 6.1 |
+| Without further sockets | 2.92, 3.18, 2.43, 2.70 | 6.2, 6.4, 4.5, 5.5 |
+| Without both | 3.20, 3.25, 2.26, 2.66 | 6.5, 6.5, 4.1, 5.3 |
+
+Removing either changes nothing beyond the noise. In these longer runs 0.4 has a p99.9 near 5 ms too, and the ranges overlap. The median p99 is still 0.2 ms higher than 0.4's,
+as in the first series, so a small cost is likely. Its cause is unknown.
