@@ -2,7 +2,9 @@
 
 import json
 import re
+import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -59,6 +61,30 @@ def test_bench_verifies_every_log_and_removes_its_consumers(deployment):
     assert 'has no log="log-9"' in deployment.run_command(*options, "--logs=9", expected_status=1)
 
 
+def test_parts_of_bench_share_the_logs_and_merge(deployment, tmp_path):
+    deployment.start_cluster(*CLUSTER_OPTIONS, "--logs=8")
+    start_time = time.time() + 1
+
+    def run_part(number):
+        path = tmp_path / f"part-{number}.json"
+        path.write_text(deployment.run_command(
+            "bench", "--logs=8", "--rate=2000", "--duration=1s", "--timeout=60s", "--json", "--parts=2",
+            f"--part={number}", f"--start-unix-seconds={start_time}"))
+        return path
+
+    with ThreadPoolExecutor() as executor:
+        paths = list(executor.map(run_part, (1, 2)))
+    parts = [json.loads(path.read_text()) for path in paths]
+    report = json.loads(deployment.run_program(SOURCE_DIRECTORY / "scripts/merge-bench", *paths).stdout)
+    assert all(part["start_unix_seconds"] > start_time - 0.01 for part in parts)
+    commit_counts = [get_log_status(deployment, f"log-{number}")["commit_lsn"] for number in range(1, 9)]
+    assert all(commit_counts) and 1500 < sum(commit_counts) < 2500
+    assert report["verified_count"] == report["offered_count"] == sum(commit_counts)
+    medians = sorted(part["latency_ms"]["p50"] for part in parts)
+    assert medians[0] <= report["latency_ms"]["p50"] <= medians[1]
+    assert report["latency_ms"]["max"] == max(part["latency_ms"]["max"] for part in parts)
+
+
 def test_bench_script_kills_the_primary_of_the_busiest_log(deployment):
     result = deployment.run_program(
         SOURCE_DIRECTORY / "scripts/bench", f"--rwal={deployment.executable}", *CLUSTER_OPTIONS,
@@ -72,6 +98,9 @@ def test_bench_script_kills_the_primary_of_the_busiest_log(deployment):
 @pytest.mark.parametrize("message, options", [
     ("require --logs", ["--hot-log-rate=1"]),
     ("require --logs", ["--clients=2"]),
+    ("require --logs", ["--parts=2"]),
+    ("--parts 3 must be from 1 to 2", ["--logs=2", "--parts=3"]),
+    ("--part 3 must be from 1 to 2", ["--logs=2", "--parts=2", "--part=3"]),
     ("--logs excludes --connections", ["--logs=2", "--connections=2"]),
     ("--logs excludes --replay", ["--logs=2", "--replay"]),
     ("--clients 0 must be from 1", ["--logs=2", "--clients=0"]),

@@ -16,6 +16,7 @@ constexpr uint64_t kMaxRecordCount = 10'000;
 constexpr uint64_t kMaxPayloadBytes = 64 * kMiB;
 constexpr double kMaxChurnRate = 5000;
 constexpr int64_t kMaxTimelineLength = 100'000;
+constexpr Duration kMaxStartDelay = std::chrono::days(1);
 constexpr Duration kMinTimelineInterval = std::chrono::milliseconds(10);
 
 constexpr double kRatePerThread = 300'000;
@@ -50,8 +51,8 @@ uint64_t select_thread_count(const BenchOptions& options, uint64_t core_count) {
 
 Result<void> validate_log_options(const BenchOptions& options) {
   if (options.log_count == 0) {
-    if (options.hot_log_rate == 0 && options.client_count == 1) return {};
-    return make_error(ErrorCode::kInvalidArgument, "--hot-log-rate and --clients require --logs");
+    if (options.hot_log_rate == 0 && options.client_count == 1 && options.part_count == 1) return {};
+    return make_error(ErrorCode::kInvalidArgument, "--hot-log-rate, --clients and --parts require --logs");
   }
   if (options.connection_count != kDefaultConnectionCount || options.light_writer_share > 0 ||
       options.churn_rate > 0) {
@@ -59,6 +60,8 @@ Result<void> validate_log_options(const BenchOptions& options) {
                       "--logs excludes --connections, --light-writer-share and --churn-rate; see --clients");
   }
   RWAL_RETURN_IF_ERROR(check_range("--logs", options.log_count, 1, kMaxBenchLogCount));
+  RWAL_RETURN_IF_ERROR(
+      check_range("--parts", options.part_count, 1, options.profile.rate > 0 ? options.log_count : 1));
   RWAL_RETURN_IF_ERROR(check_range("--clients", options.client_count, 1, kMaxThreadCount));
   RWAL_RETURN_IF_ERROR(
       check_range("--writers", options.writer_count, 0, kMaxTotalWriterCount / options.log_count));
@@ -86,6 +89,10 @@ Result<void> validate_bench_options(const BenchOptions& options) {
   }
   RWAL_RETURN_IF_ERROR(check_range("--connections", options.connection_count, 1, kMaxConnectionCount));
   RWAL_RETURN_IF_ERROR(validate_log_options(options));
+  RWAL_RETURN_IF_ERROR(check_range("--part", options.part_number, 1, options.part_count));
+  const double unix_seconds = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  RWAL_RETURN_IF_ERROR(check_range("--start-unix-seconds", options.start_unix_seconds, 0,
+                                   std::ceil(unix_seconds + to_seconds(kMaxStartDelay))));
   if (options.writer_count != 0 && options.log_count == 0)
     RWAL_RETURN_IF_ERROR(
         check_range("--writers", options.writer_count, options.connection_count, kMaxConnectionCount));
@@ -119,9 +126,9 @@ uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count, d
 
 uint64_t select_threads_per_client(const BenchOptions& options, uint64_t core_count) {
   if (options.thread_count != 0) return options.thread_count;
-  const uint64_t count =
-      derive_thread_count(options, kRatePerThread * static_cast<double>(options.client_count),
-                          core_count / kCoresPerThread / options.client_count);
+  const uint64_t count = derive_thread_count(
+      options, kRatePerThread * static_cast<double>(options.client_count * options.part_count),
+      core_count / kCoresPerThread / options.client_count);
   return options.outstanding_count == 0 ? count
                                         : std::min(count, options.outstanding_count / options.client_count);
 }

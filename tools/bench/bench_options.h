@@ -18,6 +18,9 @@ struct BenchOptions {
   uint64_t log_count = 0;  ///< Zero selects the log of `client` instead of `log-1` to `log-N`.
   double hot_log_rate = 0;
   uint64_t client_count = 1;
+  uint64_t part_count = 1;        ///< Processes that share the logs and their rate.
+  uint64_t part_number = 1;       ///< Of this process, from 1.
+  double start_unix_seconds = 0;  ///< The load does not start before this time.
   uint64_t connection_count = kDefaultConnectionCount;
   uint64_t writer_count = 0;       ///< Of each log. Zero selects the default.
   uint64_t thread_count = 0;       ///< Zero derives it from the rate and the cores.

@@ -35,6 +35,7 @@ class BenchRun {
         verifiers_[log.get_log_index()] = Verifier(log.start_observing(), clients_.writer_count);
     }
     const std::vector<Epoch> initial_epochs = list_epochs(clients_.logs);
+    wait_for_start_time();
     callbacks.on_load_start();
     clock_ = {};
     for (const auto& reader : clients_.readers) reader->start_run(clock_);
@@ -67,6 +68,15 @@ class BenchRun {
   }
 
  private:
+  void wait_for_start_time() const {
+    if (options_.start_unix_seconds == 0) return;
+    const double delay_seconds =
+        options_.start_unix_seconds - to_seconds(std::chrono::system_clock::now().time_since_epoch());
+    if (delay_seconds < 0)
+      fmt::print(stderr, "rwal: --start-unix-seconds passed {:.3f} s ago\n", -delay_seconds);
+    std::ignore = RunClock().wait_until(Duration(std::lround(delay_seconds * 1e9)));
+  }
+
   void collect_events() {
     for (const auto& reader : clients_.readers) {
       for (const Observation& observation : reader->take_observations())
@@ -192,6 +202,7 @@ Result<BenchSummary> run_many_log_benchmark(const BenchOptions& options) {
                                                                        query_primaries(clients.logs);
                                                                  }});
   summary.log_names = clients.log_names;
+  summary.is_part = options.part_count > 1;
   summary.commits_per_flush = compute_commits_per_node_flush(initial_statuses, final_statuses);
   return summary;
 }

@@ -27,6 +27,7 @@ struct BenchSummary {
   ResolutionSummary resolution;
   VerificationSummary verification;
   std::vector<std::string> log_names;  ///< Those of `--logs`, in order of decreasing rate.
+  bool is_part = false;                ///< Of `--parts`.
   WorstLog worst_log;
   uint64_t epoch_change_count = 0;
   std::optional<double> commits_per_flush;

@@ -45,6 +45,16 @@ Percentiles Histogram::get_percentiles() const {
           find_quantile(10000)};
 }
 
+std::vector<std::pair<Duration, uint64_t>> Histogram::list_buckets() const {
+  std::vector<std::pair<Duration, uint64_t>> buckets;
+  for (size_t index = 0; index < bucket_counts_.size(); ++index) {
+    if (bucket_counts_[index] == 0) continue;
+    buckets.emplace_back(std::min(Duration(get_bucket_maximum(index)), max_finite_latency_),
+                         bucket_counts_[index]);
+  }
+  return buckets;
+}
+
 std::optional<Duration> Histogram::find_quantile(uint64_t parts_per_10000) const {
   uint64_t cumulative_count = 0;
   for (size_t index = 0; index < bucket_counts_.size(); ++index) {

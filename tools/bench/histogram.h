@@ -29,6 +29,8 @@ class Histogram {
   void merge_histogram(const Histogram& other);
   [[nodiscard]] uint64_t get_count() const { return total_count_; }
   [[nodiscard]] Percentiles get_percentiles() const;
+  /// Returns the upper bound and the count of each bucket that is not empty. Infinite latencies have none.
+  [[nodiscard]] std::vector<std::pair<Duration, uint64_t>> list_buckets() const;
 
  private:
   [[nodiscard]] std::optional<Duration> find_quantile(uint64_t parts_per_10000) const;

@@ -17,7 +17,8 @@ LoadGenerator::LoadGenerator(const BenchOptions& options, GeneratorPlan plan, Ge
       burst_interval_(options.client.coalescing_interval),
       is_round_robin_(options.is_round_robin && options.log_count == 0),
       target_(std::move(target)),
-      random_(derive_seed(options.payload.seed, plan_.first_writer_index)),
+      random_(
+          derive_seed(options.payload.seed, ((options.part_number - 1) << 32U) + plan_.first_writer_index)),
       connection_choice_(plan_.writer_weights),
       payload_(options.payload),
       connections_(plan_.writer_weights.size()) {}

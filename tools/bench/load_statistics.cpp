@@ -112,6 +112,7 @@ LoadSummary LoadStatistics::create_summary(Duration duration) const {
   summary.confirmed_per_second =
       static_cast<double>(summary.confirmed_count) / to_seconds(std::max(duration, last_confirmation_time_));
   summary.latency = latencies_.get_percentiles();
+  summary.latency_histogram = latencies_;
   const std::vector<Duration> max_gaps = confirmation_gaps_.list_max_gaps(last_arrival_time_);
   summary.max_confirmation_gap = std::ranges::max(max_gaps);
   for (size_t index = 0; index < std::min(max_gaps.size(), summary.timeline.size()); ++index) {

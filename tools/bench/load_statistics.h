@@ -36,6 +36,7 @@ struct LoadSummary {
   std::map<ErrorCode, uint64_t> refusal_counts;
   double confirmed_per_second = 0;
   Percentiles latency;  ///< An unconfirmed commit counts as infinite.
+  Histogram latency_histogram;
   Duration max_outcome_latency{};
   Duration max_confirmation_gap{};
   Duration timeline_interval{};

@@ -28,6 +28,19 @@ RateProfile add_hot_rate(RateProfile profile, double hot_log_rate) {
   return profile;
 }
 
+/// Gives each of `logs`, the busiest first, to the part with the lowest rate so far. Returns this process's.
+std::vector<LogPlan> select_part(const BenchOptions& options, const std::vector<LogPlan>& logs) {
+  std::vector<double> part_shares(options.part_count);
+  std::vector<LogPlan> selected_logs;
+  for (const LogPlan& log : logs) {
+    const auto part_share = std::ranges::min_element(part_shares);
+    *part_share += log.share;
+    if (std::cmp_equal(part_share - part_shares.begin() + 1, options.part_number))
+      selected_logs.push_back(log);
+  }
+  return selected_logs;
+}
+
 }  // namespace
 
 std::vector<LogPlan> plan_logs(const BenchOptions& options) {
@@ -44,6 +57,7 @@ std::vector<LogPlan> plan_logs(const BenchOptions& options) {
   logs.back().share += hot_share;
   logs.back().is_hot = hot_share > 0;
   std::ranges::stable_sort(logs, std::greater(), &LogPlan::share);
+  logs = select_part(options, logs);
   for (size_t index = 0; index < logs.size(); ++index)
     logs[index].client_index = index % options.client_count;
   return logs;

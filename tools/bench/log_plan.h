@@ -13,7 +13,8 @@ struct LogPlan {
 };
 
 /// Returns `log-1` to `log-N` in order of decreasing rate. Their Zipf ranks are shuffled by the seed, and the
-/// last rank also gets the hot rate. Requires valid `options`.
+/// last rank also gets the hot rate. With several parts, returns only those of `part_number`. Requires valid
+/// `options`.
 std::vector<LogPlan> plan_logs(const BenchOptions& options);
 
 /// Divides the writers of `logs` among the generators of their clients. All clients write to the hot log.

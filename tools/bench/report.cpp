@@ -24,6 +24,13 @@ Json create_percentiles_json(const Percentiles& percentiles) {
           {"max", convert_to_milliseconds(percentiles.max)}};
 }
 
+Json create_histogram_json(const Histogram& histogram) {
+  Json buckets = Json::array();
+  for (const auto& [latency, count] : histogram.list_buckets())
+    buckets.push_back({convert_to_milliseconds(latency), count});
+  return {{"count", histogram.get_count()}, {"buckets", buckets}};
+}
+
 std::string format_percentiles(const Percentiles& percentiles) {
   return fmt::format("p50 {}, p99 {}, p99.9 {}, p99.99 {}, max {}", format_latency(percentiles.p50),
                      format_latency(percentiles.p99), format_latency(percentiles.p99_9),
@@ -89,6 +96,7 @@ std::string format_bench_json(const BenchSummary& summary) {
     json["worst_log"] = summary.log_names[summary.worst_log.log_index];
     json["worst_log_pool_size"] = summary.worst_log.log_count;
   }
+  if (summary.is_part) json["latency_histogram"] = create_histogram_json(summary.load.latency_histogram);
   json["verified_count"] = verification.verified_count;
   json["missing_count"] = verification.missing_count;
   json["duplicate_count"] = verification.duplicate_count;

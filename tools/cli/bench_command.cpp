@@ -44,6 +44,11 @@ class BenchCommand : public Command {
                        "Extra commits per second for the coldest log, from 64 writers");
     options.add_option("--clients", bench_.client_count,
                        "Clients for --logs, which share no thread or connection");
+    options.add_option("--parts", bench_.part_count,
+                       "Processes that share the logs of --logs and their rate");
+    options.add_option("--part", bench_.part_number, "Which of them this process is, from 1");
+    options.add_option("--start-unix-seconds", bench_.start_unix_seconds,
+                       "Start the load at this time, together with the other parts");
     options.add_option("--seed", payload.seed, "Seed of the arrivals and payloads");
     options.add_option("--checkpoint-interval", bench_.checkpoint_interval,
                        "0s holds the checkpoint for the whole run");

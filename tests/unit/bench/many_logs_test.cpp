@@ -61,6 +61,25 @@ TEST(LogPlanTest, GivesEachLogItsRateAndWritersAndSpreadsHotLogOverAllClients) {
   }
 }
 
+TEST(LogPlanTest, DividesLogsAndRateAmongParts) {
+  BenchOptions options = create_platform_options(1);
+  options.part_count = 4;
+  std::multiset<std::string> names;
+  std::vector<double> rates;
+  for (options.part_number = 1; options.part_number <= options.part_count; ++options.part_number) {
+    const std::vector<LogPlan> logs = plan_logs(options);
+    for (const LogPlan& log : logs) names.insert(log.log_name);
+    double& rate = rates.emplace_back();
+    for (const GeneratorPlan& plan : plan_log_generators(options, logs, 32))
+      rate += plan.share * plan.profile.rate;
+  }
+  EXPECT_EQ(names.size(), 1000U);
+  EXPECT_EQ(std::set(names.begin(), names.end()).size(), 1000U);
+  const auto is_third_of_zipf_rate = testing::DoubleNear(350'000.0 / 3, 100);
+  EXPECT_THAT(rates, testing::ElementsAre(testing::DoubleNear(250'000, 100), is_third_of_zipf_rate,
+                                          is_third_of_zipf_rate, is_third_of_zipf_rate));
+}
+
 TEST(WeightedChoiceTest, DrawsEachIndexInProportionToItsWeight) {
   const std::vector<double> weights{60, 0, 1, 25, 4, 10};
   const WeightedChoice choice(weights);
