@@ -26,11 +26,12 @@ struct CatalogRequest {
 struct CatalogResult {
   /// The newest that the node has: etcd's, or else the one in its data directory. Never null.
   std::shared_ptr<const Catalog> catalog;
-  bool is_stored = false;      ///< The data directory has `catalog` durably.
-  bool is_etcd_stale = false;  ///< etcd has answered with an earlier generation than one that has existed.
-  Result<void> read_status;    ///< Succeeds if `catalog` is the result of a linearizable read.
-  Result<void> change_status;  ///< Includes `read_status`. After kUnavailable the change may still happen.
-  RecordResults records;       ///< Those of `record_names`, if `read_status` is a success.
+  bool is_stored = false;        ///< The data directory has `catalog` durably.
+  uint64_t etcd_generation = 0;  ///< Zero unless etcd has answered.
+  bool is_etcd_stale = false;    ///< etcd has answered with an earlier generation than one that has existed.
+  Result<void> read_status;      ///< Succeeds if `catalog` is the result of a linearizable read.
+  Result<void> change_status;    ///< Includes `read_status`. After kUnavailable the change may still happen.
+  RecordResults records;         ///< Those of `record_names`, if `read_status` is a success.
 };
 
 /// The catalog in etcd. Requests run in order, and each ends in `Node::handle_catalog_result`.

@@ -1,5 +1,7 @@
 #include "node/catalog_tracker.h"
 
+#include "placement/quorum.h"
+
 namespace rwal {
 namespace {
 
@@ -9,8 +11,18 @@ constexpr Duration kCatalogPollInterval = std::chrono::seconds(1);
 constexpr Duration kDeniedCatalogPollInterval = std::chrono::minutes(5);
 /// Bounds the reads that requests for unknown logs can cause.
 constexpr Duration kMinCatalogReadInterval = std::chrono::milliseconds(20);
-/// Logs whose nodes are a minority of the cluster must still start.
-constexpr Duration kMajorityTimeout = std::chrono::seconds(2);
+/// Epoch changes wait for a successful read.
+constexpr Duration kCatalogRetryInterval = std::chrono::milliseconds(200);
+/// While the node has a quorum. Otherwise each round checks it.
+constexpr Duration kQuorumCheckInterval = std::chrono::milliseconds(10);
+constexpr Duration kQuorumWarningDelay = std::chrono::seconds(3);
+
+Duration select_poll_interval(const Result<void>& read_status, bool has_catalog) {
+  if (read_status) return kCatalogPollInterval;
+  const ErrorCode code = read_status.error().code;
+  if (has_catalog) return code == ErrorCode::kUnavailable ? kCatalogRetryInterval : kCatalogPollInterval;
+  return code == ErrorCode::kPermissionDenied ? kDeniedCatalogPollInterval : kCatalogPollInterval;
+}
 
 }  // namespace
 
@@ -37,6 +49,7 @@ void CatalogTracker::submit_request(CatalogRequest request, ResultHandler handle
 void CatalogTracker::handle_peer_generation(uint64_t generation) {
   if (generation <= highest_generation_) return;
   highest_generation_ = generation;
+  min_read_time_ = context_.now;
   read_catalog();
 }
 
@@ -45,29 +58,30 @@ void CatalogTracker::handle_result(const CatalogResult& result) {
   result_handlers_.pop_front();
   const uint64_t generation = result.catalog->generation;
   highest_generation_ = std::max(highest_generation_, generation);
-  const bool is_denied =
-      !result.read_status && result.read_status.error().code == ErrorCode::kPermissionDenied;
-  poll_time_ = context_.now +
-               (is_denied && highest_generation_ == 0 ? kDeniedCatalogPollInterval : kCatalogPollInterval);
-  if (result.read_status || result.is_etcd_stale) is_etcd_stale_ = result.is_etcd_stale;
+  if (result.is_stored) stored_generation_ = generation;
+  etcd_generation_ = result.etcd_generation;
+  poll_time_ = context_.now + select_poll_interval(result.read_status, highest_generation_ > 0);
   if (generation > 0 && result.catalog != context_.catalog) handle_catalog_(result.catalog);
   update_problem(result);
   handler(result);
 }
 
+bool CatalogTracker::has_quorum(uint64_t generation) const {
+  return is_quorum(context_.catalog->nodes, [&](const std::string& node) {
+    // This node's own file matters only to others, and a full file system must not keep it from leading.
+    if (node == context_.options.node) return generation == 1 || stored_generation_ >= generation;
+    const PeerNode* peer = context_.replicas.get_health().find_peer(node);
+    return peer != nullptr && peer->session_id != 0 && peer->heartbeat.stored_generation >= generation;
+  });
+}
+
 void CatalogTracker::update_reservation_gate() {
-  const Catalog& catalog = *context_.catalog;
-  if (context_.environment.catalog == nullptr || catalog.generation == 0) return;
-  if (is_starting_) {
-    majority_deadline_ = std::min(majority_deadline_, context_.now + kMajorityTimeout);
-    const size_t heard_count = std::ranges::count_if(catalog.nodes, [&](const auto& entry) {
-      const PeerNode* peer = context_.replicas.get_health().find_peer(entry.first);
-      return entry.first == context_.options.node || (peer != nullptr && peer->incarnation != 0);
-    });
-    is_starting_ = highest_generation_ > catalog.generation ||
-                   (2 * heard_count <= catalog.nodes.size() && context_.now < majority_deadline_);
+  if (context_.environment.catalog == nullptr || context_.catalog->generation == 0) return;
+  if (quorum_loss_time_ || context_.now >= quorum_check_time_) {
+    quorum_check_time_ = context_.now + kQuorumCheckInterval;
+    quorum_loss_time_ = has_quorum() ? std::nullopt : std::optional(quorum_loss_time_.value_or(context_.now));
   }
-  context_.metadata.hold_catalog_swaps(is_starting_ || is_etcd_stale_);
+  context_.metadata.hold_catalog_swaps(quorum_loss_time_ || etcd_generation_ < highest_generation_);
 }
 
 void CatalogTracker::update_problem(const CatalogResult& result) {
@@ -103,6 +117,10 @@ TimePoint CatalogTracker::get_next_deadline() const {
 
 void CatalogTracker::add_problems(std::vector<Problem>& problems) const {
   if (problem_) problems.push_back(*problem_);
+  if (!quorum_loss_time_ || context_.now - *quorum_loss_time_ < kQuorumWarningDelay) return;
+  problems.push_back({"this node reaches no quorum of the nodes, so it starts no epoch of a created log",
+                      "start the other nodes or repair the network; run `rwal node drain` for a lost node",
+                      "no_quorum"});
 }
 
 }  // namespace rwal

@@ -7,6 +7,11 @@
 namespace rwal {
 
 /// Keeps a node's catalog current. It polls etcd, and reads at once when anything indicates a change.
+///
+/// An etcd from an old backup may name members that moves have replaced, and only the generations of other
+/// nodes can show that. Two rules make one of them known (spec/catalog_generation.pml). A move starts only
+/// when a quorum has stored its generation. A catalog log changes its record only while this node has
+/// sessions with a quorum, and etcd's last answer had the highest generation that any node has reported.
 class CatalogTracker {
  public:
   using Callback = std::function<void(const Result<void>&)>;
@@ -31,12 +36,13 @@ class CatalogTracker {
   void advance();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
+  /// Zero until this node has read the catalog of its data directory, or has stored one.
+  [[nodiscard]] uint64_t get_stored_generation() const { return stored_generation_; }
+  /// Returns true if this node and the peers of its sessions that have stored `generation` are a quorum.
+  [[nodiscard]] bool has_quorum(uint64_t generation = 1) const;
   void add_problems(std::vector<Problem>& problems) const;
 
  private:
-  /// An etcd from an old backup may name members that were replaced long ago, by moves that they missed. Only
-  /// the generations of other nodes can show that. So catalog logs reserve no epoch while etcd's generation
-  /// is lower, nor after a start until a majority of the nodes has been heard.
   void update_reservation_gate();
   void update_problem(const CatalogResult& result);
 
@@ -49,9 +55,11 @@ class CatalogTracker {
   TimePoint min_read_time_;
   TimePoint poll_time_;
   uint64_t highest_generation_ = 0;
-  bool is_etcd_stale_ = false;
-  bool is_starting_ = true;
-  TimePoint majority_deadline_ = TimePoint::max();
+  uint64_t stored_generation_ = 0;
+  uint64_t etcd_generation_ = 0;  ///< Of the last request. Zero if that failed.
+  /// Since when this node has had no quorum. Absent while it has one.
+  std::optional<TimePoint> quorum_loss_time_;
+  TimePoint quorum_check_time_;
   std::optional<Problem> problem_;
 };
 

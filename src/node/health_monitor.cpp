@@ -311,7 +311,8 @@ void HealthMonitor::send_heartbeats() {
                      .silent_nodes = detector_.get_silent_nodes(),
                      .is_isolated = detector_.is_isolated(),
                      .is_shutting_down = is_shutting_down_,
-                     .catalog_generation = catalog_tracker_.get_highest_generation()};
+                     .catalog_generation = catalog_tracker_.get_highest_generation(),
+                     .stored_generation = catalog_tracker_.get_stored_generation()};
   Message message = sent_heartbeat_;
   auto& heartbeat = std::get<NodeHeartbeat>(message);
   if (std::exchange(is_network_due_, false)) heartbeat.network = health_.network;

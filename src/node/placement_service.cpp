@@ -22,6 +22,9 @@ void PlacementService::handle_catalog() {
 }
 
 void PlacementService::advance() {
+  if (const auto generation = launcher_.find_awaited_generation();
+      generation && tracker_.has_quorum(*generation))
+    launcher_.handle_replicated_generation(*generation);
   if (context_.now < get_next_deadline()) return;
   evaluation_time_ = context_.now + (incoming_logs_.empty() ? kPlacementInterval : kMoveCheckInterval);
   if (context_.now >= role_time_) {
@@ -29,6 +32,8 @@ void PlacementService::advance() {
     roles_.restore_roles();
   }
   std::optional<ControllerInput> input = observe_nodes();
+  // A node that is cut off must not replace all the others, nor change a catalog that may be an old one.
+  if (!tracker_.has_quorum()) return;
   if (!is_elected(*input)) input.reset();
   std::map<std::string, LogId> finished_logs = list_synchronized_targets();
   const bool is_planned =
@@ -82,20 +87,15 @@ ControllerInput PlacementService::observe_nodes() {
 }
 
 bool PlacementService::is_elected(const ControllerInput& input) const {
-  size_t active_count = 0;
-  std::vector<std::string_view> reachable_nodes;
-  for (const auto& [node, entry] : context_.catalog->nodes) {
-    // This node has only just started, or learned of that one.
-    if (const auto contact = contacts_.find(node); contact != contacts_.end() &&
-                                                   !contact->second.has_heartbeat &&
-                                                   context_.now - contact->second.time < kUnreachableSilence)
-      return false;
-    if (entry.state != NodeState::kActive) continue;
-    ++active_count;
-    if (!input.limits.unreachable_nodes.contains(node)) reachable_nodes.push_back(node);
-  }
-  // A node that is cut off must not replace all the others.
-  return 2 * reachable_nodes.size() > active_count && reachable_nodes.front() == context_.options.node;
+  // This node has only just started, or learned of another.
+  if (std::ranges::any_of(contacts_, [&](const auto& entry) {
+        return !entry.second.has_heartbeat && context_.now - entry.second.time < kUnreachableSilence;
+      }))
+    return false;
+  const auto first = std::ranges::find_if(context_.catalog->nodes, [&](const auto& entry) {
+    return entry.second.state == NodeState::kActive && !input.limits.unreachable_nodes.contains(entry.first);
+  });
+  return first != context_.catalog->nodes.end() && first->first == context_.options.node;
 }
 
 std::map<std::string, LogId> PlacementService::list_synchronized_targets() const {

@@ -11,12 +11,12 @@ namespace rwal {
 /// acknowledges tombstones, restores the preferred roles of its logs, and runs the controller while this node
 /// is elected.
 ///
-/// The elected node is the first active one that a majority can reach. Each change is a compare-and-swap, so
+/// The elected node is the first active one that reaches a quorum. Each change is a compare-and-swap, so
 /// a second controller is harmless, and a successor needs no state.
 class PlacementService final : public NodeService {
  public:
   PlacementService(const NodeContext& context, const ClusterOptions& options, CatalogTracker& tracker,
-                   const ReplicaLauncher& launcher)
+                   ReplicaLauncher& launcher)
       : context_(context), options_(options), tracker_(tracker), launcher_(launcher) {}
 
   // It has no connections.
@@ -43,7 +43,7 @@ class PlacementService final : public NodeService {
   const NodeContext& context_;
   const ClusterOptions& options_;
   CatalogTracker& tracker_;
-  const ReplicaLauncher& launcher_;
+  ReplicaLauncher& launcher_;
   RoleBalancer roles_{context_};
   TimePoint role_time_;
   std::map<std::string, Contact> contacts_;

@@ -22,7 +22,13 @@ void ReplicaLauncher::apply_catalog() {
   // With another address, this process may belong to a copy of the cluster.
   const bool creates_replicas = !is_shutting_down_ && !find_foreign_address();
   if (creates_replicas) apply_tombstones();
+  const std::map<LogId, uint64_t> move_generations = std::exchange(move_generations_, {});
   for (const auto& [log_name, log] : catalog.logs) {
+    if (log.move && log.move->target == context_.options.node) {
+      const auto known = move_generations.find(log.log_id);
+      move_generations_[log.log_id] = known != move_generations.end() ? known->second : catalog.generation;
+      if (move_generations_[log.log_id] > replicated_generation_ && !replicas_.contains(log.log_id)) continue;
+    }
     if (const auto replica = replicas_.find(log.log_id); replica != replicas_.end()) {
       update_replica(replica->second, log, have_nodes_changed);
     } else if (creates_replicas && log_name != context_.options.log_name &&
@@ -38,6 +44,19 @@ void ReplicaLauncher::handle_peer_hello(const PeerHello& hello) {
   if (log != nullptr && log->has_replica(hello.sender.node) && !removed_epochs_.contains(log->log_id) &&
       stored_ids_.insert(log->log_id).second)
     retry_time_ = context_.now;
+}
+
+std::optional<uint64_t> ReplicaLauncher::find_awaited_generation() const {
+  std::optional<uint64_t> lowest;
+  for (const auto& [log_id, generation] : move_generations_) {
+    if (generation > replicated_generation_) lowest = std::min(generation, lowest.value_or(generation));
+  }
+  return lowest;
+}
+
+void ReplicaLauncher::handle_replicated_generation(uint64_t generation) {
+  replicated_generation_ = generation;
+  retry_time_ = context_.now;
 }
 
 void ReplicaLauncher::load_volume_contents() {

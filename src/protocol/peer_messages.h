@@ -89,6 +89,7 @@ struct NodeHeartbeat {
   std::optional<NetworkHealth> network;  ///< Only in some heartbeats.
   bool is_shutting_down = false;
   uint64_t catalog_generation = 0;  ///< A hint that etcd has a newer catalog.
+  uint64_t stored_generation = 0;   ///< See `CatalogTracker::get_stored_generation`.
   std::string padding;              ///< Tests that the path carries packets of the full MTU.
 };
 

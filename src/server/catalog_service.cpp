@@ -22,7 +22,8 @@ void CatalogService::submit_request(CatalogRequest request) {
 CatalogResult CatalogService::execute_request(const CatalogRequest& request) {
   if (!catalog_) load_stored_catalog();
   CatalogResult result{.read_status = store_.refresh_catalog()};
-  if (result.read_status) {
+  const bool has_answer = result.read_status.has_value();
+  if (has_answer) {
     result.read_status = check_generation(request.min_generation);
     result.is_etcd_stale = !result.read_status && result.read_status.error().code == ErrorCode::kLogMismatch;
   }
@@ -33,6 +34,7 @@ CatalogResult CatalogService::execute_request(const CatalogRequest& request) {
   if (catalog_->generation > stored_generation_) store_catalog();
   if (result.read_status && !request.record_names.empty())
     result.records = store_.read_records(request.record_names);
+  if (has_answer) result.etcd_generation = store_.get_catalog()->generation;
   result.catalog = catalog_;
   result.is_stored = catalog_->generation == stored_generation_;
   return result;

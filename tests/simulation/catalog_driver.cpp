@@ -6,18 +6,33 @@ namespace rwal::simulation {
 
 void CatalogDriver::submit_request(CatalogRequest request) {
   requests_.push_back(std::move(request));
-  if (requests_.size() == 1) start_request();
+  if (requests_.size() == 1) schedule_request();
+}
+
+void CatalogDriver::schedule_request() {
+  if (world_.catalog_delay == Duration{}) return start_request();
+  process_.post_event_after(world_.catalog_delay, [this] { start_request(); });
 }
 
 void CatalogDriver::start_request() {
   const CatalogChange& change = requests_.front().change;
   world_.etcd.submit_request(
       process_, /*is_write=*/change != nullptr,
-      [this, change]() -> Action {
+      [this, change, min_generation = requests_.front().min_generation]() -> Action {
+        const std::shared_ptr<const Catalog>& stored = world_.stored_catalogs[name_];
+        if (world_.catalog->generation < std::max(min_generation, stored ? stored->generation : 0)) {
+          const Result<void> error = make_error({ErrorCode::kLogMismatch, "etcd has lost changes"});
+          return [this, error, generation = world_.catalog->generation] {
+            finish_request({.etcd_generation = generation,
+                            .is_etcd_stale = true,
+                            .read_status = error,
+                            .change_status = error});
+          };
+        }
         const Result<void> status = change ? change_catalog(world_, change) : Result<void>();
-        return [this, result = CatalogResult{.catalog = world_.catalog, .change_status = status}] {
-          read_records(result);
-        };
+        return [this, result = CatalogResult{.catalog = world_.catalog,
+                                             .etcd_generation = world_.catalog->generation,
+                                             .change_status = status}] { read_records(result); };
       },
       [this](const Error& error) {
         finish_request({.read_status = make_error(error), .change_status = make_error(error)});
@@ -41,7 +56,7 @@ void CatalogDriver::finish_request(CatalogResult result) {
   result.catalog = stored ? stored : std::make_shared<Catalog>();
   result.is_stored = true;
   requests_.pop_front();
-  if (!requests_.empty()) start_request();
+  if (!requests_.empty()) schedule_request();
   node_.handle_catalog_result(result);
 }
 

@@ -16,6 +16,7 @@ class CatalogDriver final : public CatalogPort {
   void submit_request(CatalogRequest request) override;
 
  private:
+  void schedule_request();
   void start_request();
   void read_records(CatalogResult result);
   /// Stores the catalog of `result`, or supplies the stored one after a failure.

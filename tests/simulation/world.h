@@ -62,6 +62,7 @@ struct World : Context {
   LogChecker& log_checker = initial_log.checker;
   std::shared_ptr<const Catalog> catalog = std::make_shared<Catalog>();
   std::map<std::string, std::shared_ptr<const Catalog>> stored_catalogs;  ///< By node.
+  Duration catalog_delay{};  ///< Precedes each request for the catalog, but none for a record.
 };
 
 }  // namespace rwal::simulation
