@@ -82,6 +82,14 @@ struct LoadedLog final : RecoveryHandler {
   Result<void> restore_snapshot(const Snapshot& /*snapshot*/) override { return {}; }
   void replay_batch(const Batch& /*batch*/) override {}
 
+  void confirm_commits(const LogPosition& durable_end, Duration now) {
+    for (uint64_t count = durable_end.lsn - state.durable_end.lsn; count > 0; --count) {
+      latencies.push_back(now - pending_times.front());
+      pending_times.pop_front();
+    }
+    state.durable_end = durable_end;
+  }
+
   std::optional<Snapshot> select_snapshot(Duration now) {
     if (now >= checkpoint_time) {
       checkpoint_time += 2s;
@@ -152,6 +160,7 @@ class VolumeLoadCommand : public Command {
     }
     files.device = {};
     cpu_time_ = {};
+    growth_bytes_ = 0;
     RWAL_RETURN_IF_ERROR(run_load(files.device));
     print_results(files.device);
     files.device = {};
@@ -190,9 +199,10 @@ class VolumeLoadCommand : public Command {
         logs_[draw_log(random)].unsealed_times.push_back(arrival_time);
       if (has_bulk_log_) add_bulk_commits(device.now);
       for (StoreHandle handle = 0; handle < logs_.size(); ++handle) seal_batches(handle, device.now);
-      const uint64_t old_bytes = device.unsynced_bytes;
-      RWAL_RETURN_IF_ERROR(volume_->grow_file());
-      growth_bytes_ += device.unsynced_bytes - old_bytes;
+      if (growth_pace_ == GrowthPace::kFast || device.now >= slow_growth_time_) {
+        slow_growth_time_ = device.now + 200ms;
+        RWAL_RETURN_IF_ERROR(volume_->grow_file());
+      }
       RWAL_RETURN_IF_ERROR(flush_volume(device));
     }
     return {};
@@ -241,15 +251,16 @@ class VolumeLoadCommand : public Command {
   Result<void> flush_volume(const SimulatedDevice& device) {
     const Duration start_time = read_thread_cpu_time();
     volume_->submit_commands(commands_);
-    RWAL_ASSIGN_OR_RETURN(FlushResult result, volume_->flush(max_flush_bytes_));
+    RWAL_ASSIGN_OR_RETURN(FlushResult result, volume_->flush({max_flush_bytes_, 3 * max_flush_bytes_ / 8}));
     cpu_time_ += read_thread_cpu_time() - start_time;
     commands_.clear();
+    growth_bytes_ += result.growth_bytes;
+    growth_pace_ = result.growth_pace;
+    for (const StoreAdvance& store : result.advances)
+      logs_[store.handle].confirm_commits(store.progress.durable_end, device.now);
     for (StoreProgress& progress : result.stores) {
       LoadedLog& log = logs_[progress.handle];
-      for (uint64_t count = progress.state.durable_end.lsn - log.state.durable_end.lsn; count > 0; --count) {
-        log.latencies.push_back(device.now - log.pending_times.front());
-        log.pending_times.pop_front();
-      }
+      log.confirm_commits(progress.state.durable_end, device.now);
       log.state = std::move(progress.state);
       min_writable_bytes_ =
           std::min(min_writable_bytes_, batch_count_ > 0 ? log.state.get_writable_bytes() : UINT64_MAX);
@@ -292,7 +303,7 @@ class VolumeLoadCommand : public Command {
   double rate_ = 87'500;
   double hot_rate_ = 0;
   bool has_bulk_log_ = false;
-  uint64_t max_flush_bytes_ = kMiB;
+  uint64_t max_flush_bytes_ = 2 * kMiB;
   Duration duration_ = 30s;
   VolumeOptions options_{.node_budget = 4'000'000'000, .random_seed = 1};
 
@@ -302,6 +313,8 @@ class VolumeLoadCommand : public Command {
   std::map<size_t, SharedBytes> commits_;
   std::map<size_t, uint32_t> checksums_;
   Duration cpu_time_{};
+  GrowthPace growth_pace_ = GrowthPace::kNone;
+  Duration slow_growth_time_{};
   uint64_t stored_bytes_ = 0;
   uint64_t growth_bytes_ = 0;
   uint64_t batch_count_ = 0;

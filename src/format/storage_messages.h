@@ -33,6 +33,7 @@ struct Snapshot {
 
 struct AppendBatch {
   Batch batch;
+  bool is_background = false;  ///< No commit waits for it, so the batches of other logs may go first.
 };
 
 /// Removes all batches after `end`, which is never before the last snapshot's `applied` position.
@@ -123,6 +124,13 @@ struct StorageState {
   }
 
   friend bool operator==(const StorageState&, const StorageState&) = default;
+};
+
+/// Replaces these two members of the last `StorageState`. Its other members, including the writable space,
+/// also hold after the new `durable_end`.
+struct DurableProgress {
+  LogPosition durable_end;
+  uint64_t flush_count = 0;
 };
 
 /// Recovery found that the log continued durably after `durable_end`, but cannot be replayed. The store keeps

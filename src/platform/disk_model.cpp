@@ -29,6 +29,9 @@ class DiskModel::ModelledFile final : public File {
   Result<void> write_ranges(std::span<const FileWrite> writes) override {
     return model_.write_ranges(*file_, writes);
   }
+  Result<void> allocate_range(uint64_t offset, uint64_t size) override {
+    return file_->allocate_range(offset, size);
+  }
   Result<void> sync() override { return model_.sync(*file_); }
   Result<uint64_t> get_size() override { return file_->get_size(); }
   Result<bool> is_linked_as(const std::string& name) override { return file_->is_linked_as(name); }

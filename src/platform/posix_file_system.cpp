@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
@@ -89,11 +90,26 @@ class PosixFile final : public File {
     return {};
   }
 
+  Result<void> allocate_range(uint64_t offset, uint64_t size) override {
+    // tmpfs holds the inode's lock while it allocates the pages of one call.
+    const uint64_t step_bytes = is_in_memory_ ? kAllocationStepBytes : size;
+    for (uint64_t done = 0; done < size; done += step_bytes) {
+      if (fallocate(descriptor_, 0, static_cast<off_t>(offset + done),
+                    static_cast<off_t>(std::min(step_bytes, size - done))) == 0)
+        continue;
+      if (errno == EOPNOTSUPP || errno == EINTR) return {};
+      return make_system_error("allocate space for", path_);
+    }
+    if (is_in_memory_) touch_pages(offset, size);
+    return {};
+  }
+
   /// tmpfs has no device to bypass, and some file systems reject O_DIRECT. Writes are durable without it.
   Result<void> configure_io(std::shared_ptr<PollingWriter> writer) {
     writer_ = std::move(writer);
     struct statfs status {};
-    if (fstatfs(descriptor_, &status) == 0 && status.f_type == TMPFS_MAGIC) return {};
+    is_in_memory_ = fstatfs(descriptor_, &status) == 0 && status.f_type == TMPFS_MAGIC;
+    if (is_in_memory_) return {};
     is_direct_ = fcntl(descriptor_, F_SETFL, O_DIRECT) == 0;
     if (!is_direct_ && errno != EINVAL) return make_system_error("enable direct I/O for", path_);
     return {};
@@ -105,7 +121,10 @@ class PosixFile final : public File {
     return size;
   }
 
-  Result<bool> is_linked_as(const std::string& name) override { return has_path(path_.parent_path() / name); }
+  Result<bool> is_linked_as(const std::string& name) override {
+    // Each flush asks for the file's own name, so that case builds no path.
+    return name == name_ ? has_path(path_) : has_path(path_.parent_path() / name);
+  }
 
   Result<bool> has_path(const fs::path& path) {
     // A query of the timestamps would make the next write update the inode.
@@ -135,6 +154,20 @@ class PosixFile final : public File {
   }
 
  private:
+  static constexpr uint64_t kAllocationStepBytes = 128 * kKiB;
+
+  /// A virtual machine's first access to a page can take tens of microseconds. A write would hold the inode's
+  /// lock meanwhile, and a page fault does not. After a failure the write touches the pages.
+  void touch_pages(uint64_t offset, uint64_t size) const {
+    void* pages = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_, static_cast<off_t>(offset));
+    if (pages == MAP_FAILED) return;
+    // Each call holds the lock of the address space.
+    for (uint64_t done = 0; done < size; done += kAllocationStepBytes)
+      madvise(static_cast<char*>(pages) + done, std::min(kAllocationStepBytes, size - done),
+              MADV_POPULATE_READ);
+    munmap(pages, size);
+  }
+
   Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts, int flags,
                              bool may_poll = false) {
     std::vector<iovec> vectors;
@@ -160,9 +193,11 @@ class PosixFile final : public File {
   std::shared_ptr<PollingWriter> writer_;
   ConcurrentWriter concurrent_writer_;
   bool is_direct_ = false;
+  bool is_in_memory_ = false;
   int descriptor_;
   InodeId inode_id_{};
   fs::path path_;
+  std::string name_ = path_.filename();
 };
 
 class PosixFileSystem final : public FileSystem {

@@ -200,6 +200,14 @@ void Replica::handle_storage_progress(uint64_t command_count, StorageState state
     components_->replicator.request_acks();
 }
 
+void Replica::handle_durable_progress(uint64_t command_count, const DurableProgress& progress,
+                                      Duration flush_duration) {
+  components_->schedule.record_event();
+  components_->disk_queue.record_flush_duration(flush_duration);
+  components_->log.handle_durable_progress(command_count, progress);
+  components_->replicator.request_acks();
+}
+
 void Replica::handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches) {
   components_->schedule.record_event();
   components_->scheduler.record_read_result(read_id, batches);

@@ -48,6 +48,8 @@ class Replica {
   /// States must be delivered in the order in which they were taken.
   /// `flush_duration` is the time that the store needed for the `command_count` commands.
   void handle_storage_progress(uint64_t command_count, StorageState state, Duration flush_duration = {});
+  void handle_durable_progress(uint64_t command_count, const DurableProgress& progress,
+                               Duration flush_duration);
   void handle_read_result(uint64_t read_id, Result<std::vector<Batch>> batches);
   void handle_maintenance_result(bool has_prewritten);
   void handle_repair_result(const Result<void>& result);

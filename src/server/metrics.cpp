@@ -221,6 +221,12 @@ void NodeMetrics::record_stage(CommitStage stage, Duration latency) {
   stages_.at(static_cast<size_t>(stage)).latency.record_value(latency.count());
 }
 
+void NodeMetrics::record_volume_flush(uint64_t written_bytes, uint64_t growth_bytes, uint64_t batch_bytes) {
+  volume_written_bytes_.fetch_add(written_bytes, std::memory_order_relaxed);
+  volume_growth_bytes_.fetch_add(growth_bytes, std::memory_order_relaxed);
+  volume_batch_bytes_.fetch_add(batch_bytes, std::memory_order_relaxed);
+}
+
 std::string NodeMetrics::format_metrics(NodeStatus status, const NodeSummary& summary) const {
   for (const ReplicaSummary& replica : summary.replicas) {
     if (!replica.is_initial_log) std::ranges::copy(replica.problems, std::back_inserter(status.problems));
@@ -231,7 +237,13 @@ std::string NodeMetrics::format_metrics(NodeStatus status, const NodeSummary& su
       {make_gauge("rwal_catalog_generation", "The generation of this node's catalog.",
                   summary.catalog_generation),
        make_gauge("rwal_node_budget_bytes", "The node_budget setting.", summary.node_budget),
-       make_gauge("rwal_node_used_bytes", "The part of node_budget that replicas use.", summary.used_bytes)});
+       make_gauge("rwal_node_used_bytes", "The part of node_budget that replicas use.", summary.used_bytes),
+       make_counter("rwal_volume_written_bytes_total", "All writes to the volume.",
+                    volume_written_bytes_.load()),
+       make_counter("rwal_volume_prewritten_bytes_total", "The part of those writes that grew the volume.",
+                    volume_growth_bytes_.load()),
+       make_counter("rwal_volume_appended_bytes_total", "The size of the batches that the volume has stored.",
+                    volume_batch_bytes_.load())});
   families.insert(families.end(),
                   {collect_node_info(status), collect_consumers(status), collect_problems(status),
                    collect_certificates(status), collect_refusals(status.refusal_counts)});

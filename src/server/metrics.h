@@ -40,6 +40,8 @@ class NodeMetrics {
   void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency);
   void record_flush(Duration latency);
   void record_stage(CommitStage stage, Duration latency);
+  /// `written_bytes` includes `growth_bytes`. `batch_bytes` is the size of the appended batches.
+  void record_volume_flush(uint64_t written_bytes, uint64_t growth_bytes, uint64_t batch_bytes);
 
   /// Returns the recorded samples, the initial log's `status` and `summary` in the Prometheus text format.
   [[nodiscard]] std::string format_metrics(NodeStatus status, const NodeSummary& summary) const;
@@ -56,6 +58,9 @@ class NodeMetrics {
   LockFreeHistogram flush_latency_{kFirstLatencyBound.count()};
   LockFreeHistogram batch_bytes_{128};
   LockFreeHistogram batch_commits_{1};
+  std::atomic<uint64_t> volume_written_bytes_ = 0;
+  std::atomic<uint64_t> volume_growth_bytes_ = 0;
+  std::atomic<uint64_t> volume_batch_bytes_ = 0;
   /// Indexed by `CommitStage`.
   std::array<StageHistogram, 4> stages_{
       {{"sequencing"}, {"replication"}, {"flush_wait"}, {"flush_to_handler"}}};

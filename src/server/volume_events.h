@@ -23,8 +23,12 @@ inline Result<VolumeContents> read_volume_contents(const Volume& volume) {
 }
 
 /// Moves the states to the replicas that still exist.
-inline void deliver_store_progress(Node& node, std::span<StoreProgress> stores, Duration flush_duration) {
-  for (StoreProgress& store : stores) {
+inline void deliver_store_progress(Node& node, FlushResult& flush, Duration flush_duration) {
+  for (const StoreAdvance& store : flush.advances) {
+    if (Replica* replica = node.wake_replica(store.handle))
+      replica->handle_durable_progress(store.command_count, store.progress, flush_duration);
+  }
+  for (StoreProgress& store : flush.stores) {
     Replica* replica = node.wake_replica(store.handle);
     if (replica == nullptr) continue;
     replica->handle_storage_progress(store.command_count, std::move(store.state), flush_duration);

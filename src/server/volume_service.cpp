@@ -11,10 +11,12 @@ constexpr Duration kVolumeScrubInterval = std::chrono::milliseconds(200);
 /// Bounds how long damage to the journal, the table or a superblock can stay on the disk.
 constexpr Duration kVolumeCheckpointInterval = std::chrono::minutes(1);
 
-/// Returns the size of a flush whose fixed cost is a fifth of its time, at 1000 MB/s. A commit of a small log
-/// can wait for two such flushes. Half this size cannot carry a log of 190 MB/s on a busy node.
-uint64_t derive_max_flush_bytes(Duration small_flush_duration) {
-  return std::clamp<uint64_t>(4 * small_flush_duration.count(), 2 * kMiB, 16 * kMiB);
+/// `flush_period` is the time since the previous flush started. See journal/volume-flushes.md.
+FlushLimits derive_flush_limits(Duration small_flush_duration, Duration flush_period) {
+  // The fixed cost of such a flush is a fifth of its time, at 1000 MB/s.
+  const uint64_t max_bytes = std::clamp<uint64_t>(4 * small_flush_duration.count(), 2 * kMiB, 16 * kMiB);
+  // A log keeps 400 MB/s even if a lack of CPU time delays the flushes.
+  return {max_bytes, std::max<uint64_t>(3 * max_bytes / 8, 2 * flush_period.count() / 5)};
 }
 
 }  // namespace
@@ -172,7 +174,8 @@ void VolumeService::read_batches(ReplicaId replica, uint64_t read_id, ReadReques
 Result<void> VolumeService::open_volume() {
   if (volume_) return {};
   RWAL_ASSIGN_OR_RETURN(volume_, Volume::open(files_, options_));
-  maintenance_thread_ = start_thread("rwal-vol-maint", [this] { run_maintenance(); });
+  maintenance_thread_ = start_thread(
+      "rwal-vol-maint", [this] { run_maintenance(); }, Urgency::kBackground);
   return {};
 }
 
@@ -195,7 +198,8 @@ void VolumeService::run_flushes() {
 
 void VolumeService::flush_volume(TimePoint dispatch_time) {
   const TimePoint start_time = TimePoint::clock::now();
-  Result<FlushResult> result = volume_->flush(derive_max_flush_bytes(small_flush_duration_));
+  Result<FlushResult> result = volume_->flush(
+      derive_flush_limits(small_flush_duration_, start_time - std::exchange(flush_start_time_, start_time)));
   const TimePoint end_time = TimePoint::clock::now();
   if (!result && result.error().code != ErrorCode::kNoSpace)
     logger_.exit_process(EXIT_FAILURE, "cannot write the volume: " + result.error().message);
@@ -205,27 +209,29 @@ void VolumeService::flush_volume(TimePoint dispatch_time) {
     result = FlushResult{};
   }
   const Duration duration = end_time - start_time;
-  if (result->byte_count > 0 && result->byte_count <= 64 * kKiB)
+  const uint64_t written_bytes = result->byte_count + result->growth_bytes;
+  const GrowthPace growth_pace = result->growth_pace;
+  metrics_.record_volume_flush(written_bytes, result->growth_bytes, result->batch_bytes);
+  if (written_bytes > 0 && written_bytes <= 64 * kKiB)
     update_moving_average(small_flush_duration_, duration, 1.0 / (duration < small_flush_duration_ ? 2 : 32));
   std::vector<Completion> completions;
   for (; completions.size() < result->change_count; completions_.pop_front())
     completions.push_back(std::move(completions_.front()));
-  if (!result->stores.empty() || !completions.empty()) {
+  if (!result->stores.empty() || !result->advances.empty() || !completions.empty()) {
     driver_.post_event([=, this, flush = std::move(*result)](Node& node) mutable {
       if (flush.byte_count > 0) {
         metrics_.record_stage(CommitStage::kFlushWait, start_time - dispatch_time);
         metrics_.record_flush(duration);
         metrics_.record_stage(CommitStage::kFlushToHandler, TimePoint::clock::now() - end_time);
       }
-      deliver_store_progress(node, flush.stores, duration);
+      deliver_store_progress(node, flush, duration);
       for (const Completion& handle_result : completions) handle_result({});
     });
   }
-  if (!volume_->needs_growth()) return;
+  if (growth_pace != GrowthPace::kFast) return;
   {
     const std::lock_guard lock(mutex_);
     is_growth_due_ = true;
-    growth_delay_ = small_flush_duration_ / 2;
   }
   maintenance_condition_.notify_one();
 }
@@ -239,15 +245,10 @@ void VolumeService::run_maintenance() {
     maintenance_condition_.wait_until(lock, scrub_time, [&] { return is_stopped_ || is_growth_due_; });
     if (is_stopped_) return;
     const TimePoint now = TimePoint::clock::now();
-    const bool grows = std::exchange(is_growth_due_, false) && now >= growth_time;
-    const Duration growth_delay = growth_delay_;
+    // Slow growth has one step for each step of the scrub.
+    const bool grows = (std::exchange(is_growth_due_, false) || now >= scrub_time) && now >= growth_time;
     lock.unlock();
-    // A write that extends the file excludes the writes of the next flush, so it runs during that flush's
-    // sync.
-    if (grows) std::this_thread::sleep_for(growth_delay);
-    if (grows || (growth_time != TimePoint{} && now >= growth_time)) {
-      growth_time = grow_volume() ? TimePoint{} : now + kNoSpaceRetryInterval;
-    }
+    if (grows && !grow_volume()) growth_time = now + kNoSpaceRetryInterval;
     if (now < scrub_time) continue;
     scrub_volume();
     scrub_time = TimePoint::clock::now() + kVolumeScrubInterval;

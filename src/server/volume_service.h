@@ -80,12 +80,12 @@ class VolumeService final : public VolumePort {
   // Only for the flush thread.
   std::deque<Completion> completions_;  ///< One for each pending change of the volume.
   Duration small_flush_duration_{};     ///< Follows the shortest recent ones.
+  TimePoint flush_start_time_;
 
-  std::mutex mutex_;  ///< Guards the next five members.
+  std::mutex mutex_;  ///< Guards the next four members.
   Work dispatched_work_;
   bool is_flush_due_ = false;
   bool is_growth_due_ = false;
-  Duration growth_delay_{};
   bool is_stopped_ = false;
   std::condition_variable flush_condition_;
   std::condition_variable maintenance_condition_;

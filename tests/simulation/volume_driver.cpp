@@ -174,19 +174,25 @@ void VolumeDriver::start_flush() {
 
 void VolumeDriver::finish_flush(TimePoint start_time) {
   if (!process_.is_running()) return;
-  Result<FlushResult> result = volume_->flush(world_.random.draw_magnitude(64 * kKiB, kMiB));
+  const uint64_t max_bytes = world_.random.draw_magnitude(64 * kKiB, kMiB);
+  Result<FlushResult> result = volume_->flush({max_bytes, max_bytes / 2});
   is_flushing_ = false;
   if (!result) return void(check_result(make_error(result.error())));
   if (result->byte_count > 0) world_.count_event("volume.flush");
+  const auto record_durable_end = [this](ReplicaId replica, const LogPosition& end) {
+    if (const auto port = ports_.find(replica); port != ports_.end())
+      port->second->log->checker.record_durable_end(name_, end);
+  };
+  for (const StoreAdvance& store : result->advances)
+    record_durable_end(store.handle, store.progress.durable_end);
   for (const StoreProgress& store : result->stores) {
     require(disk_.was_volume_damaged() || !store.state.damaged_range,
             "volume: node={} reports damage on an intact disk", name_);
-    if (const auto port = ports_.find(store.handle); port != ports_.end())
-      port->second->log->checker.record_durable_end(name_, store.state.durable_end);
+    record_durable_end(store.handle, store.state.durable_end);
   }
   process_.post_event(
       [this, flush = std::move(*result), duration = world_.get_time() - start_time]() mutable {
-        deliver_store_progress(node_, flush.stores, duration);
+        deliver_store_progress(node_, flush, duration);
         for (uint64_t index = 0; index < flush.change_count; ++index, completions_.pop_front())
           completions_.front()({});
       });

@@ -116,6 +116,16 @@ void LocalLog::handle_storage_progress(uint64_t command_count, StorageState stor
   if (storage_.needs_compaction || gap || is_snapshot_damaged_) save_snapshot_if_due();
 }
 
+void LocalLog::handle_durable_progress(uint64_t command_count, const DurableProgress& progress) {
+  disk_.record_completions(command_count);
+  storage_.durable_end = progress.durable_end;
+  storage_.flush_count = progress.flush_count;
+  // The commands are appends, so they do not include a pending truncation.
+  commands_until_truncated_ = subtract_saturating(commands_until_truncated_, command_count);
+  if (commands_until_truncated_ == 0) durable_end_ = progress.durable_end;
+  evict_excess_batches();
+}
+
 bool LocalLog::is_committed(const LogPosition& position) const {
   return position.batch_index <= state_.end.batch_index && is_in_history(position, state_.history);
 }

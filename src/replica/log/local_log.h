@@ -33,6 +33,7 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   /// Adopts a committed state of a log of which this log is a prefix.
   void install_state(LogState state);
   void handle_storage_progress(uint64_t command_count, StorageState storage);
+  void handle_durable_progress(uint64_t command_count, const DurableProgress& progress);
   /// Call when the log again holds every committed batch.
   void clear_tail_damage() { tail_damage_.reset(); }
 

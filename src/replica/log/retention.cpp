@@ -193,8 +193,8 @@ std::optional<LogPosition> Retention::find_requested_trim() const {
       std::max(storage.capacity_bytes / 8, 3 * get_required_space(SpaceClass::kCommit));
   // Released segments also replace those that a member does not prewrite in time. See journal/prewriting.md.
   const bool is_prewriting_late =
-      membership_.is_member() &&
-      storage.get_writable_bytes() < 3 * get_required_space(SpaceClass::kCommit) / 2;
+      storage.get_writable_bytes() < 3 * get_required_space(SpaceClass::kCommit) / 2 &&
+      membership_.is_member();
   uint64_t trim_bytes = storage.requested_trim_bytes;
   if (storage.free_bytes < low_bytes || is_prewriting_late) {
     // Each trim costs every node a snapshot, so it frees several segments.

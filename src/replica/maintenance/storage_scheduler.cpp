@@ -22,9 +22,12 @@ StorageScheduler::StorageScheduler(const ReplicaOptions& options, const TimePoin
       sizes_(options.failure_timeout / 10, options.prewrites_on_demand) {}
 
 void StorageScheduler::submit_command(StorageCommand command) {
-  const auto* append = std::get_if<AppendBatch>(&command);
-  if (append != nullptr && append->batch.get_header().commit_count > 0)
-    interval_commit_bytes_ += append->batch.size();
+  if (auto* append = std::get_if<AppendBatch>(&command)) {
+    const BatchHeader& header = append->batch.get_header();
+    if (header.commit_count > 0) interval_commit_bytes_ += header.size;
+    // An epoch change waits for the batch that starts its epoch.
+    append->is_background = !membership_.is_member() && header.epoch <= membership_.get_active_epoch();
+  }
   disk_.submit_command(std::move(command));
 }
 

@@ -95,18 +95,17 @@ Result<bool> are_writes_complete(File& file, const JournalEntryHeader& header, c
 
 }  // namespace
 
-void Journal::append_entry(std::span<const std::string_view> payload, WriteSet& writes) {
-  std::string checksums;
+std::string& Journal::start_entry(const WriteSet& writes) {
+  entry_.assign(sizeof(JournalEntryHeader), '\0');
   for (const FileWrite& write : writes.get_writes()) {
-    checksums += view_struct(WriteChecksum{write.offset, static_cast<uint32_t>(get_total_size(write.parts)),
-                                           compute_parts_checksum(write.parts)});
+    entry_ += view_struct(WriteChecksum{write.offset, static_cast<uint32_t>(get_total_size(write.parts)),
+                                        compute_parts_checksum(write.parts)});
   }
-  // One buffer is cheaper to checksum and to write than the many small parts of a payload.
-  std::string entry;
-  entry.reserve(sizeof(JournalEntryHeader) + checksums.size() + get_total_size(payload));
-  entry.append(sizeof(JournalEntryHeader), '\0').append(checksums);
-  for (const std::string_view part : payload) entry += part;
-  const std::string_view body = std::string_view(entry).substr(sizeof(JournalEntryHeader));
+  return entry_;
+}
+
+void Journal::finish_entry(WriteSet& writes) {
+  const std::string_view body = std::string_view(entry_).substr(sizeof(JournalEntryHeader));
   JournalEntryHeader header{.body_checksum = compute_crc32c(body),
                             .nonce = layout_.nonce,
                             .flush_number = end_.flush_number,
@@ -114,11 +113,11 @@ void Journal::append_entry(std::span<const std::string_view> payload, WriteSet& 
                             .write_count = static_cast<uint32_t>(writes.get_writes().size()),
                             .body_bytes = static_cast<uint32_t>(body.size())};
   header.checksum = compute_entry_header_checksum(header);
-  view_struct(header).copy(entry.data(), sizeof header);
+  view_struct(header).copy(entry_.data(), sizeof header);
   end_ = {header.flush_number + 1, header.get_end_offset()};
   RWAL_ASSERT(get_used_bytes() <= layout_.ring_bytes, "entry_bytes={} does not fit in ring_bytes={}",
-              entry.size(), layout_.ring_bytes);
-  const std::string_view bytes = writes.keep_bytes(std::move(entry));
+              entry_.size(), layout_.ring_bytes);
+  const std::string_view bytes = entry_;
   writes.add_parts(map_journal_range(layout_, header.offset, end_.offset - header.offset), {&bytes, 1});
 }
 
@@ -155,6 +154,7 @@ Result<RecoveredJournal> recover_journal(File& file, const JournalLayout& layout
     (is_expected ? journal.payloads : journal.later_payloads).push_back(std::move(payload));
     if (is_expected) expected = {header.flush_number + 1, header.get_end_offset()};
   }
+  journal.durable_flush_number = durable_flush_number;
   journal.is_damaged = expected.flush_number <= durable_flush_number;
   return journal;
 }

@@ -27,8 +27,11 @@ class Journal {
   Journal(const JournalLayout& layout, const JournalPosition& position)
       : layout_(layout), end_(position), start_offset_(position.offset) {}
 
-  /// Adds the next entry to `writes`, and makes it cover their current content. It must fit.
-  void append_entry(std::span<const std::string_view> payload, WriteSet& writes);
+  /// Starts the next entry, which covers the current content of `writes`. The caller appends the payload to
+  /// the result.
+  std::string& start_entry(const WriteSet& writes);
+  /// Adds that entry to the unchanged `writes`, which refer to it until the next one starts. It must fit.
+  void finish_entry(WriteSet& writes);
   /// A recovery no longer reads the entries before `position`.
   void release_before(const JournalPosition& position) { start_offset_ = position.offset; }
 
@@ -39,6 +42,7 @@ class Journal {
   JournalLayout layout_;
   JournalPosition end_;
   uint64_t start_offset_;
+  std::string entry_;  ///< Reused, so that it stays in the processor's cache.
 };
 
 struct JournalPayload {
@@ -51,6 +55,7 @@ struct RecoveredJournal {
   std::vector<JournalPayload> payloads;        ///< Of the consecutive whole flushes from the start.
   bool is_damaged = false;                     ///< The flush after them was durable, and is unreadable.
   std::vector<JournalPayload> later_payloads;  ///< The readable ones after the damage.
+  uint64_t durable_flush_number = 0;           ///< The flushes through this one have completed.
   JournalPosition end;                         ///< No stored entry has this flush number or a higher one.
 };
 

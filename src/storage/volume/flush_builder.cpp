@@ -1,14 +1,30 @@
 #include "storage/volume/flush_builder.h"
 
+#include <array>
+
+#include "storage/volume/prefetch.h"
+
 namespace rwal {
+namespace {
+
+/// The store number, the type and the size of the batch.
+constexpr size_t kBatchRecordHeaderBytes = 13;
+constexpr size_t kBatchPrefetchDistance = 2;
+
+}  // namespace
 
 void FlushBuilder::add_record(StoreNumber store, VolumeChange change) {
   records_.push_back({store, std::move(change)});
   encoder_.write(records_.back());
 }
 
-void FlushBuilder::write_runs(StoreNumber number, const StoreState& store, std::span<const Batch> batches,
-                              bool closes_chunk) {
+void FlushBuilder::add_batch(StoreNumber number, StoreState& store, const Batch& batch) {
+  batches_.push_back({number, &store, &batch});
+  batch_record_bytes_ += kBatchRecordHeaderBytes + batch.size();
+}
+
+void FlushBuilder::write_runs(StoreNumber number, const StoreState& store,
+                              std::span<const Batch* const> batches, bool closes_chunk) {
   std::optional<StreamChunk> chunk;
   if (!store.chunks.empty() && !store.is_last_chunk_truncated && !closes_chunk) chunk = store.chunks.back();
   std::string_view journaled_bytes = store.journaled_bytes;
@@ -17,9 +33,9 @@ void FlushBuilder::write_runs(StoreNumber number, const StoreState& store, std::
     std::vector<std::string_view> parts{{}, std::exchange(journaled_bytes, {})};
     uint64_t payload_bytes = parts.back().size();
     for (; !batches.empty() && payload_bytes < layout_.get_chunk_bytes(); batches = batches.subspan(1)) {
-      parts.push_back(batches.front().get_bytes().view());
+      parts.push_back(batches.front()->get_bytes().view());
       payload_bytes += parts.back().size();
-      end = batches.front().get_end();
+      end = batches.front()->get_end();
     }
     const bool starts_chunk = !chunk || offset - chunk->offset >= layout_.get_chunk_bytes();
     if (starts_chunk) chunk = StreamChunk{.offset = offset, .flush_number = flush_number_};
@@ -36,12 +52,41 @@ uint64_t FlushBuilder::estimate_run_space(uint64_t payload_bytes) const {
   return get_run_bytes(payload_bytes) + payload_bytes / layout_.get_chunk_bytes() * 2 * kBlockBytes;
 }
 
-void FlushBuilder::finish_entry(Journal& journal) {
-  const std::string count = encode_value(static_cast<uint32_t>(records_.size()));
-  std::vector<std::string_view> payload{count};
-  payload.reserve(2 * records_.size() + 2);
-  encoder_.list_parts(payload);
-  journal.append_entry(payload, writes_);
+void FlushBuilder::finish_entry(Journal& journal, std::optional<PreviousEntry>& summary) {
+  std::string& entry = journal.start_entry(writes_);
+  entry += encode_value(static_cast<uint32_t>((summary ? 1 : 0) + records_.size() + batches_.size()));
+  if (summary) entry += encode_value(VolumeRecord{0, std::move(*summary)});
+  const std::string records = std::move(encoder_).move_to_string();
+  entry += records;
+  append_batch_records(entry);
+  journal.finish_entry(writes_);
+
+  summary.reset();
+  if (records.size() + batches_.size() * sizeof(StoreNumber) > layout_.journal_bytes / 32) return;
+  summary = {encode_value(static_cast<uint32_t>(records_.size())) + records, {}};
+  std::vector<StoreNumber>& stores = summary->batch_stores;
+  stores.reserve(batches_.size());
+  for (const AddedBatch& added : batches_) {
+    if (stores.empty() || stores.back() != added.number) stores.push_back(added.number);
+  }
+}
+
+/// Has the result of the `Encoder`, without its copy of each batch's reference.
+void FlushBuilder::append_batch_records(std::string& entry) const {
+  constexpr uint8_t kType = boost::mp11::mp_find<VolumeChange, JournalBatch>::value;
+  for (size_t index = 0; index < batches_.size(); ++index) {
+    if (index + kBatchPrefetchDistance < batches_.size()) {
+      const SharedBytes& next = batches_[index + kBatchPrefetchDistance].batch->get_bytes();
+      prefetch_bytes(next.data(), next.size());
+    }
+    const auto& [number, store, batch] = batches_[index];
+    const auto size = static_cast<uint32_t>(batch->size());
+    std::array<char, kBatchRecordHeaderBytes> header{};
+    std::memcpy(header.data(), &number, sizeof number);
+    header[sizeof number] = kType;
+    std::memcpy(&header[sizeof number + sizeof kType], &size, sizeof size);
+    entry.append(header.data(), header.size()).append(batch->get_bytes().view());
+  }
 }
 
 std::vector<ExtentNumber> FlushBuilder::apply_records(VolumeTable& table) const {
@@ -49,6 +94,15 @@ std::vector<ExtentNumber> FlushBuilder::apply_records(VolumeTable& table) const 
   for (const VolumeRecord& record : records_) {
     if (!std::holds_alternative<AddExtent>(record.change))
       table.apply_record(layout_, record, flush_number_, released);
+  }
+  for (size_t index = 0; index < batches_.size(); ++index) {
+    if (index + kBatchPrefetchDistance < batches_.size()) {
+      const AddedBatch& next = batches_[index + kBatchPrefetchDistance];
+      const std::string& bytes = next.store->journaled_bytes;
+      prefetch_bytes(bytes.data() + bytes.size(),
+                     std::min(next.batch->size(), bytes.capacity() - bytes.size()));
+    }
+    batches_[index].store->append_journaled_batch(*batches_[index].batch, flush_number_);
   }
   return released;
 }

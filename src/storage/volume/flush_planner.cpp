@@ -3,16 +3,26 @@
 #include <algorithm>
 
 namespace rwal {
+namespace {
 
-Volume::FlushPlanner::FlushPlanner(Volume& volume, uint64_t max_bytes)
+/// Smaller turns would spend the flush on the fixed cost of their writes.
+constexpr uint64_t kMinTurnBytes = 64 * kKiB;
+/// A write takes as long as this many more bytes would.
+constexpr uint64_t kWriteCostBytes = 10 * kKiB;
+
+}  // namespace
+
+Volume::FlushPlanner::FlushPlanner(Volume& volume, const FlushLimits& limits)
     : volume_(volume),
       layout_(volume.layout_),
       flush_number_(volume.journal_.get_end().flush_number),
-      max_bytes_(max_bytes),
+      max_bytes_(limits.max_bytes),
       growth_bytes_(std::exchange(volume.unsynced_growth_bytes_, 0)),
       max_record_bytes_(layout_.journal_bytes / 16),
       builder_(layout_, flush_number_),
-      write_back_share_(max_bytes / 16) {}
+      write_back_share_(max_bytes_ / 32) {
+  volume.shares_.start_flush(flush_number_, limits);
+}
 
 bool Volume::FlushPlanner::plan_flush() {
   start_checkpoint_if_due();
@@ -35,11 +45,11 @@ bool Volume::FlushPlanner::plan_flush() {
   });
   if (!has_work_) return false;
 
-  builder_.finish_entry(volume_.journal_);
+  builder_.finish_entry(volume_.journal_, volume_.entry_summary_);
   add_repairs();
   if (checkpoint_writer.is_table_written() && write_backs.empty())
     checkpoint_writer.write_next_superblock(flush_number_ - 1, builder_.get_writes());
-  checkpoint_writer.write_table_part(std::max(max_bytes_ / 16, kBlockBytes), builder_.get_writes());
+  checkpoint_writer.write_table_part(std::max(max_bytes_ / 32, kBlockBytes), builder_.get_writes());
   return true;
 }
 
@@ -50,6 +60,7 @@ void Volume::FlushPlanner::start_checkpoint_if_due() {
       !volume_.checkpoint_writer_.start_checkpoint(volume_.table_, volume_.journal_.get_end()))
     return;
   volume_.is_checkpoint_requested_ = false;
+  volume_.table_.shrink_buffers();
   volume_.write_back_queue_.clear();
   for (const auto& [number, store] : volume_.table_.stores) {
     if (holds_journal(store)) volume_.write_back_queue_.push_back(number);
@@ -66,45 +77,73 @@ void Volume::FlushPlanner::add_pending_changes() {
 }
 
 void Volume::FlushPlanner::add_turns() {
-  // Smaller turns would spend the flush on the fixed cost of their writes.
-  constexpr uint64_t kMinTurnBytes = 64 * kKiB;
   const uint64_t max_small_bytes = std::min(max_bytes_ / 2, max_record_bytes_);
+  const bool defers_background = volume_.shares_.has_recent_commits();
+  turns_.reserve(volume_.queue_.size());
+  builder_.reserve_batches(2 * volume_.queue_.size());
   std::vector<StoreSession*> large_sessions;
+  std::vector<StoreSession*> background_sessions;
+  uint64_t backlog_bytes = 0;
   for (StoreSession* session : volume_.queue_) {
-    const bool is_small = session->pending_bytes < std::min(16 * kKiB, max_record_bytes_ / 2) &&
-                          session->pending_edit_count == 0;
-    if (!is_small) {
+    if (defers_background && session->pending_urgent_count == 0) {
+      background_sessions.push_back(session);
+      backlog_bytes += session->pending_bytes;
+    } else if (session->pending_bytes >= std::min(16 * kKiB, max_record_bytes_ / 2) ||
+               session->pending_edit_count > 0) {
       large_sessions.push_back(session);
     } else if (turns_.empty() || builder_.get_record_bytes() < max_small_bytes) {
       add_turn(*session, UINT64_MAX);
     }
   }
-  // Small stores, write-backs and growth never take the half that belongs to the large ones.
+  // Spares get their batches in bursts, which this spreads over several flushes.
+  const uint64_t background_bytes = std::clamp(backlog_bytes / 4, max_bytes_ / 16, max_bytes_ / 2);
+  add_large_turns(large_sessions, growth_bytes_ + std::min(background_bytes, backlog_bytes));
+  add_background_turns(background_sessions, background_bytes);
+}
+
+void Volume::FlushPlanner::add_large_turns(std::vector<StoreSession*>& sessions, uint64_t reserved_bytes) {
+  if (sessions.empty()) return;
+  // Other work never takes the half that belongs to the large stores.
   const uint64_t max_bytes =
-      std::max(subtract_saturating(max_bytes_, growth_bytes_), builder_.get_byte_count() + max_bytes_ / 2);
+      std::max(subtract_saturating(max_bytes_, reserved_bytes), builder_.get_byte_count() + max_bytes_ / 2);
   // What a store leaves of its equal share goes to the larger ones.
-  const uint64_t share_bytes =
-      (max_bytes - builder_.get_byte_count()) / std::max<size_t>(large_sessions.size(), 1);
-  std::ranges::stable_partition(large_sessions, [&](const StoreSession* session) {
+  const uint64_t share_bytes = (max_bytes - builder_.get_byte_count()) / sessions.size();
+  std::ranges::stable_partition(sessions, [&](const StoreSession* session) {
     return session->pending_bytes <= share_bytes && session->pending_edit_count == 0;
   });
-  for (size_t index = 0; index < large_sessions.size(); ++index) {
+  for (size_t index = 0; index < sessions.size(); ++index) {
     const uint64_t remaining_bytes = subtract_saturating(max_bytes, builder_.get_byte_count());
     if (index > 0 && (remaining_bytes == 0 || builder_.get_record_bytes() >= 3 * max_record_bytes_ / 2))
       break;
-    add_turn(*large_sessions[index],
-             std::max(remaining_bytes / (large_sessions.size() - index), kMinTurnBytes));
+    const uint64_t turn_bytes = std::min(remaining_bytes / (sessions.size() - index),
+                                         volume_.shares_.get_max_turn_bytes(sessions[index]->charged_bytes));
+    add_turn(*sessions[index], std::max(turn_bytes, kMinTurnBytes));
+  }
+}
+
+void Volume::FlushPlanner::add_background_turns(std::span<StoreSession* const> sessions, uint64_t max_bytes) {
+  const auto get_cost_bytes = [this] {
+    return builder_.get_byte_count() + get_writes().get_writes().size() * kWriteCostBytes;
+  };
+  const uint64_t end_bytes = get_cost_bytes() + max_bytes;
+  const size_t old_turn_count = turns_.size();
+  for (StoreSession* session : sessions) {
+    const uint64_t remaining_bytes = subtract_saturating(end_bytes, get_cost_bytes());
+    if (turns_.size() > old_turn_count &&
+        (remaining_bytes == 0 || builder_.get_record_bytes() >= 3 * max_record_bytes_ / 2))
+      break;
+    add_turn(*session, std::max(remaining_bytes, kMinTurnBytes));
   }
 }
 
 void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
   const Turn turn = select_commands(session, max_bytes);
   if (turn.command_count == 0 && !turn.discards_tail) return;
-  const StoreState& store = session.store;
-  if (!batches_.empty()) {
-    add_extents(session, count_missing_extents(store, turn.batch_bytes));
-    volume_.append_flush_number_ = flush_number_;
-  }
+  StoreState& store = session.store;
+  add_extents(session, count_missing_extents(store, turn.batch_bytes));
+  if (turn.has_commits) volume_.append_flush_number_ = flush_number_;
+  if (turn.has_commits && session.pending_urgent_count > 0)
+    volume_.shares_.charge_turn(session.number, turn.batch_bytes, session.charged_bytes);
   const bool is_write_back_due = holds_journal(store) || store.journaled_bytes.size() + turn.batch_bytes >=
                                                              layout_.get_write_back_bytes();
   if (turn.snapshot != nullptr || turn.truncation != nullptr || turn.discards_tail ||
@@ -112,7 +151,7 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
       (is_write_back_due && charge_write_back(store))) {
     builder_.write_runs(session.number, store, batches_, session.is_last_chunk_damaged());
   } else {
-    for (Batch& batch : batches_) builder_.add_record(session.number, JournalBatch{std::move(batch)});
+    for (const Batch* batch : batches_) builder_.add_batch(session.number, store, *batch);
     // Write-backs must keep up with the journal, and overtake it before a blocking checkpoint is due.
     write_back_share_ +=
         turn.batch_bytes *
@@ -152,7 +191,8 @@ Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& s
       RWAL_ASSERT(append->batch.is_successor_of(end),
                   "batch_index={} does not continue the stored batch_index={}", append->batch.get_index(),
                   end.batch_index);
-      end = batches_.emplace_back(append->batch).get_end();
+      end = batches_.emplace_back(&append->batch)->get_end();
+      turn.has_commits |= append->batch.get_header().commit_count > 0;
       turn.batch_bytes = batch_bytes;
     } else if (save != nullptr) {
       snapshot_count = layout_.count_extents(get_mirrored_bytes(save->snapshot.state.size()));
@@ -162,6 +202,7 @@ Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& s
       turn.snapshot = &save->snapshot;
     }
     turn.truncation = truncation;
+    turn.urgent_count += is_urgent_command(command) ? 1 : 0;
     ++turn.command_count;
     if (is_exclusive) break;
   }
@@ -185,8 +226,7 @@ uint64_t Volume::FlushPlanner::count_missing_extents(const StoreState& store, ui
 void Volume::FlushPlanner::add_extents(StoreSession& session, uint64_t count) {
   if (count == 0) return;
   volume_.space_.charge_extents(session.account, count);
-  for (std::vector<ExtentNumber>& extents = volume_.table_.stores.at(session.number).extents; count > 0;
-       --count) {
+  for (std::vector<ExtentNumber>& extents = session.store.extents; count > 0; --count) {
     extents.push_back(volume_.allocator_.allocate_after(extents));
     builder_.add_record(session.number, AddExtent{extents.back()});
   }
@@ -224,8 +264,6 @@ bool Volume::FlushPlanner::holds_journal(const StoreState& store) const {
 }
 
 bool Volume::FlushPlanner::charge_write_back(const StoreState& store) {
-  // A write takes as long as this many more bytes would.
-  constexpr uint64_t kWriteCostBytes = 10 * kKiB;
   if (write_back_bytes_ >= write_back_share_) return false;
   write_back_bytes_ += store.journaled_bytes.size() + kWriteCostBytes;
   return true;
@@ -233,8 +271,9 @@ bool Volume::FlushPlanner::charge_write_back(const StoreState& store) {
 
 void Volume::FlushPlanner::add_repairs() {
   for (StoreSession* session : volume_.queue_) {
-    const std::optional<ChunkRepair>& repair = session->repair;
-    if (!repair || repair->preceding_flush_number.value_or(flush_number_) >= flush_number_) continue;
+    const ChunkRepair* repair = session->repair.get();
+    if (repair == nullptr || repair->preceding_flush_number.value_or(flush_number_) >= flush_number_)
+      continue;
     const std::optional<size_t> index = session->find_damaged_chunk(repair->range);
     repaired_chunks_.emplace_back(session, index ? session->store.chunks[*index].offset : UINT64_MAX);
     if (!index) continue;
@@ -249,11 +288,16 @@ void Volume::FlushPlanner::add_repairs() {
   }
 }
 
-uint64_t Volume::FlushPlanner::complete_flush() {
+void Volume::FlushPlanner::complete_flush(FlushResult& result) {
+  result.byte_count = get_writes().get_byte_count();
+  result.growth_bytes = growth_bytes_;
   std::vector<ExtentNumber> released = builder_.apply_records(volume_.table_);
   volume_.checkpoint_writer_.complete_flush(volume_.journal_, released);
   volume_.allocator_.complete_flush(std::move(released));
-  for (const Turn& turn : turns_) complete_turn(turn);
+  for (const Turn& turn : turns_) {
+    complete_turn(turn);
+    result.batch_bytes += turn.batch_bytes;
+  }
   for (const auto& [session, offset] : repaired_chunks_) {
     session->repair_result = Result<void>();
     if (offset == UINT64_MAX) {
@@ -263,7 +307,7 @@ uint64_t Volume::FlushPlanner::complete_flush() {
     }
     session->damaged_offsets.erase(offset);
     session->repair.reset();
-    ++volume_.table_.stores.at(session->number).version;
+    ++session->store.version;
     volume_.request_report(*session);
   }
 
@@ -276,11 +320,9 @@ uint64_t Volume::FlushPlanner::complete_flush() {
   std::ranges::stable_partition(
       queue, [&](const StoreSession* session) { return session->turn_flush_number != flush_number_; });
 
-  uint64_t reported_count = 0;
   for (size_t count = 0; count < change_count_; ++count, volume_.pending_changes_.pop_front())
-    reported_count += volume_.pending_changes_.front().is_reported ? 1 : 0;
+    result.change_count += volume_.pending_changes_.front().is_reported ? 1 : 0;
   if (change_count_ > 0) volume_.space_.measure_table(volume_.table_);
-  return reported_count;
 }
 
 void Volume::FlushPlanner::complete_turn(const Turn& turn) {
@@ -293,10 +335,17 @@ void Volume::FlushPlanner::complete_turn(const Turn& turn) {
   if (turn.snapshot != nullptr || turn.truncation != nullptr) --session.pending_edit_count;
   if (turn.discards_tail) session.unrecovered_tail.reset();
   session.handle_store_change();
-  session.commands.erase(session.commands.begin(),
-                         session.commands.begin() + static_cast<ptrdiff_t>(turn.command_count));
+  session.needs_whole_report |= turn.snapshot != nullptr || turn.truncation != nullptr || turn.discards_tail;
+  session.pending_urgent_count -= turn.urgent_count;
+  constexpr size_t kMaxUnusedCount = 4096;
+  std::list<StorageCommand>& unused = volume_.unused_commands_;
+  for (size_t count = 0; count < turn.command_count; ++count) {
+    unused.splice(unused.begin(), session.commands, session.commands.begin());
+    unused.front() = ProbeDisk{};
+    if (unused.size() > kMaxUnusedCount) unused.pop_front();
+  }
   session.completed_count += turn.command_count;
-  volume_.request_report(session);
+  volume_.queue_report(session);
 }
 
 }  // namespace rwal

@@ -10,13 +10,13 @@ namespace rwal {
 /// Each store has at most one *turn* in a flush, which is planned against its durable state.
 class Volume::FlushPlanner {
  public:
-  FlushPlanner(Volume& volume, uint64_t max_bytes);
+  FlushPlanner(Volume& volume, const FlushLimits& limits);
 
   /// Returns false if there is nothing to write.
   bool plan_flush();
   [[nodiscard]] const WriteSet& get_writes() { return builder_.get_writes(); }
-  /// Returns `FlushResult::change_count`.
-  uint64_t complete_flush();
+  /// Sets the counts of `result`.
+  void complete_flush(FlushResult& result);
 
  private:
   /// A prefix of a store's commands: a truncation, a reseed, or batches and at most one snapshot.
@@ -24,6 +24,8 @@ class Volume::FlushPlanner {
     StoreSession* session = nullptr;
     size_t command_count = 0;
     uint64_t batch_bytes = 0;
+    uint64_t urgent_count = 0;
+    bool has_commits = false;
     const Snapshot* snapshot = nullptr;
     const TruncateLog* truncation = nullptr;
     bool discards_tail = false;
@@ -32,6 +34,8 @@ class Volume::FlushPlanner {
   void start_checkpoint_if_due();
   void add_pending_changes();
   void add_turns();
+  void add_large_turns(std::vector<StoreSession*>& sessions, uint64_t reserved_bytes);
+  void add_background_turns(std::span<StoreSession* const> sessions, uint64_t max_bytes);
   /// Takes batches up to `max_bytes`, but at least one.
   void add_turn(StoreSession& session, uint64_t max_bytes);
   /// Also sets `batches_`.
@@ -63,7 +67,7 @@ class Volume::FlushPlanner {
   bool has_work_ = false;
   size_t change_count_ = 0;
   std::vector<Turn> turns_;
-  std::vector<Batch> batches_;
+  std::vector<const Batch*> batches_;
   std::vector<std::pair<StoreSession*, uint64_t>> repaired_chunks_;  ///< With their offsets.
 };
 

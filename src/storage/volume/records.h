@@ -76,9 +76,16 @@ struct SetProperties {
   VolumeProperties properties;
 };
 
+/// Belongs to no store, and changes nothing. It replaces the previous entry if that is damaged, so that only
+/// the stores with batches in it lose anything.
+struct PreviousEntry {
+  std::string records;  ///< The encoded list, without its `JournalBatch` and `PreviousEntry` records.
+  std::vector<StoreNumber> batch_stores;
+};
+
 /// The index of an alternative is its type on disk.
 using VolumeChange = std::variant<DescribeStore, AddExtent, JournalBatch, AddRun, TruncateStore, SetSnapshot,
-                                  DiscardTail, DeleteStore, SetProperties>;
+                                  DiscardTail, DeleteStore, SetProperties, PreviousEntry>;
 
 struct VolumeRecord {
   StoreNumber store = 0;
@@ -95,6 +102,7 @@ RWAL_DEFINE_LAYOUT(TruncateStore, end);
 RWAL_DEFINE_LAYOUT(SetSnapshot, snapshot);
 RWAL_DEFINE_LAYOUT(DiscardTail, end, commit_batch_index, discards_snapshot);
 RWAL_DEFINE_LAYOUT(SetProperties, properties);
+RWAL_DEFINE_LAYOUT(PreviousEntry, records, batch_stores);
 RWAL_DEFINE_LAYOUT(VolumeRecord, store, change);
 
 }  // namespace rwal

@@ -13,6 +13,8 @@ constexpr uint64_t kControlReserveBytes = 9 * kSharedSpaceUnitBytes / 2 + 2 * kB
 constexpr uint64_t kReleaseReserveBytes = 3 * kSharedSpaceUnitBytes / 2 + 2 * kBlockBytes;
 constexpr uint64_t kMinBaseGrantBytes = 384 * kKiB;
 constexpr uint64_t kMaxBaseGrantBytes = kMiB;
+/// Below this, a volume with commits grows only slowly.
+constexpr double kFastGrowthUrgency = 0.625;
 /// A sender counts the bytes in flight twice.
 constexpr uint64_t kLargestBatchSpace = 2 * kMaxBatchBytes + 2 * kMaxFlushOverheadBytes;
 
@@ -61,11 +63,12 @@ bool SpaceManager::take_change() {
   const auto shared_bytes = static_cast<double>(std::max<uint64_t>(get_shared_bytes(), 1));
   const double used_fraction = 1 - static_cast<double>(pool_bytes) / shared_bytes;
   trim_threshold_bytes_ = static_cast<uint64_t>(shared_bytes * std::exp2(-24 * (used_fraction - 0.25)));
-  // Fast growth delays the flushes, so released extents replace it. They need no write.
+  // Growth delays the flushes, so released extents replace it. They need no write.
   if (const double urgency = get_growth_urgency(); urgency > 0.125) {
     const auto target_bytes = static_cast<double>(get_target_ungranted_count() * layout_.extent_bytes);
+    const double exponent = -16 * std::min(urgency, kFastGrowthUrgency);
     trim_threshold_bytes_ =
-        std::min(trim_threshold_bytes_, static_cast<uint64_t>(target_bytes * std::exp2(-8 * urgency)));
+        std::min(trim_threshold_bytes_, static_cast<uint64_t>(target_bytes * std::exp2(exponent)));
   }
   return true;
 }
@@ -92,9 +95,11 @@ void SpaceManager::raise_grant(SpaceAccount& account, const StoreState& store, u
   const uint64_t max_count = layout_.count_extents(
       std::max(get_max_catch_up_bytes(account, store), kControlReserveBytes + kBlockBytes));
   const uint64_t base_count = std::min(base_grant_count_, max_count);
-  const uint64_t burst_count = std::min(
-      std::min(kDemandMultiple * demand_bytes, 128 * kMiB) / layout_.extent_bytes, max_count - base_count);
   const uint64_t ungranted_count = get_ungranted_count();
+  // When extents are scarce, the largest grants stop growing first.
+  const uint64_t burst_count =
+      std::min({std::min(kDemandMultiple * demand_bytes, 128 * kMiB) / layout_.extent_bytes,
+                max_count - base_count, ungranted_count});
 
   const uint64_t missing_count = subtract_saturating(base_count + burst_count, account.granted_count);
   // While the file grows too slowly for one store, the others must still find extents.
@@ -125,7 +130,9 @@ void SpaceManager::describe_space(const SpaceAccount& account, const StoreState&
   state.free_bytes = std::max(commit_bytes, reserve_bytes);
   state.extra_free_bytes = state.free_bytes - commit_bytes;
   state.capacity_bytes = used_bytes + state.free_bytes;
-  state.unprepared_bytes = subtract_saturating(state.free_bytes, granted_bytes);
+  state.unprepared_bytes = subtract_saturating(
+      state.free_bytes,
+      has_base_grant(account) ? account.granted_count * layout_.extent_bytes : granted_bytes);
   state.catch_up_bytes = std::min(get_max_catch_up_bytes(account, store),
                                   granted_bytes + get_ungranted_count() * layout_.extent_bytes / 2);
   state.is_file_system_full =
@@ -134,19 +141,27 @@ void SpaceManager::describe_space(const SpaceAccount& account, const StoreState&
       used_bytes > trim_threshold_bytes_ ? used_bytes - trim_threshold_bytes_ / 2 : 0;
 }
 
-uint64_t SpaceManager::select_growth_bytes(bool is_busy) const {
-  constexpr uint64_t kMinStepBytes = 32 * kKiB;
-  constexpr uint64_t kMaxStepBytes = kMiB;
+GrowthStep SpaceManager::select_growth_step(VolumeLoad load) const {
+  constexpr uint64_t kMinStepBytes = 128 * kKiB;
   const double urgency = get_growth_urgency();
   // On a full file system, the attempt shows when it has space again.
-  if (urgency == 0 && !is_file_system_full_) return 0;
-  if (!is_busy) return kMaxStepBytes;
-  return std::min(round_up_to_block(kMinStepBytes + static_cast<uint64_t>(urgency * urgency * kMaxStepBytes)),
-                  kMaxStepBytes / 2);
+  if (urgency == 0 && !is_file_system_full_) return {};
+  if (load == VolumeLoad::kIdle) return {GrowthPace::kFast, kMiB};
+  // No trim can provide the target in a file that is still smaller.
+  const bool is_file_small = extent_count_ < get_target_ungranted_count();
+  if (urgency < kFastGrowthUrgency && !is_file_small) return {GrowthPace::kSlow, 2 * kMinStepBytes};
+  if (load == VolumeLoad::kBackground) return {GrowthPace::kFast, 2 * kMiB};
+  const double fraction = std::max(0.0, urgency - kFastGrowthUrgency) / (1 - kFastGrowthUrgency);
+  return {GrowthPace::kFast, std::clamp(round_up_to_block(static_cast<uint64_t>(fraction * fraction * kMiB)),
+                                        kMinStepBytes, kMiB / 2)};
 }
 
 uint64_t SpaceManager::get_target_ungranted_count() const {
-  return std::max(layout_.count_extents(std::min(node_budget_ / 8, 512 * kMiB)), 2 * base_grant_count_);
+  // Many logs keep writing while one of them starts a burst, so they get up to twice the space of one.
+  constexpr uint64_t kManyStoreCount = 256;
+  const uint64_t byte_count = std::min(node_budget_ / 8, 512 * kMiB) *
+                              (kManyStoreCount + std::min(store_count_, kManyStoreCount)) / kManyStoreCount;
+  return std::max(layout_.count_extents(byte_count), 2 * base_grant_count_);
 }
 
 double SpaceManager::get_growth_urgency() const {

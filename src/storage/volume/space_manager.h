@@ -13,6 +13,20 @@ constexpr uint64_t get_store_budget(uint64_t node_budget) { return node_budget -
 /// Returns a `node_budget` with which one log can use all of `log_budget`.
 constexpr uint64_t derive_node_budget(uint64_t log_budget) { return log_budget + log_budget / 2; }
 
+enum class GrowthPace : uint8_t {
+  kNone,
+  kSlow,  ///< A few steps each second. Released commits are trimmed in place of faster growth.
+  kFast,  ///< One step for each flush.
+};
+
+/// What the recent flushes contained.
+enum class VolumeLoad : uint8_t { kIdle, kBackground, kCommits };
+
+struct GrowthStep {
+  GrowthPace pace = GrowthPace::kNone;
+  uint64_t byte_count = 0;
+};
+
 /// What one open store may use.
 struct SpaceAccount {
   uint64_t log_budget = 0;
@@ -48,8 +62,12 @@ class SpaceManager {
   /// Sets the fields of `state` that describe space.
   void describe_space(const SpaceAccount& account, const StoreState& store, StorageState& state) const;
 
-  /// Returns the size of the next prewrite, or 0. Beside commits it is as small as the need allows.
-  [[nodiscard]] uint64_t select_growth_bytes(bool is_busy) const;
+  [[nodiscard]] bool has_base_grant(const SpaceAccount& account) const {
+    return account.granted_count >= base_grant_count_;
+  }
+
+  /// Returns the next prewrite. Beside commits it is as small as the need allows.
+  [[nodiscard]] GrowthStep select_growth_step(VolumeLoad load) const;
   [[nodiscard]] bool has_ungranted_extent() const { return get_ungranted_count() > base_grant_count_; }
 
  private:

@@ -17,7 +17,7 @@ void StoreSession::handle_store_change() {
     const size_t index = find_chunk_at(offset);
     return index == store.chunks.size() || store.chunks[index].offset != offset;
   });
-  acknowledged_end_ = select_earlier(acknowledged_end_, store.end);
+  acknowledged_end = select_earlier(acknowledged_end, store.end);
 }
 
 void StoreSession::describe_log(const VolumeLayout& layout, StorageState& state) {
@@ -32,9 +32,26 @@ void StoreSession::describe_log(const VolumeLayout& layout, StorageState& state)
                   [&](const LogPosition& end) { return end.batch_index > get_end().batch_index; });
   } else if (!damaged_offsets.empty()) {
     state.damaged_range = get_retained_range(find_chunk_at(*damaged_offsets.begin()));
-    if (const auto end_index = find_gap_end()) state.replay_gap = {acknowledged_end_, *end_index};
+    if (const auto end_index = find_gap_end()) state.replay_gap = {acknowledged_end, *end_index};
   }
-  if (!state.replay_gap) acknowledged_end_ = state.durable_end;
+  if (!state.replay_gap) acknowledged_end = state.durable_end;
+}
+
+void StoreSession::record_report(const StorageState& state, bool has_base_grant) {
+  needs_whole_report = !has_base_grant || unrecovered_tail || !damaged_offsets.empty() || is_snapshot_damaged;
+  reported_granted_count = account.granted_count;
+  reported_chunk_count = store.chunks.size();
+  // This bounds the errors of the log's reported size and of its free space.
+  max_reported_offset = store.end.offset + std::min(store.get_used_bytes() / 8,
+                                                    (state.free_bytes - state.extra_free_bytes) / 256);
+}
+
+std::optional<DurableProgress> StoreSession::take_durable_progress() {
+  if (needs_whole_report || store.end.offset > max_reported_offset ||
+      account.granted_count != reported_granted_count || store.chunks.size() != reported_chunk_count)
+    return std::nullopt;
+  acknowledged_end = store.end;
+  return DurableProgress{store.end, flush_count};
 }
 
 size_t StoreSession::find_chunk_at(uint64_t offset) const {

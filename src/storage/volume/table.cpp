@@ -24,14 +24,7 @@ class StoreEditor {
   void apply(const DescribeStore& change) { store_.description = change.description; }
   void apply(const AddExtent& change) { store_.extents.push_back(change.extent); }
 
-  void apply(const JournalBatch& change) {
-    // A checkpoint omits the batches that were only in the journal. A later run holds them, and this one.
-    if (!change.batch.is_successor_of(store_.end)) return;
-    if (store_.journaled_bytes.empty()) store_.journaled_flush_number = flush_number_;
-    store_.journaled_bytes += change.batch.get_bytes().view();
-    store_.end = change.batch.get_end();
-    store_.tail_damage.reset();
-  }
+  void apply(const JournalBatch& change) { store_.append_journaled_batch(change.batch, flush_number_); }
 
   void apply(const AddRun& change) {
     if (change.starts_chunk) store_.chunks.push_back({store_.written_end, store_.end_offset, flush_number_});
@@ -39,7 +32,7 @@ class StoreEditor {
     store_.is_last_chunk_truncated = false;
     store_.end_offset += change.byte_count;
     store_.end = store_.written_end = change.end;
-    std::string().swap(store_.journaled_bytes);
+    store_.journaled_bytes.clear();
   }
 
   void apply(const TruncateStore& change) {
@@ -78,6 +71,7 @@ class StoreEditor {
   }
 
   void apply(const SetProperties& /*change*/) {}
+  void apply(const PreviousEntry& /*change*/) {}
 
  private:
   void release_extents(std::vector<ExtentNumber>& extents, size_t first_index, size_t end_index) {
@@ -113,6 +107,15 @@ class StoreEditor {
 
 }  // namespace
 
+void StoreState::append_journaled_batch(const Batch& batch, uint64_t flush_number) {
+  // A checkpoint omits the batches that were only in the journal. A later run holds them, and this one.
+  if (!batch.is_successor_of(end)) return;
+  if (journaled_bytes.empty()) journaled_flush_number = flush_number;
+  journaled_bytes += batch.get_bytes().view();
+  end = batch.get_end();
+  tail_damage.reset();
+}
+
 size_t StoreState::find_chunk(ReadStart start) const {
   const auto next = std::ranges::partition_point(
       chunks, [&](const StreamChunk& chunk) { return !is_within(start, chunk.start); });
@@ -122,6 +125,7 @@ size_t StoreState::find_chunk(ReadStart start) const {
 
 void VolumeTable::apply_record(const VolumeLayout& layout, const VolumeRecord& record, uint64_t flush_number,
                                std::vector<ExtentNumber>& released) {
+  if (std::holds_alternative<PreviousEntry>(record.change)) return;
   if (const auto* change = std::get_if<SetProperties>(&record.change)) {
     for (const auto& [key, value] : change->properties) {
       properties[key] = value;
@@ -133,6 +137,13 @@ void VolumeTable::apply_record(const VolumeLayout& layout, const VolumeRecord& r
   StoreEditor editor(layout, stores[record.store], flush_number, released);
   std::visit([&](const auto& change) { editor.apply(change); }, record.change);
   if (std::holds_alternative<DeleteStore>(record.change)) stores.erase(record.store);
+}
+
+void VolumeTable::shrink_buffers() {
+  for (auto& [number, store] : stores) {
+    if (store.journaled_bytes.size() < store.journaled_bytes.capacity() / 16)
+      store.journaled_bytes.shrink_to_fit();
+  }
 }
 
 uint64_t VolumeTable::estimate_encoded_bytes() const {

@@ -32,6 +32,9 @@ struct StoreState {
   uint64_t journaled_flush_number = 0;  ///< Of the first of them.
   uint64_t version = 0;  ///< Increases when chunks are removed or overwritten, or the snapshot changes.
 
+  /// Applies a `JournalBatch`.
+  void append_journaled_batch(const Batch& batch, uint64_t flush_number);
+
   [[nodiscard]] LogPosition get_trimmed() const { return snapshot ? snapshot->trimmed : LogPosition{}; }
   [[nodiscard]] LogPosition get_applied() const { return snapshot ? snapshot->applied : LogPosition{}; }
   [[nodiscard]] const LogPosition& get_chunk_end(size_t index) const {
@@ -68,6 +71,8 @@ struct VolumeTable {
   /// Appends the extents that the record releases to `released`.
   void apply_record(const VolumeLayout& layout, const VolumeRecord& record, uint64_t flush_number,
                     std::vector<ExtentNumber>& released);
+  /// Frees the memory of the stores that have become quiet.
+  void shrink_buffers();
   /// Returns an upper bound on the size of `encode_table`.
   [[nodiscard]] uint64_t estimate_encoded_bytes() const;
 };

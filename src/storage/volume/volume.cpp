@@ -6,6 +6,7 @@
 
 #include "storage/log/file_access.h"
 #include "storage/log/metadata_files.h"
+#include "storage/volume/prefetch.h"
 
 namespace rwal {
 namespace {
@@ -40,7 +41,7 @@ Volume::Volume(std::shared_ptr<File> file, const VolumeOptions& options, Recover
     : file_(std::move(file)),
       options_(options),
       layout_(recovered.layout),
-      was_journal_damaged_(recovered.journal.is_damaged),
+      was_journal_damaged_(recovered.has_lost_records),
       table_(std::move(recovered.table)),
       journal_(layout_.get_journal(), recovered.journal.end),
       checkpoint_writer_(layout_, std::move(recovered.superblocks), allocator_),
@@ -121,8 +122,8 @@ Result<void> Volume::open_store(StoreHandle handle, const StoreDescription& desc
   const StoreNumber number = entry->second;
   if (store_sessions_.contains(number))
     return make_error(ErrorCode::kAlreadyExists, "the store of log_id={:016x} is open", description.log_id);
-  store_sessions_[number] =
-      &sessions_.try_emplace(handle, handle, number, table_.stores[number], log_budget).first->second;
+  sessions_[handle] = std::make_unique<StoreSession>(handle, number, table_.stores[number], log_budget);
+  store_sessions_[number] = find_session(handle);
   if (table_.stores[number].description != description) {
     pending_changes_.push_back({{{number, DescribeStore{description}}}});
     has_new_work_ = true;
@@ -132,7 +133,7 @@ Result<void> Volume::open_store(StoreHandle handle, const StoreDescription& desc
 
 OpenedStore Volume::start_store(StoreHandle handle) {
   const std::lock_guard lock(mutex_);
-  StoreSession& session = sessions_.at(handle);
+  StoreSession& session = *sessions_.at(handle);
   session.is_started = true;
   space_.raise_grant(session.account, session.store, 0);
   std::optional<TailDamage> tail_damage = session.store.tail_damage;
@@ -178,22 +179,28 @@ void Volume::save_properties(VolumeProperties properties) {
 
 void Volume::submit_commands(std::span<StoreCommand> commands) {
   const std::lock_guard lock(mutex_);
+  for (const StoreCommand& command : commands)
+    prefetch_bytes(sessions_.at(command.handle).get(), sizeof(StoreSession) / 2);
   for (auto& [handle, command] : commands) {
-    StoreSession& session = sessions_.at(handle);
+    StoreSession& session = *sessions_.at(handle);
+    if (!session.is_queued) prefetch_bytes(&session.store, sizeof session.store);
+    session.pending_urgent_count += is_urgent_command(command) ? 1 : 0;
     if (const auto* append = std::get_if<AppendBatch>(&command)) {
       session.pending_bytes += append->batch.size();
     } else if (!std::holds_alternative<ProbeDisk>(command)) {
       ++session.pending_edit_count;
     }
-    session.commands.push_back(std::move(command));
+    if (unused_commands_.empty()) unused_commands_.emplace_back();
+    session.commands.splice(session.commands.end(), unused_commands_, unused_commands_.begin());
+    session.commands.back() = std::move(command);
     queue_session(session);
   }
 }
 
 void Volume::repair_range(StoreHandle handle, const DamagedRange& range, std::span<const Batch> batches) {
   const std::lock_guard lock(mutex_);
-  StoreSession& session = sessions_.at(handle);
-  std::optional<ChunkRepair>& repair = session.repair;
+  StoreSession& session = *sessions_.at(handle);
+  std::unique_ptr<ChunkRepair>& repair = session.repair;
   const auto report_result = [&](Result<void> result) {
     if (!result) repair.reset();
     session.repair_result = std::move(result);
@@ -201,7 +208,7 @@ void Volume::repair_range(StoreHandle handle, const DamagedRange& range, std::sp
   };
   for (const Batch& batch : batches) {
     if (batch.is_successor_of(range.start)) {
-      repair = {range};
+      repair = std::make_unique<ChunkRepair>(ChunkRepair{range});
     } else if (!repair || repair->range != range ||
                !batch.is_successor_of(repair->batches.back().get_end())) {
       return report_result(make_error(ErrorCode::kCorruption, "batch_index={} does not continue the repair",
@@ -239,23 +246,22 @@ VolumeProperties Volume::get_properties() const {
 
 bool Volume::needs_growth() const {
   const std::lock_guard lock(mutex_);
-  return space_.select_growth_bytes(/*is_busy=*/false) > 0;
+  return space_.select_growth_step(VolumeLoad::kIdle).byte_count > 0;
 }
 
 Result<bool> Volume::grow_file() {
-  constexpr uint64_t kBusyFlushCount = 64;
   std::unique_lock lock(mutex_);
-  const bool is_busy =
-      append_flush_number_ != 0 && journal_.get_end().flush_number - append_flush_number_ < kBusyFlushCount;
+  const VolumeLoad load = get_load();
   const uint64_t offset = file_bytes_;
   const uint64_t max_file_bytes = layout_.get_extent_offset(layout_.get_extent_count(options_.node_budget));
   const uint64_t size =
-      std::min(space_.select_growth_bytes(is_busy), subtract_saturating(max_file_bytes, offset));
+      std::min(space_.select_growth_step(load).byte_count, subtract_saturating(max_file_bytes, offset));
   if (size == 0) return true;
   lock.unlock();
   // The content does not matter. The write allocates the blocks, so that no flush finds the file system full.
   const FileWrite write = create_zero_write(offset, size);
-  const Result<void> result = file_->write_ranges({&write, 1});
+  Result<void> result = load == VolumeLoad::kCommits ? file_->allocate_range(offset, size) : Result<void>();
+  if (result) result = file_->write_ranges({&write, 1});
   if (!result && result.error().code != ErrorCode::kNoSpace) return make_error(result.error());
   lock.lock();
   space_.set_file_system_full(!result);
@@ -277,7 +283,7 @@ void Volume::request_checkpoint() {
 
 StoreSession* Volume::find_session(StoreHandle handle) {
   const auto entry = sessions_.find(handle);
-  return entry == sessions_.end() ? nullptr : &entry->second;
+  return entry == sessions_.end() ? nullptr : entry->second.get();
 }
 
 StoreSession* Volume::find_store_session(StoreNumber number) const {
@@ -290,7 +296,19 @@ void Volume::queue_session(StoreSession& session) {
   has_new_work_ = true;
 }
 
+VolumeLoad Volume::get_load() const {
+  constexpr uint64_t kBusyFlushCount = 64;
+  if (append_flush_number_ == 0 || journal_.get_end().flush_number - append_flush_number_ >= kBusyFlushCount)
+    return VolumeLoad::kIdle;
+  return shares_.has_recent_commits() ? VolumeLoad::kCommits : VolumeLoad::kBackground;
+}
+
 void Volume::request_report(StoreSession& session) {
+  session.needs_whole_report = true;
+  queue_report(session);
+}
+
+void Volume::queue_report(StoreSession& session) {
   if (!session.is_started) return;
   if (!std::exchange(session.is_report_due, true)) report_queue_.push_back(&session);
   has_new_work_ = true;
@@ -318,19 +336,23 @@ StorageState Volume::create_state(StoreSession& session) {
   space_.describe_space(session.account, session.store, session.reported_space);
   StorageState state = session.reported_space;
   session.describe_log(layout_, state);
+  session.record_report(state, space_.has_base_grant(session.account));
   return state;
 }
 
-std::vector<StoreProgress> Volume::take_reports() {
-  std::vector<StoreProgress> reports;
-  reports.reserve(report_queue_.size());
+void Volume::take_reports(FlushResult& result) {
+  result.advances.reserve(report_queue_.size());
   for (StoreSession* session : report_queue_) {
     session->is_report_due = false;
-    reports.push_back({session->handle, std::exchange(session->completed_count, 0), create_state(*session),
-                       std::exchange(session->repair_result, std::nullopt)});
+    const uint64_t command_count = std::exchange(session->completed_count, 0);
+    if (const std::optional<DurableProgress> progress = session->take_durable_progress()) {
+      result.advances.push_back({session->handle, command_count, *progress});
+    } else {
+      result.stores.push_back({session->handle, command_count, create_state(*session),
+                               std::exchange(session->repair_result, std::nullopt)});
+    }
   }
   report_queue_.clear();
-  return reports;
 }
 
 }  // namespace rwal

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <mutex>
-#include <unordered_map>
 
 #include "storage/volume/chunk_cache.h"
 #include "storage/volume/flush_builder.h"
+#include "storage/volume/flush_shares.h"
 #include "storage/volume/store_session.h"
 #include "storage/volume/volume_recovery.h"
 
@@ -33,10 +35,22 @@ struct StoreProgress {
   std::optional<Result<void>> repair_result;  ///< Of the last `repair_range`.
 };
 
+/// For a store whose last `StoreProgress::state` still holds.
+struct StoreAdvance {
+  StoreHandle handle = 0;
+  uint64_t command_count = 0;
+  DurableProgress progress;
+};
+
 struct FlushResult {
   uint64_t byte_count = 0;    ///< Zero if there was nothing to write.
+  uint64_t growth_bytes = 0;  ///< The prewrites that the flush has synced, which are not in `byte_count`.
+  uint64_t batch_bytes = 0;   ///< Of the appended batches.
   uint64_t change_count = 0;  ///< How many more calls of `delete_store` and `save_properties` are durable.
+  /// A store is in at most one of these two.
   std::vector<StoreProgress> stores;
+  std::vector<StoreAdvance> advances;
+  GrowthPace growth_pace = GrowthPace::kNone;  ///< How often `grow_file` should be called from now on.
 };
 
 /// The logs of many replicas in one file, with one flush for all of them. All calls block, and it has no
@@ -65,10 +79,10 @@ class Volume {
   void submit_commands(std::span<StoreCommand> commands);
   /// See `StoragePort::repair_range`.
   void repair_range(StoreHandle handle, const DamagedRange& range, std::span<const Batch> batches);
-  /// Syncs about `max_bytes` of the pending work and of the file's growth at once, and reports each store
+  /// Syncs about `limits.max_bytes` of the pending work and of the file's growth, and reports each store
   /// whose state has changed. After an error the process must end, except that after kNoSpace the call may be
   /// repeated.
-  Result<FlushResult> flush(uint64_t max_bytes = kMiB);
+  Result<FlushResult> flush(const FlushLimits& limits = {});
 
   // Any number of threads may use these.
 
@@ -120,10 +134,13 @@ class Volume {
   /// Writes back all batches and writes a checkpoint, without journal entries.
   Result<void> write_blocking_checkpoint();
   void queue_session(StoreSession& session);
+  /// Has the next flush report the whole state.
   void request_report(StoreSession& session);
+  void queue_report(StoreSession& session);
+  [[nodiscard]] VolumeLoad get_load() const;
   void review_space();
   StorageState create_state(StoreSession& session);
-  std::vector<StoreProgress> take_reports();
+  void take_reports(FlushResult& result);
 
   const std::shared_ptr<File> file_;
   const VolumeOptions options_;
@@ -138,9 +155,11 @@ class Volume {
   ExtentAllocator allocator_;
   CheckpointWriter checkpoint_writer_;
   SpaceManager space_;
+  FlushShares shares_;
+  std::optional<PreviousEntry> entry_summary_;  ///< Of the last journal entry.
   uint64_t file_bytes_ = 0;
   std::map<LogId, StoreNumber> store_numbers_;  ///< Without the stores whose deletion is pending.
-  std::unordered_map<StoreHandle, StoreSession> sessions_;
+  boost::unordered_flat_map<StoreHandle, std::unique_ptr<StoreSession>> sessions_;
   std::map<StoreNumber, StoreSession*> store_sessions_;
 
   /// Each element goes into one flush, before any command that is submitted later.
@@ -150,12 +169,13 @@ class Volume {
   };
   std::deque<PendingChange> pending_changes_;
   std::vector<StoreSession*> queue_;  ///< The sessions with commands or a repair, longest waiting first.
+  std::list<StorageCommand> unused_commands_;  ///< Nodes for the sessions' lists, the last used first.
   std::vector<StoreSession*> report_queue_;
   std::vector<StoreNumber> write_back_queue_;  ///< The checkpoint in progress may wait for these.
   bool has_new_work_ = false;                  ///< Since the last flush, or that flush has left some.
   uint64_t unsynced_growth_bytes_ = 0;
   bool is_checkpoint_requested_ = false;
-  uint64_t append_flush_number_ = 0;  ///< The last flush with a batch.
+  uint64_t append_flush_number_ = 0;  ///< The last flush with a batch of commits.
 
   ScrubCursor scrub_cursor_;
   VolumeChunkCache chunk_cache_;

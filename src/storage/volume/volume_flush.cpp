@@ -3,24 +3,24 @@
 
 namespace rwal {
 
-Result<FlushResult> Volume::flush(uint64_t max_bytes) {
+Result<FlushResult> Volume::flush(const FlushLimits& limits) {
   std::unique_lock lock(mutex_);
   // The records of one flush take less than a quarter of the journal.
   if (journal_.get_used_bytes() > layout_.journal_bytes * 3 / 4)
     RWAL_RETURN_IF_ERROR(write_blocking_checkpoint());
   FlushResult result;
-  FlushPlanner planner(*this, max_bytes);
+  FlushPlanner planner(*this, limits);
   if (planner.plan_flush()) {
     const uint64_t file_bytes = file_bytes_;
     lock.unlock();
     RWAL_RETURN_IF_ERROR(write_and_sync(planner.get_writes()));
     RWAL_RETURN_IF_ERROR(check_attachment(file_bytes));
     lock.lock();
-    result.byte_count = planner.get_writes().get_byte_count();
-    result.change_count = planner.complete_flush();
+    planner.complete_flush(result);
   }
   review_space();
-  result.stores = take_reports();
+  take_reports(result);
+  result.growth_pace = space_.select_growth_step(get_load()).pace;
   // After a flush that had nothing to write, the queued commands wait for space.
   has_new_work_ =
       unsynced_growth_bytes_ > 0 ||
@@ -54,6 +54,7 @@ Result<void> Volume::write_blocking_checkpoint() {
   }
   if (builder.get_byte_count() > 0) RWAL_RETURN_IF_ERROR(write_and_sync(builder.get_writes()));
   std::vector<ExtentNumber> released = builder.apply_records(table_);
+  table_.shrink_buffers();
   if (!checkpoint_writer_.start_checkpoint(table_, journal_.get_end())) {
     return make_error(ErrorCode::kNoSpace,
                       "the volume has only free_extent_count={} for its allocation table",

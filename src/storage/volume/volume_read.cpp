@@ -164,7 +164,7 @@ Result<void> Volume::replay_store(StoreHandle handle, RecoveryHandler& handler) 
 
 void Volume::record_unrecovered_tail(StoreHandle handle, DiscardTail tail) {
   std::unique_lock lock(mutex_);
-  StoreSession& session = sessions_.at(handle);
+  StoreSession& session = *sessions_.at(handle);
   const BatchIndex end_index = session.store.end.batch_index;
   tail.commit_batch_index = std::max(session.store.get_applied().batch_index,
                                      session.store.tail_damage.value_or(TailDamage{}).commit_batch_index);

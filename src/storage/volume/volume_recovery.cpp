@@ -28,15 +28,40 @@ Result<Superblocks> read_newest_superblocks(File& file) {
   return superblocks;
 }
 
-/// The unreadable entry may have changed any store.
-Result<void> mark_tail_damage(RecoveredVolume& volume) {
+void apply_flush(RecoveredVolume& volume, std::span<const VolumeRecord> records, uint64_t flush_number) {
+  volume.released_extents.clear();
+  for (const VolumeRecord& record : records)
+    volume.table.apply_record(volume.layout, record, flush_number, volume.released_extents);
+}
+
+void mark_tail_damage(StoreState& store) { store.tail_damage = store.tail_damage.value_or(TailDamage{}); }
+
+/// Applies the entries after the first damaged one, for as long as each damaged entry has a successor with
+/// its summary. Returns the first flush that is missing. A later run restores a store's lost batches.
+Result<uint64_t> apply_later_entries(RecoveredVolume& volume, uint64_t flush_number) {
+  for (const JournalPayload& payload : volume.journal.later_payloads) {
+    RWAL_ASSIGN_OR_RETURN(const auto records, decode_records(payload.bytes));
+    const auto* summary = records.empty() ? nullptr : std::get_if<PreviousEntry>(&records.front().change);
+    if (payload.flush_number == flush_number + 1 && summary != nullptr) {
+      RWAL_ASSIGN_OR_RETURN(const auto lost_records, decode_records(SharedBytes(summary->records)));
+      apply_flush(volume, lost_records, flush_number++);
+      for (const StoreNumber number : summary->batch_stores) mark_tail_damage(volume.table.stores.at(number));
+    }
+    if (payload.flush_number != flush_number) break;
+    apply_flush(volume, records, flush_number++);
+    volume.journal.payloads.push_back(payload);
+  }
+  return flush_number;
+}
+
+/// Records what the entries after the damage show to be committed.
+Result<void> raise_commit_indexes(RecoveredVolume& volume) {
   auto& stores = volume.table.stores;
-  for (auto& [number, store] : stores) store.tail_damage = store.tail_damage.value_or(TailDamage{});
   for (const JournalPayload& payload : volume.journal.later_payloads) {
     RWAL_ASSIGN_OR_RETURN(const auto records, decode_records(payload.bytes));
     for (const auto& [number, change] : records) {
       const auto store = stores.find(number);
-      if (store == stores.end()) continue;
+      if (store == stores.end() || !store->second.tail_damage) continue;
       BatchIndex& index = store->second.tail_damage->commit_batch_index;
       if (const auto* append = std::get_if<JournalBatch>(&change))
         index = std::max(index, append->batch.get_header().commit_batch_index);
@@ -76,11 +101,17 @@ Result<RecoveredVolume> recover_volume(File& file) {
                                         superblock.durable_flush_number));
   for (const JournalPayload& payload : volume.journal.payloads) {
     RWAL_ASSIGN_OR_RETURN(const auto records, decode_records(payload.bytes));
-    volume.released_extents.clear();
-    for (const VolumeRecord& record : records)
-      volume.table.apply_record(volume.layout, record, payload.flush_number, volume.released_extents);
+    apply_flush(volume, records, payload.flush_number);
   }
-  if (volume.journal.is_damaged) RWAL_RETURN_IF_ERROR(mark_tail_damage(volume));
+  if (!volume.journal.is_damaged) return volume;
+  RWAL_ASSIGN_OR_RETURN(
+      const uint64_t missing_flush_number,
+      apply_later_entries(volume, superblock.journal_start.flush_number + volume.journal.payloads.size()));
+  volume.has_lost_records = missing_flush_number <= volume.journal.durable_flush_number;
+  if (volume.has_lost_records) {
+    for (auto& [number, store] : volume.table.stores) mark_tail_damage(store);
+  }
+  RWAL_RETURN_IF_ERROR(raise_commit_indexes(volume));
   return volume;
 }
 

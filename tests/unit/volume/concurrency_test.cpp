@@ -59,6 +59,10 @@ TEST(VolumeConcurrencyTest, ReadsAndTheScrubReportNoDamageWhileExtentsAreReused)
     volume->submit_commands(commands);
     for (size_t pending_count = commands.size(); pending_count > 0;) {
       const FlushResult result = volume->flush().value();
+      for (const StoreAdvance& advance : result.advances) {
+        durable_indexes[advance.handle] = advance.progress.durable_end.batch_index.value;
+        pending_count -= advance.command_count;
+      }
       for (const StoreProgress& progress : result.stores) {
         ASSERT_FALSE(progress.state.damaged_range || progress.state.needs_snapshot);
         durable_indexes[progress.handle] = progress.state.durable_end.batch_index.value;

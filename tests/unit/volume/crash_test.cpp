@@ -45,7 +45,8 @@ class RandomWorkload {
       return;
     }
     // Log 1 has large batches, and the last log only small ones.
-    model_.append_batch(id, id != kCrashLogCount && draw(2 * id) == 0 ? draw(50'000) : draw(2'000));
+    model_.append_batch(id, id != kCrashLogCount && draw(2 * id) == 0 ? draw(50'000) : draw(2'000),
+                        /*is_background=*/id % 2 == 0);
   }
 
   VolumeModel& model_;
@@ -95,6 +96,32 @@ TEST_P(RandomVolumeTest, MatchesTheModelThroughCrashesAlsoDuringRecovery) {
       ASSERT_TRUE(is_open || model.files.has_failed());
     }
     ASSERT_NO_FATAL_FAILURE(model.expect_power_loss_recovery());
+  }
+}
+
+TEST_P(RandomVolumeTest, OneDamagedJournalEntryNeverShortensALogWithoutTailDamage) {
+  VolumeModel model(GetParam());
+  create_crash_logs(model);
+  RandomWorkload workload(model, GetParam());
+  for (int damage_count = 0; damage_count < 20; ++damage_count) {
+    ASSERT_NO_FATAL_FAILURE(model.expect_recovery());
+    for (uint64_t count = 3 + workload.draw(40); count > 0; --count) ASSERT_TRUE(workload.run_step());
+    const RecoveredVolume stored = model.read_stored_volume();
+    const std::vector<JournalPayload>& payloads = stored.journal.payloads;
+    if (payloads.size() < 2) continue;
+    const size_t index = workload.draw(payloads.size() - 1);
+    const std::vector<VolumeRecord> records = decode_records(payloads[index].bytes).value();
+    const uint64_t offset =
+        map_journal_range(stored.layout.get_journal(), payloads[index].offset, 1).front().offset;
+    model.flip_byte(offset);
+    const RecoveredVolume damaged = model.read_stored_volume();
+    model.flip_byte(offset);
+    EXPECT_EQ(damaged.list_used_extents(), stored.list_used_extents());
+    for (const auto& [number, store] : stored.table.stores) {
+      const StoreState& recovered = damaged.table.stores.at(number);
+      EXPECT_EQ(recovered.tail_damage.has_value(), recovered.end != store.end);
+      EXPECT_TRUE(!recovered.tail_damage || std::ranges::count(records, number, &VolumeRecord::store) > 0);
+    }
   }
 }
 

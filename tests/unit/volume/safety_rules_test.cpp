@@ -205,16 +205,49 @@ TEST_F(VolumeRulesTest, ReadsFindBatchesThatAwaitTheirWriteBack) {
   EXPECT_EQ(volume->read_batches(logs[1].handle, {Lsn{3}})->front().get_index(), BatchIndex{3});
 }
 
-TEST_F(VolumeRulesTest, DamageToTheJournalIsReportedForEveryStoreUntilItsNextBatch) {
+TEST_F(VolumeRulesTest, ADamagedJournalEntryShortensOnlyTheStoresWhoseBatchesHaveNoOtherCopy) {
+  ASSERT_TRUE(open_log(4));
+  append_batch(1);
+  append_batch(2);
+  append_batch(3, 40'000);
+  append_batch(4, kDirectBytes);
+  save_snapshot(4, 1, 1);
+  volume->save_properties({{"key", "value"}});
+  ASSERT_TRUE(flush_all());
+  append_batch(1);
+  append_batch(2, kDirectBytes);
+  append_batch(3, 100'000);
+  append_batch(4);
+  ASSERT_TRUE(flush_all());
+  flip_byte(find_batch(1, 1).front());
+  ASSERT_TRUE(open_volume());
+  EXPECT_FALSE(open_log(1));
+  EXPECT_TRUE(logs[1].tail_damage);
+  EXPECT_EQ(get_end_index(1), 0);
+  for (const uint64_t id : {2, 3, 4, 5}) {
+    EXPECT_TRUE(open_log(id));
+    EXPECT_FALSE(logs[id].tail_damage) << id;
+    expect_batches(id);
+  }
+  EXPECT_EQ(volume->get_properties(), (VolumeProperties{{"key", "value"}}));
+  append_batch(1);
+  ASSERT_TRUE(flush_all());
+  expect_power_loss_recovery();
+}
+
+TEST_F(VolumeRulesTest, DamageToConsecutiveEntriesIsReportedForEveryStoreUntilItsNextBatch) {
   append_batch(1);
   ASSERT_TRUE(flush_all());
   ASSERT_TRUE(open_log(4));
   append_batch(2);
   append_batch(4);
   ASSERT_TRUE(flush_all());
+  append_batch(3);
+  ASSERT_TRUE(flush_all());
   save_snapshot(1, 1, 0);
   ASSERT_TRUE(flush_all());
   flip_byte(find_batch(2, 1).front());
+  flip_byte(find_batch(3, 1).front());
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     ASSERT_TRUE(open_volume());
     for (const uint64_t id : {1, 2, 3, 4}) {

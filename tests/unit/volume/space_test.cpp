@@ -241,5 +241,80 @@ TEST_F(VolumeSpaceTest, ABoundedFlushServesSmallLogsFirstAndLargeOnesInTurns) {
   for (const uint64_t id : {1, 2, 3}) EXPECT_EQ(logs[id].state.durable_end.batch_index, BatchIndex{4});
 }
 
+TEST_F(VolumeSpaceTest, ALastingBacklogGetsOnlyItsShareWhileOtherLogsCommit) {
+  open_logs(2);
+  const auto count_flushed_batches = [this](bool has_other_commit) {
+    while (logs[1].versions.size() < 10) append_batch(1, 60'000);
+    if (has_other_commit) append_batch(2);
+    EXPECT_TRUE(flush_once(256 * kKiB, 64 * kKiB));
+    return 10 - logs[1].versions.size();
+  };
+  EXPECT_EQ(count_flushed_batches(true), 4);
+  for (int count = 0; count < 10; ++count) count_flushed_batches(true);
+  EXPECT_EQ(count_flushed_batches(true), 1);
+  for (int count = 0; count < 150; ++count) {
+    probe_disk(2);
+    ASSERT_TRUE(flush_all());
+  }
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(count_flushed_batches(false), 4);
+}
+
+TEST_F(VolumeSpaceTest, BackgroundBatchesAreSpreadOverFlushesUntilACommandIsUrgent) {
+  open_logs(2);
+  const auto append_burst = [this] {
+    for (int count = 0; count < 8; ++count) append_batch(1, 60'000, /*is_background=*/true);
+  };
+  append_burst();
+  ASSERT_TRUE(flush_once(kMiB));
+  EXPECT_EQ(logs[1].versions.size(), 1);
+  append_batch(2);
+  ASSERT_TRUE(flush_all());
+
+  append_burst();
+  append_batch(2);
+  ASSERT_TRUE(flush_once(kMiB));
+  EXPECT_EQ(logs[2].versions.size(), 1);
+  EXPECT_EQ(logs[1].versions.size(), 7);
+  append_batch(1);
+  ASSERT_TRUE(flush_once(kMiB));
+  EXPECT_EQ(logs[1].versions.size(), 1);
+}
+
+TEST_F(VolumeSpaceTest, MostSmallAppendsReportOnlyTheirEndAndStayWithinTheLogBudget) {
+  ASSERT_TRUE(open_volume());
+  ASSERT_TRUE(open_log(1, 2 * kMiB));
+  ASSERT_TRUE(flush_all());
+  size_t advance_count = 0;
+  size_t flush_count = 0;
+  for (; admits_commit(1); ++flush_count) {
+    append_batch(1, 300);
+    ASSERT_TRUE(flush_once());
+    advance_count += last_flush.advances.size();
+    const uint64_t stored_bytes = logs[1].get_durable().end.offset;
+    ASSERT_GE(get_used_bytes(1), stored_bytes - stored_bytes / 8);
+    ASSERT_LE(stored_bytes + logs[1].state.get_writable_bytes(), 2 * kMiB + 8 * kKiB);
+  }
+  EXPECT_GT(advance_count, flush_count / 2);
+}
+
+TEST_F(VolumeSpaceTest, BesideCommitsItTrimsReleasedSpaceAndGrowsFastOnlyForRetainedCommits) {
+  open_logs(1);
+  const auto append_commits = [this] {
+    append_batch(1, 60'000);
+    EXPECT_TRUE(flush_once());
+    return last_flush.growth_pace;
+  };
+  for (uint64_t byte_count = 0; byte_count < options.node_budget; byte_count += 60'000) {
+    ASSERT_NE(append_commits(), GrowthPace::kFast);
+    const uint64_t index = logs[1].get_submitted().end.batch_index.value;
+    if (logs[1].state.requested_trim_bytes > 0) save_snapshot(1, index, index);
+  }
+  for (uint64_t byte_count = 0; byte_count < options.node_budget / 2; byte_count += 60'000) {
+    ASSERT_TRUE(admits_commit(1));
+    if (append_commits() != GrowthPace::kFast) continue;
+    ASSERT_TRUE(volume->grow_file());
+  }
+}
+
 }  // namespace
 }  // namespace rwal

@@ -102,7 +102,7 @@ Batch VolumeModel::create_next_batch(ModelLog& log, const LogPosition& previous,
   return log.batches[{batch.get_index(), batch.get_end().checksum}] = batch;
 }
 
-void VolumeModel::append_batch(uint64_t id, size_t record_bytes) {
+void VolumeModel::append_batch(uint64_t id, size_t record_bytes, bool is_background) {
   ModelLog& log = logs.at(id);
   ModelLog::Version version = log.get_submitted();
   // A log that is behind its snapshot continues with the batches that lead there.
@@ -110,7 +110,7 @@ void VolumeModel::append_batch(uint64_t id, size_t record_bytes) {
                           ? log.list_batches(version.end, version.applied).front()
                           : create_next_batch(log, version.end, record_bytes);
   version.end = batch.get_end();
-  submit_command(log, AppendBatch{batch}, version);
+  submit_command(log, AppendBatch{batch, is_background}, version);
 }
 
 void VolumeModel::truncate_log(uint64_t id, uint64_t end_index) {
@@ -149,22 +149,27 @@ void VolumeModel::submit_command(ModelLog& log, StorageCommand command, ModelLog
   volume->submit_commands({&submitted, 1});
 }
 
-bool VolumeModel::flush_once(uint64_t max_bytes) {
-  Result<FlushResult> result = volume->flush(max_bytes);
+ModelLog& VolumeModel::complete_commands(StoreHandle handle, uint64_t count, const LogPosition& durable_end) {
+  ModelLog& log =
+      std::ranges::find(logs, handle, [](const auto& entry) { return entry.second.handle; })->second;
+  log.versions.erase(log.versions.begin(), log.versions.begin() + static_cast<ptrdiff_t>(count));
+  EXPECT_EQ(durable_end, log.get_durable().end);
+  return log;
+}
+
+bool VolumeModel::flush_once(uint64_t max_bytes, uint64_t share_bytes) {
+  Result<FlushResult> result = volume->flush({max_bytes, share_bytes});
   if (!result) {
     EXPECT_TRUE(files.has_failed()) << result.error().message;
     return false;
   }
   last_flush = std::move(*result);
+  for (const auto& [handle, command_count, progress] : last_flush.advances)
+    complete_commands(handle, command_count, progress.durable_end).state.durable_end = progress.durable_end;
   for (const StoreProgress& progress : last_flush.stores) {
-    ModelLog& log = std::ranges::find(logs, progress.handle, [](const auto& entry) {
-                      return entry.second.handle;
-                    })->second;
-    log.versions.erase(log.versions.begin(),
-                       log.versions.begin() + static_cast<ptrdiff_t>(progress.command_count));
+    ModelLog& log = complete_commands(progress.handle, progress.command_count, progress.state.durable_end);
     log.state = progress.state;
     if (progress.repair_result) log.repair_result = progress.repair_result;
-    EXPECT_EQ(log.state.durable_end, log.get_durable().end);
   }
   return true;
 }

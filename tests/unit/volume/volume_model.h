@@ -59,13 +59,13 @@ class VolumeModel {
   void expect_power_loss_recovery();
   void expect_batches(uint64_t id);
 
-  void append_batch(uint64_t id, size_t record_bytes = 100);
+  void append_batch(uint64_t id, size_t record_bytes = 100, bool is_background = false);
   void truncate_log(uint64_t id, uint64_t end_index);
   /// Reseeds if `trimmed_index` is beyond the log.
   void save_snapshot(uint64_t id, uint64_t applied_index, uint64_t trimmed_index, size_t state_bytes = 50);
   void probe_disk(uint64_t id);
 
-  bool flush_once(uint64_t max_bytes = 256 * kKiB);
+  bool flush_once(uint64_t max_bytes = 256 * kKiB, uint64_t share_bytes = UINT64_MAX);
   /// Grows and flushes until the volume has no work that it can do.
   bool flush_all();
   /// Repairs each range that is reported as damaged, and returns their number.
@@ -87,6 +87,7 @@ class VolumeModel {
 
  private:
   Batch create_next_batch(ModelLog& log, const LogPosition& previous, size_t record_bytes);
+  ModelLog& complete_commands(StoreHandle handle, uint64_t count, const LogPosition& durable_end);
   void submit_command(ModelLog& log, StorageCommand command, ModelLog::Version result);
 
   StoreHandle last_handle_ = 0;
