@@ -66,6 +66,11 @@ std::string encode_catalog_log(const CatalogLog& log) {
   if (log.move)
     value["move"] = {
         {"source", log.move->source}, {"target", log.move->target}, {"reason", log.move->reason}};
+  if (log.is_stopped()) value["run_state"] = log.run_state;
+  if (!log.stopped_nodes.empty()) value["stopped_nodes"] = log.stopped_nodes;
+  for (const auto& [log_id, replicas] : log.superseded_logs)
+    value["superseded_logs"].push_back({{"log_id", format_log_id(log_id)}, {"replicas", replicas}});
+  if (log.settings_version > 0) value["settings_version"] = log.settings_version;
   return value.dump();
 }
 
@@ -77,6 +82,13 @@ Result<CatalogLog> decode_catalog_log(std::string log_name, std::string_view tex
                    .replicas = value.at("replicas")};
     if (const auto move = value.find("move"); move != value.end())
       log.move = {move->at("source"), move->at("target"), move->at("reason")};
+    log.run_state = value.value("run_state", RunState::kRunning);
+    log.stopped_nodes = value.value("stopped_nodes", std::vector<std::string>{});
+    for (const json& old_log : value.value("superseded_logs", json::array())) {
+      log.superseded_logs.push_back(
+          {{std::stoull(old_log.at("log_id").get<std::string>(), nullptr, 16)}, old_log.at("replicas")});
+    }
+    log.settings_version = value.value("settings_version", uint64_t{0});
     return log;
   });
 }
@@ -87,6 +99,7 @@ uint64_t compute_logs_checksum(const std::map<std::string, CatalogLog>& logs) {
     sum += compute_crc32c(fmt::format("{} {:016x} {} {} {} {}", log_name, log.log_id, log.settings.log_budget,
                                       log.settings.primary_rack, fmt::join(log.replicas, ","),
                                       log.move ? log.move->source : ""));
+    sum += static_cast<uint64_t>(log.run_state) + log.stopped_nodes.size() + log.superseded_logs.size();
   }
   return sum;
 }

@@ -116,7 +116,7 @@ Result<void> CatalogStore::read_logs(int64_t min_revision, int64_t revision, Cat
   }
 }
 
-Result<void> CatalogStore::swap_catalog(const Catalog& target) {
+Result<void> CatalogStore::swap_catalog(const Catalog& target, std::span<const RecordReplacement> records) {
   RWAL_RETURN_IF_ERROR(check_integrity());
   Catalog next{catalog_->cluster_name, catalog_->generation + 1, target.nodes, catalog_->logs,
                target.tombstones};
@@ -130,16 +130,23 @@ Result<void> CatalogStore::swap_catalog(const Catalog& target) {
     if (previous == log) continue;
     ++changed_count;
     operations.push_back({get_log_key_prefix() + log_name, encode_catalog_log(log)});
-    if (previous.log_id == log.log_id) continue;
+    if (previous.log_id == log.log_id ||
+        std::ranges::count(records, format_record_name(next.cluster_name, log_name),
+                           &RecordReplacement::record_name) > 0)
+      continue;
     const EpochRecord record{.log_id = log.log_id, .initial_format_version = kClusterFormatVersion};
     operations.push_back(
         {get_record_key(log_name), encode_stored_record({record, /*write_id=*/log.log_id.value})});
+  }
+  for (const auto& [record_name, record, expected_revision] : records) {
+    operations.push_back({std::string(kCatalogKeyRoot) + record_name});
+    if (record) operations.back().value = encode_stored_record({*record, generate_log_id().value});
   }
   std::string head_text = encode_head(next);
   operations.push_back({get_head_key(), head_text});
   // If only the head is lost, a new catalog must not replace the epoch records of the old one.
   RWAL_ASSIGN_OR_RETURN(const auto revision,
-                        execute_transaction(operations, /*requires_no_keys=*/head_revision_ == 0));
+                        execute_transaction(operations, /*requires_no_keys=*/head_revision_ == 0, records));
   if (revision) {
     catalog_ = std::make_shared<Catalog>(std::move(next));
     head_text_ = std::move(head_text);
@@ -158,8 +165,10 @@ Result<void> CatalogStore::replace_catalog(const Catalog& target) {
   RWAL_RETURN_IF_ERROR(read_logs(/*min_revision=*/0, /*revision=*/0, stored));
   std::vector<KeyOperation> operations;
   add_deletions(stored, target, operations);
-  for (const auto& [log_name, log] : target.logs)
+  for (const auto& [log_name, log] : target.logs) {
     operations.push_back({get_log_key_prefix() + log_name, encode_catalog_log(log)});
+    if (log.is_stopped()) operations.push_back({get_record_key(log_name)});
+  }
   operations.push_back({get_head_key(), encode_head(target)});
   for (std::span<const KeyOperation> rest = operations; !rest.empty();) {
     const size_t count = std::min(rest.size(), kMaxLogsPerSwap);
@@ -175,20 +184,36 @@ Result<void> CatalogStore::replace_catalog(const Catalog& target) {
 void CatalogStore::add_deletions(const Catalog& stored, const Catalog& target,
                                  std::vector<KeyOperation>& operations) const {
   for (const auto& [log_name, log] : stored.logs) {
-    if (target.logs.contains(log_name)) continue;
+    const auto remaining = target.logs.find(log_name);
+    for (const SupersededLog& old_log : log.superseded_logs) {
+      if (remaining != target.logs.end() && remaining->second.find_superseded_log(old_log.log_id) != nullptr)
+        continue;
+      operations.push_back({std::string(kCatalogKeyRoot) +
+                            format_superseded_record_name(stored.cluster_name, old_log.log_id)});
+    }
+    if (remaining != target.logs.end()) continue;
     operations.push_back({get_log_key_prefix() + log_name});
     operations.push_back({get_record_key(log_name)});
   }
 }
 
 Result<std::optional<int64_t>> CatalogStore::execute_transaction(std::span<const KeyOperation> operations,
-                                                                 bool requires_no_keys) {
-  json comparison = {{"key", encode_base64(get_head_key())},
-                     {"target", "MOD"},
-                     {"result", "EQUAL"},
-                     {"mod_revision", std::to_string(head_revision_)}};
-  if (requires_no_keys)
-    comparison.update({{"key", encode_base64(key_prefix_)}, {"range_end", encode_prefix_end(key_prefix_)}});
+                                                                 bool requires_no_keys,
+                                                                 std::span<const RecordReplacement> records) {
+  const auto create_comparison = [](const std::string& key, int64_t revision) {
+    return json{{"key", encode_base64(key)},
+                {"target", "MOD"},
+                {"result", "EQUAL"},
+                {"mod_revision", std::to_string(revision)}};
+  };
+  json comparisons =
+      json::array({create_comparison(requires_no_keys ? key_prefix_ : get_head_key(), head_revision_)});
+  if (requires_no_keys) comparisons.front()["range_end"] = encode_prefix_end(key_prefix_);
+  for (const auto& [record_name, record, expected_revision] : records) {
+    if (expected_revision)
+      comparisons.push_back(
+          create_comparison(std::string(kCatalogKeyRoot) + record_name, *expected_revision));
+  }
   json transactions = json::array();
   for (size_t index = 0; index < operations.size(); ++index) {
     const auto& [key, value] = operations[index];
@@ -198,7 +223,7 @@ Result<std::optional<int64_t>> CatalogStore::execute_transaction(std::span<const
     arguments["key"] = encode_base64(key);
     if (value) arguments["value"] = encode_base64(*value);
   }
-  const json request = {{"compare", json::array({comparison})}, {"success", std::move(transactions)}};
+  const json request = {{"compare", std::move(comparisons)}, {"success", std::move(transactions)}};
   RWAL_ASSIGN_OR_RETURN(const CatalogResponse response,
                         post_catalog_request(session_, "/v3/kv/txn", request));
   return response.has_succeeded ? std::optional(response.revision) : std::nullopt;

@@ -9,6 +9,13 @@
 
 namespace rwal {
 
+/// A change of an epoch record that is atomic with one of the catalog.
+struct RecordReplacement {
+  std::string record_name;
+  std::optional<EpochRecord> record;         ///< Absent for a deletion.
+  std::optional<int64_t> expected_revision;  ///< Zero requires an absent record.
+};
+
 /// The catalog of one cluster in etcd, and a cached copy of it. Each method blocks, and fails like those of
 /// `EtcdStore`. Not thread-safe.
 ///
@@ -26,10 +33,12 @@ class CatalogStore {
   /// Stores the nodes of `target`, and the first `kMaxLogsPerSwap` of its logs that differ, as the next
   /// generation. The same transaction creates the epoch record of each new log, and deletes that of each
   /// missing one. If etcd no longer has the copy, it only refreshes that. The caller then computes its
-  /// `target` again.
-  Result<void> swap_catalog(const Catalog& target);
+  /// `target` again. The same applies if one of `records`, which replace the empty ones, has another
+  /// revision.
+  Result<void> swap_catalog(const Catalog& target, std::span<const RecordReplacement> records = {});
 
-  /// Replaces all that etcd has by `target`, with its generation, and creates no epoch record. Nodes see none
+  /// Replaces all that etcd has by `target`, with its generation, and creates no epoch record. It deletes
+  /// those of stopped logs, which no replica can verify. Nodes see none
   /// of it before the last of several requests. Fails with kAlreadyExists if etcd no longer has the copy.
   Result<void> replace_catalog(const Catalog& target);
   /// Reads epoch records linearizably.
@@ -50,7 +59,8 @@ class CatalogStore {
   Result<void> read_logs(int64_t min_revision, int64_t revision, Catalog& catalog);
   /// Executes `operations` atomically if etcd has the head of the copy. Returns the new revision, or nothing.
   Result<std::optional<int64_t>> execute_transaction(std::span<const KeyOperation> operations,
-                                                     bool requires_no_keys = false);
+                                                     bool requires_no_keys = false,
+                                                     std::span<const RecordReplacement> records = {});
   /// Appends the deletions of the logs of `stored` that `target` lacks.
   void add_deletions(const Catalog& stored, const Catalog& target,
                      std::vector<KeyOperation>& operations) const;

@@ -191,13 +191,58 @@ Result<void> ClusterService::start_call(const Call& call, const SetLogSettings& 
 Result<void> ClusterService::start_call(const Call& call, const DeleteLog& request) {
   RWAL_RETURN_IF_ERROR(check_log_access(call, {request.log_name}));
   const HostedReplica* hosted = context_.replicas.find_by_name(request.log_name);
-  if (hosted == nullptr || !hosted->is_started() || hosted->get_log_id() != request.log_id ||
-      !hosted->get_replica().is_sealed()) {
-    return make_error(ErrorCode::kUnavailable, "node={} has no sealed replica of log_id={:016x}",
-                      context_.options.node, request.log_id);
+  CatalogChange deletion = [request](Catalog& catalog) {
+    return delete_log(catalog, request.log_name, request.log_id);
+  };
+  if (hosted != nullptr && hosted->is_started() && hosted->get_log_id() == request.log_id &&
+      hosted->get_replica().is_sealed())
+    return submit_change(call, std::move(deletion));
+  // The archive records the deletion before the catalog does, so the log must be unable to start by then.
+  tracker_.change_catalog(
+      [request](Catalog& catalog) { return seal_stopped_log(catalog, request.log_name, request.log_id); },
+      [this, call, deletion = std::move(deletion)](const Result<void>& sealed) {
+        if (const Result<void> result = sealed ? submit_change(call, deletion) : sealed; !result)
+          finish_call(call, result.error());
+      });
+  return {};
+}
+
+Result<void> ClusterService::start_call(const Call& call, const SetLogStopped& request) {
+  RWAL_RETURN_IF_ERROR(check_log_access(call, {request.log_name}));
+  if (request.log_name == context_.options.log_name) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "log_name={} is the initial log, which stops and starts with its nodes",
+                      request.log_name);
   }
-  return submit_change(
-      call, [request](Catalog& catalog) { return delete_log(catalog, request.log_name, request.log_id); });
+  return submit_change(call,
+                       [request](Catalog& catalog) {
+                         return set_log_stopped(catalog, request.log_name, request.node, request.is_stopped);
+                       },
+                       {request.log_name});
+}
+
+Result<void> ClusterService::start_call(const Call& call, const ListRunningReplicas& request) {
+  RWAL_RETURN_IF_ERROR(request.log_name.empty() ? authorize_cluster_command(call.sender)
+                                                : check_log_access(call, {request.log_name}));
+  stores_.start_call(request, std::bind_front(&ClusterService::finish_call, this, call));
+  return {};
+}
+
+Result<void> ClusterService::start_call(const Call& call, const ReadStoppedReplica& request) {
+  RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
+  stores_.start_call(request, std::bind_front(&ClusterService::finish_call, this, call));
+  return {};
+}
+
+Result<void> ClusterService::start_call(const Call& call, const WriteDraft& request) {
+  RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
+  RWAL_RETURN_IF_ERROR(validate_identifier(request.log_name));
+  if (request.log_id == context_.options.log_id || request.log_budget > kMaxLogBudget) {
+    return make_error(ErrorCode::kInvalidArgument, "a draft cannot have log_id={:016x} and log_budget={}",
+                      request.log_id, request.log_budget);
+  }
+  stores_.start_call(request, std::bind_front(&ClusterService::finish_call, this, call));
+  return {};
 }
 
 Result<void> ClusterService::start_call(const Call& call, const AddNode& request) {
@@ -283,6 +328,11 @@ LogLocations ClusterService::locate_logs(const std::vector<std::string>& log_nam
       locations.logs.push_back({log_name, log.log_id, list_replica_addresses(catalog, log),
                                 /*shares_connections=*/true, log.settings.log_budget,
                                 log.settings.primary_rack, move.source, move.target});
+      LogLocation& location = locations.logs.back();
+      std::ranges::copy_if(log.replicas, std::back_inserter(location.stopped_nodes),
+                           std::bind_front(&CatalogLog::is_stopped_on, &log));
+      for (const SupersededLog& old_log : log.superseded_logs)
+        location.superseded_log_ids.push_back(old_log.log_id);
     }
   }
   for (const auto& [name, node] : catalog.nodes) locations.nodes.push_back({name, node.address});

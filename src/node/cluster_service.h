@@ -4,6 +4,7 @@
 
 #include "node/placement_service.h"
 #include "node/replica_summarizer.h"
+#include "node/stopped_store_service.h"
 
 namespace rwal {
 
@@ -11,12 +12,13 @@ namespace rwal {
 class ClusterService final : public NodeService {
  public:
   ClusterService(const NodeContext& context, const ClusterOptions& options, CatalogTracker& tracker,
-                 ReplicaSummarizer& summarizer, PlacementService& placement)
+                 ReplicaSummarizer& summarizer, PlacementService& placement, StoppedStoreService& stores)
       : context_(context),
         options_(options),
         tracker_(tracker),
         summarizer_(summarizer),
         placement_(placement),
+        stores_(stores),
         random_(~context.options.random_seed) {}
 
   [[nodiscard]] bool accepts_hello(const Message& hello) const override;
@@ -57,6 +59,10 @@ class ClusterService final : public NodeService {
   Result<void> start_call(const Call& call, const SetNodeState& request);
   Result<void> start_call(const Call& call, const RemoveNode& request);
   Result<void> start_call(const Call& call, const CheckHistories& request);
+  Result<void> start_call(const Call& call, const SetLogStopped& request);
+  Result<void> start_call(const Call& call, const ListRunningReplicas& request);
+  Result<void> start_call(const Call& call, const ReadStoppedReplica& request);
+  Result<void> start_call(const Call& call, const WriteDraft& request);
 
   /// Applies `change` to etcd's catalog, and responds with the locations of `log_names`.
   Result<void> submit_change(const Call& call, CatalogChange change, std::vector<std::string> log_names = {});
@@ -73,6 +79,7 @@ class ClusterService final : public NodeService {
   CatalogTracker& tracker_;
   ReplicaSummarizer& summarizer_;
   PlacementService& placement_;
+  StoppedStoreService& stores_;
   std::mt19937_64 random_;
   OwnerNetwork network_{context_.connections, *this};
   std::map<ConnectionId, ClientOrigin> clients_;

@@ -54,6 +54,7 @@ void Node::handle_message(ConnectionId connection, Message message) {
 void Node::handle_store_opened(ReplicaId id, const Result<OpenedStore>& store) {
   RWAL_ASSERT(store || id != kInitialReplicaId, "the initial log cannot be opened: {}",
               store.error().message);
+  if (stopped_stores_.handle_store_opened(id, store)) return;
   HostedReplica* hosted = launcher_.handle_store_opened(id, store);
   if (hosted == nullptr) return;
   Replica& replica = replicas_.wake_replica(*hosted);

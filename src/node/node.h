@@ -29,6 +29,8 @@ class Node {
 
   /// Returns the replica, ready for its `handle_` calls in this round. Null unless it exists and has started.
   Replica* wake_replica(ReplicaId id);
+  /// Receives the results of a store for which `wake_replica` returns null.
+  StoppedStoreService& get_stopped_stores() { return stopped_stores_; }
   /// Receives the results of `RecordStorePort`.
   MetadataBatcher& get_metadata_batcher() { return metadata_; }
   /// Gives a started replica a tick with its control path in this round, even if it is idle.
@@ -77,10 +79,13 @@ class Node {
   ReplicaSummarizer summarizer_{context_, cluster_options_};
   PlacementService placement_{context_, cluster_options_, catalog_tracker_, launcher_};
   ReplicaRemover remover_{context_, catalog_tracker_, launcher_};
-  ClusterService cluster_service_{context_, cluster_options_, catalog_tracker_, summarizer_, placement_};
+  StoppedStoreService stopped_stores_{context_, catalog_tracker_, launcher_};
+  ClusterService cluster_service_{context_,    cluster_options_, catalog_tracker_,
+                                  summarizer_, placement_,       stopped_stores_};
   HealthMonitor health_monitor_{context_, catalog_tracker_};
   /// Each service is a member above this line, and an element here.
-  const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_, &placement_, &remover_};
+  const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_, &placement_, &remover_,
+                                            &stopped_stores_};
   HelloRouter hello_router_{context_, services_};
   HostedReplica& initial_replica_;
 };

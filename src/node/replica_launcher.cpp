@@ -22,6 +22,7 @@ void ReplicaLauncher::apply_catalog() {
   // With another address, this process may belong to a copy of the cluster.
   const bool creates_replicas = !is_shutting_down_ && !find_foreign_address();
   if (creates_replicas) apply_tombstones();
+  stop_excluded_replicas();
   const std::map<LogId, uint64_t> move_generations = std::exchange(move_generations_, {});
   for (const auto& [log_name, log] : catalog.logs) {
     if (log.move && log.move->target == context_.options.node) {
@@ -32,7 +33,8 @@ void ReplicaLauncher::apply_catalog() {
     if (const auto replica = replicas_.find(log.log_id); replica != replicas_.end()) {
       update_replica(replica->second, log, have_nodes_changed);
     } else if (creates_replicas && log_name != context_.options.log_name &&
-               !suspended_ids_.contains(log.log_id) &&
+               !suspended_ids_.contains(log.log_id) && !log.is_stopped_on(context_.options.node) &&
+               context_.replicas.find_by_name(log_name) == nullptr &&
                (log.has_replica(context_.options.node) || stored_ids_.contains(log.log_id))) {
       create_replica(log);
     }
@@ -80,6 +82,34 @@ void ReplicaLauncher::apply_tombstones() {
     suspended_ids_.insert(log_id);
     delete_store("log_id=" + format_log_id(log_id), log_id, /*removed_epoch=*/"");
   }
+}
+
+void ReplicaLauncher::stop_excluded_replicas() {
+  for (auto entry = replicas_.begin(); entry != replicas_.end();) {
+    const LaunchedReplica& replica = (entry++)->second;
+    if (!is_excluded(replica.log) || !context_.replicas.find_replica(replica.id)->is_started()) continue;
+    context_.environment.observer.log(Severity::kInfo, "log_name={}: stopped the replica",
+                                      replica.log.log_name);
+    stop_replica(replica.log.log_id);
+  }
+}
+
+bool ReplicaLauncher::is_excluded(const CatalogLog& log) const {
+  const auto entry = context_.catalog->logs.find(log.log_name);
+  return entry != context_.catalog->logs.end() &&
+         (entry->second.log_id != log.log_id || entry->second.is_stopped_on(context_.options.node));
+}
+
+bool ReplicaLauncher::acquire_store(LogId log_id) {
+  if (replicas_.contains(log_id) || !suspended_ids_.insert(log_id).second) return false;
+  stored_ids_.insert(log_id);
+  return true;
+}
+
+bool ReplicaLauncher::discard_store(LogId log_id) {
+  if (!acquire_store(log_id)) return false;
+  delete_store("log_id=" + format_log_id(log_id), log_id, /*removed_epoch=*/"");
+  return true;
 }
 
 void ReplicaLauncher::create_replica(const CatalogLog& log) {
@@ -165,7 +195,9 @@ HostedReplica* ReplicaLauncher::handle_store_opened(ReplicaId id, const Result<O
     if (const CatalogLog* log = context_.catalog->find_log(hosted.get_log_name(), hosted.get_log_id());
         log != nullptr && id != kInitialReplicaId)
       update_replica(replicas_.at(log->log_id), *log, /*have_nodes_changed=*/true);
-    if (context_.catalog->tombstones.contains(hosted.get_log_id())) retry_time_ = context_.now;
+    if (context_.catalog->tombstones.contains(hosted.get_log_id()) ||
+        (id != kInitialReplicaId && is_excluded(replicas_.at(hosted.get_log_id()).log)))
+      retry_time_ = context_.now;
     return &hosted;
   }
   if (open_errors_.insert_or_assign(hosted.get_log_name(), store.error()).second) {

@@ -14,7 +14,8 @@ class ReplicaLauncher {
       : context_(context), random_(context.options.random_seed) {}
 
   /// Creates each replica that the catalog places on this node, or whose data this node has, and passes
-  /// changed entries to the existing ones. Stops and deletes only those with a tombstone.
+  /// changed entries to the existing ones. Stops those that the catalog stops or replaces, and deletes only
+  /// those with a tombstone.
   void apply_catalog();
   /// Creates an empty replica if a peer expects one that the catalog has moved and this node has not deleted.
   /// This node has then lost its disk before it handed its role over, and the next epoch may need its reply.
@@ -36,6 +37,11 @@ class ReplicaLauncher {
   void resume_replica(LogId log_id);
   /// Deletes the data of a suspended replica. A later one refuses a record that precedes `active_epoch`.
   void delete_replica(const std::string& log_name, LogId log_id, Epoch active_epoch);
+  /// Keeps replicas and deletions off the store until `resume_replica`. Returns false if it is in use.
+  bool acquire_store(LogId log_id);
+  /// Deletes a store that no replica has ever opened. Returns false if it is in use.
+  bool discard_store(LogId log_id);
+  [[nodiscard]] bool has_store(LogId log_id) const { return stored_ids_.contains(log_id); }
   /// Returns false once this node durably has nothing of `log_id`.
   [[nodiscard]] bool may_have_data(LogId log_id) const {
     return stored_ids_.contains(log_id) || suspended_ids_.contains(log_id) || find_foreign_address();
@@ -55,6 +61,9 @@ class ReplicaLauncher {
 
   void load_volume_contents();
   void apply_tombstones();
+  void stop_excluded_replicas();
+  /// Returns true if the catalog has stopped `log` on this node, or has another log of its name.
+  [[nodiscard]] bool is_excluded(const CatalogLog& log) const;
   void delete_store(const std::string& description, LogId log_id, const std::string& removed_epoch);
   void create_replica(const CatalogLog& log);
   void update_replica(LaunchedReplica& replica, const CatalogLog& log, bool have_nodes_changed);

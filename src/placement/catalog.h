@@ -39,6 +39,21 @@ struct ReplicaMove {
   friend bool operator==(const ReplicaMove&, const ReplicaMove&) = default;
 };
 
+enum class RunState : uint8_t {
+  kRunning,
+  kStopped,  ///< No node runs a replica, and the controller moves none.
+  kSealed,   ///< Stopped for good, because its deletion has begun.
+};
+
+/// A log that `rwal recover`, `rwal restore` or `rwal reinstate` has replaced by another of the same name.
+/// Its replicas keep their data until `rwal log delete` names it.
+struct SupersededLog {
+  LogId log_id;
+  std::vector<std::string> replicas;
+
+  friend bool operator==(const SupersededLog&, const SupersededLog&) = default;
+};
+
 /// A log from `rwal log create`.
 struct CatalogLog {
   std::string log_name;
@@ -47,9 +62,22 @@ struct CatalogLog {
   /// The nodes that should have a replica: the preferred primary, the preferred standby, then the spares.
   std::vector<std::string> replicas;
   std::optional<ReplicaMove> move;  ///< `replicas` has its source, and ends with its target.
+  RunState run_state = RunState::kRunning;
+  std::vector<std::string> stopped_nodes;  ///< These run no replica of a running log.
+  std::vector<SupersededLog> superseded_logs;
+  uint64_t settings_version =
+      0;  ///< Increases when `settings` change. It orders their copies in the archive.
 
   [[nodiscard]] bool has_replica(const std::string& node) const {
     return std::ranges::count(replicas, node) > 0;
+  }
+  [[nodiscard]] bool is_stopped() const { return run_state != RunState::kRunning; }
+  [[nodiscard]] bool is_stopped_on(const std::string& node) const {
+    return is_stopped() || std::ranges::count(stopped_nodes, node) > 0;
+  }
+  [[nodiscard]] const SupersededLog* find_superseded_log(LogId old_log_id) const {
+    const auto log = std::ranges::find(superseded_logs, old_log_id, &SupersededLog::log_id);
+    return log == superseded_logs.end() ? nullptr : &*log;
   }
   /// Returns `replicas` as it will be after `move`.
   [[nodiscard]] std::vector<std::string> list_final_replicas() const {
@@ -84,6 +112,11 @@ struct Catalog {
 /// not that of an initial log, or of a log of another cluster.
 inline std::string format_record_name(std::string_view cluster_name, std::string_view log_name) {
   return fmt::format("{}/records/{}", cluster_name, log_name);
+}
+
+/// Returns the name under which etcd keeps the last record of a `SupersededLog`.
+inline std::string format_superseded_record_name(std::string_view cluster_name, LogId log_id) {
+  return fmt::format("{}/superseded/{:016x}", cluster_name, log_id);
 }
 
 /// Returns the `log_name` in a result of `format_record_name`, or nothing for that of an initial log.

@@ -51,8 +51,9 @@ Result<void> set_log_settings(Catalog& catalog, const std::string& log_name,
   if (entry == catalog.logs.end())
     return make_error(ErrorCode::kNotFound, "the cluster has no log={:?}", log_name);
   CatalogLog& log = entry->second;
-  log.settings = {log_budget.value_or(log.settings.log_budget),
-                  primary_rack.value_or(log.settings.primary_rack)};
+  const LogSettings settings{log_budget.value_or(log.settings.log_budget),
+                             primary_rack.value_or(log.settings.primary_rack)};
+  if (std::exchange(log.settings, settings) != settings) ++log.settings_version;
   RWAL_RETURN_IF_ERROR(validate_settings(log.settings));
   if (!primary_rack || primary_rack->empty()) return {};
   if (std::ranges::none_of(catalog.nodes, [&](const auto& node) {
@@ -68,17 +69,64 @@ Result<void> set_log_settings(Catalog& catalog, const std::string& log_name,
   return {};
 }
 
+Result<void> set_log_stopped(Catalog& catalog, const std::string& log_name, const std::string& node,
+                             bool is_stopped) {
+  const auto entry = catalog.logs.find(log_name);
+  if (entry == catalog.logs.end())
+    return make_error(ErrorCode::kNotFound, "the cluster has no log={:?}", log_name);
+  CatalogLog& log = entry->second;
+  if (!node.empty() && !log.has_replica(node))
+    return make_error(ErrorCode::kNotFound, "log_name={} has no replica on node={:?}", log_name, node);
+  if (log.run_state == RunState::kSealed && !is_stopped) {
+    return make_error(ErrorCode::kInvalidArgument, "log_name={} is sealed; repeat `rwal log delete`",
+                      log_name);
+  }
+  if (!is_stopped) {
+    log.run_state = RunState::kRunning;
+    log.stopped_nodes.clear();
+  }
+  if (!is_stopped || log.is_stopped_on(node)) return {};
+  log.stopped_nodes.push_back(node);
+  if (node.empty() || std::ranges::all_of(log.replicas, std::bind_front(&CatalogLog::is_stopped_on, &log))) {
+    log.run_state = RunState::kStopped;
+    log.stopped_nodes.clear();
+  }
+  return {};
+}
+
+Result<void> seal_stopped_log(Catalog& catalog, const std::string& log_name, LogId log_id) {
+  if (catalog.find_log(log_name, log_id) == nullptr) return {};
+  CatalogLog& log = catalog.logs.at(log_name);
+  if (!log.is_stopped()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "log_id={:016x} is not stopped, and this node has no seal of it", log_id);
+  }
+  log.run_state = RunState::kSealed;
+  return {};
+}
+
 Result<void> delete_log(Catalog& catalog, const std::string& log_name, LogId log_id) {
   // Each node reads the tombstones once a second.
   constexpr size_t kMaxTombstoneCount = 1000;
-  if (catalog.find_log(log_name, log_id) == nullptr) return {};
+  const auto entry = catalog.logs.find(log_name);
+  if (entry == catalog.logs.end()) return {};
+  CatalogLog& log = entry->second;
+  const bool is_current = log.log_id == log_id;
+  if (!is_current && log.find_superseded_log(log_id) == nullptr) return {};
   if (catalog.tombstones.size() >= kMaxTombstoneCount) {
     return make_error(ErrorCode::kNoSpace, "log_count={} deletions wait for node={}; start or remove it",
                       catalog.tombstones.size(), catalog.tombstones.begin()->second.front());
   }
-  catalog.logs.erase(log_name);
+  std::set deleted_ids{log_id};
+  for (const SupersededLog& old_log : log.superseded_logs) {
+    if (is_current) deleted_ids.insert(old_log.log_id);
+  }
+  std::erase_if(log.superseded_logs, [&](const SupersededLog& old_log) { return old_log.log_id == log_id; });
+  if (is_current) catalog.logs.erase(entry);
   // A node that the entry no longer lists may still have a replica.
-  for (const auto& [name, node] : catalog.nodes) catalog.tombstones[log_id].push_back(name);
+  for (const LogId deleted_id : deleted_ids) {
+    for (const auto& [name, node] : catalog.nodes) catalog.tombstones[deleted_id].push_back(name);
+  }
   return {};
 }
 

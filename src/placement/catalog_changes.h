@@ -24,7 +24,13 @@ Result<void> set_log_settings(Catalog& catalog, const std::string& log_name,
                               std::optional<uint64_t> log_budget,
                               const std::optional<std::string>& primary_rack);
 
-/// Replaces the log by its tombstone. Succeeds if the catalog does not have `log_id`.
+/// Stops the replica on `node`, or all replicas if that is empty. A start applies to all replicas.
+Result<void> set_log_stopped(Catalog& catalog, const std::string& log_name, const std::string& node,
+                             bool is_stopped);
+/// Fails with kUnavailable if `log_id` is the running log of that name.
+Result<void> seal_stopped_log(Catalog& catalog, const std::string& log_name, LogId log_id);
+/// Replaces a current or a superseded log by its tombstone. A current one includes those that it has
+/// superseded. Succeeds if the catalog does not have `log_id`.
 Result<void> delete_log(Catalog& catalog, const std::string& log_name, LogId log_id);
 /// Records that `node` has no data of `log_ids`, and drops each tombstone that no node needs any more.
 void acknowledge_tombstones(Catalog& catalog, const std::string& node, const std::vector<LogId>& log_ids);

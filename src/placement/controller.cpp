@@ -24,6 +24,7 @@ class MovePlanner {
   MovePlanner(Catalog& catalog, const ControllerInput& input)
       : catalog_(catalog), input_(input), placer_(catalog, input.limits) {
     for (auto& [log_name, log] : catalog.logs) {
+      if (log.is_stopped()) continue;
       if (log.move) {
         count_move(log);
       } else {

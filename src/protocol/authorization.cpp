@@ -25,7 +25,7 @@ AccessRole get_required_role(const Type& /*message*/) {
   if (OneOf<Type, StartSwitchover, UpgradeFormat, TimeResetRecord, ConsumerRemovalRecord, ConsumerOwnerRecord,
             WriterRemovalRecord, NodePurgeRecord, ArchiveOverrideRecord, ArchiveExpiryRecord, NodeRecord,
             InjectFault, RetireEngine, CreateLogs, SetLogSettings, AddNode, SetNodeState, RemoveNode,
-            DeleteLog, SealRecord>) {
+            DeleteLog, SealRecord, SetLogStopped, ListRunningReplicas, ReadStoppedReplica, WriteDraft>) {
     return AccessRole::kAdmin;
   }
   return AccessRole::kNode;

@@ -303,15 +303,17 @@ using RequestBody =
                  ArchiveExpiryRecord, UnknownType, CheckPosition, TimeResetRecord, GetAdminHistory,
                  ListClients, ListWriters, ConsumerOwnerRecord, WriterRemovalRecord, NodePurgeRecord,
                  UpgradeFormat, RetireEngine, GetEngineInfo, LocateLogs, ListLogs, CreateLogs, GetNodeSummary,
-                 SetLogSettings, AddNode, SetNodeState, RemoveNode, CheckHistories, DeleteLog, SealRecord>;
+                 SetLogSettings, AddNode, SetNodeState, RemoveNode, CheckHistories, DeleteLog, SealRecord,
+                 SetLogStopped, ListRunningReplicas, ReadStoppedReplica, WriteDraft>;
 
 /// Returns true if `body` may be executed any number of times. Any other request is applied at most once.
 bool is_query(const RequestBody& body);
 
-using ResponseBody = std::variant<std::monostate, Error, NodeStatus, std::vector<EpochHistoryEntry>, Lsn,
-                                  std::vector<Consumer>, Outcome, CheckpointAdvanced, NodeAddress,
-                                  AdminHistory, std::vector<ClientStatus>, std::vector<WriterName>,
-                                  FormatUpgraded, EngineInfo, LogLocations, NodeSummary, HistoriesChecked>;
+using ResponseBody =
+    std::variant<std::monostate, Error, NodeStatus, std::vector<EpochHistoryEntry>, Lsn,
+                 std::vector<Consumer>, Outcome, CheckpointAdvanced, NodeAddress, AdminHistory,
+                 std::vector<ClientStatus>, std::vector<WriterName>, FormatUpgraded, EngineInfo, LogLocations,
+                 NodeSummary, HistoriesChecked, RunningReplicas, StoppedReplicaPart>;
 
 std::string encode_response_body(const ResponseBody& body);
 Result<ResponseBody> decode_response_body(std::string bytes);

@@ -35,7 +35,7 @@ struct SetLogSettings {
   std::optional<std::string> primary_rack;
 };
 
-/// Only a node whose replica has committed a `SealRecord` accepts it.
+/// For a running log, only a node whose replica has committed a `SealRecord` accepts it.
 struct DeleteLog {
   std::string log_name;
   LogId log_id;
@@ -56,6 +56,52 @@ struct SetNodeState {
 /// Has no effect in a cluster without a catalog.
 struct RemoveNode {
   std::string node;
+};
+
+/// The answer is a `LogLocations` with this log. Each node applies the change when it next reads the catalog.
+struct SetLogStopped {
+  std::string log_name;
+  bool is_stopped = false;
+  std::string node;  ///< If not empty, only its replica stops.
+};
+
+/// The node first reads the catalog. The answer is a `RunningReplicas`.
+struct ListRunningReplicas {
+  std::string log_name;  ///< If not empty, the answer covers only the logs of that name.
+};
+
+struct RunningReplicas {
+  std::vector<LogId> log_ids;  ///< Ascending. Any other log is durably stopped on this node, or absent.
+};
+
+/// Reads the store of a stopped log. The answer is a `StoppedReplicaPart`.
+struct ReadStoppedReplica {
+  std::string log_name;
+  LogId log_id;
+  BatchIndex start_index;  ///< Zero selects the snapshot and the description of the store.
+};
+
+struct StoppedReplicaPart {
+  LogPosition end;
+  std::string bytes;  ///< Consecutive batches, or the state of the snapshot if there is one.
+  std::vector<LogPosition> segment_ends;
+  bool is_tail_damaged = false;
+};
+
+/// The limit on the joined parts of one `WriteDraft`.
+inline constexpr uint64_t kMaxDraftWriteBytes = 32 * kMiB;
+
+/// Extends the store of a `log_id` that the catalog does not have yet. `log_name` must be stopped or unused.
+/// The answer is a `StoppedReplicaPart` with the durable end.
+struct WriteDraft {
+  std::string log_name;
+  LogId log_id;
+  uint64_t log_budget = 0;
+  uint64_t log_bytes = 0;    ///< Of all batches of the complete draft.
+  bool is_snapshot = false;  ///< `bytes` is the state of a trimmed log, and precedes all batches.
+  std::string bytes;
+  uint64_t offset = 0;    ///< The size of the preceding parts of `bytes`.
+  bool has_more = false;  ///< `bytes` continues in the next request.
 };
 
 struct ReplicaPosition {
@@ -82,7 +128,9 @@ struct LogLocation {
   uint64_t log_budget = 0;
   std::string primary_rack;
   std::string move_source;
-  std::string move_target;  ///< Empty unless one of `replicas` is being added.
+  std::string move_target;                 ///< Empty unless one of `replicas` is being added.
+  std::vector<std::string> stopped_nodes;  ///< Those of `replicas` that `rwal log stop` has stopped.
+  std::vector<LogId> superseded_log_ids;   ///< Their replicas still take space.
 };
 
 struct LogLocations {

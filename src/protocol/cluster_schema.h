@@ -8,12 +8,20 @@ namespace rwal {
 RWAL_DEFINE_FIELDS(LocateLogs, (1, log_names));
 RWAL_DEFINE_FIELDS(CreateLogs, (1, log_names), (2, log_budget), (3, primary_rack));
 RWAL_DEFINE_FIELDS(LogLocation, (1, log_name), (2, log_id), (3, replicas), (4, shares_connections),
-                   (5, log_budget), (6, primary_rack), (7, move_source), (8, move_target));
+                   (5, log_budget), (6, primary_rack), (7, move_source), (8, move_target),
+                   (440, stopped_nodes), (441, superseded_log_ids));
 RWAL_DEFINE_FIELDS(SetLogSettings, (1, log_name), (2, log_budget), (3, primary_rack));
 RWAL_DEFINE_FIELDS(DeleteLog, (1, log_name), (2, log_id));
 RWAL_DEFINE_FIELDS(AddNode, (1, node), (2, rack), (3, address));
 RWAL_DEFINE_FIELDS(SetNodeState, (1, node), (2, is_draining));
 RWAL_DEFINE_FIELDS(RemoveNode, (1, node));
+RWAL_DEFINE_FIELDS(SetLogStopped, (1, log_name), (2, is_stopped), (3, node));
+RWAL_DEFINE_FIELDS(ListRunningReplicas, (1, log_name));
+RWAL_DEFINE_FIELDS(RunningReplicas, (1, log_ids));
+RWAL_DEFINE_FIELDS(ReadStoppedReplica, (1, log_name), (2, log_id), (3, start_index));
+RWAL_DEFINE_FIELDS(StoppedReplicaPart, (1, end), (2, bytes), (3, segment_ends), (4, is_tail_damaged));
+RWAL_DEFINE_FIELDS(WriteDraft, (1, log_name), (2, log_id), (3, log_budget), (4, log_bytes), (5, is_snapshot),
+                   (6, bytes), (7, offset), (8, has_more));
 RWAL_DEFINE_FIELDS(ReplicaPosition, (1, log_name), (2, log_id), (3, position));
 RWAL_DEFINE_FIELDS(CheckHistories, (1, positions));
 RWAL_DEFINE_FIELDS(HistoriesChecked, (1, node), (2, log_ids));

@@ -109,7 +109,7 @@ Result<Message> decode_message(SharedBytes body) {
 bool is_query(const RequestBody& body) {
   return holds_any_of<GetStatus, GetHistory, GetAdminHistory, GetCommitLsn, CheckPosition, ListConsumers,
                       ListClients, ListWriters, GetEngineInfo, ResolveCommit, LocateLogs, ListLogs,
-                      GetNodeSummary>(body);
+                      GetNodeSummary, ListRunningReplicas, ReadStoppedReplica>(body);
 }
 
 std::string encode_response_body(const ResponseBody& body) { return encode_tagged(body); }

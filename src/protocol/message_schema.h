@@ -146,12 +146,15 @@ RWAL_DEFINE_TYPES(RequestBody, (1, GetStatus), (2, GetHistory), (3, InjectFault)
                   (1000, UnknownType), (12, CheckPosition), (13, TimeResetRecord), (21, UpgradeFormat),
                   (40, GetEngineInfo), (50, RetireEngine), (60, LocateLogs), (61, ListLogs), (62, CreateLogs),
                   (63, GetNodeSummary), (64, SetLogSettings), (65, AddNode), (66, SetNodeState),
-                  (67, RemoveNode), (68, CheckHistories), (69, DeleteLog), (70, SealRecord));
+                  (67, RemoveNode), (68, CheckHistories), (69, DeleteLog), (70, SealRecord),
+                  (200, SetLogStopped), (201, ListRunningReplicas), (202, ReadStoppedReplica),
+                  (203, WriteDraft));
 RWAL_DEFINE_TYPES(ResponseBody, (1, std::monostate), (2, Error), (3, NodeStatus),
                   (4, std::vector<EpochHistoryEntry>), (5, Lsn), (6, std::vector<Consumer>), (7, Outcome),
                   (8, CheckpointAdvanced), (9, NodeAddress), (10, AdminHistory),
                   (11, std::vector<ClientStatus>), (12, std::vector<WriterName>), (13, FormatUpgraded),
-                  (40, EngineInfo), (60, LogLocations), (61, NodeSummary), (62, HistoriesChecked));
+                  (40, EngineInfo), (60, LogLocations), (61, NodeSummary), (62, HistoriesChecked),
+                  (200, RunningReplicas), (201, StoppedReplicaPart));
 // Number 92 is kChannelTypeNumber.
 RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topology), (4, OpenWriter),
                   (5, WriterOpened), (6, SubmitCommits), (7, CommitsConfirmed), (8, CommitsRefused),

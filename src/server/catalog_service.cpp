@@ -69,11 +69,11 @@ Result<void> CatalogService::check_generation(uint64_t min_generation) const {
 
 Result<void> CatalogService::write_archive_marks(const Catalog& target, std::set<LogId>& marked_ids) {
   if (archive_ == nullptr) return {};
-  for (const auto& [log_id, nodes] : target.tombstones) {
-    if (!store_.get_catalog()->tombstones.contains(log_id))
-      RWAL_RETURN_IF_ERROR(write_deletion_mark(*archive_, log_id));
-  }
   const auto& existing_logs = store_.get_catalog()->logs;
+  for (const auto& [log_name, log] : existing_logs) {
+    if (target.tombstones.contains(log.log_id))
+      RWAL_RETURN_IF_ERROR(write_deletion_mark(*archive_, log.log_id));
+  }
   std::vector<CatalogLog> new_logs;
   for (const auto& [log_name, log] : target.logs) {
     const auto existing = existing_logs.find(log_name);

@@ -30,7 +30,10 @@ inline void deliver_store_progress(Node& node, FlushResult& flush, Duration flus
   }
   for (StoreProgress& store : flush.stores) {
     Replica* replica = node.wake_replica(store.handle);
-    if (replica == nullptr) continue;
+    if (replica == nullptr) {
+      node.get_stopped_stores().handle_store_progress(store.handle, store.command_count);
+      continue;
+    }
     replica->handle_storage_progress(store.command_count, std::move(store.state), flush_duration);
     if (store.repair_result) replica->handle_repair_result(*store.repair_result);
   }

@@ -165,8 +165,10 @@ void VolumeService::read_batches(ReplicaId replica, uint64_t read_id, ReadReques
   // The replica selects its size from its own load, but the flushes of all logs wait for each I/O.
   request.max_io_bytes = std::min(request.max_io_bytes, is_urgent ? 2 * kMinIoBytes : kMinIoBytes);
   (is_urgent ? urgent_read_threads_ : background_read_threads_).submit_task([=, this] {
-    driver_.post_event(replica, [read_id, batches = read_store(replica, request)](Replica& target) mutable {
-      target.handle_read_result(read_id, std::move(batches));
+    driver_.post_event([replica, read_id, batches = read_store(replica, request)](Node& node) mutable {
+      Replica* target = node.wake_replica(replica);
+      if (target == nullptr) return node.get_stopped_stores().handle_read_result(replica, batches);
+      target->handle_read_result(read_id, std::move(batches));
     });
   });
 }
