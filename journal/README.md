@@ -42,6 +42,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Derived suspicion](derived-suspicion.md)
 - [Health for each node, and idle logs](idle-logs.md)
 - [Slow links](slow-links.md)
+- [Links that barely carry the load](saturated-links.md)
 - [True health](true-health.md)
 - [Two standbys](two-standbys.md)
 - [Checking etcd, and rebuilding its record](etcd-checks.md)

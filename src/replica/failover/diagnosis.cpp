@@ -150,13 +150,13 @@ void Diagnosis::add_switchover(const NodeView& target) {
        view_.is_continuous(target) ? NodePair{&target} : NodePair{&view_.get_self(), &target}});
 }
 
-void Diagnosis::add_placement_step(NodePair target) {
+void Diagnosis::add_placement_step(NodePair target, std::string_view description) {
   const NodePair members = view_.find_members().value();
   if (target == members) return;
   // A spare first becomes the standby of a member in another rack.
   const NodeView* leader = target.primary->rack != members.primary->rack ? members.primary : members.standby;
   symptoms_.push_back({SymptomKind::kSwitchover, "",
-                       fmt::format("switchover to the preferred pair of {} and {}",
+                       fmt::format("switchover to the {} pair of {} and {}", description,
                                    target.primary->member.node, target.standby->member.node),
                        members.contains(*target.primary) ? target : NodePair{leader, target.primary}});
 }

@@ -19,7 +19,7 @@ class Diagnosis {
   /// On the primary.
   void add_switchover(const NodeView& target);
   /// Adds the next epoch change on the way to `target`, unless the members are that pair.
-  void add_placement_step(NodePair target);
+  void add_placement_step(NodePair target, std::string_view description);
   void add_missing_acknowledgment();
   /// On another node, while `primary` leads: its request to take over, and faults that it cannot hand over.
   void check_primary(const NodeView& primary);

@@ -9,6 +9,8 @@ namespace rwal {
 namespace {
 
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
+/// Most peaks of load end within this time, and the next pair would probably be saturated too.
+constexpr Duration kSaturatedLinkDelay = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -22,13 +24,21 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
     switchover_target_.clear();
     restores_preferred_pair_ = false;
   }
-  feed_policy_.evaluate(view);
+  throughput_.record_log_end(self.state.log.end.offset);
+  const std::optional<NodePair> members = view.find_members();
+  const bool is_link_saturated = members && throughput_.is_link_saturated(*members);
+  feed_policy_.evaluate(view, is_link_saturated);
   update_acknowledgment_time(view);
   // After a timeout the delay starts again, so that the other candidate can go first.
   const uint64_t timeout_count = count_timeouts(self);
   if (std::exchange(timeout_count_, timeout_count) < timeout_count) backoff_.restart_delays();
 
-  const std::vector<Symptom> symptoms = list_symptoms(view);
+  std::vector<Symptom> symptoms = list_symptoms(view);
+  for (Symptom& symptom : symptoms) {
+    if (is_link_saturated && symptom.kind == SymptomKind::kSlowLink)
+      symptom.extra_delay += kSaturatedLinkDelay;
+  }
+  if (members) record_trial(*members, symptoms);
   backoff_.record_symptoms(membership_.active, symptoms);
   evaluate_link_change(view);
   plan_.reset();
@@ -66,8 +76,11 @@ std::vector<Symptom> FailoverPolicy::list_symptoms(const ClusterView& view) cons
         check_switchover_target(view, switchover_target_))
       diagnosis.add_switchover(*view.find_node(switchover_target_));
     if (restores_preferred_pair_) {
-      if (const Result<NodePair> pair = find_preferred_pair(view)) diagnosis.add_placement_step(*pair);
+      if (const Result<NodePair> pair = find_preferred_pair(view))
+        diagnosis.add_placement_step(*pair, "preferred");
     }
+    if (const auto pair = throughput_.find_faster_previous_pair(view); pair && view.find_members())
+      diagnosis.add_placement_step(*pair, "faster previous");
   } else if (primary != nullptr && primary->state.fence_epoch == self.state.fence_epoch &&
              (primary->state.role == Role::kPrimary || primary->state.role == Role::kCandidate)) {
     diagnosis.check_primary(*primary);
@@ -102,6 +115,13 @@ void FailoverPolicy::update_acknowledgment_time(const ClusterView& view) {
       !waits_for_standby)
     wait_time_.reset();
   if (waits_for_standby && !wait_time_) wait_time_ = now_;
+}
+
+void FailoverPolicy::record_trial(NodePair members, std::span<const Symptom> symptoms) {
+  throughput_.record_members(members, std::ranges::any_of(symptoms, [](const Symptom& symptom) {
+                               return symptom.remedy && (symptom.kind == SymptomKind::kSlowLink ||
+                                                         symptom.kind == SymptomKind::kSlowDisk);
+                             }));
 }
 
 void FailoverPolicy::evaluate_link_change(const ClusterView& view) {

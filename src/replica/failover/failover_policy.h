@@ -5,6 +5,7 @@
 
 #include "replica/failover/feed_policy.h"
 #include "replica/failover/symptom_backoff.h"
+#include "replica/failover/throughput_monitor.h"
 
 namespace rwal {
 
@@ -56,6 +57,8 @@ class FailoverPolicy {
   [[nodiscard]] std::vector<Symptom> list_symptoms(const ClusterView& view) const;
   void apply_remedy(const ClusterView& view, const Symptom& symptom, NodePair pair);
   void update_acknowledgment_time(const ClusterView& view);
+  /// Reports a symptom that only a trial of another pair can confirm.
+  void record_trial(NodePair members, std::span<const Symptom> symptoms);
   /// Ends the backoff for links if only the replaced member's link stays slow.
   void evaluate_link_change(const ClusterView& view);
   [[nodiscard]] Result<void> check_switchover_target(const ClusterView& view, const std::string& node) const;
@@ -67,6 +70,7 @@ class FailoverPolicy {
   const Membership& membership_;
   FeedPolicy feed_policy_;
   SymptomBackoff backoff_{options_, now_};
+  ThroughputMonitor throughput_{now_};
   std::optional<EpochPlan> plan_;
   std::optional<Handover> handover_;
   bool has_remedy_ = false;

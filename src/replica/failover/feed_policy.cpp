@@ -31,7 +31,8 @@ void FeedPolicy::Backoff::start_period(TimePoint now) {
   end_time = now + duration;
 }
 
-void FeedPolicy::evaluate(const ClusterView& view) {
+void FeedPolicy::evaluate(const ClusterView& view, bool is_link_saturated) {
+  is_link_saturated_ = is_link_saturated;
   const Heartbeat& state = view.get_self().state;
   if (std::exchange(epoch_, state.fence_epoch) != state.fence_epoch) {
     spares_.clear();
@@ -107,6 +108,7 @@ std::string_view FeedPolicy::find_relay_fault(const NodeView& primary, const Nod
   const Spare& spare = spares_.at(node.member.node);
   if (now_ - spare.progress_time >= options_.failure_timeout + 2 * options_.get_report_interval())
     return "has stalled";
+  if (is_link_saturated_) return "";
   const bool is_falling_behind =
       !node.state.is_synchronized && primary.get_link(node.member.node).is_falling_behind;
   // Only a stream from the primary can show which member has the slow link.

@@ -22,7 +22,8 @@ class FeedPolicy {
   FeedPolicy(const ReplicaOptions& options, const TimePoint& now, ReplicaObserver& observer)
       : options_(options), now_(now), observer_(observer) {}
 
-  void evaluate(const ClusterView& view);
+  /// `is_link_saturated` means that the link to the standby has no bandwidth for a second copy.
+  void evaluate(const ClusterView& view, bool is_link_saturated);
 
   /// A node without an entry has `kDirect`.
   [[nodiscard]] const SpareFeeds& get_feeds() const { return feeds_; }
@@ -62,6 +63,7 @@ class FeedPolicy {
   std::map<std::string, Spare> spares_;
   SpareFeeds feeds_;
   std::optional<TimePoint> shed_time_;
+  bool is_link_saturated_ = false;
 };
 
 }  // namespace rwal
