@@ -57,7 +57,7 @@ def measure_links(options: MeasurementOptions, load: float, get_factor: RateMode
             "bench", "--writers=64", "--connections=2", f"--rate={load * link_rate}", "--json",
             f"--duration={options.get_seconds(30)}s")
         capacities = []
-        output = None
+        output: str | None = None
         while output is None:
             rates = {host: link_rate * get_factor(role, generator) for role, host in hosts_by_role.items()}
             limit_hosts(deployment, rates)
