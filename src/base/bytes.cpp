@@ -9,6 +9,38 @@
 #endif
 
 namespace rwal {
+namespace {
+
+/// Adds a buffer to the one allocation of `std::allocate_shared`.
+template <typename Value>
+struct BufferAllocator {
+  using value_type = Value;
+
+  BufferAllocator(size_t size, char*& output) : buffer_size(size), buffer(&output) {}
+  template <typename Other>
+  explicit BufferAllocator(const BufferAllocator<Other>& other)
+      : buffer_size(other.buffer_size), buffer(other.buffer) {}
+
+  Value* allocate(size_t count) {
+    char* memory = std::allocator<char>().allocate(count * sizeof(Value) + buffer_size);
+    *buffer = memory + count * sizeof(Value);
+    return reinterpret_cast<Value*>(memory);
+  }
+  void deallocate(Value* memory, size_t count) {
+    std::allocator<char>().deallocate(reinterpret_cast<char*>(memory), count * sizeof(Value) + buffer_size);
+  }
+
+  size_t buffer_size;
+  char** buffer;  ///< Valid only during the allocation.
+};
+
+}  // namespace
+
+std::pair<SharedBytes, char*> SharedBytes::allocate_buffer(size_t size) {
+  char* buffer = nullptr;
+  std::shared_ptr<const void> owner = std::allocate_shared<char>(BufferAllocator<char>(size, buffer));
+  return {SharedBytes(std::move(owner), {buffer, size}), buffer};
+}
 
 #ifdef RWAL_USES_CRC_INSTRUCTION
 uint32_t compute_crc32c(std::string_view bytes, uint32_t prefix_checksum) {

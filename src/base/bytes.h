@@ -21,6 +21,15 @@ class SharedBytes {
     view_ = *owner;
     owner_ = std::move(owner);
   }
+  /// Returns `size` uninitialized bytes, and the pointer through which the caller must fill them. The
+  /// reference count precedes them in the same allocation.
+  static std::pair<SharedBytes, char*> allocate_buffer(size_t size);
+
+  /// Starts to load the reference count for a copy or the destructor.
+  void prefetch_owner() const {
+    // The second word of a `std::shared_ptr` is its control block. A prefetch accepts any address.
+    __builtin_prefetch(reinterpret_cast<const void* const*>(&owner_)[1], /*rw=*/1);
+  }
 
   [[nodiscard]] std::string_view view() const { return view_; }
   [[nodiscard]] const char* data() const { return view_.data(); }

@@ -1,5 +1,6 @@
 #include "format/batch.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "format/commit.h"
@@ -159,16 +160,16 @@ Batch BatchBuilder::build(const LogPosition& previous, Epoch epoch, BatchIndex c
                      .commit_batch_index = commit_batch_index,
                      .unix_time_ns = unix_time.count()};
   header.checksum = compute_header_checksum(header);
-  std::string bytes;
-  bytes.reserve(header.size);
-  bytes.resize(sizeof header);
+  auto [bytes, buffer] = SharedBytes::allocate_buffer(header.size);
+  char* output = buffer + sizeof header;
   for (const auto& [entry_header, body] : entries_) {
     header.checksum = compute_crc32c(view_bytes(entry_header), header.checksum);
-    bytes.append(view_bytes(entry_header)).append(body.view());
+    output = std::ranges::copy(view_bytes(entry_header), output).out;
+    output = std::ranges::copy(body.view(), output).out;
   }
-  std::memcpy(bytes.data(), &header, sizeof header);
+  std::memcpy(buffer, &header, sizeof header);
   entries_.clear();
-  return {header, SharedBytes(std::move(bytes))};
+  return {header, std::move(bytes)};
 }
 
 }  // namespace rwal

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/preloader.h"
 #include "format/control_record.h"
 #include "format/log_position.h"
 
@@ -93,6 +94,12 @@ class Batch {
   }
   /// A node must understand every control record that it stores. Readers skip them, and need no check.
   [[nodiscard]] Result<void> check_control_records() const;
+  /// Loads the first entry's header and the reference count. Call it once the batch object itself is loaded.
+  void preload_bytes() const {
+    Preloader::load_bytes(get_entries().bytes.data(),
+                          std::min(get_entries().bytes.size(), sizeof(EntryHeader)));
+    bytes_.prefetch_owner();
+  }
   [[nodiscard]] LogPosition get_end() const;
   /// Returns true if this batch continues the log that ends at `position`.
   [[nodiscard]] bool is_successor_of(const LogPosition& position) const;
@@ -128,6 +135,8 @@ class BatchBuilder {
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] uint32_t get_commit_count() const { return commit_count_; }
+  /// Call it once the builder object itself is loaded.
+  void preload_next_entry() const { Preloader::load_next_element(entries_); }
 
   /// Returns the successor of `previous` that holds the added entries, and empties the builder.
   Batch build(const LogPosition& previous, Epoch epoch, BatchIndex commit_batch_index,

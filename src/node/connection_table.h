@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
+#include "base/id_map.h"
 #include "protocol/network.h"
 
 namespace rwal {
@@ -14,6 +14,9 @@ class ConnectionOwner {
   virtual ~ConnectionOwner() = default;
   virtual void handle_message(ConnectionId connection, Message message) = 0;
   virtual void handle_disconnect(ConnectionId connection) = 0;
+  /// `handle_message` follows in this round.
+  virtual void preload_message(Preloader& /*preloader*/, ConnectionId /*connection*/,
+                               const Message& /*message*/) {}
   /// A connection for which `Network::has_output_space` returned false has space again.
   virtual void handle_output_space() {}
   /// Returns true if the owner has admitted `connection` as a client.
@@ -28,8 +31,7 @@ class ConnectionTable {
   /// Replaces the previous owner, if any.
   void assign_owner(ConnectionId connection, ConnectionOwner& owner) { owners_[connection] = &owner; }
   [[nodiscard]] ConnectionOwner* find_owner(ConnectionId connection) const {
-    const auto entry = owners_.find(connection);
-    return entry != owners_.end() ? entry->second : nullptr;
+    return owners_.get_or_default(connection);
   }
   void handle_disconnect(ConnectionId connection);
   void close_connection(ConnectionId connection);
@@ -44,7 +46,7 @@ class ConnectionTable {
 
  private:
   Network& network_;
-  boost::unordered_flat_map<ConnectionId, ConnectionOwner*> owners_;
+  IdMap<ConnectionOwner*> owners_;
   std::vector<ConnectionId> full_connections_;  ///< Sorted.
 };
 
@@ -84,6 +86,9 @@ class OwnerNetwork final : public Network {
   }
   bool is_host_responsive(ConnectionId connection, Duration duration) override {
     return network_.is_host_responsive(connection, duration);
+  }
+  void preload_connection(Preloader& preloader, ConnectionId connection) const override {
+    network_.preload_connection(preloader, connection);
   }
   void set_preferred_sources(const std::vector<std::string>& addresses) override {
     if (sets_preferred_sources_) network_.set_preferred_sources(addresses);

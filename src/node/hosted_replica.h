@@ -38,6 +38,7 @@ class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
 
   void handle_message(ConnectionId connection, Message message) override;
   void handle_disconnect(ConnectionId connection) override;
+  void preload_message(Preloader& preloader, ConnectionId connection, const Message& message) override;
   void handle_output_space() override;
   [[nodiscard]] bool is_client(ConnectionId connection) const override {
     return replica_.is_client(connection);
@@ -46,6 +47,8 @@ class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
  private:
   friend class ReplicaTable;
 
+  /// Loads what a group of events on the commit path uses, unless that was done in this round.
+  void preload_state(Preloader& preloader);
   void log_event(Severity severity, std::string_view message) override;
   void record_committed_batch(uint64_t byte_count, uint64_t commit_count, Duration latency) override;
   void record_stage(CommitStage stage, Duration latency) override { observer_.record_stage(stage, latency); }
@@ -57,16 +60,17 @@ class HostedReplica final : public ConnectionOwner, private ReplicaObserver {
   TimePoint wakeup_time_ = TimePoint::max();  ///< Of the next group, unless an event comes first.
   TimePoint timer_time_ = TimePoint::max();   ///< Of its valid entry in the heap. At most `wakeup_time_`.
   TimePoint load_period_end_;                 ///< See `NodeLoad::record_event`.
+  TimePoint preload_time_;
 
+  ReplicaTable& table_;
+  ReplicaObserver& observer_;
+  OwnerNetwork network_;
   const ReplicaId id_;
   const std::string log_name_;
   const LogId log_id_;
-  ReplicaTable& table_;
-  ReplicaObserver& observer_;
   const ReplicaPorts ports_;
-  OwnerNetwork network_;
-  LogTraffic traffic_;
   Replica replica_;
+  LogTraffic traffic_;
 };
 
 }  // namespace rwal

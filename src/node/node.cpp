@@ -28,6 +28,7 @@ Node::Node(ReplicaOptions options, NodeEnvironment environment, ClusterOptions c
 Node::~Node() = default;
 
 void Node::finish_events() {
+  inbox_.deliver_messages();
   connections_.notify_output_space();
   launcher_.advance();
   hello_router_.advance();
@@ -44,11 +45,19 @@ Replica* Node::wake_replica(ReplicaId id) {
   return hosted != nullptr && hosted->is_started() ? &replicas_.wake_replica(*hosted) : nullptr;
 }
 
-void Node::handle_message(ConnectionId connection, Message message) {
-  if (ConnectionOwner* owner = connections_.find_owner(connection))
-    return owner->handle_message(connection, std::move(message));
+void Node::handle_message(ConnectionId connection, Message&& message) {
+  ConnectionOwner* owner = connections_.find_owner(connection);
+  if (owner != nullptr && (replicas_.needs_preloading() || !inbox_.empty()))
+    return inbox_.add_message(connection, std::move(message));
+  if (owner != nullptr) return owner->handle_message(connection, std::move(message));
+  inbox_.deliver_messages();
   if (const auto* hello = std::get_if<PeerHello>(&message)) launcher_.handle_peer_hello(*hello);
   hello_router_.route_hello(connection, std::move(message));
+}
+
+void Node::handle_disconnect(ConnectionId connection) {
+  inbox_.deliver_messages();
+  connections_.handle_disconnect(connection);
 }
 
 void Node::handle_store_opened(ReplicaId id, const Result<OpenedStore>& store) {

@@ -3,6 +3,7 @@
 #include "node/cluster_service.h"
 #include "node/health_monitor.h"
 #include "node/hello_router.h"
+#include "node/message_inbox.h"
 #include "node/replica_remover.h"
 #include "replica/log/memory_budget.h"
 
@@ -37,8 +38,11 @@ class Node {
   void request_tick(ReplicaId id) {
     replicas_.request_tick(*replicas_.find_replica(id)).handle_health_change();
   }
-  void handle_message(ConnectionId connection, Message message);
-  void handle_disconnect(ConnectionId connection) { connections_.handle_disconnect(connection); }
+  /// Speeds up `wake_replica` and the events for at most `kPreloadedEventCount` replicas.
+  void preload_replicas(std::span<const ReplicaId> ids) { replicas_.preload_replicas(ids); }
+  /// A message of the commit path may be handled later in the round.
+  void handle_message(ConnectionId connection, Message&& message);
+  void handle_disconnect(ConnectionId connection);
   /// Starts the replica. The store of the initial log must not fail.
   void handle_store_opened(ReplicaId id, const Result<OpenedStore>& store);
   /// Creates the replicas that `catalog` places on this node. A missing entry stops nothing.
@@ -69,6 +73,7 @@ class Node {
   std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   CertificateState certificates_;
   ConnectionTable connections_{environment_.network};
+  MessageInbox inbox_{connections_};
   MetadataBatcher metadata_{now_, environment_.records, std::bind_front(&Node::wake_replica, this)};
   NodeHealth health_{options_, now_};
   ReplicaTable replicas_{now_, connections_, environment_, health_};

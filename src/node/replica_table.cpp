@@ -27,14 +27,22 @@ void ReplicaTable::remove_replica(ReplicaId id) {
   std::erase(ready_replicas_, hosted);
 }
 
-HostedReplica* ReplicaTable::find_replica(ReplicaId id) const {
-  const auto entry = id_index_.find(id);
-  return entry != id_index_.end() ? entry->second : nullptr;
-}
-
 HostedReplica* ReplicaTable::find_by_name(const std::string& log_name) const {
   const auto entry = name_index_.find(log_name);
   return entry != name_index_.end() ? entry->second : nullptr;
+}
+
+void ReplicaTable::preload_replicas(std::span<const ReplicaId> ids) {
+  if (!needs_preloading()) return;
+  for (const ReplicaId id : ids) id_index_.preload_entry(id);
+  for (const ReplicaId id : ids) {
+    HostedReplica* hosted = find_replica(id);
+    if (hosted == nullptr) continue;
+    Preloader::load_members(hosted->is_started_, hosted->network_);
+    Preloader::load_objects(hosted->replica_);
+    preloader_.defer_step([hosted](Preloader& next) { hosted->preload_state(next); });
+  }
+  preloader_.run_steps();
 }
 
 Replica& ReplicaTable::request_tick(HostedReplica& hosted) {

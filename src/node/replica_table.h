@@ -27,13 +27,18 @@ class ReplicaTable {
   void remove_replica(ReplicaId id);
 
   [[nodiscard]] TimePoint get_time() const { return now_; }
-  [[nodiscard]] HostedReplica* find_replica(ReplicaId id) const;
+  [[nodiscard]] HostedReplica* find_replica(ReplicaId id) const { return id_index_.get_or_default(id); }
   [[nodiscard]] HostedReplica* find_by_name(const std::string& log_name) const;
   [[nodiscard]] NodeHealth& get_health() const { return health_; }
   /// In the order of their creation.
   [[nodiscard]] const std::map<ReplicaId, std::unique_ptr<HostedReplica>>& get_replicas() const {
     return replicas_;
   }
+
+  /// Returns true if so many replicas are active that the state of each leaves the CPU cache between events.
+  [[nodiscard]] bool needs_preloading() const { return load_.get_active_count() > 2; }
+  /// These replicas, if they exist, are about to get an event.
+  void preload_replicas(std::span<const ReplicaId> ids);
 
   /// Begins the group of events of a started replica, unless it has begun in this round.
   Replica& wake_replica(HostedReplica& hosted) {
@@ -72,9 +77,10 @@ class ReplicaTable {
   NodeLoad load_;
   ReplicaId last_id_ = 0;
   std::map<ReplicaId, std::unique_ptr<HostedReplica>> replicas_;
-  boost::unordered_flat_map<ReplicaId, HostedReplica*> id_index_;
+  IdMap<HostedReplica*> id_index_;
   std::unordered_map<std::string, HostedReplica*> name_index_;
   std::vector<HostedReplica*> ready_replicas_;
+  Preloader preloader_;
   /// An entry is valid if it has its replica's `timer_time_`. A later deadline leaves the entry unchanged, so
   /// a busy replica rarely changes the heap.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;

@@ -37,7 +37,8 @@ using Message =
 
 template <typename... Types, typename Variant>
 bool holds_any_of(const Variant& variant) {
-  return (std::holds_alternative<Types>(variant) || ...);
+  // With Clang, libstdc++ 12 searches the alternatives of `std::holds_alternative` at run time.
+  return ((std::get_if<Types>(&variant) != nullptr) || ...);
 }
 
 class Encoder;

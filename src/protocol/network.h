@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/preloader.h"
 #include "protocol/message.h"
 
 namespace rwal {
@@ -74,6 +75,9 @@ class Network {
   [[nodiscard]] virtual bool is_host_responsive(ConnectionId /*connection*/, Duration /*duration*/) {
     return false;
   }
+
+  /// A message may be sent on `connection` in this round.
+  virtual void preload_connection(Preloader& /*preloader*/, ConnectionId /*connection*/) const {}
 
   /// Handshakes from the hosts of `addresses`, each HOST:PORT, get priority. Replaces the previous list.
   virtual void set_preferred_sources(const std::vector<std::string>& /*addresses*/) {}

@@ -1,5 +1,7 @@
 #include "replica/replica.h"
 
+#include <ranges>
+
 #include "replica/log/epoch_history.h"
 #include "replica/replica_components.h"
 #include "replica/tick_schedule.h"
@@ -12,6 +14,7 @@ struct Replica::Components : ReplicaComponents {
   /// Everything that is not on the commit path.
   void advance_control_path() {
     peers.refresh_node_times();
+    clock.update_majority();
     replicator.update_synchronization();
     policy.evaluate(publisher.create_view());
     epoch_change.advance(policy.get_plan());
@@ -130,8 +133,10 @@ void Replica::begin_events(TimePoint now) { components_->now = now; }
 
 void Replica::finish_events() {
   Components& parts = *components_;
-  if (std::exchange(parts.is_control_path_due, false) || parts.epoch_change.is_candidate())
+  if (std::exchange(parts.is_control_path_due, false)) {
     parts.advance_control_path();
+    parts.is_control_path_due = parts.epoch_change.is_candidate();
+  }
   parts.replicator.advance_follower();
   parts.request_router.serve_queries();
   if (Shipper* shipper = parts.replicator.find_shipper())
@@ -158,7 +163,7 @@ void Replica::start_reports() { components_->may_send_reports = true; }
 
 void Replica::probe_disk() { components_->disk_queue.submit_command(ProbeDisk{}); }
 
-void Replica::handle_message(ConnectionId connection, Message message) {
+void Replica::handle_message(ConnectionId connection, Message&& message) {
   if (!holds_any_of<GrantReadCredit, LeaseRequest, WatchEngine>(message)) {
     components_->schedule.record_event();
     components_->is_control_path_due |=
@@ -172,6 +177,7 @@ void Replica::handle_message(ConnectionId connection, Message message) {
     components_->handshake_priority.record_name_holder(connection);
   if (const auto result = components_->router.route_message(connection, std::move(message)); !result) {
     components_->router.close_connection({connection, result.error()});
+    components_->is_control_path_due = true;
   }
 }
 
@@ -269,6 +275,53 @@ void Replica::set_departing(bool is_departing) {
   if (is_departing) return handle_shutdown_request();
   components_->policy.cancel_shutdown();
   components_->record_control_event();
+}
+
+void Replica::preload_state(Preloader& preloader) const {
+  const Components& parts = *components_;
+  const ReplicaOptions& options = parts.options;
+  Preloader::load_prefix<ReplicaComponents>(parts, parts.now);
+  Preloader::load_members(options.random_seed, options.max_commit_bytes);
+  Preloader::load_members(options.has_archive, options.max_generation_count);
+  Preloader::load_members(options.shares_connections, options.network_thread_count);
+  Preloader::load_members(parts.peer_router, parts.is_control_path_due);
+  Preloader::load_members(parts.membership, parts.scheduler);
+  Preloader::load_objects(parts.retention);
+  Preloader::load_bytes(&parts.peers, Preloader::kLineBytes);
+  parts.request_router.get_queue().preload_count();
+  parts.log.preload_state(preloader);
+  parts.replicator.preload_state(preloader);
+  parts.primary.preload_state(preloader);
+  parts.readers.preload_state(preloader);
+  parts.disk_queue.preload_state(preloader);
+  preloader.defer_step([&parts](Preloader& /*next*/) {
+    Preloader::load_objects(parts.storage);
+    if (const auto& active = parts.membership.active; active && !active->standbys.empty())
+      Preloader::load_objects(active->standbys.front());
+    if (const PrimaryServices* services = parts.primary.find_services())
+      Preloader::load_objects(services->engines.instances, services->engines.discovery);
+  });
+}
+
+void Replica::preload_message(Preloader& preloader, ConnectionId connection, const Message& message) const {
+  const Components& parts = *components_;
+  if (const auto* stream = std::get_if<StreamBatches>(&message)) {
+    Preloader::load_bytes(stream->batches.data(),
+                          std::min<size_t>(stream->batches.size(), 8) * sizeof(Batch));
+    preloader.defer_step([stream](Preloader& /*next*/) {
+      for (const Batch& batch : stream->batches | std::views::take(8)) batch.preload_bytes();
+    });
+  } else if (holds_any_of<SubmitCommits, GrantReadCredit>(message)) {
+    Preloader::load_objects(parts.client_router);
+    parts.clients.preload_connection(preloader, connection);
+  }
+  if (const auto* commits = std::get_if<SubmitCommits>(&message)) {
+    parts.clock.preload_state();
+    preloader.defer_step([&parts, commits](Preloader& next) {
+      if (const PrimaryServices* services = parts.primary.find_services())
+        services->writers.preload_commits(next, *commits);
+    });
+  }
 }
 
 Duration Replica::get_tick_delay() const {

@@ -40,7 +40,7 @@ class Replica {
   void start_reports();
   /// Submits a flush that shows whether the idle disk works.
   void probe_disk();
-  void handle_message(ConnectionId connection, Message message);
+  void handle_message(ConnectionId connection, Message&& message);
   void handle_disconnect(ConnectionId connection);
   /// The next tick closes the connections of revoked certificates.
   void handle_certificate_state(CertificateState state);
@@ -66,6 +66,11 @@ class Replica {
   void update_placement(std::vector<NodeAddress> nodes, uint64_t log_budget);
   /// A departing replica hands its role over and takes no other, as before a shutdown.
   void set_departing(bool is_departing);
+
+  /// Loads what a group of events on the commit path uses.
+  void preload_state(Preloader& preloader) const;
+  /// Loads what `handle_message` uses in addition.
+  void preload_message(Preloader& preloader, ConnectionId connection, const Message& message) const;
 
   /// Returns the longest time from this group to the next `handle_tick`, or `Duration::max()` for an idle
   /// replica. Any group can shorten it.

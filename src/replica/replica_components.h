@@ -20,8 +20,8 @@ struct ReplicaComponents : ReplicaEnvironment {
     return options;
   }
 
-  ReplicaOptions options;  ///< Only `Replica` changes it: its placement, and `sends_reports`.
   TimePoint now;
+  ReplicaOptions options;  ///< Only `Replica` changes it: its placement, and `sends_reports`.
   ProblemRegistry problems;
   Membership membership{options.get_self()};
   StorageScheduler scheduler{options, now, membership, storage};

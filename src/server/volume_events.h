@@ -22,21 +22,36 @@ inline Result<VolumeContents> read_volume_contents(const Volume& volume) {
   return contents;
 }
 
-/// Moves the states to the replicas that still exist.
-inline void deliver_store_progress(Node& node, FlushResult& flush, Duration flush_duration) {
-  for (const StoreAdvance& store : flush.advances) {
-    if (Replica* replica = node.wake_replica(store.handle))
-      replica->handle_durable_progress(store.command_count, store.progress, flush_duration);
-  }
-  for (StoreProgress& store : flush.stores) {
-    Replica* replica = node.wake_replica(store.handle);
-    if (replica == nullptr) {
-      node.get_stopped_stores().handle_store_progress(store.handle, store.command_count);
-      continue;
+/// Calls `deliver(Replica&, store)` for each of `stores` whose replica still exists. The others
+/// may have been opened without one.
+template <typename Store>
+void visit_store_replicas(Node& node, std::vector<Store>& stores, const auto& deliver) {
+  for (size_t start = 0; start < stores.size(); start += kPreloadedEventCount) {
+    const auto group =
+        std::span(stores).subspan(start, std::min(stores.size() - start, kPreloadedEventCount));
+    std::array<ReplicaId, kPreloadedEventCount> ids{};
+    Preloader::load_bytes(group.data(), group.size_bytes());
+    std::ranges::transform(group, ids.begin(), &Store::handle);
+    node.preload_replicas(std::span(ids).first(group.size()));
+    for (Store& store : group) {
+      if (Replica* replica = node.wake_replica(store.handle)) {
+        deliver(*replica, store);
+      } else {
+        node.get_stopped_stores().handle_store_progress(store.handle, store.command_count);
+      }
     }
-    replica->handle_storage_progress(store.command_count, std::move(store.state), flush_duration);
-    if (store.repair_result) replica->handle_repair_result(*store.repair_result);
   }
+}
+
+/// Moves the states to their replicas.
+inline void deliver_store_progress(Node& node, FlushResult& flush, Duration flush_duration) {
+  visit_store_replicas(node, flush.advances, [&](Replica& replica, const StoreAdvance& store) {
+    replica.handle_durable_progress(store.command_count, store.progress, flush_duration);
+  });
+  visit_store_replicas(node, flush.stores, [&](Replica& replica, StoreProgress& store) {
+    replica.handle_storage_progress(store.command_count, std::move(store.state), flush_duration);
+    if (store.repair_result) replica.handle_repair_result(*store.repair_result);
+  });
 }
 
 }  // namespace rwal

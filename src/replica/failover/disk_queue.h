@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/compact_queue.h"
 #include "replica/failover/disk_monitor.h"
 #include "replica/log/command_queue.h"
 
@@ -21,6 +20,11 @@ class DiskQueue final : public CommandQueue {
   /// See `DiskMonitor::record_flush_duration`.
   void record_flush_duration(Duration duration) { monitor_.record_flush_duration(group_, duration); }
 
+  void preload_state(Preloader& preloader) const {
+    Preloader::load_objects(*this);
+    preloader.defer_step([this](Preloader& /*next*/) { pending_sizes_.preload_ends(); });
+  }
+
   [[nodiscard]] uint64_t get_pending_count() const override { return pending_sizes_.size(); }
   /// Requires a pending command.
   [[nodiscard]] TimePoint get_flush_start_time() const { return flush_start_time_; }
@@ -37,7 +41,7 @@ class DiskQueue final : public CommandQueue {
   DiskMonitor& monitor_;
   const FlushGroup group_;
   StoragePort& storage_;
-  std::deque<uint64_t> pending_sizes_;
+  CompactQueue<uint64_t> pending_sizes_;
   TimePoint flush_start_time_;  ///< Or the time of the last completion, if nothing is pending.
 };
 

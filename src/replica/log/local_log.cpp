@@ -1,6 +1,7 @@
 #include "replica/log/local_log.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "replica/log/epoch_history.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr size_t kSegmentsPerSnapshot = 4;
 /// The memory that a cached batch uses beyond its bytes.
 constexpr uint64_t kCacheOverheadBytes = 256;
+/// A log with more is busy, so its state is in the CPU cache.
+constexpr uint64_t kMaxPreloadedBatchCount = 8;
 
 /// Until a truncation completes, the store lists ends of discarded batches. A trim must never select one.
 void remove_segment_ends_after(const LogPosition& durable_end, StorageState& storage) {
@@ -126,6 +129,44 @@ void LocalLog::handle_durable_progress(uint64_t command_count, const DurableProg
   evict_excess_batches();
 }
 
+void LocalLog::preload_state(Preloader& preloader) const {
+  Preloader::load_prefix(*this, state_.trimmed);
+  Preloader::load_members(state_.writers.use_count, state_.writers.generations);
+  Preloader::load_objects(state_.time_runs);
+  preloader.defer_step([this](Preloader& next) {
+    if (!state_.time_runs.runs.empty()) Preloader::load_objects(state_.time_runs.runs.back());
+    if (const std::span<const LogPosition> ends = storage_.segment_ends; !ends.empty()) {
+      Preloader::load_objects(ends.front().offset, ends.back().batch_index,
+                              ends[subtract_saturating(ends.size(), kSegmentsPerSnapshot)].batch_index);
+    }
+    if (cache_.empty()) return;
+    Preloader::load_objects(cache_.back());
+    // The entry of the next batch, unless it starts another block.
+    const char* next_entry = reinterpret_cast<const char*>(&cache_.back() + 1);
+    __builtin_prefetch(next_entry + Preloader::kLineBytes, /*rw=*/1);
+    __builtin_prefetch(next_entry + sizeof(CachedBatch) - 1, /*rw=*/1);
+    if (state_.end.batch_index >= end_.batch_index) return;
+    preload_batches(next, state_.end.batch_index);
+    next.defer_step([this](Preloader& third) {
+      third.defer_step([this](Preloader& fourth) {
+        Entries entries = get_cached_batch(state_.end.batch_index + 1).get_entries();
+        if (!entries.empty())
+          state_.writers.preload_generation(fourth, consume_entry(entries).header.generation);
+      });
+    });
+  });
+}
+
+void LocalLog::preload_batches(Preloader& preloader, BatchIndex index) const {
+  if (index < cache_start_.batch_index || index >= end_.batch_index) return;
+  const uint64_t count = std::min(end_.batch_index - index, kMaxPreloadedBatchCount);
+  for (uint64_t offset = 1; offset <= count; ++offset)
+    Preloader::load_objects(get_cached_batch(index + offset));
+  preloader.defer_step([this, index, count](Preloader& /*next*/) {
+    for (uint64_t offset = 1; offset <= count; ++offset) get_cached_batch(index + offset).preload_bytes();
+  });
+}
+
 bool LocalLog::is_committed(const LogPosition& position) const {
   return position.batch_index <= state_.end.batch_index && is_in_history(position, state_.history);
 }
@@ -206,8 +247,24 @@ void LocalLog::evict_excess_batches() {
 }
 
 void LocalLog::evict_expired_batches() {
-  while (!cache_.empty() && can_evict_batch() && budget_->is_cache_position_expired(cache_.front().position))
-    evict_batch();
+  const auto is_expired = [&](const CachedBatch& entry) {
+    return budget_->is_cache_position_expired(entry.position);
+  };
+  // These batches have left the CPU cache, so the misses of several overlap.
+  while (!cache_.empty() && can_evict_batch() && is_expired(cache_.front())) {
+    const auto batches = std::ranges::subrange(
+        cache_.begin(),
+        cache_.begin() + static_cast<ptrdiff_t>(std::min(cache_.size(), 2 * kMaxPreloadedBatchCount)));
+    for (const CachedBatch& entry : batches) Preloader::load_objects(entry);
+    size_t count = 0;
+    for (const CachedBatch& entry : batches) {
+      if (!is_expired(entry)) break;
+      Preloader::load_bytes(entry.batch.get_bytes().data(), 1);
+      entry.batch.get_bytes().prefetch_owner();
+      ++count;
+    }
+    for (; count > 0 && can_evict_batch(); --count) evict_batch();
+  }
 }
 
 bool LocalLog::can_evict_batch() const {

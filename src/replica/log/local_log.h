@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <optional>
 #include <span>
 
@@ -36,6 +36,11 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   void handle_durable_progress(uint64_t command_count, const DurableProgress& progress);
   /// Call when the log again holds every committed batch.
   void clear_tail_damage() { tail_damage_.reset(); }
+
+  /// Loads what appending, flushing and committing use.
+  void preload_state(Preloader& preloader) const;
+  /// Loads the batches after `index` that are in the cache, or the first few of them.
+  void preload_batches(Preloader& preloader, BatchIndex index) const;
 
   [[nodiscard]] bool has_repaired_tail() const { return was_tail_damaged_ && !tail_damage_; }
   [[nodiscard]] const LogPosition& get_end() const { return end_; }
@@ -78,32 +83,36 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   void reset_cache(const LogPosition& end);
   void save_snapshot_if_due();
   [[nodiscard]] const Batch& get_cached_batch(BatchIndex index) const {
-    return cache_[index - cache_start_.batch_index - 1].batch;
+    // Counting from the end rarely reads the deque's table of blocks.
+    return (cache_.end() - static_cast<ptrdiff_t>(end_.batch_index - index + 1))->batch;
   }
 
   const ReplicaOptions& options_;
   ReplicaObserver& observer_;
   CommandQueue& disk_;
-  LogState state_;
+  MemoryBudget* budget_ = nullptr;  ///< Null during recovery, which can run on another thread.
   LogPosition end_;
   LogPosition durable_end_;
-  StorageState storage_;
-  std::optional<TailDamage> tail_damage_;
-  bool was_tail_damaged_ = false;
-  BatchIndex recovered_end_index_;               ///< The last batch that recovery found and that remains.
-  std::vector<std::string> recovered_removals_;  ///< The removed nodes as of that batch.
-
-  MemoryBudget* budget_ = nullptr;  ///< Null during recovery, which can run on another thread.
-  std::deque<CachedBatch> cache_;
+  boost::container::deque<CachedBatch, void,
+                          boost::container::deque_options_t<boost::container::block_size<8>>>
+      cache_;
   LogPosition cache_start_;  ///< The cache holds the batches after this position.
   uint64_t cache_bytes_ = 0;
 
   BatchIndex snapshot_applied_index_;
   BatchIndex snapshot_trimmed_index_;
   bool is_snapshot_damaged_ = false;  ///< And no later one was submitted.
-  BatchIndex closed_gap_index_;       ///< The last `ReplayGap::end_index` for which a snapshot was submitted.
   /// Until this many more commands complete, the store's durable end may include truncated batches.
   uint64_t commands_until_truncated_ = 0;
+  StorageState storage_;
+  LogState state_;
+
+  // The commit path does not use the remaining members.
+  BatchIndex closed_gap_index_;  ///< The last `ReplayGap::end_index` for which a snapshot was submitted.
+  std::optional<TailDamage> tail_damage_;
+  bool was_tail_damaged_ = false;
+  BatchIndex recovered_end_index_;               ///< The last batch that recovery found and that remains.
+  std::vector<std::string> recovered_removals_;  ///< The removed nodes as of that batch.
   uint64_t truncation_count_ = 0;
   uint64_t reseed_count_ = 0;
 };

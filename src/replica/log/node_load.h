@@ -20,6 +20,8 @@ class NodeLoad {
     if (std::exchange(period_end, period_end_) != period_end_) ++count_;
   }
 
+  [[nodiscard]] int64_t get_active_count() const { return previous_count_; }
+
   /// Returns for how long a log collects batches for its spare and that spare's readers. On a node with many
   /// active logs, commits otherwise wait behind a message and a flush result for each such batch.
   [[nodiscard]] Duration get_feed_interval() const {

@@ -18,7 +18,7 @@ void expire_generations(WriterTable& table) {
   last_uses.reserve(table.generations.size());
   for (const auto& [id, generation] : table.generations) last_uses.push_back(generation.last_use);
   const uint64_t cutoff = find_lower_quartile(std::move(last_uses));
-  boost::unordered::erase_if(table.generations, [&](const auto& entry) {
+  table.generations.erase_if([&](const auto& entry) {
     const bool is_expired = entry.second.last_use <= cutoff;
     if (is_expired) table.run_count -= entry.second.runs.size();
     return is_expired;
@@ -98,12 +98,12 @@ void WriterTable::expire_writers() {
 }
 
 void WriterTable::apply_close(const WriterCloseRecord& record) {
-  const auto entry = generations.find(record.generation);
-  if (entry == generations.end()) return;
-  entry->second.is_closed = true;
+  Generation* generation = generations.find_value(record.generation);
+  if (generation == nullptr) return;
+  generation->is_closed = true;
   if (record.is_forgotten) {
-    run_count -= entry->second.runs.size();
-    generations.erase(entry);
+    run_count -= generation->runs.size();
+    generations.erase(record.generation);
   }
 }
 
@@ -112,9 +112,9 @@ void WriterTable::apply_fork() {
 }
 
 void WriterTable::apply_commits(const EntryHeader& entry, Lsn first_lsn, uint64_t max_generation_count) {
-  const auto found = generations.find(entry.generation);
-  if (found == generations.end()) return;
-  Generation& generation = found->second;
+  Generation* found = generations.find_value(entry.generation);
+  if (found == nullptr) return;
+  Generation& generation = *found;
   generation.last_sequence = entry.first_sequence + entry.commit_count - 1;
   generation.last_use = ++use_count;
   run_count -= generation.runs.size();
@@ -124,9 +124,13 @@ void WriterTable::apply_commits(const EntryHeader& entry, Lsn first_lsn, uint64_
   if (run_count > kMaxMeanRunsPerGeneration * max_generation_count) expire_runs(*this);
 }
 
-const Generation* WriterTable::find_generation(uint64_t generation) const {
-  const auto entry = generations.find(generation);
-  return entry == generations.end() ? nullptr : &entry->second;
+void WriterTable::preload_generation(Preloader& preloader, uint64_t generation) const {
+  generations.preload_entry(generation);
+  preloader.defer_step([this, generation](Preloader& /*next*/) {
+    const Generation* found = find_generation(generation);
+    if (found != nullptr && !found->runs.empty())
+      Preloader::load_objects(found->runs.front(), found->runs.back());
+  });
 }
 
 Result<void> WriterTable::check_name_holder(const std::string& name, uint64_t writer_id) const {

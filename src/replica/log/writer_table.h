@@ -1,11 +1,11 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/id_map.h"
 #include "protocol/client_messages.h"
 
 namespace rwal {
@@ -41,7 +41,7 @@ struct WriterTable {
   uint64_t next_generation = 1;
   uint64_t use_count = 0;
   uint64_t run_count = 0;
-  boost::unordered_flat_map<uint64_t, Generation> generations;
+  IdMap<Generation> generations;
   std::map<std::string, NameHolder> names;
 
   void apply_open(const WriterOpenRecord& record, uint64_t max_generation_count);
@@ -53,7 +53,12 @@ struct WriterTable {
   void apply_fork();
   void apply_commits(const EntryHeader& entry, Lsn first_lsn, uint64_t max_generation_count);
 
-  [[nodiscard]] const Generation* find_generation(uint64_t generation) const;
+  /// For `apply_commits`. Call it once the table object itself is loaded.
+  void preload_generation(Preloader& preloader, uint64_t generation) const;
+
+  [[nodiscard]] const Generation* find_generation(uint64_t generation) const {
+    return generations.find_value(generation);
+  }
   /// Fails with kWriterFenced unless `writer_id` holds `name`.
   [[nodiscard]] Result<void> check_name_holder(const std::string& name, uint64_t writer_id) const;
 };

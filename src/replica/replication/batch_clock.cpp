@@ -50,25 +50,32 @@ void BatchClock::set_unix_time_offset(Duration offset) {
   unix_time_offset_ = offset;
   bool has_peer_clock = false;
   visit_peer_clocks([&](const std::string& /*node*/, Duration /*skew*/) { has_peer_clock = true; });
-  if (const ClockReading reading = compute_majority_time();
-      has_peer_clock && reading.uncertainty == TimeUncertainty::kNone)
-    agreed_offset_ = reading.unix_time - now_.time_since_epoch();
+  update_majority();
+  if (has_peer_clock && majority_.uncertainty == TimeUncertainty::kNone)
+    agreed_offset_ = read_clock(majority_).unix_time - now_.time_since_epoch();
 }
 
-ClockReading BatchClock::compute_majority_time() const {
+void BatchClock::update_majority() { majority_ = compute_majority(); }
+
+ClockReading BatchClock::compute_majority_time() const { return read_clock(compute_majority()); }
+
+ClockReading BatchClock::read_clock(const Majority& majority) const {
+  return {std::max(Duration(1), get_unix_time() + majority.skew), majority.uncertainty};
+}
+
+BatchClock::Majority BatchClock::compute_majority() const {
   ClockSkews skews{Duration{}};
   visit_peer_clocks([&](const std::string& /*node*/, Duration skew) { skews.push_back(skew); });
   const Duration median = select_median_skew(skews);
   const auto agrees = [&](Duration skew) { return std::chrono::abs(skew - median) <= kAgreementTolerance; };
-  const auto add_skew = [&](Duration skew) { return std::max(Duration(1), get_unix_time() + skew); };
   if (2 * std::ranges::count_if(skews, agrees) > std::ssize(skews))
-    return {add_skew(agrees(Duration{}) ? Duration{} : median)};
+    return {agrees(Duration{}) ? Duration{} : median};
   if (agreed_offset_) skews.push_back(*agreed_offset_ - unix_time_offset_);
-  return {add_skew(select_median_skew(skews)), TimeUncertainty::kNoMajority};
+  return {select_median_skew(skews), TimeUncertainty::kNoMajority};
 }
 
 ClockReading BatchClock::select_batch_time() const {
-  ClockReading reading = compute_majority_time();
+  ClockReading reading = read_clock(majority_);
   const Duration last_time = get_last_batch_time();
   if (reading.uncertainty == TimeUncertainty::kNone && last_time > reading.unix_time + kMaxClockSkew)
     reading.uncertainty = TimeUncertainty::kLogTimeAhead;

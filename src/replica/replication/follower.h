@@ -24,6 +24,11 @@ class Follower {
   /// Call when the durable end or the free space may have changed.
   void request_ack() { is_ack_due_ = true; }
 
+  void preload_state(Preloader& preloader) const {
+    Preloader::load_prefix(*this, early_batches_);
+    preloader.defer_step([this](Preloader& next) { network_.preload_connection(next, connection_); });
+  }
+
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   [[nodiscard]] uint64_t get_stream_id() const { return stream_id_; }
   [[nodiscard]] const Member& get_sender() const { return sender_; }
@@ -45,9 +50,6 @@ class Follower {
   Member sender_;
   Epoch epoch_;
   uint64_t stream_id_;
-  std::set<ConnectionId> connections_{connection_};
-  /// Messages that have overtaken earlier ones, by first batch. The sender's window bounds them.
-  std::map<BatchIndex, std::vector<Batch>> early_batches_;
   BatchIndex commit_index_;
   uint64_t barrier_ = 0;
   bool is_ack_due_ = true;
@@ -60,6 +62,9 @@ class Follower {
   BatchIndex appended_index_;  ///< The log's end after this stream last changed it.
   /// The highest arrival time minus `send_time` since the last acknowledgment.
   std::optional<Duration> max_transit_;
+  /// Messages that have overtaken earlier ones, by first batch. The sender's window bounds them.
+  std::map<BatchIndex, std::vector<Batch>> early_batches_;
+  std::set<ConnectionId> connections_{connection_};
 };
 
 }  // namespace rwal

@@ -21,19 +21,19 @@ OutboundStream::OutboundStream(const ReplicaOptions& options, const TimePoint& n
                                ReplicaObserver& observer, const Retention& retention,
                                uint64_t& last_stream_id, const LocalLog& log, BatchLoader& loader,
                                const StreamTarget& target)
-    : options_(options),
+    : connection_(target.connection),
+      id_(++last_stream_id),
+      is_relay_(target.is_relay),
+      options_(options),
       now_(now),
       network_(network),
+      log_(log),
+      epoch_(log.get_end().epoch),
+      progress_time_(now),
       observer_(observer),
       retention_(retention),
-      log_(log),
       loader_(loader),
-      connection_(target.connection),
-      standby_incarnation_(target.standby_incarnation),
-      is_relay_(target.is_relay),
-      epoch_(log.get_end().epoch),
-      id_(++last_stream_id),
-      progress_time_(now) {
+      standby_incarnation_(target.standby_incarnation) {
   network_.send(connection_, is_relay_ ? Message(StartRelay{epoch_, id_})
                                        : Message(StartStream{epoch_, id_, log_.list_epoch_boundaries()}));
 }
@@ -44,7 +44,7 @@ Result<void> OutboundStream::handle_started(const StreamStarted& started) {
                       "stream_id={} started twice, or at batch_index={} beyond the log's batch_index={}", id_,
                       started.end.batch_index, log_.get_end().batch_index);
   }
-  is_standby_ = started.incarnation == standby_incarnation_;
+  is_standby_ = standby_incarnation_ != 0 && started.incarnation == standby_incarnation_;
   start_at(started.end);
   return {};
 }
@@ -112,6 +112,18 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
     send_time_ = now_;
     unsent_flush_count_ = 0;
   }
+}
+
+void OutboundStream::preload_state(Preloader& preloader) const {
+  Preloader::load_prefix(*this, ack_);
+  preloader.defer_step([this](Preloader& next) {
+    if (feed_ != SpareFeed::kDirect) return;
+    Preloader::load_members(epoch_, cursor_);
+    next.defer_step([this](Preloader& third) {
+      network_.preload_connection(third, connection_);
+      log_.preload_batches(third, sent_end_.batch_index);
+    });
+  });
 }
 
 void OutboundStream::send_message(ConnectionId connection, StreamBatches message, bool is_urgent) {

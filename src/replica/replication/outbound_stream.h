@@ -44,6 +44,8 @@ class OutboundStream {
   /// Returns the longest round trip since the last call, without the time on the follower.
   Duration take_max_delay() { return std::exchange(max_delay_, {}); }
 
+  void preload_state(Preloader& preloader) const;
+
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   /// Returns true if the stream would use more connections, and has not been given any.
   [[nodiscard]] bool needs_connections() const { return parallel_rate_ && !has_parallel_connections_; }
@@ -77,42 +79,27 @@ class OutboundStream {
   [[nodiscard]] bool has_unacknowledged_batch() const;
   [[nodiscard]] bool has_space_for(const Batch& batch, bool needs_standby) const;
 
+  // A sender reads these members of each stream.
+  const ConnectionId connection_;
+  const uint64_t id_;
+  bool is_standby_ = false;
+  bool has_delivered_batch_ = false;
+  const bool is_relay_;
+  SpareFeed feed_ = SpareFeed::kDirect;
+  std::optional<TimePoint> reseed_time_;
+  std::optional<LogPosition> awaited_trim_;
+  std::optional<StreamAck> ack_;
+
+  // Sending batches and handling an acknowledgment also use these.
   const ReplicaOptions& options_;
   const TimePoint& now_;
   Network& network_;
-  ReplicaObserver& observer_;
-  const Retention& retention_;
   const LocalLog& log_;
-  BatchLoader& loader_;
-  const ConnectionId connection_;
-  const uint64_t standby_incarnation_;
-  const bool is_relay_;
   const Epoch epoch_;
-  const uint64_t id_;
-  const uint64_t initial_offset_ = log_.get_committed_end().offset;
-  bool is_standby_ = false;
-  bool has_delivered_batch_ = false;
-  SpareFeed feed_ = SpareFeed::kDirect;
-
-  /// What the follower acknowledges in one tick. A larger message would hide the progress of a slow link.
-  uint64_t bytes_per_tick_ = 0;
-  uint64_t rate_sample_offset_ = 0;
-  TimePoint rate_sample_time_;
-
-  Duration min_delay_ = Duration::max();  ///< Since `rate_sample_time_`.
-  /// While the stream uses all of `connections_`: the `bytes_per_tick_` at which one was too few.
-  std::optional<uint64_t> parallel_rate_;
-  bool has_parallel_connections_ = false;
-  std::vector<ConnectionId> connections_{connection_};  ///< Those that carry batches.
-  size_t connection_index_ = 0;
-
-  std::optional<PipelinedCursor> cursor_;  ///< Empty until the follower has reported its end.
-  std::optional<StreamAck> ack_;
   LogPosition sent_end_;
   BatchIndex sent_commit_index_;
   BatchIndex seen_commit_index_;
   unsigned unsent_flush_count_ = 0;
-  BatchIndex sent_trim_index_;
   uint64_t sent_barrier_ = 0;
   TimePoint send_time_;
   TimePoint commit_index_time_;  ///< When the last message with only a commit index is due.
@@ -120,8 +107,24 @@ class OutboundStream {
   Duration max_delay_{};
   TimePoint progress_time_;
   TimePoint read_retry_time_;
-  std::optional<TimePoint> reseed_time_;
-  std::optional<LogPosition> awaited_trim_;
+  /// What the follower acknowledges in one tick. A larger message would hide the progress of a slow link.
+  uint64_t bytes_per_tick_ = 0;
+  uint64_t rate_sample_offset_ = 0;
+  TimePoint rate_sample_time_;
+  Duration min_delay_ = Duration::max();  ///< Since `rate_sample_time_`.
+  /// While the stream uses all of `connections_`: the `bytes_per_tick_` at which one was too few.
+  std::optional<uint64_t> parallel_rate_;
+  size_t connection_index_ = 0;
+  std::optional<PipelinedCursor> cursor_;  ///< Empty until the follower has reported its end.
+
+  ReplicaObserver& observer_;
+  const Retention& retention_;
+  BatchLoader& loader_;
+  const uint64_t standby_incarnation_;
+  const uint64_t initial_offset_ = log_.get_committed_end().offset;
+  bool has_parallel_connections_ = false;
+  std::vector<ConnectionId> connections_{connection_};  ///< Those that carry batches.
+  BatchIndex sent_trim_index_;
 };
 
 }  // namespace rwal

@@ -20,7 +20,7 @@ void Relay::update_streams(const Peer& primary) {
 }
 
 void Relay::send_batches() {
-  for (auto& [node, stream] : streams_.get_streams()) stream.send_batches(/*barrier=*/0, needs_standby_);
+  for (OutboundStream* stream : streams_.list_streams()) stream->send_batches(/*barrier=*/0, needs_standby_);
 }
 
 }  // namespace rwal

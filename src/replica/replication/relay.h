@@ -16,15 +16,16 @@ class Relay {
   /// connected, the next epoch waits for their catch-up.
   void update_streams(const Peer& primary);
   void send_batches();
+  void preload_state(Preloader& preloader) const { streams_.preload_state(preloader); }
 
   [[nodiscard]] StreamSet& get_stream_set() { return streams_; }
   [[nodiscard]] const auto& get_streams() const { return streams_.get_streams(); }
 
  private:
+  bool needs_standby_ = false;
   StreamSet streams_;
   const Epoch epoch_;
   std::set<uint64_t> followers_;  ///< The incarnations of the spares that the primary has listed.
-  bool needs_standby_ = false;
 };
 
 }  // namespace rwal

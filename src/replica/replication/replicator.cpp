@@ -26,6 +26,7 @@ bool have_started(const std::map<std::string, OutboundStream>& streams) {
 
 void Replicator::start_at_fence(Epoch reserved_epoch) {
   is_started_ = true;
+  is_stopped_ = false;
   stop_cause_ = {};
   raise_fence(reserved_epoch);
   observer_.log(Severity::kInfo, "started with incarnation={:016x} fence_epoch={} durable_lsn={}",
@@ -93,6 +94,7 @@ void Replicator::stop_node(std::string reason) {
 void Replicator::stop_node(Problem cause) {
   if (cause.description == stop_cause_.description) return;
   observer_.log(Severity::kError, "stopped, with all data kept: {}; {}", cause.description, cause.action);
+  is_stopped_ = true;
   stop_cause_ = std::move(cause);
   stop_following();
   stop_leading();
@@ -111,15 +113,16 @@ void Replicator::handle_start_stream(ConnectionId connection, const Member& lead
   if (shipper_ || (follower_ && start.stream_id <= follower_->get_stream_id())) return;
   if (const auto result = log_.truncate_to_match(start.history); !result)
     return stop_node(result.error().message);
-  follower_.emplace(options_, network_, retention_, log_, connection, leader, start.epoch, start.stream_id);
+  follower_ = std::make_unique<Follower>(options_, network_, retention_, log_, connection, leader,
+                                         start.epoch, start.stream_id);
 }
 
 void Replicator::handle_start_relay(ConnectionId connection, const Member& sender, const StartRelay& start) {
   // Only the leader's stream matches the log, which must precede any commit position of its epoch.
   if (!follower_ || start.epoch != fence_) return;
   if (relay_follower_ && start.stream_id <= relay_follower_->get_stream_id()) return;
-  relay_follower_.emplace(options_, network_, retention_, log_, connection, sender, start.epoch,
-                          start.stream_id);
+  relay_follower_ = std::make_unique<Follower>(options_, network_, retention_, log_, connection, sender,
+                                               start.epoch, start.stream_id);
 }
 
 void Replicator::handle_snapshot(const Member& sender, const InstallSnapshot& message) {
@@ -140,7 +143,7 @@ void Replicator::update_streams(const SpareFeeds& feeds) {
   if (!follower_ || get_role() != Role::kStandby || membership_.get_active_epoch() != fence_) return;
   const auto primary = peers_.get_peers().find(follower_->get_sender().node);
   if (primary == peers_.get_peers().end()) return relay_.reset();
-  if (!relay_) relay_.emplace(create_stream_set(), fence_);
+  if (!relay_) relay_ = std::make_unique<Relay>(create_stream_set(), fence_);
   // The stream's commit position waits behind its batches, and the spares must not fall behind with it.
   if (const Heartbeat& state = primary->second.state;
       state.role == Role::kPrimary && state.fence_epoch == fence_)
@@ -188,8 +191,19 @@ void Replicator::update_synchronization() {
   }
 }
 
+void Replicator::preload_state(Preloader& preloader) const {
+  Preloader::load_prefix(*this, synchronized_until_);
+  Preloader::load_presence(shipper_);
+  preloader.defer_step([this](Preloader& next) {
+    if (shipper_) shipper_->preload_state(next);
+    if (follower_) follower_->preload_state(next);
+    if (relay_follower_) relay_follower_->preload_state(next);
+    if (relay_) relay_->preload_state(next);
+  });
+}
+
 Role Replicator::get_role() const {
-  if (!stop_cause_.description.empty()) return Role::kStopped;
+  if (is_stopped_) return Role::kStopped;
   if (!is_started_) return Role::kStarting;
   if (shipper_) return is_epoch_active_ ? Role::kPrimary : Role::kCandidate;
   const std::optional<ActiveEpoch>& active = membership_.active;
@@ -258,8 +272,8 @@ const Peer* Replicator::find_leader() const {
 }
 
 const Member* Replicator::find_stream_sender(ConnectionId connection) const {
-  for (const std::optional<Follower>* follower : {&follower_, &relay_follower_}) {
-    if (*follower && (*follower)->get_connection() == connection) return &(*follower)->get_sender();
+  for (const Follower* follower : {follower_.get(), relay_follower_.get()}) {
+    if (follower != nullptr && follower->get_connection() == connection) return &follower->get_sender();
   }
   return nullptr;
 }
@@ -280,9 +294,9 @@ StreamSet Replicator::create_stream_set() {
 }
 
 Follower* Replicator::find_follower(const Member& sender, uint64_t stream_id) {
-  for (std::optional<Follower>* follower : {&follower_, &relay_follower_}) {
-    if (*follower && (*follower)->get_sender() == sender && (*follower)->get_stream_id() == stream_id)
-      return &**follower;
+  for (Follower* follower : {follower_.get(), relay_follower_.get()}) {
+    if (follower != nullptr && follower->get_stream_id() == stream_id && follower->get_sender() == sender)
+      return follower;
   }
   return nullptr;
 }

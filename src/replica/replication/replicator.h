@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -30,8 +31,8 @@ class Replicator {
   Replicator(const ReplicaOptions& options, const TimePoint& now, const BatchClock& clock,
              Membership& membership, Network& network, ReplicaObserver& observer, const Retention& retention,
              LocalLog& log, BatchLoader& loader, PeerTable& peers, RoleListener& listener)
-      : options_(options),
-        now_(now),
+      : now_(now),
+        options_(options),
         clock_(clock),
         membership_(membership),
         network_(network),
@@ -73,9 +74,12 @@ class Replicator {
   /// Compares the durable log with the primary's heartbeats.
   void update_synchronization();
 
+  /// Loads the role's streams.
+  void preload_state(Preloader& preloader) const;
+
   [[nodiscard]] Role get_role() const;
   [[nodiscard]] bool has_started() const { return is_started_; }
-  [[nodiscard]] bool is_running() const { return is_started_ && stop_cause_.description.empty(); }
+  [[nodiscard]] bool is_running() const { return is_started_ && !is_stopped_; }
   [[nodiscard]] bool is_primary() const { return shipper_ && is_epoch_active_; }
   [[nodiscard]] bool is_synchronized() const;
   /// Returns true if the node is synchronized, and recent heartbeats show that its primary still has a
@@ -114,8 +118,20 @@ class Replicator {
   [[nodiscard]] StreamSet create_stream_set();
   [[nodiscard]] Follower* find_follower(const Member& sender, uint64_t stream_id);
 
-  const ReplicaOptions& options_;
+  bool is_started_ = false;
+  bool is_stopped_ = false;       ///< `stop_cause_` is set.
+  bool is_epoch_active_ = false;  ///< Of `shipper_`.
+  bool has_synchronized_ = false;
+  std::unique_ptr<Follower> follower_;
+  /// These two exist only with `follower_`: the first on a spare, the second on a standby.
+  std::unique_ptr<Follower> relay_follower_;
+  std::unique_ptr<Relay> relay_;
+  TimePoint tail_current_until_;
+  TimePoint synchronized_until_;
   const TimePoint& now_;
+  std::optional<Shipper> shipper_;
+
+  const ReplicaOptions& options_;
   const BatchClock& clock_;
   Membership& membership_;
   Network& network_;
@@ -125,22 +141,10 @@ class Replicator {
   BatchLoader& loader_;
   PeerTable& peers_;
   RoleListener& listener_;
-
-  bool is_started_ = false;
-  Problem stop_cause_;  ///< Empty unless the node is stopped.
+  Problem stop_cause_;
   Epoch fence_;
-  std::optional<Follower> follower_;
-  /// These two exist only with `follower_`: the first on a spare, the second on a standby.
-  std::optional<Follower> relay_follower_;
-  std::optional<Relay> relay_;
-  std::optional<Shipper> shipper_;
-  bool is_epoch_active_ = false;  ///< Of `shipper_`.
   uint64_t last_stream_id_ = 0;
-
   std::optional<CatchUpTarget> catch_up_target_;
-  TimePoint tail_current_until_;
-  TimePoint synchronized_until_;
-  bool has_synchronized_ = false;
 };
 
 }  // namespace rwal

@@ -10,6 +10,7 @@ void Shipper::update_streams(bool includes_spares, const SpareFeeds& feeds) {
       return StreamTarget{peer.stream_connection, standby->incarnation};
     return StreamTarget{includes_spares ? peer.spare_stream_connection : 0};
   });
+  is_standby_connected_ = peers_.find_connected_peer(epoch_.get_standby().node) != nullptr;
   needs_standby_ =
       !has_standby_stream() || peers_.get_peers().at(epoch_.get_standby().node).state.disk.is_stalled;
   for (auto& [node, stream] : streams_.get_streams()) {
@@ -19,11 +20,11 @@ void Shipper::update_streams(bool includes_spares, const SpareFeeds& feeds) {
 }
 
 void Shipper::send_batches(uint64_t barrier) {
-  const bool is_epoch_starting = log_.get_committed_end().epoch < epoch_.epoch;
+  const bool is_epoch_starting = log_.get_committed_end().epoch < epoch_number_;
   for (const bool is_standby : {true, false}) {
     const bool needs_standby = needs_standby_ || (is_standby && is_epoch_starting);
-    for (auto& [node, stream] : streams_.get_streams()) {
-      if (stream.is_standby() == is_standby) stream.send_batches(barrier, needs_standby);
+    for (OutboundStream* stream : list_streams()) {
+      if (stream->is_standby() == is_standby) stream->send_batches(barrier, needs_standby);
     }
   }
 }
@@ -44,10 +45,11 @@ bool Shipper::has_standby_stream() const {
 }
 
 const StreamAck* Shipper::find_standby_ack() const {
-  const auto stream = get_streams().find(epoch_.get_standby().node);
-  if (stream == get_streams().end() || !stream->second.is_standby()) return nullptr;
-  const std::optional<StreamAck>& ack = stream->second.get_ack();
-  return ack ? &*ack : nullptr;
+  // Only the stream to the epoch's one standby has its incarnation as a target.
+  for (const OutboundStream* stream : list_streams()) {
+    if (stream->is_standby() && stream->get_ack()) return &*stream->get_ack();
+  }
+  return nullptr;
 }
 
 }  // namespace rwal

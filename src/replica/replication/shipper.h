@@ -9,33 +9,48 @@ namespace rwal {
 class Shipper {
  public:
   Shipper(StreamSet streams, const LocalLog& log, const PeerTable& peers, ActiveEpoch epoch)
-      : streams_(std::move(streams)), log_(log), peers_(peers), epoch_(std::move(epoch)) {}
+      : log_(log),
+        epoch_number_(epoch.epoch),
+        streams_(std::move(streams)),
+        peers_(peers),
+        epoch_(std::move(epoch)) {}
 
   /// Ends broken streams and starts missing ones. `feeds` applies unless commits wait for a spare.
   void update_streams(bool includes_spares, const SpareFeeds& feeds);
   /// The standby comes first. It echoes `barrier`, which never decreases.
   void send_batches(uint64_t barrier);
+  void preload_state(Preloader& preloader) const {
+    Preloader::load_prefix(*this, needs_standby_);
+    streams_.preload_state(preloader);
+  }
 
   /// The commit rule: returns the last batch that is durable on this node and on the standby.
   [[nodiscard]] BatchIndex get_replicated_index() const;
   /// Returns the highest barrier that the standby echoed. No later epoch was active when it was sent.
   [[nodiscard]] uint64_t get_echoed_barrier() const;
   [[nodiscard]] bool has_standby_stream() const;
+  /// Like `has_standby_stream`, but with the peer's state at the last `update_streams`, which follows each
+  /// change of it within the group of events.
+  [[nodiscard]] bool can_replicate() const { return is_standby_connected_ && find_standby_ack() != nullptr; }
+  /// Returns null until the standby has acknowledged on its current stream.
+  [[nodiscard]] const StreamAck* find_standby_ack() const;
 
   [[nodiscard]] const ActiveEpoch& get_epoch() const { return epoch_; }
   [[nodiscard]] const std::map<std::string, OutboundStream>& get_streams() const {
     return streams_.get_streams();
   }
+  [[nodiscard]] std::span<OutboundStream* const> list_streams() const { return streams_.list_streams(); }
+  [[nodiscard]] Epoch get_epoch_number() const { return epoch_number_; }
   [[nodiscard]] StreamSet& get_stream_set() { return streams_; }
 
  private:
-  [[nodiscard]] const StreamAck* find_standby_ack() const;
-
-  StreamSet streams_;
   const LocalLog& log_;
+  const Epoch epoch_number_;
+  bool is_standby_connected_ = false;
+  bool needs_standby_ = false;
+  StreamSet streams_;
   const PeerTable& peers_;
   const ActiveEpoch epoch_;
-  bool needs_standby_ = false;
 };
 
 }  // namespace rwal

@@ -42,21 +42,36 @@ void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(con
                            loader_, target);
     }
   }
+  update_list();
+}
+
+void StreamSet::update_list() {
+  list_.clear();
+  for (auto& [node, stream] : streams_) list_.push_back(&stream);
+}
+
+void StreamSet::preload_state(Preloader& preloader) const {
+  Preloader::load_objects(list_);
+  preloader.defer_step([this](Preloader& next) {
+    for (const OutboundStream* stream : list_) stream->preload_state(next);
+  });
 }
 
 template <typename Reply>
 void StreamSet::dispatch_reply(ConnectionId connection, const Reply& reply,
                                Result<void> (OutboundStream::*handle)(const Reply&)) {
-  const auto entry = std::find_if(streams_.begin(), streams_.end(), [&](const auto& candidate) {
-    return candidate.second.get_connection() == connection && candidate.second.get_id() == reply.stream_id;
+  const auto found = std::ranges::find_if(list_, [&](const OutboundStream* candidate) {
+    return candidate->get_connection() == connection && candidate->get_id() == reply.stream_id;
   });
-  if (entry == streams_.end()) return;
-  if (const auto result = (entry->second.*handle)(reply); !result) {
+  if (found == list_.end()) return;
+  if (const auto result = ((*found)->*handle)(reply); !result) {
+    const auto entry = std::next(streams_.begin(), found - list_.begin());
     observer_.log(Severity::kError, "closing the stream to node={}: {}", entry->first,
                   result.error().message);
     network_.close(connection);
     peers_.handle_disconnect(connection);
     streams_.erase(entry);
+    update_list();
   }
 }
 

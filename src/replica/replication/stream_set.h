@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <functional>
 #include <map>
 #include <string>
@@ -31,9 +32,12 @@ class StreamSet {
   void handle_ack(ConnectionId connection, const StreamAck& ack);
   void report_delays(LinkMonitor& links);
 
+  void preload_state(Preloader& preloader) const;
+
+  /// Returns the values of `get_streams`, in the same order, without a walk through the map.
+  [[nodiscard]] std::span<OutboundStream* const> list_streams() const { return {list_.data(), list_.size()}; }
   [[nodiscard]] bool has_stream(ConnectionId connection) const {
-    return std::ranges::any_of(
-        streams_, [&](const auto& entry) { return entry.second.get_connection() == connection; });
+    return std::ranges::count(list_, connection, &OutboundStream::get_connection) > 0;
   }
   [[nodiscard]] std::map<std::string, OutboundStream>& get_streams() { return streams_; }
   [[nodiscard]] const std::map<std::string, OutboundStream>& get_streams() const { return streams_; }
@@ -43,6 +47,9 @@ class StreamSet {
   void dispatch_reply(ConnectionId connection, const Reply& reply,
                       Result<void> (OutboundStream::*handle)(const Reply&));
 
+  void update_list();
+
+  boost::container::small_vector<OutboundStream*, 2> list_;
   const ReplicaOptions& options_;
   const TimePoint& now_;
   Network& network_;

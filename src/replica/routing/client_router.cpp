@@ -5,8 +5,9 @@
 
 namespace rwal {
 
-Result<void> ClientRouter::route_message(ConnectionId connection, ClientConnection& client, Message message) {
-  if (client.hello.is_operator && holds_any_of<OpenWriter, Subscribe>(message))
+Result<void> ClientRouter::route_message(ConnectionId connection, ClientConnection& client,
+                                         Message&& message) {
+  if (client.is_operator && holds_any_of<OpenWriter, Subscribe>(message))
     return make_error(ErrorCode::kInvalidArgument,
                       "a client with is_operator=true cannot open a writer or a reader");
   PrimaryServices* services = primary_.find_services();

@@ -20,7 +20,7 @@ class ClientRouter {
         requests_(requests) {}
 
   /// After an error, the connection must be closed.
-  Result<void> route_message(ConnectionId connection, ClientConnection& client, Message message);
+  Result<void> route_message(ConnectionId connection, ClientConnection& client, Message&& message);
   void handle_disconnect(ConnectionId connection);
 
  private:

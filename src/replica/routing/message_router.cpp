@@ -4,7 +4,7 @@
 
 namespace rwal {
 
-Result<void> MessageRouter::route_message(ConnectionId connection, Message message) {
+Result<void> MessageRouter::route_message(ConnectionId connection, Message&& message) {
   if (peer_router_.route_stream_message(connection, message)) return {};
   if (ClientConnection* client = clients_.find_connection(connection)) {
     clients_.record_message(*client, message);

@@ -19,7 +19,7 @@ class MessageRouter {
         client_router_(client_router) {}
 
   /// After an error, the connection must be closed.
-  Result<void> route_message(ConnectionId connection, Message message);
+  Result<void> route_message(ConnectionId connection, Message&& message);
   /// Sends the reason and closes the connection.
   void close_connection(const ConnectionClosure& closure);
   /// Returns true if `connection` was to or from a peer.

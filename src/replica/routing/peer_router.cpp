@@ -23,7 +23,7 @@ bool PeerRouter::route_stream_message(ConnectionId connection, const Message& me
   return true;
 }
 
-Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello& sender, Message message) {
+Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello& sender, Message&& message) {
   if (const auto* batches = std::get_if<StreamBatches>(&message)) {
     replicator_.handle_batches(connection, sender.sender, *batches);
   } else if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
@@ -48,7 +48,7 @@ Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello&
   return {};
 }
 
-void PeerRouter::route_reply(ConnectionId connection, Message message) {
+void PeerRouter::route_reply(ConnectionId connection, Message&& message) {
   StreamSet* streams = replicator_.find_stream_set();
   if (const auto* ack = std::get_if<StreamAck>(&message)) {
     if (streams != nullptr) streams->handle_ack(connection, *ack);

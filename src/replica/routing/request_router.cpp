@@ -19,6 +19,7 @@ Result<void> RequestRouter::route_request(ConnectionId connection, const ClientH
 }
 
 void RequestRouter::serve_queries() {
+  if (queue_.empty()) return;
   queue_.serve_requests([this](ConnectionId connection, const Request& request) {
     return try_start_query(connection, request);
   });

@@ -40,13 +40,15 @@ Result<std::optional<ConnectionClosure>> ClientTable::add_connection(ConnectionI
   if (const auto& identity = hello.sender.identity)
     ++certificate_counts_[{identity->expiry_time, identity->name}];
   const RecentRate rate(now_);
-  connections_.emplace(connection, ClientConnection{std::move(hello), rate, rate, rate});
+  ClientConnection client{rate, rate, rate, /*is_in_use=*/false, hello.is_operator, std::move(hello)};
+  index_[connection] = &connections_.emplace(connection, std::move(client)).first->second;
   return closure;
 }
 
 void ClientTable::remove_connection(ConnectionId connection) {
   const auto entry = connections_.extract(connection);
   if (!entry) return;
+  index_.erase(connection);
   if (const auto& identity = entry.mapped().hello.sender.identity) {
     const auto count = certificate_counts_.find({identity->expiry_time, identity->name});
     if (--count->second == 0) certificate_counts_.erase(count);
@@ -56,10 +58,10 @@ void ClientTable::remove_connection(ConnectionId connection) {
 }
 
 void ClientTable::record_message(ClientConnection& client, const Message& message) {
-  if (std::holds_alternative<WatchTopology>(message)) return;
+  if (holds_any_of<WatchTopology>(message)) return;
   client.is_in_use = true;
   const auto* open = std::get_if<OpenWriter>(&message);
-  if (std::holds_alternative<LeaseRequest>(message) || (open != nullptr && !open->name.empty()))
+  if (holds_any_of<LeaseRequest>(message) || (open != nullptr && !open->name.empty()))
     general_limit_.exempt_client(client.hello);
 }
 
@@ -76,9 +78,15 @@ std::optional<ConnectionId> ClientTable::select_eviction(const SharedLimit& limi
   });
 }
 
-ClientConnection* ClientTable::find_connection(ConnectionId connection) {
-  const auto entry = connections_.find(connection);
-  return entry == connections_.end() ? nullptr : &entry->second;
+void ClientTable::preload_connection(Preloader& preloader, ConnectionId connection) const {
+  Preloader::load_objects(index_);
+  preloader.defer_step([this, connection](Preloader& next) {
+    index_.preload_entry(connection);
+    next.defer_step([this, connection](Preloader& /*third*/) {
+      if (const ClientConnection* client = index_.get_or_default(connection))
+        Preloader::load_prefix(*client, client->is_operator);
+    });
+  });
 }
 
 std::string ClientTable::describe_limit() const {

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/id_map.h"
 #include "replica/log/problem_registry.h"
 #include "replica/log/replica_options.h"
 #include "replica/service/recent_rate.h"
@@ -10,11 +11,12 @@
 namespace rwal {
 
 struct ClientConnection {
-  ClientHello hello;
   RecentRate commit_rate;
   RecentRate write_rate;   ///< In bytes.
   RecentRate read_rate;    ///< In bytes.
   bool is_in_use = false;  ///< It has carried another message than `WatchTopology`.
+  bool is_operator = false;
+  ClientHello hello;
 };
 
 struct ConnectionClosure {
@@ -34,7 +36,11 @@ class ClientTable {
   /// Records what `client` uses its connection for, which decides evictions.
   void record_message(ClientConnection& client, const Message& message);
 
-  [[nodiscard]] ClientConnection* find_connection(ConnectionId connection);
+  void preload_connection(Preloader& preloader, ConnectionId connection) const;
+
+  [[nodiscard]] ClientConnection* find_connection(ConnectionId connection) {
+    return index_.get_or_default(connection);
+  }
   [[nodiscard]] const std::unordered_map<ConnectionId, ClientConnection>& get_connections() const {
     return connections_;
   }
@@ -48,6 +54,7 @@ class ClientTable {
 
   const ReplicaOptions& options_;
   const TimePoint& now_;
+  IdMap<ClientConnection*> index_;  ///< Of `connections_`.
   std::unordered_map<ConnectionId, ClientConnection> connections_;
   std::map<std::pair<int64_t, std::string>, size_t> certificate_counts_;
   SharedLimit general_limit_;

@@ -59,7 +59,9 @@ class IntakeQueue {
   /// Returns true if `pop` would return the commits of a client that uses less than its share, or those of
   /// such a writer of the only waiting client.
   [[nodiscard]] bool has_light_writer() const;
-  [[nodiscard]] bool empty() const { return refusal_times_.empty(); }
+  /// Loads what an empty queue reads.
+  void preload_state() const { Preloader::load_objects(bytes_); }
+  [[nodiscard]] bool empty() const { return bytes_ == 0; }
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
 
  private:

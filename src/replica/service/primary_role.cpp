@@ -38,6 +38,16 @@ void PrimaryRole::record_skipped_ranges() {
   services_->ranges.handle_tick(std::move(connections));
 }
 
+void PrimaryRole::preload_state(Preloader& preloader) const {
+  Preloader::load_presence(services_);
+  preloader.defer_step([this](Preloader& next) {
+    if (!services_) return;
+    Preloader::load_prefix(*this, counters_.confirmed_count);
+    services_->sequencer.preload_state(next);
+    services_->writers.preload_state(next);
+  });
+}
+
 void PrimaryRole::advance_commit_path(Shipper& shipper, bool is_epoch_active) {
   if (services_) services_->writers.apply_reservations();
   if (is_epoch_active) {
@@ -49,7 +59,7 @@ void PrimaryRole::advance_commit_path(Shipper& shipper, bool is_epoch_active) {
   }
   if (services_) {
     services_->writers.queue_arrivals();
-    services_->writers.refuse_overdue_commits(shipper.has_standby_stream());
+    services_->writers.refuse_overdue_commits(shipper.can_replicate());
     services_->sequencer.seal_batch();
   }
   shipper.send_batches(services_ ? services_->sequencer.get_barrier() : 0);

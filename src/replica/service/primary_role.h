@@ -61,6 +61,8 @@ class PrimaryRole final : public RoleListener {
   /// Commits what is replicated, sequences and ships what has arrived, and confirms.
   void advance_commit_path(Shipper& shipper, bool is_epoch_active);
 
+  void preload_state(Preloader& preloader) const;
+
   /// Call it at each tick of an active epoch.
   void record_skipped_ranges();
 

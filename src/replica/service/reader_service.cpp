@@ -134,6 +134,19 @@ void ReaderService::send_batches(bool is_synchronized) {
   }
 }
 
+void ReaderService::preload_state(Preloader& preloader) const {
+  Preloader::load_prefix(*this, subscriptions_);
+  preloader.defer_step([this](Preloader& next) {
+    if (commit_waiters_.empty()) return;
+    const Subscription& subscription = commit_waiters_.front();
+    Preloader::load_objects(subscription, log_.get_state().nodes);
+    next.defer_step([this, &subscription](Preloader& third) {
+      network_.preload_connection(third, subscription.connection);
+      clients_.preload_connection(third, subscription.connection);
+    });
+  });
+}
+
 void ReaderService::set_idle(Subscription& subscription, bool is_idle) {
   if (std::exchange(subscription.idle_lsn, std::nullopt) == commit_lsn_) --idle_count_;
   if (!is_idle || !subscription.omits_idle_keepalives) return;
@@ -160,7 +173,7 @@ Result<void> ReaderService::advance_search(ConnectionId connection, Subscription
 }
 
 SendPriority ReaderService::select_priority() const {
-  return membership_.is_member() || options_.shares_connections ? SendPriority::kBackground
+  return options_.shares_connections || membership_.is_member() ? SendPriority::kBackground
                                                                 : SendPriority::kCommitPath;
 }
 

@@ -35,6 +35,8 @@ class ReaderService {
   /// Runs one round.
   void send_batches(bool is_synchronized);
 
+  void preload_state(Preloader& preloader) const;
+
   /// Returns true if the last round has left work for the next.
   [[nodiscard]] bool has_ready_reader() const { return !ready_.empty(); }
   /// Returns false if `handle_tick` would send nothing, because every reader knows that it is at the tail.
@@ -91,15 +93,15 @@ class ReaderService {
   const LocalLog& log_;
   BatchLoader& loader_;
   ClientTable& clients_;
-  SharedLimit limit_{kMaxReaderCount, /*min_share=*/1};
-  std::map<ConnectionId, Subscription> subscriptions_;
   Queue ready_;
   Queue commit_waiters_;
   Queue output_waiters_;
-  std::unordered_map<BatchLoader::PendingRead, Subscription*> read_waiters_;
   size_t replaying_count_ = 0;
   size_t idle_count_ = 0;  ///< Of the subscriptions whose `idle_lsn` is `commit_lsn_`.
   Lsn commit_lsn_;         ///< At the last round.
+  std::map<ConnectionId, Subscription> subscriptions_;
+  std::unordered_map<BatchLoader::PendingRead, Subscription*> read_waiters_;
+  SharedLimit limit_{kMaxReaderCount, /*min_share=*/1};
 };
 
 }  // namespace rwal

@@ -25,11 +25,26 @@ Sequencer::Sequencer(const ReplicaOptions& options, const TimePoint& now, const 
       log_(log),
       loader_(loader),
       shipper_(shipper),
-
-      tail_(log.compute_tail_state()),
       window_(options.log_budget),
       node_usage_(options.memory_budget != nullptr ? &options.memory_budget->get_uncommitted_pool()
-                                                   : nullptr) {}
+                                                   : nullptr),
+      tail_(log.compute_tail_state()) {}
+
+void Sequencer::preload_state(Preloader& preloader) const {
+  Preloader::load_prefix(*this, tail_.is_archive_overridden);
+  Preloader::load_objects(tail_.archive.points);
+  Preloader::load_presence(trim_time_read_);
+  preloader.defer_step([this](Preloader& /*next*/) { uncommitted_.preload_ends(); });
+}
+
+void Sequencer::preload_commits(Preloader& preloader, uint64_t generation) const {
+  Preloader::load_members(tail_.writers.use_count, tail_.writers.generations);
+  Preloader::load_objects(uncertain_periods_);
+  preloader.defer_step([this, generation](Preloader& next) {
+    tail_.writers.preload_generation(next, generation);
+    builder_.preload_next_entry();
+  });
+}
 
 template <typename Visitor>
 void Sequencer::visit_space_reports(Visitor visit) const {
@@ -99,7 +114,7 @@ void Sequencer::seal_batch() {
     tail_.apply_record(record, options_.max_generation_count);
     builder_.add_control_record(record);
   }
-  const Batch batch = builder_.build(log_.get_end(), shipper_->get_epoch().epoch,
+  const Batch batch = builder_.build(log_.get_end(), shipper_->get_epoch_number(),
                                      log_.get_committed_end().batch_index, unix_time);
   log_.append_batch(batch);
   node_usage_.set_bytes(log_.get_uncommitted_bytes());
@@ -116,15 +131,15 @@ LogPosition Sequencer::find_requested_trim() const {
     }
   };
   extend_trim(retention_.find_requested_trim());
-  for (const auto& [node, stream] : shipper_->get_streams()) {
-    if (const auto& ack = stream.get_ack()) {
+  for (const OutboundStream* stream : shipper_->list_streams()) {
+    if (const auto& ack = stream->get_ack()) {
       extend_trim(ack->space.requested_trim);
       // A follower without space may not have received the record that released its oldest segment.
       if (ack->space.free_bytes < 2 * retention_.get_required_space(SpaceClass::kCommit)) {
         extend_trim(ack->space.oldest_segment_end);
       }
     }
-    extend_trim(stream.get_awaited_trim());
+    extend_trim(stream->get_awaited_trim());
   }
   return end;
 }
@@ -189,7 +204,7 @@ void Sequencer::run_deferred_actions() {
 }
 
 AdmissionLimits Sequencer::get_admission_limits() const {
-  if (!shipper_->has_standby_stream()) return {};
+  if (!shipper_->can_replicate()) return {};
   const uint64_t space_bytes =
       subtract_saturating(estimate_member_space(), retention_.get_required_space(SpaceClass::kCommit)) / 2;
   const auto compute_limit = [&](uint64_t max_bytes) {
@@ -202,8 +217,8 @@ AdmissionLimits Sequencer::get_admission_limits() const {
 
 Result<void> Sequencer::check_log_space(SpaceClass space_class) const {
   uint64_t min_free_bytes = log_.get_storage().free_bytes;
-  for (const auto& [node, stream] : shipper_->get_streams()) {
-    if (const auto& ack = stream.get_ack()) min_free_bytes = std::min(min_free_bytes, ack->space.free_bytes);
+  for (const OutboundStream* stream : shipper_->list_streams()) {
+    if (const auto& ack = stream->get_ack()) min_free_bytes = std::min(min_free_bytes, ack->space.free_bytes);
   }
   if (retention_.has_space_for(space_class, min_free_bytes)) return {};
   Result<void> result;
@@ -262,11 +277,9 @@ void Sequencer::prepare_batch(size_t body_bytes, TimePoint arrival_time) {
 uint64_t Sequencer::estimate_member_space() const {
   uint64_t writable_bytes = estimate_remaining_space(log_.get_storage().get_writable_bytes(),
                                                      log_.get_durable_end(), log_.get_end());
-  for (const auto& [node, stream] : shipper_->get_streams()) {
-    if (const auto& ack = stream.get_ack(); ack && stream.is_standby()) {
-      writable_bytes = std::min(writable_bytes, estimate_remaining_space(ack->space.writable_bytes,
-                                                                         ack->durable_end, log_.get_end()));
-    }
+  if (const StreamAck* ack = shipper_->find_standby_ack()) {
+    writable_bytes = std::min(writable_bytes, estimate_remaining_space(ack->space.writable_bytes,
+                                                                       ack->durable_end, log_.get_end()));
   }
   return subtract_saturating(writable_bytes, estimate_segment_usage(builder_.size(), 1));
 }

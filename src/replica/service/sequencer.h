@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/compact_queue.h"
 #include "replica/log/batch_cursor.h"
 #include "replica/replication/batch_clock.h"
 #include "replica/replication/shipper.h"
@@ -62,6 +63,10 @@ class Sequencer {
   /// Returns the lsn below which a consumer holds more than half of any node's space, or keeps the log full.
   [[nodiscard]] Lsn find_min_checkpoint_lsn() const;
 
+  void preload_state(Preloader& preloader) const;
+  /// Loads what `append_commits` and `seal_batch` use in addition.
+  void preload_commits(Preloader& preloader, uint64_t generation) const;
+
   [[nodiscard]] const BatchClock& get_clock() const { return clock_; }
   [[nodiscard]] const LogState& get_tail_state() const { return tail_; }
   [[nodiscard]] Lsn get_end_lsn() const { return log_.get_end().lsn + builder_.get_commit_count(); }
@@ -114,21 +119,21 @@ class Sequencer {
   BatchLoader& loader_;
   const std::optional<Shipper>& shipper_;
 
-  LogState tail_;
-  UncertainPeriodRecorder uncertain_periods_{now_, clock_, tail_.requests};
   BatchBuilder builder_;
   bool has_time_reset_ = false;  ///< In `builder_`.
   TimePoint arrival_time_;       ///< Of the oldest entry in `builder_`.
   AdmissionWindow window_;
   PoolUsage node_usage_;  ///< The uncommitted bytes.
-  std::deque<UncommittedBatch> uncommitted_;
+  CompactQueue<UncommittedBatch> uncommitted_;
   /// When the disks began to work on `uncommitted_`. A batch's own latency would overstate their rate,
   /// because the flush before it can be almost complete.
   TimePoint drain_start_time_;
-  std::deque<DeferredAction> deferred_;
-  std::optional<TrimTimeRead> trim_time_read_;
   uint64_t barrier_ = 0;
   uint64_t record_count_ = 0;
+  std::deque<DeferredAction> deferred_;
+  LogState tail_;
+  UncertainPeriodRecorder uncertain_periods_{now_, clock_, tail_.requests};
+  std::optional<TrimTimeRead> trim_time_read_;
 };
 
 }  // namespace rwal

@@ -1,6 +1,7 @@
 #include "replica/service/writer_service.h"
 
 #include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "replica/log/names.h"
 #include "replica/service/engine_registry.h"
@@ -94,6 +95,26 @@ Result<void> WriterService::handle_commits(ConnectionId connection, SubmitCommit
     arrivals_.push_back({session->id, std::move(run), now_, refusal_time});
   }
   return {};
+}
+
+void WriterService::preload_state(Preloader& preloader) const {
+  Preloader::load_prefix(*this, reservations_);
+  intake_.preload_state();
+  preloader.defer_step([this](Preloader& next) {
+    unconfirmed_.preload_ends();
+    if (unconfirmed_.empty()) return;
+    next.defer_step(
+        [this](Preloader& third) { network_.preload_connection(third, unconfirmed_.front().connection); });
+  });
+}
+
+void WriterService::preload_commits(Preloader& preloader, const SubmitCommits& commits) const {
+  constexpr size_t kMaxRunCount = 4;
+  preloader.defer_step([this](Preloader& /*next*/) { Preloader::load_next_element(arrivals_); });
+  for (const CommitRun& run : std::span(commits.runs).first(std::min(commits.runs.size(), kMaxRunCount))) {
+    sessions_.preload_session(preloader, run.generation);
+    sequencer_.preload_commits(preloader, run.generation);
+  }
 }
 
 void WriterService::handle_release(ConnectionId connection, const ReleaseWriter& release) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <random>
 #include <unordered_map>
 #include <vector>
@@ -31,10 +30,10 @@ class WriterService final : private MemoryBudget::Intake {
         counters_(counters),
         log_(log),
         sequencer_(sequencer),
-        expiry_(now, sequencer.get_tail_state().writers, options.max_generation_count),
         reservations_(options.max_intake_bytes / 4),
         intake_(options.max_intake_bytes,
                 options.memory_budget != nullptr ? &options.memory_budget->get_intake_pool() : nullptr),
+        expiry_(now, sequencer.get_tail_state().writers, options.max_generation_count),
         random_(options.random_seed + log.get_end().epoch.value) {
     if (options_.memory_budget != nullptr) options_.memory_budget->add_intake(*this);
   }
@@ -60,6 +59,10 @@ class WriterService final : private MemoryBudget::Intake {
   void refuse_overdue_commits(bool has_standby);
   /// Tells every writer that this node is no longer the primary.
   void end_writers(const Error& reason);
+
+  void preload_state(Preloader& preloader) const;
+  /// Loads what `handle_commits` and `sequence_commits` use in addition.
+  void preload_commits(Preloader& preloader, const SubmitCommits& commits) const;
 
   /// Returns when `refuse_overdue_commits` or `apply_reservations` may next have work.
   [[nodiscard]] TimePoint get_refusal_time() const {
@@ -113,14 +116,14 @@ class WriterService final : private MemoryBudget::Intake {
   CommitCounters& counters_;
   const LocalLog& log_;
   Sequencer& sequencer_;
-  WriterSessions sessions_;
-  GenerationExpiry expiry_;
   /// The runs of the current round. They enter `intake_` only if they have to wait.
   std::vector<QueuedCommits> arrivals_;
+  CompactQueue<UnconfirmedRun> unconfirmed_;
   PrefixReservations reservations_;
   IntakeQueue intake_;
+  WriterSessions sessions_;
+  GenerationExpiry expiry_;
   std::mt19937_64 random_;
-  std::deque<UnconfirmedRun> unconfirmed_;
 };
 
 }  // namespace rwal

@@ -61,9 +61,14 @@ WriterSessions::Session* WriterSessions::find_by_token(ConnectionId connection, 
   return entry == sessions_.end() ? nullptr : &entry->second;
 }
 
-WriterSessions::Session* WriterSessions::find_by_generation(uint64_t generation) const {
-  const auto entry = sessions_by_generation_.find(generation);
-  return entry == sessions_by_generation_.end() ? nullptr : entry->second;
+void WriterSessions::preload_session(Preloader& preloader, uint64_t generation) const {
+  Preloader::load_objects(sessions_by_generation_);
+  preloader.defer_step([this, generation](Preloader& next) {
+    sessions_by_generation_.preload_entry(generation);
+    next.defer_step([this, generation](Preloader& /*third*/) {
+      if (const Session* session = find_by_generation(generation)) Preloader::load_objects(*session);
+    });
+  });
 }
 
 WriterSessions::Session* WriterSessions::find_by_connection(ConnectionId connection) {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <map>
 #include <unordered_map>
 
+#include "base/id_map.h"
 #include "replica/service/intake_queue.h"
 
 namespace rwal {
@@ -38,8 +38,12 @@ class WriterSessions {
   /// Zero ends the current generation.
   void set_generation(Session& session, uint64_t generation);
 
+  void preload_session(Preloader& preloader, uint64_t generation) const;
+
   [[nodiscard]] Session* find_by_token(ConnectionId connection, uint64_t open_token);
-  [[nodiscard]] Session* find_by_generation(uint64_t generation) const;
+  [[nodiscard]] Session* find_by_generation(uint64_t generation) const {
+    return sessions_by_generation_.get_or_default(generation);
+  }
   /// Returns any session of `connection`, or null.
   [[nodiscard]] Session* find_by_connection(ConnectionId connection);
   [[nodiscard]] std::vector<ConnectionId> list_connections() const;
@@ -69,7 +73,7 @@ class WriterSessions {
   std::unordered_map<uint64_t, ClientWriters> clients_;
   std::set<std::pair<size_t, uint64_t>> clients_by_count_;  ///< The session count and the id of each client.
   std::map<std::pair<ConnectionId, uint64_t>, Session> sessions_;
-  boost::unordered_flat_map<uint64_t, Session*> sessions_by_generation_;
+  IdMap<Session*> sessions_by_generation_;
   uint64_t last_id_ = 0;
 };
 
