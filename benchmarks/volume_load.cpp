@@ -40,6 +40,9 @@ class TimedFile final : public File {
     device_.unsynced_count += writes.size();
     return file_->write_ranges(writes);
   }
+  Result<bool> allocate_range(uint64_t offset, uint64_t size) override {
+    return file_->allocate_range(offset, size);
+  }
   Result<void> sync() override {
     device_.now +=
         500us + Duration(device_.unsynced_bytes) + 10us * subtract_saturating(device_.unsynced_count, 1);
@@ -251,7 +254,7 @@ class VolumeLoadCommand : public Command {
   Result<void> flush_volume(const SimulatedDevice& device) {
     const Duration start_time = read_thread_cpu_time();
     volume_->submit_commands(commands_);
-    RWAL_ASSIGN_OR_RETURN(FlushResult result, volume_->flush({max_flush_bytes_, 3 * max_flush_bytes_ / 8}));
+    RWAL_ASSIGN_OR_RETURN(FlushResult result, volume_->flush({max_flush_bytes_, max_flush_bytes_ / 4}));
     cpu_time_ += read_thread_cpu_time() - start_time;
     commands_.clear();
     growth_bytes_ += result.growth_bytes;

@@ -14,8 +14,8 @@ from functools import partial
 
 from deployment import NODES, Deployment, JsonObject, wait_until
 from many_logs import append_to_log, create_logs, wait_for_logs
-from measurements import (REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics, start_reference_cluster,
-                          summarize_load)
+from measurements import (NORMAL_RATE, REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics,
+                          start_reference_cluster, summarize_load)
 from node_metrics import read_node_metrics
 
 LOG_COUNT = 250
@@ -87,6 +87,17 @@ def measure_bulk_log(options: MeasurementOptions, checkpoint_interval: str) -> M
         bulk_load = start_bulk_load(deployment, f"--checkpoint-interval={checkpoint_interval}")
         time.sleep(options.get_seconds(15))
         return summarize_zipf_load(stop_load(load)) | summarize_bulk_load(stop_load(bulk_load))
+
+
+def measure_initial_log(options: MeasurementOptions) -> Metrics:
+    """The initial log has normal traffic. Its flushes take turns with those of the volume."""
+    with start_shared_cluster(options) as deployment:
+        load = start_zipf_load(deployment, options)
+        report = json.loads(deployment.run_command(
+            "bench", "--json", "--writers=64", "--connections=2", f"--rate={options.scale_value(NORMAL_RATE)}",
+            f"--duration={options.get_seconds(10)}s"))
+        initial_metrics = {f"initial_{name}": value for name, value in summarize_load(report).items()}
+        return summarize_zipf_load(stop_load(load)) | initial_metrics
 
 
 def measure_held_logs(options: MeasurementOptions) -> Metrics:
@@ -161,6 +172,7 @@ def measure_drain(options: MeasurementOptions) -> Metrics:
 CASES: dict[str, Case] = {
     "volume-bulk": {"saturate": partial(measure_bulk_log, checkpoint_interval="2s"),
                     "fill": partial(measure_bulk_log, checkpoint_interval="0s")},
+    "volume-initial-log": measure_initial_log,
     "volume-held-logs": measure_held_logs,
     "volume-restart": {"idle": partial(measure_restart, has_load=False),
                        "load": partial(measure_restart, has_load=True)},

@@ -29,7 +29,7 @@ class DiskModel::ModelledFile final : public File {
   Result<void> write_ranges(std::span<const FileWrite> writes) override {
     return model_.write_ranges(*file_, writes);
   }
-  Result<void> allocate_range(uint64_t offset, uint64_t size) override {
+  Result<bool> allocate_range(uint64_t offset, uint64_t size) override {
     return file_->allocate_range(offset, size);
   }
   Result<void> sync() override { return model_.sync(*file_); }

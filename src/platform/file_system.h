@@ -55,9 +55,9 @@ class File {
   /// Executes `writes`, which do not overlap, in any order. Until a later `sync` has returned, a power loss
   /// can drop or tear any of them.
   virtual Result<void> write_ranges(std::span<const FileWrite> writes) = 0;
-  /// Prepares a write beyond the file's end, so that it excludes the writes of other threads only briefly.
-  /// May extend the file.
-  virtual Result<void> allocate_range(uint64_t /*offset*/, uint64_t /*size*/) { return {}; }
+  /// Extends the file with zeros, without writing them. Returns false if the file system cannot do that. A
+  /// sync after the first write to each block takes longer.
+  virtual Result<bool> allocate_range(uint64_t /*offset*/, uint64_t /*size*/) { return false; }
   /// Makes the completed writes of all threads, and the file's size, durable.
   virtual Result<void> sync() = 0;
   virtual Result<uint64_t> get_size() = 0;

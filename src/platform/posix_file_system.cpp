@@ -90,18 +90,18 @@ class PosixFile final : public File {
     return {};
   }
 
-  Result<void> allocate_range(uint64_t offset, uint64_t size) override {
+  Result<bool> allocate_range(uint64_t offset, uint64_t size) override {
     // tmpfs holds the inode's lock while it allocates the pages of one call.
     const uint64_t step_bytes = is_in_memory_ ? kAllocationStepBytes : size;
     for (uint64_t done = 0; done < size; done += step_bytes) {
       if (fallocate(descriptor_, 0, static_cast<off_t>(offset + done),
                     static_cast<off_t>(std::min(step_bytes, size - done))) == 0)
         continue;
-      if (errno == EOPNOTSUPP || errno == EINTR) return {};
+      if (errno == EOPNOTSUPP || errno == EINTR) return false;
       return make_system_error("allocate space for", path_);
     }
     if (is_in_memory_) touch_pages(offset, size);
-    return {};
+    return true;
   }
 
   /// tmpfs has no device to bypass, and some file systems reject O_DIRECT. Writes are durable without it.
@@ -157,7 +157,7 @@ class PosixFile final : public File {
   static constexpr uint64_t kAllocationStepBytes = 128 * kKiB;
 
   /// A virtual machine's first access to a page can take tens of microseconds. A write would hold the inode's
-  /// lock meanwhile, and a page fault does not. After a failure the write touches the pages.
+  /// lock meanwhile, and a page fault does not. After a failure the first write touches the pages.
   void touch_pages(uint64_t offset, uint64_t size) const {
     void* pages = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_, static_cast<off_t>(offset));
     if (pages == MAP_FAILED) return;

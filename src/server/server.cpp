@@ -55,9 +55,10 @@ class Server final : private ReplicaObserver {
         transport_(std::move(resources.transport)),
         disk_(std::move(resources.data_directory), config.disk_model.flush_delay,
               config.disk_model.bandwidth),
-        storage_(driver_, logger, metrics_),
+        space_(config.node_budget),
+        storage_(driver_, logger, metrics_, space_),
         volume_(disk_, {.node_budget = get_node_budget(config), .random_seed = generate_random_seed()},
-                driver_, logger, metrics_),
+                driver_, logger, metrics_, space_),
         catalog_({resources.etcd, config.get_cluster_name()}, disk_, resources.archive.get(), options_.log_id,
                  driver_, logger),
         metadata_(std::move(resources.etcd), resources.archive.get(), driver_),
@@ -191,6 +192,7 @@ class Server final : private ReplicaObserver {
   const std::unique_ptr<Transport> transport_;
   NodeMetrics metrics_;
   DiskModel disk_;
+  NodeSpace space_;
   StorageService storage_;
   VolumeService volume_;
   CatalogService catalog_;

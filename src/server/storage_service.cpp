@@ -11,12 +11,21 @@ using Clock = std::chrono::steady_clock;
 
 Result<void> StorageService::recover_log(FileSystem& files, const LogStoreOptions& options) {
   RWAL_ASSIGN_OR_RETURN(store_, LogStore::open(files, options, driver_.get_recovery_handler()));
+  options_ = options;
+  // The volume opens next, and must know the size of these files.
+  maintenance_state_ = get_state();
   return {};
+}
+
+StorageState StorageService::get_state() const {
+  StorageState state = store_->get_state();
+  space_.limit_initial_log(state, options_.log_budget, options_.reserve.min_free_bytes);
+  return state;
 }
 
 void StorageService::start_node() {
   driver_.post_event([this](Node& node) {
-    node.handle_store_opened(kInitialReplicaId, OpenedStore{store_->get_state(), store_->get_tail_damage()});
+    node.handle_store_opened(kInitialReplicaId, OpenedStore{get_state(), store_->get_tail_damage()});
   });
 }
 
@@ -51,7 +60,10 @@ void StorageService::repair_range(const DamagedRange& range, std::vector<Batch> 
 
 void StorageService::prewrite_segment(uint64_t max_bytes) {
   maintenance_thread_.submit_task([this, max_bytes] {
-    const Result<bool> has_prewritten = store_->prepare_step(max_bytes);
+    // The volume may have taken the space since the replica's last state.
+    const StorageState state = get_state();
+    const Result<bool> has_prewritten =
+        state.has_unprepared_segment || state.needs_compaction ? store_->prepare_step(max_bytes) : false;
     if (!has_prewritten)
       logger_.exit_process(EXIT_FAILURE, "cannot prewrite a segment: " + has_prewritten.error().message);
     report_maintenance_result(*has_prewritten);
@@ -68,7 +80,7 @@ void StorageService::scrub_extent() {
 
 void StorageService::report_maintenance_result(bool has_prewritten) {
   // A report makes a follower send an acknowledgment.
-  if (StorageState state = store_->get_state(); state != maintenance_state_) {
+  if (StorageState state = get_state(); state != maintenance_state_) {
     maintenance_state_ = std::move(state);
     report_progress(0);
   }
@@ -92,14 +104,14 @@ size_t StorageService::execute_commands(std::span<StorageCommand> commands) {
     logger_.exit_process(EXIT_FAILURE, "cannot write the log: " + command_count.error().message);
   const TimePoint end_time = Clock::now();
   if (is_tracing()) {
-    const uint64_t durable_lsn = store_->get_state().durable_end.lsn.value;
+    const uint64_t durable_lsn = get_state().durable_end.lsn.value;
     record_trace_event(TracePoint::kFlushStarted, start_time, durable_lsn);
     record_trace_event(TracePoint::kFlushEnded, end_time, durable_lsn);
   }
   driver_.post_event(kInitialReplicaId, [=, this, count = *command_count](Replica& node) {
     record_flush(count, start_time, end_time);
     predictor_.record_completion(count, end_time - start_time, end_time);
-    node.handle_storage_progress(count, store_->get_state(), end_time - start_time);
+    node.handle_storage_progress(count, get_state(), end_time - start_time);
   });
   return *command_count;
 }
@@ -114,7 +126,7 @@ void StorageService::record_flush(size_t command_count, TimePoint start_time, Ti
 void StorageService::report_progress(uint64_t command_count) {
   // Taking the state on the node's loop keeps the states of different threads in order.
   driver_.post_event(kInitialReplicaId, [this, command_count](Replica& node) {
-    node.handle_storage_progress(command_count, store_->get_state());
+    node.handle_storage_progress(command_count, get_state());
   });
 }
 

@@ -8,6 +8,7 @@
 #include "server/logger.h"
 #include "server/metrics.h"
 #include "server/node_driver.h"
+#include "server/node_space.h"
 #include "server/worker_thread.h"
 #include "storage/log/log_store.h"
 
@@ -17,8 +18,8 @@ namespace rwal {
 /// A failed write or sync of the log ends the process.
 class StorageService final : public DiskPort {
  public:
-  StorageService(NodeDriver& driver, Logger& logger, NodeMetrics& metrics)
-      : driver_(driver), logger_(logger), metrics_(metrics) {}
+  StorageService(NodeDriver& driver, Logger& logger, NodeMetrics& metrics, NodeSpace& space)
+      : driver_(driver), logger_(logger), metrics_(metrics), space_(space) {}
 
   /// Opens the store and replays it into the node. This and `start_node` precede all other calls.
   Result<void> recover_log(FileSystem& files, const LogStoreOptions& options);
@@ -36,6 +37,8 @@ class StorageService final : public DiskPort {
   void scrub_extent() override;
 
  private:
+  /// Returns the store's state within the node's budget. Thread-safe.
+  [[nodiscard]] StorageState get_state() const;
   size_t execute_commands(std::span<StorageCommand> commands);
   /// Only on the node's loop.
   void record_flush(size_t command_count, TimePoint start_time, TimePoint end_time);
@@ -45,6 +48,8 @@ class StorageService final : public DiskPort {
   NodeDriver& driver_;
   Logger& logger_;
   NodeMetrics& metrics_;
+  NodeSpace& space_;
+  LogStoreOptions options_;
   std::deque<TimePoint> submission_times_;  ///< One for each incomplete command. Only for the node's loop.
   std::unique_ptr<LogStore> store_;
   FlushPredictor predictor_;

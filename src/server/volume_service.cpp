@@ -15,8 +15,8 @@ constexpr Duration kVolumeCheckpointInterval = std::chrono::minutes(1);
 FlushLimits derive_flush_limits(Duration small_flush_duration, Duration flush_period) {
   // The fixed cost of such a flush is a fifth of its time, at 1000 MB/s.
   const uint64_t max_bytes = std::clamp<uint64_t>(4 * small_flush_duration.count(), 2 * kMiB, 16 * kMiB);
-  // A log keeps 400 MB/s even if a lack of CPU time delays the flushes.
-  return {max_bytes, std::max<uint64_t>(3 * max_bytes / 8, 2 * flush_period.count() / 5)};
+  // A log keeps 300 MB/s even if a lack of CPU time delays the flushes.
+  return {max_bytes, std::max<uint64_t>(max_bytes / 4, 3 * flush_period.count() / 10)};
 }
 
 }  // namespace
@@ -51,8 +51,8 @@ class VolumeService::StorePort final : public DiskPort {
 };
 
 VolumeService::VolumeService(FileSystem& files, const VolumeOptions& options, NodeDriver& driver,
-                             Logger& logger, NodeMetrics& metrics)
-    : files_(files), options_(options), driver_(driver), logger_(logger), metrics_(metrics) {}
+                             Logger& logger, NodeMetrics& metrics, NodeSpace& space)
+    : files_(files), options_(options), driver_(driver), logger_(logger), metrics_(metrics), space_(space) {}
 
 VolumeService::~VolumeService() {
   {
@@ -176,6 +176,8 @@ void VolumeService::read_batches(ReplicaId replica, uint64_t read_id, ReadReques
 Result<void> VolumeService::open_volume() {
   if (volume_) return {};
   RWAL_ASSIGN_OR_RETURN(volume_, Volume::open(files_, options_));
+  volume_->limit_file(space_.get_max_volume_bytes());
+  space_.set_volume_bytes(volume_->get_file_bytes());
   maintenance_thread_ = start_thread(
       "rwal-vol-maint", [this] { run_maintenance(); }, Urgency::kBackground);
   return {};
@@ -266,7 +268,9 @@ void VolumeService::scrub_volume() {
 }
 
 bool VolumeService::grow_volume() {
+  volume_->limit_file(space_.get_max_volume_bytes());
   const Result<bool> has_grown = volume_->grow_file();
+  space_.set_volume_bytes(volume_->get_file_bytes());
   if (!has_grown)
     logger_.exit_process(EXIT_FAILURE, "cannot prewrite the volume: " + has_grown.error().message);
   if (!*has_grown) {

@@ -7,6 +7,7 @@
 #include "server/logger.h"
 #include "server/metrics.h"
 #include "server/node_driver.h"
+#include "server/node_space.h"
 #include "storage/volume/volume.h"
 
 namespace rwal {
@@ -16,7 +17,7 @@ namespace rwal {
 class VolumeService final : public VolumePort {
  public:
   VolumeService(FileSystem& files, const VolumeOptions& options, NodeDriver& driver, Logger& logger,
-                NodeMetrics& metrics);
+                NodeMetrics& metrics, NodeSpace& space);
   ~VolumeService() override;
 
   /// Opens the volume if the directory has one. Precedes all other calls.
@@ -70,6 +71,7 @@ class VolumeService final : public VolumePort {
   NodeDriver& driver_;
   Logger& logger_;
   NodeMetrics& metrics_;
+  NodeSpace& space_;
   VolumeContents initial_contents_;
   std::unique_ptr<Volume> volume_;  ///< Set once, before any other thread uses it.
 

@@ -263,9 +263,12 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool n
       priority == ReadPriority::kCommitPath
           ? kWindowBytes
           : std::clamp(kTicksPerSpareWindow * bytes_per_tick_, kTransferBytes, kWindowBytes);
+  // The grants of a volume bound the windows of all its logs together.
+  const uint64_t granted_bytes =
+      options_.shares_connections ? std::max(ack_->space.writable_bytes, kTransferBytes) : kWindowBytes;
   const uint64_t end_offset =
       std::min(sent_end_.offset + std::clamp(bytes_per_tick_, kMinMessageBytes, kTransferBytes),
-               ack_->durable_end.offset + window_bytes);
+               ack_->durable_end.offset + std::min(window_bytes, granted_bytes));
   while (sent_end_.offset < end_offset && now_ >= read_retry_time_) {
     const auto batch = cursor_->peek_batch(is_standby_ ? log_.get_end() : log_.get_committed_end(), priority);
     if (!batch && batch.error().code == ErrorCode::kTrimmed && !is_relay_) {

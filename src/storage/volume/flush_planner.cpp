@@ -327,7 +327,7 @@ void Volume::FlushPlanner::complete_flush(FlushResult& result) {
 
 void Volume::FlushPlanner::complete_turn(const Turn& turn) {
   StoreSession& session = *turn.session;
-  volume_.space_.raise_grant(session.account, session.store, session.pending_bytes);
+  volume_.space_.raise_grant(session.account, session.store, session.pending_bytes, volume_.queue_.size());
   session.pending_bytes -= turn.batch_bytes;
   session.flush_count += turn.batch_bytes > 0 ? 1 : 0;
   session.is_snapshot_damaged &=

@@ -13,6 +13,9 @@ constexpr uint64_t kControlReserveBytes = 9 * kSharedSpaceUnitBytes / 2 + 2 * kB
 constexpr uint64_t kReleaseReserveBytes = 3 * kSharedSpaceUnitBytes / 2 + 2 * kBlockBytes;
 constexpr uint64_t kMinBaseGrantBytes = 384 * kKiB;
 constexpr uint64_t kMaxBaseGrantBytes = kMiB;
+/// For all grants beyond the base grants. A sender's window is within the grant, so this bounds the memory
+/// for batches that wait for a flush.
+constexpr uint64_t kMaxBurstBytes = 256 * kMiB;
 /// Below this, a volume with commits grows only slowly.
 constexpr double kFastGrowthUrgency = 0.625;
 /// A sender counts the bytes in flight twice.
@@ -40,6 +43,11 @@ SpaceManager::SpaceManager(const VolumeLayout& layout, uint64_t node_budget, con
       node_budget_(node_budget),
       max_extent_count_(layout.get_extent_count(node_budget)),
       snapshot_reserve_count_(layout.count_extents(std::min(20 * kMiB, node_budget / 64))) {}
+
+bool SpaceManager::set_max_file_bytes(uint64_t byte_count) {
+  const uint64_t count = layout_.get_extent_count(byte_count);
+  return std::exchange(max_extent_count_, count) != count;
+}
 
 void SpaceManager::measure_table(const VolumeTable& table) {
   // A blocking checkpoint can replace one in progress, and the table grows between two calls.
@@ -87,7 +95,8 @@ void SpaceManager::charge_extents(SpaceAccount& account, uint64_t count) {
   granted_count_ -= count;
 }
 
-void SpaceManager::raise_grant(SpaceAccount& account, const StoreState& store, uint64_t demand_bytes) {
+void SpaceManager::raise_grant(SpaceAccount& account, const StoreState& store, uint64_t demand_bytes,
+                               uint64_t busy_store_count) {
   // Enough for the flushes of some tens of milliseconds, so that the grant grows faster than any load.
   constexpr uint64_t kDemandMultiple = 32;
   if (account.granted_count >= base_grant_count_ && kDemandMultiple * demand_bytes < layout_.extent_bytes)
@@ -96,9 +105,12 @@ void SpaceManager::raise_grant(SpaceAccount& account, const StoreState& store, u
       std::max(get_max_catch_up_bytes(account, store), kControlReserveBytes + kBlockBytes));
   const uint64_t base_count = std::min(base_grant_count_, max_count);
   const uint64_t ungranted_count = get_ungranted_count();
+  const uint64_t max_burst_count =
+      std::max(get_free_burst_count() + subtract_saturating(account.granted_count, base_grant_count_),
+               kMaxBurstBytes / layout_.extent_bytes / busy_store_count);
   // When extents are scarce, the largest grants stop growing first.
   const uint64_t burst_count =
-      std::min({std::min(kDemandMultiple * demand_bytes, 128 * kMiB) / layout_.extent_bytes,
+      std::min({std::min(kDemandMultiple * demand_bytes, 64 * kMiB) / layout_.extent_bytes, max_burst_count,
                 max_count - base_count, ungranted_count});
 
   const uint64_t missing_count = subtract_saturating(base_count + burst_count, account.granted_count);
@@ -113,7 +125,7 @@ void SpaceManager::raise_grant(SpaceAccount& account, const StoreState& store, u
 
 void SpaceManager::reduce_grant(SpaceAccount& account) {
   const bool can_grow = !is_file_system_full_ && extent_count_ < max_extent_count_;
-  if (!can_grow && get_ungranted_count() < granted_count_ / 4)
+  if ((!can_grow && get_ungranted_count() < granted_count_ / 4) || get_free_burst_count() == 0)
     charge_extents(account, subtract_saturating(account.granted_count, base_grant_count_));
 }
 
@@ -141,19 +153,15 @@ void SpaceManager::describe_space(const SpaceAccount& account, const StoreState&
       used_bytes > trim_threshold_bytes_ ? used_bytes - trim_threshold_bytes_ / 2 : 0;
 }
 
-GrowthStep SpaceManager::select_growth_step(VolumeLoad load) const {
-  constexpr uint64_t kMinStepBytes = 128 * kKiB;
+GrowthStep SpaceManager::select_growth_step(bool is_busy) const {
   const double urgency = get_growth_urgency();
   // On a full file system, the attempt shows when it has space again.
   if (urgency == 0 && !is_file_system_full_) return {};
-  if (load == VolumeLoad::kIdle) return {GrowthPace::kFast, kMiB};
+  if (!is_busy) return {GrowthPace::kFast, kMiB};
   // No trim can provide the target in a file that is still smaller.
-  const bool is_file_small = extent_count_ < get_target_ungranted_count();
-  if (urgency < kFastGrowthUrgency && !is_file_small) return {GrowthPace::kSlow, 2 * kMinStepBytes};
-  if (load == VolumeLoad::kBackground) return {GrowthPace::kFast, 2 * kMiB};
-  const double fraction = std::max(0.0, urgency - kFastGrowthUrgency) / (1 - kFastGrowthUrgency);
-  return {GrowthPace::kFast, std::clamp(round_up_to_block(static_cast<uint64_t>(fraction * fraction * kMiB)),
-                                        kMinStepBytes, kMiB / 2)};
+  if (urgency < kFastGrowthUrgency && extent_count_ >= get_target_ungranted_count())
+    return {GrowthPace::kSlow, 256 * kKiB, /*allocates=*/true};
+  return {GrowthPace::kFast, 2 * kMiB, /*allocates=*/true};
 }
 
 uint64_t SpaceManager::get_target_ungranted_count() const {
@@ -174,6 +182,11 @@ double SpaceManager::get_growth_urgency() const {
 
 uint64_t SpaceManager::get_ungranted_count() const {
   return subtract_saturating(get_snapshot_available_count(), snapshot_reserve_count_ + granted_count_);
+}
+
+uint64_t SpaceManager::get_free_burst_count() const {
+  return subtract_saturating(kMaxBurstBytes / layout_.extent_bytes + store_count_ * base_grant_count_,
+                             granted_count_);
 }
 
 uint64_t SpaceManager::get_shared_bytes() const {

@@ -19,12 +19,11 @@ enum class GrowthPace : uint8_t {
   kFast,  ///< One step for each flush.
 };
 
-/// What the recent flushes contained.
-enum class VolumeLoad : uint8_t { kIdle, kBackground, kCommits };
-
 struct GrowthStep {
   GrowthPace pace = GrowthPace::kNone;
   uint64_t byte_count = 0;
+  /// Uses `File::allocate_range`. A fast step then writes no zeros, which would double the disk's load.
+  bool allocates = false;
 };
 
 /// What one open store may use.
@@ -43,6 +42,9 @@ class SpaceManager {
   SpaceManager(const VolumeLayout& layout, uint64_t node_budget, const ExtentAllocator& allocator);
 
   void set_extent_count(uint64_t count) { extent_count_ = count; }
+  /// Returns true if that changes the limit.
+  bool set_max_file_bytes(uint64_t byte_count);
+  [[nodiscard]] uint64_t get_max_file_bytes() const { return layout_.get_extent_offset(max_extent_count_); }
   void set_file_system_full(bool is_full) { is_file_system_full_ = is_full; }
   /// Reserves the space of the next checkpoints, and the smallest grant of each store.
   void measure_table(const VolumeTable& table);
@@ -54,8 +56,10 @@ class SpaceManager {
   /// A snapshot releases space, so it may use a reserve.
   [[nodiscard]] uint64_t get_snapshot_available_count() const;
   void charge_extents(SpaceAccount& account, uint64_t count);
-  /// Raises the grant for a store that has `demand_bytes` to write in one flush.
-  void raise_grant(SpaceAccount& account, const StoreState& store, uint64_t demand_bytes);
+  /// Raises the grant for a store that has `demand_bytes` to write in one flush, as one of
+  /// `busy_store_count`.
+  void raise_grant(SpaceAccount& account, const StoreState& store, uint64_t demand_bytes = 0,
+                   uint64_t busy_store_count = 1);
   /// Takes back what an idle store has beyond the base grant, if other stores may need it.
   void reduce_grant(SpaceAccount& account);
   void close_account(SpaceAccount& account) { charge_extents(account, account.granted_count); }
@@ -66,12 +70,14 @@ class SpaceManager {
     return account.granted_count >= base_grant_count_;
   }
 
-  /// Returns the next prewrite. Beside commits it is as small as the need allows.
-  [[nodiscard]] GrowthStep select_growth_step(VolumeLoad load) const;
+  /// `is_busy` is true if the recent flushes had commits.
+  [[nodiscard]] GrowthStep select_growth_step(bool is_busy) const;
   [[nodiscard]] bool has_ungranted_extent() const { return get_ungranted_count() > base_grant_count_; }
 
  private:
   [[nodiscard]] uint64_t get_ungranted_count() const;
+  /// Returns how many more extents may be granted beyond the base grants.
+  [[nodiscard]] uint64_t get_free_burst_count() const;
   /// The file grows while fewer extents are ungranted.
   [[nodiscard]] uint64_t get_target_ungranted_count() const;
   /// Returns the missing fraction of that target, or 0 if the file has its largest size.
@@ -86,7 +92,7 @@ class SpaceManager {
   const VolumeLayout& layout_;
   const ExtentAllocator& allocator_;
   const uint64_t node_budget_;
-  const uint64_t max_extent_count_;
+  uint64_t max_extent_count_;
   const uint64_t snapshot_reserve_count_;
   uint64_t extent_count_ = 0;
   bool is_file_system_full_ = false;

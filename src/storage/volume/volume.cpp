@@ -135,7 +135,7 @@ OpenedStore Volume::start_store(StoreHandle handle) {
   const std::lock_guard lock(mutex_);
   StoreSession& session = *sessions_.at(handle);
   session.is_started = true;
-  space_.raise_grant(session.account, session.store, 0);
+  space_.raise_grant(session.account, session.store);
   std::optional<TailDamage> tail_damage = session.store.tail_damage;
   if (session.unrecovered_tail) tail_damage = {session.unrecovered_tail->commit_batch_index};
   return {create_state(session), tail_damage};
@@ -246,28 +246,40 @@ VolumeProperties Volume::get_properties() const {
 
 bool Volume::needs_growth() const {
   const std::lock_guard lock(mutex_);
-  return space_.select_growth_step(VolumeLoad::kIdle).byte_count > 0;
+  return space_.select_growth_step(/*is_busy=*/false).byte_count > 0;
+}
+
+uint64_t Volume::get_file_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return file_bytes_;
+}
+
+void Volume::limit_file(uint64_t max_bytes) {
+  const std::lock_guard lock(mutex_);
+  has_new_work_ |= space_.set_max_file_bytes(std::min(max_bytes, options_.node_budget));
 }
 
 Result<bool> Volume::grow_file() {
   std::unique_lock lock(mutex_);
-  const VolumeLoad load = get_load();
+  const GrowthStep step = space_.select_growth_step(is_busy());
   const uint64_t offset = file_bytes_;
-  const uint64_t max_file_bytes = layout_.get_extent_offset(layout_.get_extent_count(options_.node_budget));
-  const uint64_t size =
-      std::min(space_.select_growth_step(load).byte_count, subtract_saturating(max_file_bytes, offset));
+  const uint64_t size = std::min(step.byte_count, subtract_saturating(space_.get_max_file_bytes(), offset));
   if (size == 0) return true;
   lock.unlock();
-  // The content does not matter. The write allocates the blocks, so that no flush finds the file system full.
-  const FileWrite write = create_zero_write(offset, size);
-  Result<void> result = load == VolumeLoad::kCommits ? file_->allocate_range(offset, size) : Result<void>();
-  if (result) result = file_->write_ranges({&write, 1});
+  // Either call allocates the blocks, so that no flush finds the file system full. Their content does not
+  // matter.
+  Result<bool> result = step.allocates ? file_->allocate_range(offset, size) : false;
+  const bool prewrites = result && (!*result || step.pace == GrowthPace::kSlow);
+  if (prewrites) {
+    const FileWrite write = create_zero_write(offset, size);
+    result = file_->write_ranges({&write, 1}).map([] { return true; });
+  }
   if (!result && result.error().code != ErrorCode::kNoSpace) return make_error(result.error());
   lock.lock();
   space_.set_file_system_full(!result);
   has_new_work_ = true;
   if (!result) return false;
-  unsynced_growth_bytes_ += size;
+  unsynced_growth_bytes_ += prewrites ? size : 0;
   file_bytes_ += size;
   const uint64_t extent_count = layout_.get_extent_count(file_bytes_);
   for (uint64_t extent = layout_.get_extent_count(offset); extent < extent_count; ++extent)
@@ -296,11 +308,10 @@ void Volume::queue_session(StoreSession& session) {
   has_new_work_ = true;
 }
 
-VolumeLoad Volume::get_load() const {
+bool Volume::is_busy() const {
   constexpr uint64_t kBusyFlushCount = 64;
-  if (append_flush_number_ == 0 || journal_.get_end().flush_number - append_flush_number_ >= kBusyFlushCount)
-    return VolumeLoad::kIdle;
-  return shares_.has_recent_commits() ? VolumeLoad::kCommits : VolumeLoad::kBackground;
+  return append_flush_number_ != 0 &&
+         journal_.get_end().flush_number - append_flush_number_ < kBusyFlushCount;
 }
 
 void Volume::request_report(StoreSession& session) {
@@ -326,7 +337,7 @@ void Volume::review_space() {
   StorageState space;
   for (const auto& [number, session] : store_sessions_) {
     if (!session->is_started) continue;
-    space_.raise_grant(session->account, session->store, 0);
+    space_.raise_grant(session->account, session->store);
     space_.describe_space(session->account, session->store, space);
     if (is_space_change_relevant(session->reported_space, space)) request_report(*session);
   }

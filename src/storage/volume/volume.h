@@ -98,7 +98,10 @@ class Volume {
   // Maintenance.
 
   [[nodiscard]] bool needs_growth() const;
-  /// Prewrites one step, which the next flush makes durable. Returns false if the file system is full.
+  [[nodiscard]] uint64_t get_file_bytes() const;
+  /// Has the volume use at most `max_bytes` of its `node_budget`, because other files take the rest.
+  void limit_file(uint64_t max_bytes);
+  /// Adds one step, which the next flush makes durable. Returns false if the file system is full.
   Result<bool> grow_file();
   /// Verifies the next chunk or snapshot of the open stores, in a cycle.
   Result<void> scrub_step();
@@ -137,7 +140,7 @@ class Volume {
   /// Has the next flush report the whole state.
   void request_report(StoreSession& session);
   void queue_report(StoreSession& session);
-  [[nodiscard]] VolumeLoad get_load() const;
+  [[nodiscard]] bool is_busy() const;
   void review_space();
   StorageState create_state(StoreSession& session);
   void take_reports(FlushResult& result);

@@ -20,7 +20,7 @@ Result<FlushResult> Volume::flush(const FlushLimits& limits) {
   }
   review_space();
   take_reports(result);
-  result.growth_pace = space_.select_growth_step(get_load()).pace;
+  result.growth_pace = space_.select_growth_step(is_busy()).pace;
   // After a flush that had nothing to write, the queued commands wait for space.
   has_new_work_ =
       unsynced_growth_bytes_ > 0 ||

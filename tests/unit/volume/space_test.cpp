@@ -316,5 +316,36 @@ TEST_F(VolumeSpaceTest, BesideCommitsItTrimsReleasedSpaceAndGrowsFastOnlyForReta
   }
 }
 
+TEST_F(VolumeSpaceTest, OtherFilesReduceTheBudget) {
+  open_logs(2);
+  volume->limit_file(16 * kMiB);
+  fill_log(1);
+  EXPECT_GT(get_used_bytes(1), 8 * kMiB);
+  EXPECT_LE(get_file_bytes(), 16 * kMiB);
+  EXPECT_FALSE(logs[1].state.is_file_system_full);
+  EXPECT_TRUE(admits_commit(2));
+}
+
+TEST(SpaceManagerTest, TheGrantsOfManyBackloggedStoresAreBoundedTogether) {
+  const VolumeLayout layout{1, 128 * kKiB, kMiB};
+  ExtentAllocator allocator;
+  SpaceManager space(layout, 8 * kGiB, allocator);
+  space.set_extent_count(layout.get_extent_count(8 * kGiB));
+  for (ExtentNumber extent = 0; extent < layout.get_extent_count(8 * kGiB); ++extent)
+    allocator.add_free_extent(extent);
+  VolumeTable table;
+  std::vector<SpaceAccount> accounts(250, {kGiB});
+  for (StoreNumber number = 1; number <= accounts.size(); ++number) table.stores[number];
+  space.measure_table(table);
+  for (SpaceAccount& account : accounts) space.raise_grant(account, table.stores[1]);
+  uint64_t granted_bytes = 0;
+  for (SpaceAccount& account : accounts) {
+    space.raise_grant(account, table.stores[1], 4 * kMiB, accounts.size());
+    EXPECT_GE(account.granted_count * layout.extent_bytes, 2 * kMiB);
+    granted_bytes += account.granted_count * layout.extent_bytes;
+  }
+  EXPECT_LT(granted_bytes, 768 * kMiB);
+}
+
 }  // namespace
 }  // namespace rwal
