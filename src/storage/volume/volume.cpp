@@ -272,7 +272,8 @@ Result<bool> Volume::grow_file() {
   const bool prewrites = result && (!*result || step.pace == GrowthPace::kSlow);
   if (prewrites) {
     const FileWrite write = create_zero_write(offset, size);
-    result = file_->write_ranges({&write, 1}).map([] { return true; });
+    if (const Result<void> written = file_->write_ranges({&write, 1}); !written)
+      result = make_error(written.error());
   }
   if (!result && result.error().code != ErrorCode::kNoSpace) return make_error(result.error());
   lock.lock();

@@ -56,6 +56,15 @@ class PosixFileSystemTest : public testing::Test {
   std::unique_ptr<FileSystem> files_ = open_data_directory(path_).value();
 };
 
+TEST_F(PosixFileSystemTest, AllocatesZerosAndKeepsEarlierBlocks) {
+  const auto file = files_->open_file("file").value();
+  ASSERT_TRUE(write_block(*file, 0, 'a'));
+  if (!file->allocate_range(kBlockBytes, kMiB).value()) GTEST_SKIP() << "the file system has no fallocate";
+  EXPECT_EQ(file->get_size().value(), kBlockBytes + kMiB);
+  EXPECT_EQ(read_first_byte(*file, 0).value(), 'a');
+  EXPECT_EQ(read_first_byte(*file, kMiB / kBlockBytes).value(), '\0');
+}
+
 TEST_F(PosixFileSystemTest, CreatesPrivateDirectoryAndFiles) {
   ASSERT_TRUE(files_->open_file("file"));
   EXPECT_EQ(fs::status(path_).permissions(), fs::perms::owner_all);
