@@ -94,8 +94,8 @@ def measure_initial_log(options: MeasurementOptions) -> Metrics:
     with start_shared_cluster(options) as deployment:
         load = start_zipf_load(deployment, options)
         report = json.loads(deployment.run_command(
-            "bench", "--json", "--writers=64", "--connections=2", f"--rate={options.scale_value(NORMAL_RATE)}",
-            f"--duration={options.get_seconds(10)}s"))
+            "bench", "--json", "--writers=64", "--connections=2",
+            f"--rate={options.scale_value(NORMAL_RATE)}", f"--duration={options.get_seconds(10)}s"))
         initial_metrics = {f"initial_{name}": value for name, value in summarize_load(report).items()}
         return summarize_zipf_load(stop_load(load)) | initial_metrics
 
