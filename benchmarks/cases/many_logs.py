@@ -13,7 +13,7 @@ HOT_LOG_RATE = 250_000
 def summarize_platform(report: JsonObject) -> Metrics:
     nodes = report["nodes"].values()
     # With a hot log, these are its nodes.
-    busiest_nodes = sorted(nodes, key=lambda node: node.get("volume_appended_bytes", 0))[-3:]
+    busiest_nodes = sorted(nodes, key=lambda node: float(node.get("volume_appended_bytes", 0)))[-3:]
     return {"worst_log_p99": report["worst_log_p99_ms"] or float("inf"), "max": get_latency_ms(report, "max"),
             "epoch_changes": report["epoch_change_count"], "lag": report["reader_lag_ms"]["p99"] or 0,
             "node_cores": sum(node["cores"] for node in nodes), "client_cores": report["bench_cores"],
