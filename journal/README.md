@@ -120,6 +120,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Targets of the fault benchmarks](fault-targets.md)
 - [Scale-out on separate machines](scale-out.md)
 - [What limits a log on separate machines](separate-machines.md)
+- [Release 0.5 on separate machines](separate-machines-0.5.md)
 - [Load generator](load-generator.md)
 
 ## Tests
