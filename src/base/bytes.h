@@ -38,6 +38,8 @@ class SharedBytes {
   [[nodiscard]] SharedBytes slice(size_t offset, size_t size = std::string_view::npos) const {
     return {owner_, view_.substr(offset, size)};
   }
+  /// Unlike `slice`, it needs no atomic operation.
+  void remove_prefix(size_t size) { view_.remove_prefix(size); }
 
  private:
   std::shared_ptr<const void> owner_;

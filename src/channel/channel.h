@@ -47,11 +47,13 @@ struct alignas(64) Channel {
   uint32_t number = 0;
   uint32_t send_sequence = 0;
   uint32_t receive_sequence = 0;
-  bool needs_open_frame = false;
+  bool needs_open_frame : 1 = false;
   /// The other end has the channel, so a frame on a bulk socket cannot overtake the one that opens it.
-  bool is_known_remotely = false;
-  bool has_been_heavy = false;  ///< In either direction.
+  bool is_known_remotely : 1 = false;
+  bool has_been_heavy : 1 = false;  ///< In either direction.
   bool is_deferring = false;
+  bool is_in_feed_schedule = false;
+  uint8_t deferred_type_index = 0;  ///< Of `deferred_message`, which is rarely in the CPU cache.
   TrafficMeter send_meter;
   TrafficMeter receive_meter;
   uint64_t queued_bytes = 0;
@@ -61,7 +63,6 @@ struct alignas(64) Channel {
   std::list<QueuedFrame> queue;               ///< Waits for space in a socket.
   uint64_t virtual_time = 0;                  ///< See `FairQueue`.
   std::unique_ptr<Message> deferred_message;  ///< Valid while `is_deferring`.
-  bool is_in_feed_schedule = false;
   TimePoint receive_time;
 };
 

@@ -15,6 +15,17 @@ struct EncodedHeader {
 };
 static_assert(sizeof(EncodedHeader) == 12);
 
+/// Bytes beyond the end of `body` are zero.
+EncodedHeader read_header(std::string_view body) {
+  EncodedHeader header{};
+  if (body.size() >= sizeof header) {
+    std::memcpy(&header, body.data(), sizeof header);
+  } else {
+    body.copy(reinterpret_cast<char*>(&header), sizeof header);
+  }
+  return header;
+}
+
 }  // namespace
 
 void encode_channel_frame(const ChannelHeader& header, const Message* message, Encoder& encoder) {
@@ -26,24 +37,32 @@ void encode_channel_frame(const ChannelHeader& header, const Message* message, E
 }
 
 Result<NetworkEvent> decode_frame(ConnectionId socket, SharedBytes body) {
-  EncodedHeader encoded{};
-  const auto frame_bytes = static_cast<uint32_t>(body.size());
-  body.view().copy(reinterpret_cast<char*>(&encoded), sizeof encoded);
-  if (encoded.type_number != kChannelTypeNumber) {
-    Result<Message> message = decode_message(std::move(body));
-    RWAL_RETURN_IF_ERROR(message);
-    return NetworkEvent{socket, std::move(message), {}, frame_bytes};
-  }
-  if (frame_bytes < sizeof encoded || encoded.kind == FrameKind::kPlain || encoded.kind > FrameKind::kClose) {
+  NetworkEvent event{socket};
+  RWAL_RETURN_IF_ERROR(decode_frame(std::move(body), event));
+  return event;
+}
+
+Result<void> decode_frame(SharedBytes body, NetworkEvent& event) {
+  const EncodedHeader encoded = read_header(body.view());
+  event.frame_bytes = static_cast<uint32_t>(body.size());
+  if (encoded.type_number != kChannelTypeNumber) return decode_message(std::move(body), 0, *event.message);
+  if (body.size() < sizeof encoded || encoded.kind == FrameKind::kPlain || encoded.kind > FrameKind::kClose) {
     return make_error(ErrorCode::kProtocolViolation, "invalid channel header: frame_bytes={} kind={}",
-                      frame_bytes, static_cast<int>(encoded.kind));
+                      body.size(), static_cast<int>(encoded.kind));
   }
-  return NetworkEvent{socket,
-                      encoded.kind == FrameKind::kClose
-                          ? make_error({ErrorCode::kUnavailable, "closed by the remote side"})
-                          : decode_message(body.slice(sizeof encoded)),
-                      {encoded.kind, encoded.channel_number, encoded.sequence},
-                      frame_bytes};
+  event.header = {encoded.kind, encoded.channel_number, encoded.sequence};
+  if (encoded.kind == FrameKind::kClose) {
+    event.message = make_error({ErrorCode::kUnavailable, "closed by the remote side"});
+  } else if (auto result = decode_message(std::move(body), sizeof encoded, *event.message); !result) {
+    event.message = make_error(std::move(result.error()));
+  }
+  return {};
+}
+
+bool is_self_contained_frame(std::string_view body) {
+  if (body.size() >= sizeof(EncodedHeader) && read_header(body).type_number == kChannelTypeNumber)
+    body.remove_prefix(sizeof(EncodedHeader));
+  return is_self_contained_message(body);
 }
 
 HelloSummary summarize_hello(const Message& message) {

@@ -36,6 +36,11 @@ void encode_channel_frame(const ChannelHeader& header, const Message* message, E
 
 /// Decodes the body of any frame of `socket`. Fails only if the error concerns the whole socket.
 Result<NetworkEvent> decode_frame(ConnectionId socket, SharedBytes body);
+/// The same, into an `event` that has only its `connection`.
+Result<void> decode_frame(SharedBytes body, NetworkEvent& event);
+
+/// Returns true if `body` has a frequent type of message that keeps no reference to it.
+bool is_self_contained_frame(std::string_view body);
 
 /// What the first message of a connection or a channel says about it.
 struct HelloSummary {

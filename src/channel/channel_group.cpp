@@ -52,7 +52,7 @@ void ChannelGroup::remove_channel(Channel& channel) {
   channels_.erase(number);
 }
 
-Channel* ChannelGroup::find_channel(uint32_t number) {
+Channel* ChannelGroup::find_channel(uint32_t number) const {
   const auto entry = channels_.find(number);
   return entry == channels_.end() ? nullptr : entry->second.get();
 }
@@ -66,8 +66,8 @@ std::vector<ConnectionId> ChannelGroup::list_channel_ids() const {
 }
 
 void ChannelGroup::send_message(Channel& channel, const Message& message, SendPriority priority) {
-  const FrameKind kind =
-      std::exchange(channel.needs_open_frame, false) ? FrameKind::kOpen : FrameKind::kMessage;
+  const FrameKind kind = channel.needs_open_frame ? FrameKind::kOpen : FrameKind::kMessage;
+  channel.needs_open_frame = false;
   encode_channel_frame({kind, channel.number, channel.send_sequence++}, &message, frame_);
   const uint64_t byte_count = frame_.get_size();
   const bool is_heavy = measure_frame(channel, channel.send_meter, byte_count);

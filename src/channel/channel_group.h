@@ -27,7 +27,7 @@ class ChannelGroup {
   Channel& add_channel(ConnectionId id, uint32_t number);
   /// Drops its queued output and early frames.
   void remove_channel(Channel& channel);
-  [[nodiscard]] Channel* find_channel(uint32_t number);
+  [[nodiscard]] Channel* find_channel(uint32_t number) const;
   [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }
   /// Returns them in ascending order.
   [[nodiscard]] std::vector<ConnectionId> list_channel_ids() const;

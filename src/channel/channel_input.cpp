@@ -4,6 +4,19 @@
 
 namespace rwal {
 
+void ChannelMultiplexer::preload_channels(std::span<const NetworkEvent> events) const {
+  // The iterations are short and independent, so the processor runs several at once.
+  for (auto event = events.begin(); event != events.end();) {
+    const ConnectionId socket = event->connection;
+    const auto group = groups_by_socket_.find(socket);
+    for (; event != events.end() && event->connection == socket; ++event) {
+      if (group == groups_by_socket_.end()) continue;
+      if (const Channel* channel = group->second->find_channel(event->header.channel_number))
+        Preloader::load_objects(channel->id);
+    }
+  }
+}
+
 bool ChannelMultiplexer::route_event(NetworkEvent& event) {
   const auto entry = groups_by_socket_.find(event.connection);
   const bool is_plain = event.header.kind == FrameKind::kPlain;
@@ -163,7 +176,7 @@ bool ChannelMultiplexer::consume_frame(Channel& channel, NetworkEvent& event) {
   if (channel.has_been_heavy) channel.receive_time = sockets_.get_time();
   // The node may have refused the socket's certificate, which has been replaced since.
   if (Group& group = get_group(channel);
-      group.is_outgoing() && std::holds_alternative<ConnectionRejected>(*event.message))
+      group.is_outgoing() && holds_any_of<ConnectionRejected>(*event.message))
     group.is_retired |= group.certificate_serial != sockets_.get_certificate_serial();
   return true;
 }

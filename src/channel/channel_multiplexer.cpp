@@ -21,8 +21,7 @@ void ChannelMultiplexer::send_with_priority(ConnectionId id, const Message& mess
     channel = &add_channel(group, id, ++group.last_channel_number);
     channel->needs_open_frame = true;
   }
-  if (channel->is_deferring && channel->deferred_message->index() == message.index())
-    channel->is_deferring = false;
+  if (channel->is_deferring && channel->deferred_type_index == message.index()) channel->is_deferring = false;
   send_deferred_message(*channel);
   channel->group->send_message(*channel, message, priority);
   update_group(get_group(*channel));
@@ -31,10 +30,11 @@ void ChannelMultiplexer::send_with_priority(ConnectionId id, const Message& mess
 void ChannelMultiplexer::send_deferrable(ConnectionId id, const Message& message, Duration delay) {
   Channel* channel = find_channel(id);
   if (channel == nullptr || channel->group->get_hello().role != SocketRole::kShared ||
-      (channel->is_deferring && channel->deferred_message->index() != message.index()))
+      (channel->is_deferring && channel->deferred_type_index != message.index()))
     return send(id, message);
   if (!channel->deferred_message) channel->deferred_message = std::make_unique<Message>();
   *channel->deferred_message = message;
+  channel->deferred_type_index = static_cast<uint8_t>(message.index());
   channel->is_deferring = true;
   if (!std::exchange(channel->is_in_feed_schedule, true)) feeds_.add_entry(sockets_.get_time() + delay, id);
 }
@@ -44,9 +44,23 @@ void ChannelMultiplexer::send_deferred_message(Channel& channel) {
     channel.group->send_message(channel, *channel.deferred_message, SendPriority::kCommitPath);
 }
 
+void ChannelMultiplexer::preload_deferred_messages(std::span<const ConnectionId> ids) const {
+  for (const ConnectionId id : ids) channels_.preload_entry(id);
+  for (const ConnectionId id : ids) {
+    if (const Channel* channel = find_channel(id))
+      Preloader::load_objects(channel->id, channel->deferred_message);
+  }
+  for (const ConnectionId id : ids) {
+    if (const Channel* channel = find_channel(id); channel != nullptr && channel->is_deferring)
+      Preloader::load_bytes(channel->deferred_message.get(), sizeof(StreamAck));
+  }
+}
+
 void ChannelMultiplexer::send_due_output() {
   if (feeds_.get_deadline() == TimePoint::max()) return;
-  for (const ConnectionId id : feeds_.take_due_ids(sockets_.get_time())) {
+  const std::vector<ConnectionId> ids = feeds_.take_due_ids(sockets_.get_time());
+  preload_deferred_messages(ids);
+  for (const ConnectionId id : ids) {
     if (Channel* channel = find_channel(id)) {
       channel->is_in_feed_schedule = false;
       send_deferred_message(*channel);
@@ -121,9 +135,11 @@ void ChannelMultiplexer::handle_output_space(ConnectionId socket) {
   update_group(group);
 }
 
-Channel* ChannelMultiplexer::find_channel(ConnectionId id) const {
-  const auto entry = channels_.find(id);
-  return entry == channels_.end() ? nullptr : entry->second;
+void ChannelMultiplexer::preload_connection(Preloader& preloader, ConnectionId id) const {
+  channels_.preload_entry(id);
+  preloader.defer_step([this, id](Preloader& /*preloader*/) {
+    if (const Channel* channel = find_channel(id)) Preloader::load_objects(channel->id);
+  });
 }
 
 ChannelMultiplexer::Destination ChannelMultiplexer::get_destination(const Group& group) {
@@ -158,7 +174,7 @@ ChannelMultiplexer::Group& ChannelMultiplexer::select_group(const Destination& d
 
 Channel& ChannelMultiplexer::add_channel(Group& group, ConnectionId id, uint32_t number) {
   Channel& channel = group.add_channel(id, number);
-  channels_.emplace(id, &channel);
+  channels_[id] = &channel;
   if (group.is_from_client()) ++client_channel_count_;
   return channel;
 }

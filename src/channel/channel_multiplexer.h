@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/id_map.h"
 #include "channel/channel_group.h"
 #include "channel/channel_options.h"
 #include "channel/feed_schedule.h"
@@ -32,11 +33,14 @@ class ChannelMultiplexer final : public Network {
   void set_preferred_sources(const std::vector<std::string>& addresses) override {
     sockets_.set_preferred_sources(addresses);
   }
+  void preload_connection(Preloader& preloader, ConnectionId id) const override;
 
   /// Makes the busy outgoing connection `socket` the only channel of a group, so that it can use bulk
   /// sockets. Its identifier stays the same. The remote side must know `SocketHello`.
   void convert_to_group(ConnectionId socket, const std::string& address, const HelloSummary& hello);
 
+  /// Overlaps the cache misses of the `route_event` calls for `events`.
+  void preload_channels(std::span<const NetworkEvent> events) const;
   /// Takes the next event of a socket, which must wait until `take_pending_event` returns nothing.
   /// Returns true if `event` has become an event for the owner.
   bool route_event(NetworkEvent& event);
@@ -64,10 +68,11 @@ class ChannelMultiplexer final : public Network {
     uint64_t counted_bytes = 0;  ///< Its part of `client_buffered_bytes_`.
   };
 
-  [[nodiscard]] Channel* find_channel(ConnectionId id) const;
+  [[nodiscard]] Channel* find_channel(ConnectionId id) const { return channels_.get_or_default(id); }
   static Group& get_group(const Channel& channel) { return *static_cast<Group*>(channel.group); }
   static Destination get_destination(const Group& group);
   Group& add_group(ConnectionId main_socket, SocketHello hello, bool is_outgoing);
+  void preload_deferred_messages(std::span<const ConnectionId> ids) const;
   static void send_deferred_message(Channel& channel);
   Group& select_group(const Destination& destination);
   Channel& add_channel(Group& group, ConnectionId id, uint32_t number);
@@ -101,7 +106,7 @@ class ChannelMultiplexer final : public Network {
   boost::unordered_flat_map<ConnectionId, std::shared_ptr<Group>> groups_by_socket_;
   std::multimap<Destination, Group*> shared_groups_;      ///< The outgoing ones, oldest first.
   std::unordered_map<uint64_t, Group*> groups_by_token_;  ///< The accepted ones.
-  boost::unordered_flat_map<ConnectionId, Channel*> channels_;
+  IdMap<Channel*> channels_;
   /// Channels without a message so far, which selects their group.
   std::unordered_map<ConnectionId, std::pair<std::string, ConnectionPurpose>> new_channels_;
 

@@ -109,6 +109,13 @@ class TaggedEncoder {
     set_nested_size(start_offset);
   }
 
+  /// protozero's writer would append each byte by itself.
+  void write_integer(uint32_t number, uint64_t value) {
+    std::array<char, size_t{2} * protozero::max_varint_length> bytes;  // NOLINT(*-member-init)
+    const int key_size = protozero::add_varint_to_buffer(bytes.data(), uint64_t{number} << 3U);
+    output_.append(bytes.data(), key_size + protozero::add_varint_to_buffer(bytes.data() + key_size, value));
+  }
+
   /// Replaces the size of zero that precedes `start_offset` with that of the rest of the output.
   void set_nested_size(size_t start_offset);
 
@@ -122,7 +129,7 @@ class TaggedEncoder {
     } else if constexpr (codec_traits::Scalar<Value>) {
       uint64_t bits = 0;
       std::memcpy(&bits, &value, sizeof value);
-      writer_.add_uint64(number, bits);
+      write_integer(number, bits);
     } else if constexpr (codec_traits::Bytes<Value>) {
       writer_.add_bytes(number, reinterpret_cast<const char*>(value.data()), value.size());
     } else if constexpr (codec_traits::kIsInstance<Value, std::optional>) {

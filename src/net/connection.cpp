@@ -42,8 +42,8 @@ Result<size_t> Connection::read_messages(const FileDescriptor& socket, size_t ma
     const std::string_view bytes(buffer.data(), size);
     RWAL_RETURN_IF_ERROR(tls_ ? handle_ciphertext(bytes, events) : handle_plaintext(bytes, events));
     byte_count += size;
-    if (size < buffer.size()) break;
-  } while (byte_count < max_bytes && kind_ != ConnectionKind::kUnidentified);
+    has_filled_read_buffer_ = size == buffer.size();
+  } while (has_filled_read_buffer_ && byte_count < max_bytes && kind_ != ConnectionKind::kUnidentified);
   return byte_count;
 }
 
@@ -59,16 +59,26 @@ Result<void> Connection::handle_ciphertext(std::string_view ciphertext, std::vec
 Result<void> Connection::handle_plaintext(std::string_view plaintext, std::vector<NetworkEvent>& events) {
   while (!plaintext.empty()) {
     const bool is_from_node = kind_ == ConnectionKind::kOutgoing || kind_ == ConnectionKind::kPeer;
-    RWAL_ASSIGN_OR_RETURN(
-        auto body,
-        frame_reader_.consume_frame(plaintext, is_from_node ? kMaxNodeFrameBytes : kMaxClientFrameBytes));
-    if (!body) break;
-    Result<NetworkEvent> event = decode_frame(id_, std::move(*body));
-    RWAL_RETURN_IF_ERROR(event);
-    if (kind_ != ConnectionKind::kOutgoing) RWAL_RETURN_IF_ERROR(admit_event(*event));
-    events.push_back(std::move(*event));
+    const size_t max_frame_bytes = is_from_node ? kMaxNodeFrameBytes : kMaxClientFrameBytes;
+    if (const std::string_view whole_body = frame_reader_.peek_body(plaintext, max_frame_bytes);
+        is_self_contained_frame(whole_body)) {
+      plaintext.remove_prefix(kFrameHeaderBytes + whole_body.size());
+      RWAL_RETURN_IF_ERROR(append_event({nullptr, whole_body}, events));
+      continue;
+    }
+    RWAL_ASSIGN_OR_RETURN(auto body, frame_reader_.consume_frame(plaintext, max_frame_bytes));
+    if (body) RWAL_RETURN_IF_ERROR(append_event(std::move(*body), events));
   }
   return {};
+}
+
+Result<void> Connection::append_event(SharedBytes body, std::vector<NetworkEvent>& events) {
+  // An event is large, so it is decoded in place.
+  NetworkEvent& event = events.emplace_back(NetworkEvent{id_});
+  Result<void> result = decode_frame(std::move(body), event);
+  if (result && kind_ != ConnectionKind::kOutgoing) result = admit_event(event);
+  if (!result) events.pop_back();
+  return result;
 }
 
 Result<void> Connection::admit_event(NetworkEvent& event) {

@@ -35,6 +35,8 @@ class Connection {
   bool write_output(const FileDescriptor& socket) { return output_.write_to(socket, find_output_tls()); }
 
   [[nodiscard]] bool has_output() const { return output_.has_output(find_output_tls()); }
+  /// Returns true if the last read did, so that the socket probably has more input.
+  [[nodiscard]] bool has_filled_read_buffer() const { return has_filled_read_buffer_; }
   [[nodiscard]] bool has_finished_handshake() const { return !tls_ || tls_->get_remote_identity(); }
   /// A TLS client finishes its handshake before the server. The preamble shows that both have.
   [[nodiscard]] bool is_established() const { return !tls_ || frame_reader_.has_preamble(); }
@@ -53,12 +55,14 @@ class Connection {
  private:
   Result<void> handle_ciphertext(std::string_view ciphertext, std::vector<NetworkEvent>& events);
   Result<void> handle_plaintext(std::string_view plaintext, std::vector<NetworkEvent>& events);
+  Result<void> append_event(SharedBytes body, std::vector<NetworkEvent>& events);
   Result<void> admit_event(NetworkEvent& event);
   [[nodiscard]] Result<void> check_socket_hello(const NetworkEvent& event) const;
   [[nodiscard]] TlsSession* find_output_tls() const;
 
   const ConnectionId id_;
   ConnectionKind kind_;
+  bool has_filled_read_buffer_ = false;
   const std::string remote_address_;
   std::string expected_name_;
   std::unique_ptr<TlsSession> tls_;

@@ -66,13 +66,21 @@ void EventLoop::stop() {
   thread_.join();
 }
 
+void EventLoop::queue_task(std::function<void()> task) {
+  const std::lock_guard lock(mutex_);
+  posted_tasks_.push_back(std::move(task));
+  has_posted_tasks_ = true;
+}
+
 void EventLoop::post_task(std::function<void()> task) {
-  {
-    const std::lock_guard lock(mutex_);
-    posted_tasks_.push_back(std::move(task));
-    has_posted_tasks_ = true;
-  }
+  queue_task(std::move(task));
   if (is_blocked_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);
+}
+
+void EventLoop::post_background_task(std::function<void()> task) {
+  queue_task(std::move(task));
+  // The loop clears the first flag before it next looks for tasks.
+  if (!is_deferring_input_ && is_blocked_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);
 }
 
 bool EventLoop::try_run_task(const std::function<TimePoint()>& task) {
@@ -126,7 +134,23 @@ void EventLoop::expect_event(const DueEvent& event) {
   due_event_ = event;
 }
 
+bool EventLoop::wait_for_input_time(TimePoint deadline) {
+  const TimePoint wakeup_time = input_time_ - mean_wakeup_delay_;
+  // A shorter sleep would cost more than it saves.
+  if (const TimePoint now = TimePoint::clock::now(); now + mean_wakeup_delay_ < wakeup_time) {
+    ready_.clear();
+    if (deadline <= now || has_posted_tasks_) return false;
+    is_deferring_input_ = true;
+    wait_for_descriptors(task_epoll_, wakeup_time);
+    is_deferring_input_ = false;
+    if (TimePoint::clock::now() < wakeup_time) return false;
+  }
+  input_time_ = {};
+  return true;
+}
+
 bool EventLoop::wait_for_work(TimePoint deadline) {
+  if (input_time_ != TimePoint{} && !wait_for_input_time(deadline)) return false;
   const bool should_poll = may_poll_ && poll_policy_.should_poll();
   bool is_event_imminent = false;
   bool defers_input = false;

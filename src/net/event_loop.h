@@ -41,12 +41,17 @@ class EventLoop {
   void stop();
   /// Thread-safe. Tasks run in order.
   void post_task(std::function<void()> task);
+  /// Like `post_task`, but it does not wake a loop that waits for the time of `defer_input`.
+  void post_background_task(std::function<void()> task);
   /// Runs `task` on the calling thread, in place of a round, if the loop is blocked and no posted task must
   /// run first. `task` returns the time by which the next round must run. Not on the loop's thread.
   bool try_run_task(const std::function<TimePoint()>& task);
 
   /// Only on the loop's thread. Replaces the previous event.
   void expect_event(const DueEvent& event);
+  /// Only on the loop's thread. Until `time`, rounds get no descriptors, so senders wake nobody. A deadline
+  /// that has not yet passed waits for `time` too.
+  void defer_input(TimePoint time) { input_time_ = time; }
 
   /// Returns the total duration of the rounds so far, including their waits for a core. Thread-safe.
   [[nodiscard]] Duration get_busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
@@ -62,7 +67,10 @@ class EventLoop {
   /// Returns true if it has polled for `poll_duration`. A poll for a due event must not yield, because
   /// another thread would then keep the core for a whole time slice.
   bool wait_for_work(TimePoint deadline);
+  /// Returns false if a round must run before `input_time_`.
+  bool wait_for_input_time(TimePoint deadline);
   void wait_for_descriptors(const FileDescriptor& epoll, TimePoint deadline);
+  void queue_task(std::function<void()> task);
   void run_tasks();
 
   const FileDescriptor epoll_;
@@ -80,6 +88,7 @@ class EventLoop {
   std::optional<TimePoint> wait_deadline_;  ///< Present while the loop is blocked.
 
   std::atomic<Duration> busy_time_{};
+  TimePoint input_time_;
   DueEvent due_event_;
   bool has_read_early_ = false;
   Duration work_time_{};          ///< Since `due_event_` changed.
@@ -90,6 +99,7 @@ class EventLoop {
   std::vector<std::function<void()>> posted_tasks_;
   std::atomic<bool> has_posted_tasks_ = false;
   std::atomic<bool> is_blocked_ = false;
+  std::atomic<bool> is_deferring_input_ = false;
   std::thread thread_;
 };
 

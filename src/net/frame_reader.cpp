@@ -52,6 +52,13 @@ Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& 
   return SharedBytes(std::exchange(body_, nullptr), body);
 }
 
+std::string_view FrameReader::peek_body(std::string_view input, size_t max_frame_bytes) const {
+  if (!has_preamble() || body_ || !header_.empty() || input.size() < kFrameHeaderBytes) return {};
+  const size_t size = decode_uint32(input);
+  if (size > std::min(max_frame_bytes, input.size() - kFrameHeaderBytes)) return {};
+  return input.substr(kFrameHeaderBytes, size);
+}
+
 bool FrameReader::fill_header(std::string_view& input, size_t size) {
   const std::string_view part = input.substr(0, size - header_.size());
   header_ += part;

@@ -20,6 +20,9 @@ class FrameReader {
   /// Consumes `input` through the end of the next frame and returns its body. Returns no body once `input` is
   /// empty. Bytes that were read into the result of `select_buffer` are not copied again.
   Result<std::optional<SharedBytes>> consume_frame(std::string_view& input, size_t max_frame_bytes);
+  /// Returns the body of the next frame if that is valid, and wholly at the start of `input`. The caller may
+  /// then skip the frame instead of calling `consume_frame`. Otherwise the result is empty.
+  [[nodiscard]] std::string_view peek_body(std::string_view input, size_t max_frame_bytes) const;
   /// Returns the size of the allocation for the incomplete frame, or 0.
   [[nodiscard]] size_t get_partial_frame_bytes() const { return body_ ? body_size_ : 0; }
   /// These two describe the incomplete frame.

@@ -17,9 +17,9 @@ class LoopSelector {
         first_background_index_(1 + options.socket_loop_count),
         counts_(first_background_index_ + options.background_loop_count) {}
 
-  /// Returns the index of the loop.
-  size_t add_connection(ConnectionPurpose purpose) {
-    const size_t index = select_loop(purpose);
+  /// Returns the index of the loop. `is_shared` is true for a socket that carries channels.
+  size_t add_connection(ConnectionPurpose purpose, bool is_shared = false) {
+    const size_t index = select_loop(purpose, is_shared);
     count_connection(index, purpose, 1);
     return index;
   }
@@ -31,13 +31,19 @@ class LoopSelector {
   [[nodiscard]] size_t get_reader_count() const { return reader_count_; }
 
  private:
-  [[nodiscard]] size_t select_loop(ConnectionPurpose purpose) const {
+  /// The shared sockets of a node are fed together, so one thread serves this many with one wake-up.
+  static constexpr size_t kSharedSocketsPerWakeup = 32;
+
+  [[nodiscard]] size_t select_loop(ConnectionPurpose purpose, bool is_shared) const {
     switch (purpose) {
       case ConnectionPurpose::kCommits:
         return counts_.front() < handler_connection_count_ ? 0
                                                            : find_least_loaded(1, first_background_index_);
       case ConnectionPurpose::kReads:
       case ConnectionPurpose::kSpareStream:
+        if (is_shared && first_background_index_ < counts_.size() &&
+            counts_[first_background_index_] < kSharedSocketsPerWakeup)
+          return first_background_index_;
         return find_least_loaded(first_background_index_, counts_.size());
       default:
         return 0;

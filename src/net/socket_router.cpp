@@ -14,11 +14,6 @@ namespace {
 constexpr uint64_t kListenerKey = UINT64_MAX;
 /// Unidentified connections that are allowed beyond `max_connections`, so that a peer can always connect.
 constexpr uint64_t kReservedConnectionCount = 64;
-/// A loop stops reading while this many of its rounds wait for the handler, and they have this much work. The
-/// rounds alone would throttle a heavy socket, whose reads are small while the handler's rounds are long.
-constexpr int kMaxForwardedRounds = 16;
-constexpr uint64_t kMaxForwardedWorkBytes = 4 * kMiB;
-constexpr uint64_t kEventWorkBytes = 4 * kKiB;
 constexpr Duration kFullHandlerDelay = std::chrono::microseconds(50);
 constexpr int64_t kMinOutputSpaceBytes = 256 * kKiB;
 /// Another thread writes a bulk socket, and must have output until the handler's next round.
@@ -241,22 +236,27 @@ TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::Ready
   Loop& loop = *loops_[index].loop;
   const TimePoint start_time = TimePoint::clock::now();
   const TimePoint accept_deadline = index == get_acceptor_index() ? accept_sockets(ready) : TimePoint::max();
-  if (loop.forwarded_round_count < kMaxForwardedRounds ||
-      loop.forwarded_work_bytes < kMaxForwardedWorkBytes) {
+  if (!loop.forwarding_window.is_full()) {
     loop.sockets.read_sockets(ready, /*has_completion=*/index == 0 && wakeup_time_ == TimePoint{});
   } else {
     std::this_thread::sleep_for(kFullHandlerDelay);
   }
   if (index != 0) {
-    forward_events(loop);
+    forward_events(index);
     return std::min(loop.sockets.write_sockets(), accept_deadline);
   }
+  take_background_events();
   run_handler();
   const TimePoint deadline = std::min({loop.sockets.write_sockets(), accept_deadline, wakeup_time_});
   const Duration duration = get_time() - start_time;
   busy_time_ += duration;
   if (duration >= LoopBalancer::kLongRoundDuration) long_round_time_ += duration;
-  return deadline;
+  if (is_pacing_) {
+    using enum RoundPacer::Input;
+    const auto input = ready.empty() ? kNone : loop.sockets.has_unread_input() ? kPartial : kComplete;
+    loop.thread.defer_input(pacer_.record_round(start_time, duration, input));
+  }
+  return background_events_.empty() ? deadline : TimePoint{};
 }
 
 void SocketRouter::run_handler() {
@@ -293,7 +293,7 @@ NetworkEvent* SocketRouter::take_event() {
       return &event;
     }
     route->is_established = true;
-    if (!route->role && event.message && std::holds_alternative<SocketHello>(*event.message))
+    if (!route->role && event.message && holds_any_of<SocketHello>(*event.message))
       route->role = SocketRole::kDedicated;
     record_frames(event.connection, *route, event.frame_bytes);
     return &event;
@@ -301,19 +301,30 @@ NetworkEvent* SocketRouter::take_event() {
   return nullptr;
 }
 
-void SocketRouter::forward_events(Loop& loop) {
-  if (loop.sockets.get_events().empty()) return;
-  ++loop.forwarded_round_count;
-  const size_t event_count = loop.sockets.get_events().size();
-  uint64_t work_bytes = event_count * kEventWorkBytes;
-  for (const NetworkEvent& event : loop.sockets.get_events()) work_bytes += event.frame_bytes;
-  loop.forwarded_work_bytes += work_bytes;
-  post_task([this, &loop, work_bytes, events = std::exchange(loop.sockets.get_events(), {})]() mutable {
-    --loop.forwarded_round_count;
-    loop.forwarded_work_bytes -= work_bytes;
-    add_events(events);
+void SocketRouter::forward_events(size_t index) {
+  Loop& loop = *loops_[index].loop;
+  std::vector<NetworkEvent>& events = loop.sockets.get_events();
+  if (events.empty()) return;
+  ForwardedRound round{&loop.forwarding_window, 0, std::exchange(events, {})};
+  events.reserve(round.events.size());
+  for (const NetworkEvent& event : round.events) round.work_bytes += estimate_work_bytes(event);
+  round.window->add_round(round.work_bytes);
+  if (selector_.is_background(index)) {
+    return get_handler_loop().thread.post_background_task(
+        [this, round = std::move(round)]() mutable { background_events_.add_round(std::move(round)); });
+  }
+  post_task([this, round = std::move(round)]() mutable {
+    round.window->remove_round(round.work_bytes);
+    add_events(round.events);
   });
-  loop.sockets.get_events().reserve(event_count);
+}
+
+void SocketRouter::take_background_events() {
+  std::vector<NetworkEvent>& events = get_handler_loop().sockets.get_events();
+  if (!is_pacing_) return background_events_.take_all(events);
+  // A slice prefers a round of its own, but does not wait twice.
+  has_skipped_slice_ = !has_skipped_slice_ && (!events.empty() || wakeup_time_ == TimePoint{});
+  if (!has_skipped_slice_) background_events_.take_slice(events);
 }
 
 void SocketRouter::add_events(std::vector<NetworkEvent>& events) {
@@ -391,7 +402,7 @@ void SocketRouter::assign_socket(const std::shared_ptr<Socket>& socket, const Me
   if (purpose == ConnectionPurpose::kSpareStream && !is_outgoing && socket_hello == nullptr)
     purpose = ConnectionPurpose::kStream;
   const bool is_client = socket->connection.get_kind() == ConnectionKind::kClient;
-  const size_t home_index = selector_.add_connection(purpose);
+  const size_t home_index = selector_.add_connection(purpose, /*is_shared=*/socket_hello != nullptr);
   // The handler is busy, so another loop runs the handshake of a bulk socket.
   const bool is_bulk = socket_hello != nullptr && socket_hello->role == SocketRole::kBulk;
   size_t loop_index = home_index == 0 && is_bulk && is_outgoing && purpose != ConnectionPurpose::kControl

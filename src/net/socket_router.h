@@ -3,8 +3,10 @@
 #include <mutex>
 
 #include "channel/socket_network.h"
+#include "net/forwarded_events.h"
 #include "net/loop_balancer.h"
 #include "net/loop_selector.h"
+#include "net/round_pacer.h"
 #include "net/segment_counts.h"
 #include "net/socket_set.h"
 
@@ -35,6 +37,8 @@ class SocketRouter final : public SocketNetwork {
   void start_loops();
   /// Returns the next event of an open socket. It is valid until the handler returns.
   NetworkEvent* take_event();
+  /// Returns all events of the running handler.
+  [[nodiscard]] std::span<const NetworkEvent> get_events() const { return group_; }
 
   // See `Transport`.
   Result<uint16_t> listen(const std::string& address);
@@ -43,6 +47,7 @@ class SocketRouter final : public SocketNetwork {
   bool try_run_task(const std::function<void()>& task);
   void request_wakeup(TimePoint deadline) { wakeup_time_ = std::min(wakeup_time_, deadline); }
   void expect_event(const DueEvent& event) { get_handler_loop().thread.expect_event(event); }
+  void set_pacing(bool is_enabled) { is_pacing_ = is_enabled; }
   Duration take_max_busy_time();
   void stop();
 
@@ -78,8 +83,7 @@ class SocketRouter final : public SocketNetwork {
 
     EventLoop thread;
     SocketSet sockets;
-    std::atomic<int> forwarded_round_count = 0;
-    std::atomic<uint64_t> forwarded_work_bytes = 0;
+    ForwardingWindow forwarding_window;
     std::vector<Output> staged_output;  ///< Used only on the handler's loop.
   };
 
@@ -129,7 +133,8 @@ class SocketRouter final : public SocketNetwork {
   TimePoint run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready);
   void run_handler();
   void route_output();
-  void forward_events(Loop& loop);
+  void forward_events(size_t index);
+  void take_background_events();
   void add_events(std::vector<NetworkEvent>& events);
   static void post_output(Loop& loop);
   void run_on_loop(size_t index, std::function<void(SocketSet&)> function);
@@ -168,6 +173,10 @@ class SocketRouter final : public SocketNetwork {
   Duration start_cpu_time_{};
   std::unordered_map<ConnectionId, Route> routes_;
   std::map<ConnectionId, std::shared_ptr<Socket>> new_sockets_;  ///< Outgoing, and without a message so far.
+  bool is_pacing_ = false;
+  RoundPacer pacer_;
+  BackgroundEventQueue background_events_;
+  bool has_skipped_slice_ = false;  ///< In the last round.
   std::vector<NetworkEvent> group_;
   size_t next_event_index_ = 0;
   std::optional<TimePoint> handler_time_;

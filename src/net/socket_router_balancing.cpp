@@ -133,7 +133,7 @@ void SocketRouter::move_socket(ConnectionId id, size_t target_index) {
     const std::shared_ptr<Socket> socket = sockets.take_socket(id);
     if (source_index == 0) return finish_transfer(id, socket);
     // The handler must have the socket's earlier events before the target reads the next ones.
-    forward_events(*loops_[source_index].loop);
+    forward_events(source_index);
     post_task([this, id, socket] { finish_transfer(id, socket); });
   });
 }
@@ -142,6 +142,9 @@ void SocketRouter::finish_transfer(ConnectionId id, const std::shared_ptr<Socket
   Transfer transfer = std::move(transfers_.extract(id).mapped());
   if (!socket) return;
   const size_t target_index = transfer.target_index;
+  // The events of the other loops do not wait in `background_events_`, so they would overtake those.
+  if (!selector_.is_background(target_index))
+    background_events_.take_all(get_handler_loop().sockets.get_events());
   run_on_loop(target_index, [socket, transfer = std::move(transfer)](SocketSet& sockets) mutable {
     const ConnectionId id = transfer.output.connection;
     sockets.add_established_socket(socket);

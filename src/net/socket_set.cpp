@@ -169,6 +169,7 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
   plan_round(ready, has_completion);
   now_ = TimePoint::clock::now();
   round_input_bytes_ = 0;
+  has_unread_input_ = is_list_full(ready);
   TimePoint handshake_deadline = TimePoint::max();
   for (const auto& [id, is_readable, is_writable] : ready) {
     Socket* socket = find_socket(id);
@@ -182,7 +183,11 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
       loop_.watch_writability(socket->descriptor, id, false);
       schedule_write(*socket);
     }
-    if (!is_readable || (defers_payload_ && receives_payload(*socket))) continue;
+    if (!is_readable) continue;
+    if (defers_payload_ && receives_payload(*socket)) {
+      has_unread_input_ = true;
+      continue;
+    }
     if (delegate_handshake_step(*socket)) continue;
     if (!socket->connection.has_finished_handshake()) {
       const TimePoint time = TimePoint::clock::now();
@@ -431,6 +436,7 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
     handle_read_error(id, byte_count.error());
     return 0;
   }
+  has_unread_input_ |= connection.has_filled_read_buffer();
   if (*byte_count > 0) socket.gauge->read_time.store(now_, std::memory_order_relaxed);
   socket.gauge->protocol_version.store(connection.get_frame_reader().get_protocol_version(),
                                        std::memory_order_relaxed);

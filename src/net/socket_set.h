@@ -87,6 +87,8 @@ class SocketSet {
   /// Writes what commits wait for first, and a bounded part of the rest. Returns when to run the next round.
   TimePoint write_sockets();
 
+  /// Returns true if the last `read_sockets` has left input in a ready socket.
+  [[nodiscard]] bool has_unread_input() const { return has_unread_input_; }
   [[nodiscard]] InputBacklog get_input_backlog() const;
   /// Returns the bytes read in all rounds. Thread-safe.
   [[nodiscard]] uint64_t get_input_bytes() const { return input_bytes_.load(std::memory_order_relaxed); }
@@ -148,6 +150,7 @@ class SocketSet {
   std::atomic<uint64_t> input_bytes_ = 0;
   size_t round_input_bytes_ = 0;
   size_t round_budget_bytes_ = 0;
+  bool has_unread_input_ = false;
   bool defers_payload_ = false;  ///< Never in two consecutive rounds.
   size_t partial_frame_bytes_ = 0;
   size_t unsent_bytes_ = 0;

@@ -61,36 +61,43 @@ class TcpTransport final : public Transport, private EventGroup {
     channels_.set_preferred_sources(addresses);
   }
 
+  void preload_connection(Preloader& preloader, ConnectionId id) const override {
+    channels_.preload_connection(preloader, id);
+  }
+
   Result<uint16_t> listen(const std::string& address) override { return sockets_.listen(address); }
   void start_accepting() override { sockets_.start_accepting(); }
   void post_task(std::function<void()> task) override { sockets_.post_task(std::move(task)); }
   bool try_run_task(const std::function<void()>& task) override { return sockets_.try_run_task(task); }
   void request_wakeup(TimePoint deadline) override { sockets_.request_wakeup(deadline); }
   void expect_event(const DueEvent& event) override { sockets_.expect_event(event); }
+  void set_pacing(bool is_enabled) override { sockets_.set_pacing(is_enabled); }
   Duration take_max_busy_time() override { return sockets_.take_max_busy_time(); }
   void stop() override { sockets_.stop(); }
 
  private:
-  std::optional<NetworkEvent> take_event() override {
-    std::optional<NetworkEvent> event = take_routed_event();
-    if (event && event->message) trace_message(*event->message, MessageDirection::kReceived);
+  NetworkEvent* take_event() override {
+    NetworkEvent* event = take_routed_event();
+    if (event != nullptr && event->message) trace_message(*event->message, MessageDirection::kReceived);
     return event;
   }
 
-  std::optional<NetworkEvent> take_routed_event() {
+  NetworkEvent* take_routed_event() {
     for (;;) {
       if (channels_.has_pending_events()) {
-        if (auto event = channels_.take_pending_event()) return event;
+        pending_event_ = channels_.take_pending_event();
+        if (pending_event_) return &*pending_event_;
       }
       NetworkEvent* event = sockets_.take_event();
-      if (event == nullptr) return std::nullopt;
-      if (channels_.route_event(*event)) return std::move(*event);
+      if (event == nullptr || channels_.route_event(*event)) return event;
     }
   }
 
   void run_handler() {
     is_in_handler_ = true;
+    channels_.preload_channels(sockets_.get_events());
     handler_(*this);
+    pending_event_.reset();
     is_in_handler_ = false;
     channels_.send_due_output();
     schedule_channels();
@@ -106,6 +113,7 @@ class TcpTransport final : public Transport, private EventGroup {
   const EventHandler handler_;
   SocketRouter sockets_;
   ChannelMultiplexer channels_;
+  std::optional<NetworkEvent> pending_event_;  ///< The last one from `channels_`.
   bool is_in_handler_ = false;
   const std::unique_ptr<DenyListWatcher> deny_list_watcher_;
 };

@@ -10,8 +10,9 @@ namespace rwal {
 class EventGroup {
  public:
   virtual ~EventGroup() = default;
-  /// Returns the next event. Skips the events of connections for which `Network::close` was called.
-  virtual std::optional<NetworkEvent> take_event() = 0;
+  /// Returns the next event, which is valid until the next call, or null. Skips the events of connections for
+  /// which `Network::close` was called.
+  virtual NetworkEvent* take_event() = 0;
 };
 
 /// Runs at most once in each round of the handler's loop. Must take all events.
@@ -42,6 +43,10 @@ class Transport : public Network {
 
   /// Only on the handler's loop. Replaces the previous event.
   virtual void expect_event(const DueEvent& event) = 0;
+
+  /// Only on the handler's loop. While enabled, a busy handler reads its sockets at intervals, and gets the
+  /// events of background loops in small groups. That suits a handler with many active logs.
+  virtual void set_pacing(bool is_enabled) = 0;
 
   /// Only on the handler's loop. Returns for how long the busiest loop of the commit path has worked since
   /// the last call.

@@ -35,6 +35,8 @@ class ReplicaTable {
     return replicas_;
   }
 
+  /// Returns the number of replicas that have had an event recently.
+  [[nodiscard]] int64_t get_active_count() const { return load_.get_active_count(); }
   /// Returns true if so many replicas are active that the state of each leaves the CPU cache between events.
   [[nodiscard]] bool needs_preloading() const { return load_.get_active_count() > 2; }
   /// These replicas, if they exist, are about to get an event.

@@ -1,5 +1,6 @@
 #include "protocol/message.h"
 
+#include <algorithm>
 #include <array>
 
 #include "protocol/message_schema.h"
@@ -36,7 +37,8 @@ VersionRange read_version_range(std::string_view preamble) {
 }
 
 template <typename Type>
-Result<void> decode_body(SharedBytes bytes, Type& message) {
+Result<void> decode_body(SharedBytes&& bytes, Message& variant) {
+  Type& message = variant.emplace<Type>();
   if constexpr (HasFixedLayout<Type>) {
     Decoder decoder(std::move(bytes));
     decoder.read(message);
@@ -46,9 +48,23 @@ Result<void> decode_body(SharedBytes bytes, Type& message) {
   }
   if constexpr (std::is_same_v<Type, StreamBatches> || std::is_same_v<Type, FetchedBatches>) {
     for (const Batch& batch : message.batches) RWAL_RETURN_IF_ERROR(batch.check_control_records());
+  } else if constexpr (std::is_same_v<Type, SubmitCommits>) {
+    for (CommitRun& run : message.runs) RWAL_RETURN_IF_ERROR(summarize_run(run));
   }
   return {};
 }
+
+template <typename Type>
+constexpr uint32_t kTypeNumber = std::get<TaggedType<Type>>(TaggedTypes<Message>::kTypes).number;
+
+/// By type number. An unused one has null.
+constexpr auto kMessageDecoders = std::apply(
+    []<typename... Types>(TaggedType<Types>... /*types*/) {
+      std::array<Result<void> (*)(SharedBytes&&, Message&), 1 + std::max({kTypeNumber<Types>...})> decoders{};
+      ((decoders[kTypeNumber<Types>] = decode_body<Types>), ...);
+      return decoders;
+    },
+    TaggedTypes<Message>::kTypes);
 
 }  // namespace
 
@@ -73,9 +89,9 @@ void encode_frame(const Message& message, Encoder& encoder, std::string_view pre
   const size_t previous_size = encoder.get_size();
   encoder.write(uint32_t{0});
   encoder.get_buffer() += prefix;
-  encoder.write(get_type_number(message));
   std::visit(
       [&]<typename Type>(const Type& body) {
+        encoder.write(kTypeNumber<Type>);
         if constexpr (HasFixedLayout<Type>) {
           encoder.write(body);
         } else {
@@ -94,16 +110,31 @@ std::string encode_frame(const Message& message) {
 }
 
 Result<Message> decode_message(SharedBytes body) {
-  // No flag is defined, so a flag makes the type unknown.
-  RWAL_ASSIGN_OR_RETURN(const auto type_and_flags, decode_value<uint32_t>(body.slice(0, sizeof(uint32_t))));
   Result<Message> message;
-  RWAL_RETURN_IF_ERROR(emplace_type(*message, type_and_flags));
-  RWAL_RETURN_IF_ERROR(std::visit(
-      [&](auto& typed) { return decode_body(body.slice(sizeof type_and_flags), typed); }, *message));
-  if (auto* submit = std::get_if<SubmitCommits>(&*message)) {
-    for (CommitRun& run : submit->runs) RWAL_RETURN_IF_ERROR(summarize_run(run));
-  }
+  RWAL_RETURN_IF_ERROR(decode_message(std::move(body), 0, *message));
   return message;
+}
+
+Result<void> decode_message(SharedBytes body, size_t offset, Message& message) {
+  // No flag is defined, so a flag makes the type unknown.
+  uint32_t type_and_flags = 0;
+  if (body.size() < offset + sizeof type_and_flags) {
+    return make_error(ErrorCode::kCorruption, "message_bytes={} is less than the size of a type number",
+                      body.size() - offset);
+  }
+  std::memcpy(&type_and_flags, body.data() + offset, sizeof type_and_flags);
+  if (type_and_flags >= kMessageDecoders.size() || kMessageDecoders[type_and_flags] == nullptr)
+    return emplace_type(message, type_and_flags);
+  body.remove_prefix(offset + sizeof type_and_flags);
+  return kMessageDecoders[type_and_flags](std::move(body), message);
+}
+
+bool is_self_contained_message(std::string_view body) {
+  uint32_t type_and_flags = 0;
+  if (body.size() < sizeof type_and_flags) return false;
+  std::memcpy(&type_and_flags, body.data(), sizeof type_and_flags);
+  return type_and_flags == kTypeNumber<StreamAck> || type_and_flags == kTypeNumber<CommitsConfirmed> ||
+         type_and_flags == kTypeNumber<LogProgress> || type_and_flags == kTypeNumber<GrantReadCredit>;
 }
 
 bool is_query(const RequestBody& body) {

@@ -51,5 +51,10 @@ std::string encode_frame(const Message& message);
 /// Decodes the body of a frame and verifies the checksums of its batches and commits, which keep
 /// references to `body`.
 Result<Message> decode_message(SharedBytes body);
+/// The same for the bytes of `body` from `offset` on. `message` is unspecified after an error.
+Result<void> decode_message(SharedBytes body, size_t offset, Message& message);
+
+/// Returns true if `body` has a frequent type of message that keeps no reference to it.
+bool is_self_contained_message(std::string_view body);
 
 }  // namespace rwal

@@ -25,6 +25,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kCertificateReloadInterval = 1s;
 constexpr Duration kEtcdRetryInterval = 50ms;
+/// With fewer active logs, input arrives in few large messages anyway.
+constexpr int64_t kMinPacedReplicaCount = 16;
 
 Result<LogId> wait_for_log_id(EtcdStore& etcd, const NodeConfig& node, Logger& logger) {
   for (;;) {
@@ -95,7 +97,7 @@ class Server final : private ReplicaObserver {
 
   void handle_network_events(EventGroup& group) {
     const Node& state = driver_.run_round([&](Node& node) {
-      while (auto event = group.take_event()) {
+      while (NetworkEvent* event = group.take_event()) {
         if (!event->message) {
           handle_disconnect(node, event->connection, event->message.error());
         } else if (!faults_.intercept_message(node, event->connection, *event->message)) {
@@ -104,6 +106,7 @@ class Server final : private ReplicaObserver {
       }
     });
     transport_->request_wakeup(state.get_next_deadline());
+    transport_->set_pacing(state.get_replica_table().get_active_count() >= kMinPacedReplicaCount);
     // With several logs, a node has every role.
     const bool has_one_log = state.get_replica_table().get_replicas().size() == 1;
     const Role role = has_one_log ? state.get_initial_replica().get_role() : Role::kPrimary;

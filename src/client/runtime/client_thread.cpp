@@ -107,7 +107,7 @@ void ClientThread::handle_events(EventGroup& group) {
   // The destructor has closed all connections, so only a wake-up can remain.
   if (!loop_) return;
   begin_events();
-  while (auto event = group.take_event()) {
+  while (NetworkEvent* event = group.take_event()) {
     if (event->message) {
       loop_->handle_message(event->connection, std::move(*event->message));
     } else {

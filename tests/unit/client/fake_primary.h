@@ -26,7 +26,7 @@ class FakePrimary {
   static constexpr uint64_t kWindowBytes = 4 * kMiB;
 
   void handle_events(EventGroup& group) {
-    while (const auto event = group.take_event()) {
+    while (const NetworkEvent* event = group.take_event()) {
       if (event->message) answer_message(event->connection, *event->message);
     }
   }

@@ -3,10 +3,12 @@
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <array>
+#include <future>
 
 namespace rwal {
 namespace {
@@ -42,6 +44,38 @@ TEST(EventLoopTest, BusyTimeIncludesItsTasks) {
   loop.post_task([&] { std::this_thread::sleep_for(kTaskDuration); });
   loop.stop();
   EXPECT_GE(loop.get_busy_time(), kTaskDuration);
+}
+
+TEST(EventLoopTest, DeferredInputWaitsButTasksDoNot) {
+  const FileDescriptor descriptor(eventfd(0, EFD_CLOEXEC));
+  std::promise<void> input_promise;
+  std::future<void> input_future = input_promise.get_future();
+  EventLoop loop({});
+  ASSERT_TRUE(loop.add_descriptor(descriptor, 1));
+  loop.start("test-loop", [&](std::span<const EventLoop::ReadyDescriptor> ready) {
+    if (eventfd_t value = 0; !ready.empty() && eventfd_read(descriptor.get(), &value) == 0)
+      input_promise.set_value();
+    return TimePoint::max();
+  });
+  const auto defer_input = [&](Duration delay) {
+    const auto promise = std::make_shared<std::promise<void>>();
+    loop.post_task([&loop, delay, promise] {
+      loop.defer_input(TimePoint::clock::now() + delay);
+      promise->set_value();
+    });
+    promise->get_future().wait();
+  };
+  defer_input(std::chrono::hours(1));
+  eventfd_write(descriptor.get(), 1);
+  defer_input(std::chrono::hours(1));
+  EXPECT_EQ(input_future.wait_for(std::chrono::milliseconds(20)), std::future_status::timeout);
+  defer_input(std::chrono::milliseconds(20));
+  // This task wakes nobody, so it runs when the delay ends.
+  std::promise<void> task_promise;
+  loop.post_background_task([&] { task_promise.set_value(); });
+  EXPECT_EQ(task_promise.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  EXPECT_EQ(input_future.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  loop.stop();
 }
 
 TEST(EventLoopDeathTest, RunsTasksAndTimersWithoutEpollPwait2) {

@@ -37,5 +37,21 @@ TEST(FrameReaderTest, ReturnsTheSameFramesForAnyReadSizes) {
   }
 }
 
+TEST(FrameReaderTest, PeeksOnlyAtWholeValidFrameAtFrameBoundary) {
+  constexpr std::string_view kFrame("\3\0\0\0abc", 7);
+  FrameReader reader;
+  const auto consume_bytes = [&](std::string_view input) { ASSERT_TRUE(reader.consume_frame(input, kMiB)); };
+  EXPECT_EQ(reader.peek_body(kFrame, kMiB), "");
+  consume_bytes(kConnectionPreamble);
+  for (size_t size = 1; size < kFrame.size(); ++size) {
+    EXPECT_EQ(reader.peek_body(kFrame, 3), "abc");
+    EXPECT_EQ(reader.peek_body(kFrame, 2), "");
+    EXPECT_EQ(reader.peek_body(kFrame.substr(0, size), kMiB), "");
+    consume_bytes(kFrame.substr(0, size));
+    EXPECT_EQ(reader.peek_body(kFrame, kMiB), "") << "size=" << size;
+    consume_bytes(kFrame.substr(size));
+  }
+}
+
 }  // namespace
 }  // namespace rwal

@@ -15,6 +15,15 @@ TEST(LoopSelectorTest, FillsTheHandlersLoopFirst) {
   EXPECT_EQ(selector.add_connection(ConnectionPurpose::kReads), 3);
 }
 
+TEST(LoopSelectorTest, FirstSharedSocketsOfReadersAndSparesUseOneLoop) {
+  LoopSelector selector({.background_loop_count = 2});
+  for (int count = 0; count < 32; ++count) {
+    EXPECT_EQ(selector.add_connection(ConnectionPurpose::kSpareStream, /*is_shared=*/true), 1);
+    EXPECT_EQ(selector.add_connection(ConnectionPurpose::kReads, /*is_shared=*/true), 1);
+  }
+  EXPECT_EQ(selector.add_connection(ConnectionPurpose::kReads, /*is_shared=*/true), 2);
+}
+
 TEST(LoopSelectorTest, SpreadsWritersOverSocketLoops) {
   LoopSelector selector({.socket_loop_count = 2});
   for (const size_t index : {1, 2, 1}) EXPECT_EQ(selector.add_connection(ConnectionPurpose::kCommits), index);

@@ -16,9 +16,11 @@ class SharedSocketTest : public testing::TestWithParam<ConnectionPurpose> {
  protected:
   std::optional<TestEndpoint> server_{TransportOptions{.socket_loop_count = 2, .background_loop_count = 2}};
   TestEndpoint client_;
+
+  void echo_light_and_heavy_channels();
 };
 
-TEST_P(SharedSocketTest, EchoesEachChannelInOrderBesideHeavyOnes) {
+void SharedSocketTest::echo_light_and_heavy_channels() {
   constexpr uint64_t kChannelCount = 50;
   constexpr uint64_t kMessageCount = 40;
   std::map<ConnectionId, uint64_t> echo_counts;
@@ -49,6 +51,13 @@ TEST_P(SharedSocketTest, EchoesEachChannelInOrderBesideHeavyOnes) {
   server_.reset();
   for (uint64_t index = 0; index < kChannelCount; ++index)
     EXPECT_EQ(echo_counts.erase(client_.take_event().connection), 1);
+}
+
+TEST_P(SharedSocketTest, EchoesEachChannelInOrderBesideHeavyOnes) { echo_light_and_heavy_channels(); }
+
+TEST_P(SharedSocketTest, PacedHandlerEchoesEachChannelInOrder) {
+  server_->run_task([&] { server_->get_transport().set_pacing(true); });
+  echo_light_and_heavy_channels();
 }
 
 TEST_P(SharedSocketTest, RejectsSocketHelloAfterFirstMessage) {

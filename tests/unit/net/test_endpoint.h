@@ -20,7 +20,7 @@ class TestEndpoint {
                                      [this](EventGroup& group) {
                                        const std::lock_guard lock(mutex_);
 
-                                       while (auto event = group.take_event())
+                                       while (NetworkEvent* event = group.take_event())
                                          events_.push_back(std::move(*event));
                                        condition_.notify_all();
                                      })

@@ -125,7 +125,7 @@ TEST(TransportTest, CloseSendsQueuedMessagesAndSuppressesLaterEvents) {
   std::atomic<int> event_count = 0;
   std::unique_ptr<Transport> server;
   server = Transport::create({}, [&](EventGroup& group) {
-             while (const auto event = group.take_event()) {
+             while (const NetworkEvent* event = group.take_event()) {
                ++event_count;
                server->send(event->connection, Fence{Epoch{3}});
                server->close(event->connection);

@@ -1,0 +1,47 @@
+#include "net/round_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace rwal {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RoundPacerTest : public testing::Test {
+ protected:
+  /// Returns the interval between two reads once the pacer has adapted to rounds of these durations.
+  Duration measure_interval(Duration input_duration, Duration task_duration = {}) {
+    Duration interval{};
+    for (int count = 0; count < 200; ++count, now_ += 1ms) {
+      interval = pacer_.record_round(now_, input_duration, RoundPacer::Input::kComplete) - now_;
+      pacer_.record_round(now_ + input_duration, task_duration, RoundPacer::Input::kNone);
+    }
+    return std::chrono::round<std::chrono::microseconds>(interval);
+  }
+
+  TimePoint now_ = TimePoint{} + 1h;
+  RoundPacer pacer_;
+};
+
+TEST_F(RoundPacerTest, IntervalIsProportionalToAllWorkUpToLimit) {
+  EXPECT_EQ(measure_interval(10us), 20us);
+  EXPECT_EQ(measure_interval(40us, 30us), 140us);
+  EXPECT_EQ(measure_interval(900us), RoundPacer::kMaxInterval);
+  EXPECT_EQ(measure_interval(10us), 20us);
+}
+
+TEST_F(RoundPacerTest, DoesNotDeferInputThatWasLeftUnread) {
+  measure_interval(900us);
+  EXPECT_LT(pacer_.record_round(now_, 100us, RoundPacer::Input::kPartial), now_);
+  EXPECT_EQ(pacer_.record_round(now_ + 100us, 100us, RoundPacer::Input::kComplete),
+            now_ + RoundPacer::kMaxInterval);
+}
+
+TEST_F(RoundPacerTest, RoundWithoutInputDoesNotExtendInterval) {
+  measure_interval(900us);
+  const TimePoint input_time = pacer_.record_round(now_, 100us, RoundPacer::Input::kComplete);
+  EXPECT_EQ(pacer_.record_round(now_ + 200us, 100us, RoundPacer::Input::kNone), input_time);
+}
+
+}  // namespace
+}  // namespace rwal
