@@ -12,27 +12,26 @@ HostedReplica::HostedReplica(ReplicaId id, ReplicaOptions options, ReplicaPorts 
       id_(id),
       log_name_(options.log_name),
       log_id_(options.log_id),
-      ports_(std::move(ports)),
-      replica_(std::move(options),
-               {network_, *ports_.storage, *ports_.metadata, *this, ports_.archive, &table.get_health()}) {}
+      ports_(std::move(ports)) {
+  replica_.emplace(std::move(options), ReplicaEnvironment{network_, *ports_.storage, *ports_.metadata, *this,
+                                                          ports_.archive, &table.get_health()});
+}
 
 void HostedReplica::handle_message(ConnectionId connection, Message message) {
-  table_.wake_replica(*this).handle_message(connection, std::move(message));
+  const auto deliver = [&](Replica& replica) { replica.handle_message(connection, std::move(message)); };
+  if (holds_any_of<StreamAck>(message)) return table_.deliver_progress(*this, deliver);
+  deliver(table_.wake_replica(*this));
 }
 
 void HostedReplica::preload_message(Preloader& preloader, ConnectionId connection, const Message& message) {
-  Preloader::load_members(is_started_, network_);
-  Preloader::load_objects(replica_);
-  preloader.defer_step([this, connection, &message](Preloader& next) {
-    preload_state(next);
-    replica_.preload_message(next, connection, message);
-  });
+  preload_core(preloader);
+  replica_->preload_message(preloader, connection, message);
 }
 
-void HostedReplica::preload_state(Preloader& preloader) {
-  if (!is_started_ || is_ready_ || std::exchange(preload_time_, table_.get_time()) == table_.get_time())
-    return;
-  replica_.preload_state(preloader);
+void HostedReplica::preload_core(Preloader& preloader) const {
+  if (is_ready_) return;
+  Preloader::load_members(wakeup_time_, network_);
+  replica_->preload_core(preloader);
 }
 
 void HostedReplica::handle_disconnect(ConnectionId connection) {

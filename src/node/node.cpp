@@ -45,6 +45,16 @@ Replica* Node::wake_replica(ReplicaId id) {
   return hosted != nullptr && hosted->is_started() ? &replicas_.wake_replica(*hosted) : nullptr;
 }
 
+bool Node::handle_durable_progress(ReplicaId id, uint64_t command_count, const DurableProgress& progress,
+                                   Duration flush_duration) {
+  HostedReplica* hosted = replicas_.find_replica(id);
+  if (hosted == nullptr || !hosted->is_started()) return false;
+  replicas_.deliver_progress(*hosted, [&](Replica& replica) {
+    replica.handle_durable_progress(command_count, progress, flush_duration);
+  });
+  return true;
+}
+
 void Node::handle_message(ConnectionId connection, Message&& message) {
   ConnectionOwner* owner = connections_.find_owner(connection);
   if (owner != nullptr && (replicas_.needs_preloading() || !inbox_.empty()))

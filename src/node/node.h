@@ -38,8 +38,11 @@ class Node {
   void request_tick(ReplicaId id) {
     replicas_.request_tick(*replicas_.find_replica(id)).handle_health_change();
   }
-  /// Speeds up `wake_replica` and the events for at most `kPreloadedEventCount` replicas.
-  void preload_replicas(std::span<const ReplicaId> ids) { replicas_.preload_replicas(ids); }
+  /// Speeds up the results of a flush for at most `kPreloadedEventCount` replicas.
+  void preload_flush_results(std::span<const ReplicaId> ids) { replicas_.preload_flush_results(ids); }
+  /// See `Replica::handle_durable_progress`. Returns false unless the replica exists and has started.
+  bool handle_durable_progress(ReplicaId id, uint64_t command_count, const DurableProgress& progress,
+                               Duration flush_duration);
   /// A message of the commit path may be handled later in the round.
   void handle_message(ConnectionId connection, Message&& message);
   void handle_disconnect(ConnectionId connection);

@@ -1,5 +1,7 @@
 #include "node/replica_table.h"
 
+#include <ranges>
+
 namespace rwal {
 
 HostedReplica& ReplicaTable::add_replica(ReplicaId id, ReplicaOptions options, ReplicaPorts ports) {
@@ -14,7 +16,7 @@ HostedReplica& ReplicaTable::add_replica(ReplicaId id, ReplicaOptions options, R
 
 void ReplicaTable::start_replica(HostedReplica& hosted, const OpenedStore& store) {
   hosted.is_started_ = true;
-  hosted.replica_.start(now_, store.state, store.tail_damage);
+  hosted.replica_->start(now_, store.state, store.tail_damage);
   wake_replica(hosted);
 }
 
@@ -32,16 +34,26 @@ HostedReplica* ReplicaTable::find_by_name(const std::string& log_name) const {
   return entry != name_index_.end() ? entry->second : nullptr;
 }
 
-void ReplicaTable::preload_replicas(std::span<const ReplicaId> ids) {
+void ReplicaTable::preload_flush_results(std::span<const ReplicaId> ids) {
   if (!needs_preloading()) return;
   for (const ReplicaId id : ids) id_index_.preload_entry(id);
   for (const ReplicaId id : ids) {
-    HostedReplica* hosted = find_replica(id);
+    const HostedReplica* hosted = find_replica(id);
     if (hosted == nullptr) continue;
-    Preloader::load_members(hosted->is_started_, hosted->network_);
-    Preloader::load_objects(hosted->replica_);
-    preloader_.defer_step([hosted](Preloader& next) { hosted->preload_state(next); });
+    Preloader::load_objects(hosted->is_started_);
+    preloader_.defer_step([hosted](Preloader& next) {
+      if (!hosted->is_started_) return;
+      hosted->preload_core(next);
+      hosted->replica_->preload_flush_result(next);
+    });
   }
+  preloader_.run_steps();
+}
+
+void ReplicaTable::preload_groups(size_t start_index) {
+  for (const HostedReplica* hosted :
+       ready_replicas_ | std::views::drop(start_index) | std::views::take(kPreloadedEventCount))
+    hosted->replica_->preload_group_end(preloader_);
   preloader_.run_steps();
 }
 
@@ -54,8 +66,10 @@ Replica& ReplicaTable::request_tick(HostedReplica& hosted) {
 void ReplicaTable::finish_events() {
   wake_due_replicas();
   // A replica can call a service that wakes another one.
-  for (size_t index = 0; index < ready_replicas_.size(); ++index)  // NOLINT(modernize-loop-convert)
+  for (size_t index = 0; index < ready_replicas_.size(); ++index) {
+    if (index % kPreloadedEventCount == 0 && needs_preloading()) preload_groups(index);
     finish_group(*ready_replicas_[index]);
+  }
   ready_replicas_.clear();
   unix_time_offset_.reset();
 }
@@ -77,18 +91,18 @@ void ReplicaTable::wake_due_replicas() {
 
 void ReplicaTable::resume_replica(HostedReplica& hosted) {
   run_tick(hosted);
-  hosted.replica_.finish_events();
+  hosted.replica_->finish_events();
 }
 
 void ReplicaTable::run_tick(HostedReplica& hosted) {
   if (!unix_time_offset_) unix_time_offset_ = environment_.read_unix_time_offset();
-  hosted.replica_.set_unix_time_offset(*unix_time_offset_);
-  hosted.replica_.handle_tick();
+  hosted.replica_->set_unix_time_offset(*unix_time_offset_);
+  hosted.replica_->handle_tick();
   hosted.tick_time_ = TimePoint::max();
 }
 
 void ReplicaTable::finish_group(HostedReplica& hosted) {
-  Replica& replica = hosted.replica_;
+  Replica& replica = *hosted.replica_;
   if (hosted.tick_time_ <= now_) run_tick(hosted);
   replica.finish_events();
   hosted.is_ready_ = false;

@@ -39,18 +39,30 @@ class ReplicaTable {
   [[nodiscard]] int64_t get_active_count() const { return load_.get_active_count(); }
   /// Returns true if so many replicas are active that the state of each leaves the CPU cache between events.
   [[nodiscard]] bool needs_preloading() const { return load_.get_active_count() > 2; }
-  /// These replicas, if they exist, are about to get an event.
-  void preload_replicas(std::span<const ReplicaId> ids);
+  /// These replicas, if they exist, are about to get the result of a flush.
+  void preload_flush_results(std::span<const ReplicaId> ids);
 
   /// Begins the group of events of a started replica, unless it has begun in this round.
   Replica& wake_replica(HostedReplica& hosted) {
     if (!std::exchange(hosted.is_ready_, true)) {
       load_.record_event(now_, hosted.load_period_end_);
-      hosted.replica_.begin_events(now_);
-      if (hosted.replica_.is_tick_overdue()) resume_replica(hosted);
+      hosted.replica_->begin_events(now_);
+      if (hosted.replica_->is_tick_overdue()) resume_replica(hosted);
       ready_replicas_.push_back(&hosted);
     }
-    return hosted.replica_;
+    return *hosted.replica_;
+  }
+  /// Calls `deliver(Replica&)` for an event that only reports durable batches, here or on a follower. Most
+  /// leave nothing to do at the end of the round.
+  void deliver_progress(HostedReplica& hosted, const auto& deliver) {
+    const bool was_ready = hosted.is_ready_;
+    deliver(wake_replica(hosted));
+    // A replica without a next tick needs `finish_group` to schedule one.
+    if (was_ready || hosted.tick_time_ == TimePoint::max() || ready_replicas_.back() != &hosted ||
+        !hosted.replica_->try_finish_progress())
+      return;
+    hosted.is_ready_ = false;
+    ready_replicas_.pop_back();
   }
   /// Like `wake_replica`. The group also ends with a tick.
   Replica& request_tick(HostedReplica& hosted);
@@ -69,6 +81,8 @@ class ReplicaTable {
   /// Brings the timers of an idle replica up to date, before the event that has woken it.
   void resume_replica(HostedReplica& hosted);
   void run_tick(HostedReplica& hosted);
+  /// For the ready replicas from `start_index` on.
+  void preload_groups(size_t start_index);
   void finish_group(HostedReplica& hosted);
   void update_timer(HostedReplica& hosted);
 

@@ -98,10 +98,25 @@ struct Replica::Components : ReplicaComponents {
     schedule.record_event();
   }
 
+  /// Loads what `LocalLog::append_batch` uses.
+  void preload_append(Preloader& preloader) const {
+    Preloader::load_members(membership, scheduler);
+    Preloader::load_objects(static_cast<const ReplicaEnvironment&>(*this));
+    disk_queue.preload_state(preloader);
+    log.preload_append(preloader);
+    preloader.defer_step([this](Preloader& /*next*/) {
+      Preloader::load_objects(storage);
+      if (membership.active && !membership.active->standbys.empty())
+        Preloader::load_objects(membership.active->standbys.front());
+    });
+  }
+
   TickSchedule schedule{options, now};
   bool may_send_reports = false;
   TimePoint tick_time;  ///< Of the last tick.
 
+  /// After the last whole group, nothing waited for a flush or an acknowledgment but commits and streams.
+  bool is_steady = false;
   /// False while the current group has had only commit path events, which are frequent.
   bool is_control_path_due = true;
 };
@@ -142,6 +157,15 @@ void Replica::finish_events() {
   if (Shipper* shipper = parts.replicator.find_shipper())
     parts.primary.advance_commit_path(*shipper, parts.replicator.is_primary());
   parts.readers.send_batches(parts.replicator.is_tail_current());
+  parts.is_steady = parts.options.sends_reports && parts.schedule.get_activity() == Activity::kSteady &&
+                    get_next_deadline() == TimePoint::max();
+}
+
+bool Replica::try_finish_progress() {
+  Components& parts = *components_;
+  if (!parts.is_steady || parts.is_control_path_due || parts.replicator.has_sender_work()) return false;
+  parts.replicator.send_acks();
+  return true;
 }
 
 void Replica::set_unix_time_offset(Duration offset) { components_->clock.set_unix_time_offset(offset); }
@@ -277,51 +301,66 @@ void Replica::set_departing(bool is_departing) {
   components_->record_control_event();
 }
 
-void Replica::preload_state(Preloader& preloader) const {
+void Replica::preload_core(Preloader& preloader) const {
   const Components& parts = *components_;
   const ReplicaOptions& options = parts.options;
-  Preloader::load_prefix<ReplicaComponents>(parts, parts.now);
-  Preloader::load_members(options.random_seed, options.max_commit_bytes);
-  Preloader::load_members(options.has_archive, options.max_generation_count);
-  Preloader::load_members(options.shares_connections, options.network_thread_count);
   Preloader::load_members(parts.peer_router, parts.is_control_path_due);
-  Preloader::load_members(parts.membership, parts.scheduler);
-  Preloader::load_objects(parts.retention);
-  Preloader::load_bytes(&parts.peers, Preloader::kLineBytes);
-  parts.request_router.get_queue().preload_count();
-  parts.log.preload_state(preloader);
+  Preloader::load_objects(parts.now, options.failure_timeout, options.max_commit_bytes,
+                          options.max_cache_bytes, options.node_load, options.max_generation_count,
+                          options.sends_reports);
+  parts.log.preload_positions();
   parts.replicator.preload_state(preloader);
-  parts.primary.preload_state(preloader);
-  parts.readers.preload_state(preloader);
-  parts.disk_queue.preload_state(preloader);
-  preloader.defer_step([&parts](Preloader& /*next*/) {
-    Preloader::load_objects(parts.storage);
-    if (const auto& active = parts.membership.active; active && !active->standbys.empty())
-      Preloader::load_objects(active->standbys.front());
-    if (const PrimaryServices* services = parts.primary.find_services())
-      Preloader::load_objects(services->engines.instances, services->engines.discovery);
-  });
 }
 
 void Replica::preload_message(Preloader& preloader, ConnectionId connection, const Message& message) const {
   const Components& parts = *components_;
   if (const auto* stream = std::get_if<StreamBatches>(&message)) {
-    Preloader::load_bytes(stream->batches.data(),
-                          std::min<size_t>(stream->batches.size(), 8) * sizeof(Batch));
-    preloader.defer_step([stream](Preloader& /*next*/) {
-      for (const Batch& batch : stream->batches | std::views::take(8)) batch.preload_bytes();
+    const auto batches =
+        std::span(stream->batches).first(std::min(stream->batches.size(), kMaxPreloadedBatchCount));
+    Preloader::load_bytes(batches.data(), batches.size_bytes());
+    if (!batches.empty()) parts.preload_append(preloader);
+    preloader.defer_step([&parts, stream](Preloader& next) {
+      for (const Batch& batch : stream->batches | std::views::take(kMaxPreloadedBatchCount))
+        batch.preload_bytes();
+      parts.log.preload_commit(next, stream->commit_batch_index);
     });
   } else if (holds_any_of<SubmitCommits, GrantReadCredit>(message)) {
     Preloader::load_objects(parts.client_router);
     parts.clients.preload_connection(preloader, connection);
+    parts.primary.preload_services();
   }
   if (const auto* commits = std::get_if<SubmitCommits>(&message)) {
-    parts.clock.preload_state();
     preloader.defer_step([&parts, commits](Preloader& next) {
       if (const PrimaryServices* services = parts.primary.find_services())
         services->writers.preload_commits(next, *commits);
     });
   }
+}
+
+void Replica::preload_flush_result(Preloader& preloader) const {
+  const Components& parts = *components_;
+  parts.disk_queue.preload_state(preloader);
+  Preloader::load_objects(parts.retention);
+  preloader.defer_step([&parts](Preloader& next) { parts.replicator.preload_acks(next); });
+}
+
+void Replica::preload_group_end(Preloader& preloader) const {
+  const Components& parts = *components_;
+  Preloader::load_objects(parts.options.random_seed);
+  parts.request_router.get_queue().preload_count();
+  parts.primary.preload_services();
+  parts.readers.preload_state(preloader);
+  const Shipper* shipper = parts.replicator.find_shipper();
+  const PrimaryServices* services = shipper != nullptr ? parts.primary.find_services() : nullptr;
+  if (services == nullptr) return parts.replicator.preload_relay(preloader);
+  Preloader::load_objects(parts.retention, parts.options.network_thread_count, services->engines.instances,
+                          services->engines.discovery);
+  parts.primary.preload_commit_path(preloader, *shipper);
+  preloader.defer_step([&parts, services](Preloader& next) {
+    if (!services->writers.has_arrivals()) return;
+    parts.clock.preload_state();
+    parts.preload_append(next);
+  });
 }
 
 Duration Replica::get_tick_delay() const {

@@ -29,6 +29,10 @@ class Replica {
   void begin_events(TimePoint now);
   /// Forms one batch from the commits of the group, ships batches and sends confirmations.
   void finish_events();
+  /// Replaces `finish_events` for a group with only `handle_durable_progress` or a `StreamAck`, if that needs
+  /// at most a follower's acknowledgment. The tick delay and the deadline are then unchanged. Otherwise
+  /// returns false, and the group continues.
+  bool try_finish_progress();
 
   /// Replaces `ReplicaOptions::unix_time_offset`. Call it before each tick, because the clock can step.
   void set_unix_time_offset(Duration offset);
@@ -67,10 +71,13 @@ class Replica {
   /// A departing replica hands its role over and takes no other, as before a shutdown.
   void set_departing(bool is_departing);
 
-  /// Loads what a group of events on the commit path uses.
-  void preload_state(Preloader& preloader) const;
-  /// Loads what `handle_message` uses in addition.
+  /// Loads what each event of the commit path uses.
+  void preload_core(Preloader& preloader) const;
+  /// These three follow `preload_core`. They load what `handle_message`, `handle_durable_progress` and
+  /// `finish_events` use in addition.
   void preload_message(Preloader& preloader, ConnectionId connection, const Message& message) const;
+  void preload_flush_result(Preloader& preloader) const;
+  void preload_group_end(Preloader& preloader) const;
 
   /// Returns the longest time from this group to the next `handle_tick`, or `Duration::max()` for an idle
   /// replica. Any group can shorten it.

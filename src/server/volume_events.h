@@ -22,8 +22,7 @@ inline Result<VolumeContents> read_volume_contents(const Volume& volume) {
   return contents;
 }
 
-/// Calls `deliver(Replica&, store)` for each of `stores` whose replica still exists. The others
-/// may have been opened without one.
+/// Calls `deliver(store)` for each of `stores`. It returns false if the store has no replica.
 template <typename Store>
 void visit_store_replicas(Node& node, std::vector<Store>& stores, const auto& deliver) {
   for (size_t start = 0; start < stores.size(); start += kPreloadedEventCount) {
@@ -32,25 +31,24 @@ void visit_store_replicas(Node& node, std::vector<Store>& stores, const auto& de
     std::array<ReplicaId, kPreloadedEventCount> ids{};
     Preloader::load_bytes(group.data(), group.size_bytes());
     std::ranges::transform(group, ids.begin(), &Store::handle);
-    node.preload_replicas(std::span(ids).first(group.size()));
+    node.preload_flush_results(std::span(ids).first(group.size()));
     for (Store& store : group) {
-      if (Replica* replica = node.wake_replica(store.handle)) {
-        deliver(*replica, store);
-      } else {
-        node.get_stopped_stores().handle_store_progress(store.handle, store.command_count);
-      }
+      if (!deliver(store)) node.get_stopped_stores().handle_store_progress(store.handle, store.command_count);
     }
   }
 }
 
 /// Moves the states to their replicas.
 inline void deliver_store_progress(Node& node, FlushResult& flush, Duration flush_duration) {
-  visit_store_replicas(node, flush.advances, [&](Replica& replica, const StoreAdvance& store) {
-    replica.handle_durable_progress(store.command_count, store.progress, flush_duration);
+  visit_store_replicas(node, flush.advances, [&](const StoreAdvance& store) {
+    return node.handle_durable_progress(store.handle, store.command_count, store.progress, flush_duration);
   });
-  visit_store_replicas(node, flush.stores, [&](Replica& replica, StoreProgress& store) {
-    replica.handle_storage_progress(store.command_count, std::move(store.state), flush_duration);
-    if (store.repair_result) replica.handle_repair_result(*store.repair_result);
+  visit_store_replicas(node, flush.stores, [&](StoreProgress& store) {
+    Replica* replica = node.wake_replica(store.handle);
+    if (replica == nullptr) return false;
+    replica->handle_storage_progress(store.command_count, std::move(store.state), flush_duration);
+    if (store.repair_result) replica->handle_repair_result(*store.repair_result);
+    return true;
   });
 }
 

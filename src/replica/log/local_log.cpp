@@ -12,14 +12,6 @@ namespace {
 constexpr size_t kSegmentsPerSnapshot = 4;
 /// The memory that a cached batch uses beyond its bytes.
 constexpr uint64_t kCacheOverheadBytes = 256;
-/// A log with more is busy, so its state is in the CPU cache.
-constexpr uint64_t kMaxPreloadedBatchCount = 8;
-
-/// Until a truncation completes, the store lists ends of discarded batches. A trim must never select one.
-void remove_segment_ends_after(const LogPosition& durable_end, StorageState& storage) {
-  std::vector<LogPosition>& ends = storage.segment_ends;
-  while (!ends.empty() && ends.back().batch_index > durable_end.batch_index) ends.pop_back();
-}
 
 }  // namespace
 
@@ -49,15 +41,16 @@ void LocalLog::finish_recovery(const StorageState& storage, std::optional<TailDa
   tail_damage_ = tail_damage;
   was_tail_damaged_ = tail_damage.has_value();
   durable_end_ = storage.durable_end;
+  update_segment_ends();
   if (end_ != durable_end_) reset_cache(durable_end_);
   recovered_end_index_ = end_.batch_index;
   recovered_removals_ = compute_tail_state().list_removed_nodes();
   save_snapshot_if_due();
 }
 
-void LocalLog::append_batch(const Batch& batch) {
+void LocalLog::append_batch(Batch batch) {
   cache_batch(batch);
-  disk_.submit_command(AppendBatch{batch});
+  disk_.submit_command(AppendBatch{std::move(batch)});
 }
 
 void LocalLog::commit_through(BatchIndex batch_index) {
@@ -88,7 +81,7 @@ Result<void> LocalLog::truncate_to_match(std::span<const EpochBoundary> history)
     recovered_removals_ = compute_tail_state().list_removed_nodes();
   }
   durable_end_ = select_earlier(durable_end_, end_);
-  remove_segment_ends_after(durable_end_, storage_);
+  update_segment_ends();
   disk_.submit_command(TruncateLog{end_});
   commands_until_truncated_ = disk_.get_pending_count();
   return {};
@@ -114,7 +107,7 @@ void LocalLog::handle_storage_progress(uint64_t command_count, StorageState stor
   const std::optional<ReplayGap>& gap = storage_.replay_gap;
   if (commands_until_truncated_ == 0)
     durable_end_ = gap ? select_later(durable_end_, gap->acknowledged_end) : storage_.durable_end;
-  remove_segment_ends_after(durable_end_, storage_);
+  update_segment_ends();
   evict_excess_batches();
   if (storage_.needs_compaction || gap || is_snapshot_damaged_) save_snapshot_if_due();
 }
@@ -129,31 +122,29 @@ void LocalLog::handle_durable_progress(uint64_t command_count, const DurableProg
   evict_excess_batches();
 }
 
-void LocalLog::preload_state(Preloader& preloader) const {
-  Preloader::load_prefix(*this, state_.trimmed);
-  Preloader::load_members(state_.writers.use_count, state_.writers.generations);
-  Preloader::load_objects(state_.time_runs);
-  preloader.defer_step([this](Preloader& next) {
-    if (!state_.time_runs.runs.empty()) Preloader::load_objects(state_.time_runs.runs.back());
-    if (const std::span<const LogPosition> ends = storage_.segment_ends; !ends.empty()) {
-      Preloader::load_objects(ends.front().offset, ends.back().batch_index,
-                              ends[subtract_saturating(ends.size(), kSegmentsPerSnapshot)].batch_index);
-    }
+void LocalLog::preload_append(Preloader& preloader) const {
+  preloader.defer_step([this](Preloader& /*next*/) {
     if (cache_.empty()) return;
     Preloader::load_objects(cache_.back());
     // The entry of the next batch, unless it starts another block.
     const char* next_entry = reinterpret_cast<const char*>(&cache_.back() + 1);
     __builtin_prefetch(next_entry + Preloader::kLineBytes, /*rw=*/1);
     __builtin_prefetch(next_entry + sizeof(CachedBatch) - 1, /*rw=*/1);
-    if (state_.end.batch_index >= end_.batch_index) return;
-    preload_batches(next, state_.end.batch_index);
-    next.defer_step([this](Preloader& third) {
-      third.defer_step([this](Preloader& fourth) {
-        Entries entries = get_cached_batch(state_.end.batch_index + 1).get_entries();
-        if (!entries.empty())
-          state_.writers.preload_generation(fourth, consume_entry(entries).header.generation);
-      });
-    });
+  });
+}
+
+void LocalLog::preload_commit(Preloader& preloader, BatchIndex batch_index) const {
+  if (std::min(batch_index, end_.batch_index) <= state_.end.batch_index) return;
+  Preloader::load_members(state_.writers.use_count, state_.writers.generations);
+  Preloader::load_objects(state_.time_runs);
+  preload_batches(preloader, state_.end.batch_index);
+  preloader.defer_step([this, batch_index](Preloader& next) {
+    if (!state_.time_runs.runs.empty()) Preloader::load_objects(state_.time_runs.runs.back());
+    const BatchIndex last_index = std::min(batch_index, end_.batch_index);
+    const uint64_t generation = get_cache_entry(last_index).generation;
+    state_.writers.preload_generation(next, generation);
+    if (const uint64_t first = get_cache_entry(state_.end.batch_index + 1).generation; first != generation)
+      state_.writers.preload_generation(next, first);
   });
 }
 
@@ -228,7 +219,9 @@ void LocalLog::cache_batch(const Batch& batch) {
   RWAL_ASSERT(batch.is_successor_of(end_), "batch_index={} does not continue the log at batch_index={}",
               batch.get_index(), end_.batch_index);
   const uint64_t byte_count = batch.size() + kCacheOverheadBytes;
-  cache_.push_back({batch, budget_ != nullptr ? budget_->allocate_cache_position(byte_count) : 0});
+  Entries entries = batch.get_entries();
+  cache_.emplace_back(batch, budget_ != nullptr ? budget_->allocate_cache_position(byte_count) : 0,
+                      entries.empty() ? 0 : consume_entry(entries).header.generation);
   cache_bytes_ += byte_count;
   end_ = batch.get_end();
 }
@@ -283,12 +276,18 @@ void LocalLog::reset_cache(const LogPosition& end) {
   cache_start_ = end_ = end;
 }
 
-void LocalLog::save_snapshot_if_due() {
-  const std::vector<LogPosition>& ends = storage_.segment_ends;
+void LocalLog::update_segment_ends() {
+  // Until a truncation completes, the store lists ends of discarded batches. A trim must never select one.
+  std::vector<LogPosition>& ends = storage_.segment_ends;
+  while (!ends.empty() && ends.back().batch_index > durable_end_.batch_index) ends.pop_back();
   const size_t segment_count = storage_.needs_compaction ? 2 : kSegmentsPerSnapshot;
-  const BatchIndex due_index =
+  snapshot_due_index_ =
       ends.size() < segment_count ? BatchIndex{} : ends[ends.size() - segment_count].batch_index;
-  const bool is_outdated = snapshot_applied_index_ < due_index && state_.end.batch_index >= due_index;
+}
+
+void LocalLog::save_snapshot_if_due() {
+  const bool is_outdated =
+      snapshot_applied_index_ < snapshot_due_index_ && state_.end.batch_index >= snapshot_due_index_;
   const std::optional<ReplayGap>& gap = storage_.replay_gap;
   const bool closes_gap =
       gap && gap->end_index != closed_gap_index_ && gap->end_index <= state_.end.batch_index;

@@ -11,6 +11,9 @@
 
 namespace rwal {
 
+/// A log with more is busy, so its state is in the CPU cache.
+inline constexpr uint64_t kMaxPreloadedBatchCount = 8;
+
 /// This node's log: its end, its durable and committed prefixes, and a cache of its latest batches.
 /// The cache always holds every batch that is not both committed and durable.
 class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
@@ -24,7 +27,7 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   void finish_recovery(const StorageState& storage, std::optional<TailDamage> tail_damage);
 
   /// `batch` must be the successor of the log's end.
-  void append_batch(const Batch& batch);
+  void append_batch(Batch batch);
   /// Marks the log as committed through `batch_index`, or through its end if that is lower.
   void commit_through(BatchIndex batch_index);
   /// Truncates the log to the prefix that it shares with the log that `history` describes. Fails, and
@@ -37,8 +40,11 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   /// Call when the log again holds every committed batch.
   void clear_tail_damage() { tail_damage_.reset(); }
 
-  /// Loads what appending, flushing and committing use.
-  void preload_state(Preloader& preloader) const;
+  /// Loads the positions and the `StorageState`. The other three need that.
+  void preload_positions() const { Preloader::load_prefix(*this, state_.trimmed); }
+  void preload_append(Preloader& preloader) const;
+  /// Loads what `commit_through(batch_index)` uses.
+  void preload_commit(Preloader& preloader, BatchIndex batch_index) const;
   /// Loads the batches after `index` that are in the cache, or the first few of them.
   void preload_batches(Preloader& preloader, BatchIndex index) const;
 
@@ -70,8 +76,13 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
 
  private:
   struct CachedBatch {
+    CachedBatch(const Batch& value, uint64_t cache_position,
+                uint64_t first_generation)  // NOLINT(*-pass-by-value)
+        : batch(value), position(cache_position), generation(first_generation) {}
+
     Batch batch;
-    uint64_t position;  ///< See `MemoryBudget::allocate_cache_position`.
+    uint64_t position;    ///< See `MemoryBudget::allocate_cache_position`.
+    uint64_t generation;  ///< Of its first entry, for `preload_commit`.
   };
 
   void cache_batch(const Batch& batch);
@@ -81,10 +92,13 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   [[nodiscard]] bool can_evict_batch() const;
   void evict_batch();
   void reset_cache(const LogPosition& end);
+  /// Call when `storage_` has changed.
+  void update_segment_ends();
   void save_snapshot_if_due();
-  [[nodiscard]] const Batch& get_cached_batch(BatchIndex index) const {
+  [[nodiscard]] const Batch& get_cached_batch(BatchIndex index) const { return get_cache_entry(index).batch; }
+  [[nodiscard]] const CachedBatch& get_cache_entry(BatchIndex index) const {
     // Counting from the end rarely reads the deque's table of blocks.
-    return (cache_.end() - static_cast<ptrdiff_t>(end_.batch_index - index + 1))->batch;
+    return *(cache_.end() - static_cast<ptrdiff_t>(end_.batch_index - index + 1));
   }
 
   const ReplicaOptions& options_;
@@ -101,6 +115,7 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
 
   BatchIndex snapshot_applied_index_;
   BatchIndex snapshot_trimmed_index_;
+  BatchIndex snapshot_due_index_;     ///< A snapshot is outdated once the log is committed through here.
   bool is_snapshot_damaged_ = false;  ///< And no later one was submitted.
   /// Until this many more commands complete, the store's durable end may include truncated batches.
   uint64_t commands_until_truncated_ = 0;

@@ -127,9 +127,7 @@ void WriterTable::apply_commits(const EntryHeader& entry, Lsn first_lsn, uint64_
 void WriterTable::preload_generation(Preloader& preloader, uint64_t generation) const {
   generations.preload_entry(generation);
   preloader.defer_step([this, generation](Preloader& /*next*/) {
-    const Generation* found = find_generation(generation);
-    if (found != nullptr && !found->runs.empty())
-      Preloader::load_objects(found->runs.front(), found->runs.back());
+    if (const Generation* found = find_generation(generation)) found->preload_runs();
   });
 }
 

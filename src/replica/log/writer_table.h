@@ -23,6 +23,9 @@ struct Generation {
   std::vector<SequenceRun> runs;  ///< Those that the writer has not released.
   bool was_open_at_fork = false;  ///< Another branch may have later sequences.
 
+  void preload_runs() const {
+    if (!runs.empty()) Preloader::load_objects(runs.front(), runs.back());
+  }
   [[nodiscard]] std::optional<Lsn> find_lsn(uint64_t sequence) const;
 };
 

@@ -29,7 +29,7 @@ Result<void> Follower::handle_snapshot(const InstallSnapshot& message) {
   return advance_log();
 }
 
-Result<void> Follower::handle_batches(ConnectionId connection, const StreamBatches& message, TimePoint now) {
+Result<void> Follower::handle_batches(ConnectionId connection, StreamBatches message, TimePoint now) {
   if (connection != connection_ && connections_.insert(connection).second) {
     network_.send(connection, StreamStarted{stream_id_, options_.get_self().incarnation, log_.get_end()});
     return {};
@@ -42,7 +42,8 @@ Result<void> Follower::handle_batches(ConnectionId connection, const StreamBatch
   is_ack_due_ |= message.barrier > barrier_;
   barrier_ = std::max(barrier_, message.barrier);
   if (!message.batches.empty() && message.batches.front().get_index() > log_.get_end().batch_index + 1) {
-    early_batches_[message.batches.front().get_index()] = message.batches;
+    const BatchIndex first_index = message.batches.front().get_index();
+    early_batches_[first_index] = std::move(message.batches);
   } else {
     RWAL_RETURN_IF_ERROR(append_batches(message.batches));
   }
@@ -56,8 +57,8 @@ Result<void> Follower::advance_log() {
   return {};
 }
 
-Result<void> Follower::append_batches(const std::vector<Batch>& batches) {
-  for (const Batch& batch : batches) {
+Result<void> Follower::append_batches(std::span<Batch> batches) {
+  for (Batch& batch : batches) {
     if (batch.get_index() <= log_.get_end().batch_index) continue;
     if (!batch.is_successor_of(log_.get_end())) {
       return make_error(ErrorCode::kLogMismatch,
@@ -66,8 +67,8 @@ Result<void> Follower::append_batches(const std::vector<Batch>& batches) {
                         batch.get_index(), sender_.node, batch.get_header().previous_checksum,
                         log_.get_end().batch_index, log_.get_end().checksum);
     }
-    log_.append_batch(batch);
     appended_index_ = batch.get_index();
+    log_.append_batch(std::move(batch));
   }
   return {};
 }

@@ -19,14 +19,17 @@ class Follower {
   Result<void> handle_snapshot(const InstallSnapshot& message);
   /// The sender may use several connections, so messages can arrive in any order. The first one on a further
   /// `connection` only announces it.
-  Result<void> handle_batches(ConnectionId connection, const StreamBatches& message, TimePoint now);
+  Result<void> handle_batches(ConnectionId connection, StreamBatches message, TimePoint now);
   void send_ack_if_due(TimePoint now);
   /// Call when the durable end or the free space may have changed.
   void request_ack() { is_ack_due_ = true; }
 
-  void preload_state(Preloader& preloader) const {
-    Preloader::load_prefix(*this, early_batches_);
-    preloader.defer_step([this](Preloader& next) { network_.preload_connection(next, connection_); });
+  void preload_state() const { Preloader::load_prefix(*this, early_batches_); }
+  /// Follows `preload_state`.
+  void preload_ack(Preloader& preloader) const {
+    network_.preload_connection(preloader, connection_);
+    Preloader::load_bytes(log_.get_storage().segment_ends.data(),
+                          log_.get_storage().segment_ends.empty() ? 0 : sizeof(LogPosition));
   }
 
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
@@ -34,7 +37,8 @@ class Follower {
   [[nodiscard]] const Member& get_sender() const { return sender_; }
 
  private:
-  Result<void> append_batches(const std::vector<Batch>& batches);
+  /// Moves them.
+  Result<void> append_batches(std::span<Batch> batches);
   /// Appends the early batches that now continue the log, and commits.
   Result<void> advance_log();
   /// Returns true if the other stream delivers the batches, so that this sender needs only the free space.

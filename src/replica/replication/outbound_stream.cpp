@@ -1,6 +1,7 @@
 #include "replica/replication/outbound_stream.h"
 
 #include <algorithm>
+#include <boost/pfr/ops_fields.hpp>
 
 #include "replica/log/node_load.h"
 
@@ -39,12 +40,13 @@ OutboundStream::OutboundStream(const ReplicaOptions& options, const TimePoint& n
 }
 
 Result<void> OutboundStream::handle_started(const StreamStarted& started) {
-  if (cursor_ || started.end.batch_index > log_.get_end().batch_index) {
+  if (is_started_ || started.end.batch_index > log_.get_end().batch_index) {
     return make_error(ErrorCode::kProtocolViolation,
                       "stream_id={} started twice, or at batch_index={} beyond the log's batch_index={}", id_,
                       started.end.batch_index, log_.get_end().batch_index);
   }
   is_standby_ = standby_incarnation_ != 0 && started.incarnation == standby_incarnation_;
+  is_started_ = true;
   start_at(started.end);
   return {};
 }
@@ -62,7 +64,7 @@ void OutboundStream::handle_joined(ConnectionId connection) {
 Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
   // A spare also has the batches of the other member's stream.
   const BatchIndex max_index = (is_standby_ ? sent_end_ : log_.get_end()).batch_index;
-  if (!cursor_ || ack.epoch != epoch_ || ack.durable_end.batch_index > max_index) {
+  if (!is_started_ || ack.epoch != epoch_ || ack.durable_end.batch_index > max_index) {
     return make_error(
         ErrorCode::kProtocolViolation,
         "acknowledged epoch={} batch_index={}, but expected epoch={} and at most batch_index={}", ack.epoch,
@@ -70,10 +72,11 @@ Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
   }
   if (!ack_ || ack_->durable_end != ack.durable_end) progress_time_ = now_;
   has_delivered_batch_ |= ack_ && ack_->durable_end != ack.durable_end;
+  needs_advance_ |= !ack_ || ack_->barrier != ack.barrier || !boost::pfr::eq_fields(ack_->space, ack.space);
   ack_ = ack;
   if (feed_ == SpareFeed::kRelayed && !has_unacknowledged_batch()) {
     sent_end_ = ack.durable_end;
-    cursor_.emplace(log_, loader_, sent_end_);
+    cursor_.reset();
   }
   ack_time_ = now_;
   if (ack.echoed_time) {
@@ -86,6 +89,7 @@ Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
 }
 
 void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
+  needs_advance_ = reseed_time_.has_value();
   if (!ack_) return;
   if (reseed_time_) return reseed_if_due(needs_standby);
   if (feed_ != SpareFeed::kDirect) return;
@@ -100,6 +104,7 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
   const BatchIndex end_index = is_standby_ ? log_.get_end().batch_index : commit_index;
   for (bool is_message_due = is_commit_due || barrier != sent_barrier_;
        is_message_due || sent_end_.batch_index < end_index; is_message_due = false) {
+    needs_advance_ = true;
     const ConnectionId connection = select_connection();
     if (connection == 0) return;
     std::vector<Batch> batches =
@@ -111,19 +116,21 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
     sent_barrier_ = barrier;
     send_time_ = now_;
     unsent_flush_count_ = 0;
+    needs_advance_ = reseed_time_.has_value();
   }
 }
 
 void OutboundStream::preload_state(Preloader& preloader) const {
   Preloader::load_prefix(*this, ack_);
-  preloader.defer_step([this](Preloader& next) {
-    if (feed_ != SpareFeed::kDirect) return;
-    Preloader::load_members(epoch_, cursor_);
-    next.defer_step([this](Preloader& third) {
-      network_.preload_connection(third, connection_);
-      log_.preload_batches(third, sent_end_.batch_index);
-    });
+  preloader.defer_step([this](Preloader& /*next*/) {
+    if (feed_ == SpareFeed::kDirect) Preloader::load_members(epoch_, cursor_);
   });
+}
+
+void OutboundStream::preload_batches(Preloader& preloader) const {
+  if (feed_ != SpareFeed::kDirect || (!is_standby_ && is_feed_early())) return;
+  network_.preload_connection(preloader, connection_);
+  log_.preload_batches(preloader, sent_end_.batch_index);
 }
 
 void OutboundStream::send_message(ConnectionId connection, StreamBatches message, bool is_urgent) {
@@ -166,9 +173,14 @@ bool OutboundStream::should_collect_more(BatchIndex commit_index) {
   if (std::exchange(seen_commit_index_, commit_index) != commit_index) ++unsent_flush_count_;
   const uint64_t unsent_bytes = subtract_saturating(log_.get_committed_end().offset, sent_end_.offset);
   if (log_.get_uncommitted_bytes() == 0 || unsent_bytes >= kTransferBytes) return false;
-  if (now_ - send_time_ < get_feed_interval() && unsent_bytes < kMinUnheldFrameBytes) return true;
+  if (is_feed_early()) return true;
   return unsent_flush_count_ < kFlushesPerSpareMessage &&
          now_ - send_time_ < options_.get_tick_interval() / 16;
+}
+
+bool OutboundStream::is_feed_early() const {
+  return log_.get_uncommitted_bytes() > 0 && now_ - send_time_ < get_feed_interval() &&
+         log_.get_committed_end().offset < sent_end_.offset + kMinUnheldFrameBytes;
 }
 
 Duration OutboundStream::get_feed_interval() const {
@@ -226,7 +238,7 @@ void OutboundStream::start_at(const LogPosition& position) {
   rate_sample_offset_ = position.offset;
   rate_sample_time_ = now_;
   sent_end_ = position;
-  cursor_.emplace(log_, loader_, position);
+  cursor_.reset();
 }
 
 void OutboundStream::schedule_reseed() {
@@ -258,6 +270,7 @@ void OutboundStream::send_snapshot() {
 
 std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool needs_standby) {
   std::vector<Batch> batches;
+  if (!cursor_) cursor_.emplace(log_, loader_, sent_end_);
   // A longer queue would outlast a change of the spare's feed.
   const uint64_t window_bytes =
       priority == ReadPriority::kCommitPath

@@ -45,7 +45,12 @@ class OutboundStream {
   Duration take_max_delay() { return std::exchange(max_delay_, {}); }
 
   void preload_state(Preloader& preloader) const;
+  /// Follows `preload_state`, and loads what `send_batches` is likely to send.
+  void preload_batches(Preloader& preloader) const;
 
+  /// Returns true if the last `send_batches` was held back by the follower, or if an acknowledgment since
+  /// then had other news than durable batches.
+  [[nodiscard]] bool needs_advance() const { return needs_advance_; }
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   /// Returns true if the stream would use more connections, and has not been given any.
   [[nodiscard]] bool needs_connections() const { return parallel_rate_ && !has_parallel_connections_; }
@@ -70,6 +75,8 @@ class OutboundStream {
   ConnectionId select_connection();
   /// Returns true if a spare can wait for the commits of further flushes.
   bool should_collect_more(BatchIndex commit_index);
+  /// Returns true if a spare can wait for the end of the feed interval.
+  [[nodiscard]] bool is_feed_early() const;
   [[nodiscard]] Duration get_feed_interval() const;
   void start_at(const LogPosition& position);
   void schedule_reseed();
@@ -84,6 +91,8 @@ class OutboundStream {
   const uint64_t id_;
   bool is_standby_ = false;
   bool has_delivered_batch_ = false;
+  bool is_started_ = false;  ///< The follower has reported its end.
+  bool needs_advance_ = true;
   const bool is_relay_;
   SpareFeed feed_ = SpareFeed::kDirect;
   std::optional<TimePoint> reseed_time_;
@@ -115,7 +124,7 @@ class OutboundStream {
   /// While the stream uses all of `connections_`: the `bytes_per_tick_` at which one was too few.
   std::optional<uint64_t> parallel_rate_;
   size_t connection_index_ = 0;
-  std::optional<PipelinedCursor> cursor_;  ///< Empty until the follower has reported its end.
+  std::optional<PipelinedCursor> cursor_;  ///< At `sent_end_`. Created on demand.
 
   ReplicaObserver& observer_;
   const Retention& retention_;

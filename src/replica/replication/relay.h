@@ -16,7 +16,6 @@ class Relay {
   /// connected, the next epoch waits for their catch-up.
   void update_streams(const Peer& primary);
   void send_batches();
-  void preload_state(Preloader& preloader) const { streams_.preload_state(preloader); }
 
   [[nodiscard]] StreamSet& get_stream_set() { return streams_; }
   [[nodiscard]] const auto& get_streams() const { return streams_.get_streams(); }

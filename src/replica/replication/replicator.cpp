@@ -131,10 +131,10 @@ void Replicator::handle_snapshot(const Member& sender, const InstallSnapshot& me
   if (const auto result = follower->handle_snapshot(message); !result) stop_node(result.error().message);
 }
 
-void Replicator::handle_batches(ConnectionId connection, const Member& sender, const StreamBatches& message) {
+void Replicator::handle_batches(ConnectionId connection, const Member& sender, StreamBatches&& message) {
   Follower* follower = find_follower(sender, message.stream_id);
   if (follower == nullptr) return;
-  if (const auto result = follower->handle_batches(connection, message, now_); !result)
+  if (const auto result = follower->handle_batches(connection, std::move(message), now_); !result)
     stop_node(result.error().message);
 }
 
@@ -156,9 +156,13 @@ void Replicator::request_acks() {
   if (relay_follower_) relay_follower_->request_ack();
 }
 
-void Replicator::advance_follower() {
+void Replicator::send_acks() {
   if (follower_) follower_->send_ack_if_due(now_);
   if (relay_follower_) relay_follower_->send_ack_if_due(now_);
+}
+
+void Replicator::advance_follower() {
+  send_acks();
   if (relay_) relay_->send_batches();
 }
 
@@ -196,10 +200,28 @@ void Replicator::preload_state(Preloader& preloader) const {
   Preloader::load_presence(shipper_);
   preloader.defer_step([this](Preloader& next) {
     if (shipper_) shipper_->preload_state(next);
-    if (follower_) follower_->preload_state(next);
-    if (relay_follower_) relay_follower_->preload_state(next);
-    if (relay_) relay_->preload_state(next);
+    if (follower_) follower_->preload_state();
+    if (relay_follower_) relay_follower_->preload_state();
+    if (relay_) relay_->get_stream_set().preload_state(next);
   });
+}
+
+void Replicator::preload_acks(Preloader& preloader) const {
+  if (!follower_) return;
+  preloader.defer_step(
+      [this](Preloader& next) { (relay_follower_ ? relay_follower_ : follower_)->preload_ack(next); });
+}
+
+void Replicator::preload_relay(Preloader& preloader) const {
+  if (!relay_) return;
+  for (const OutboundStream* stream : relay_->get_stream_set().list_streams())
+    stream->preload_batches(preloader);
+}
+
+bool Replicator::has_sender_work() const {
+  if (relay_) return relay_->get_stream_set().needs_advance();
+  return shipper_ && (shipper_->get_replicated_index() > log_.get_committed_end().batch_index ||
+                      shipper_->get_stream_set().needs_advance());
 }
 
 Role Replicator::get_role() const {

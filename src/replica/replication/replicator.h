@@ -63,20 +63,26 @@ class Replicator {
   void handle_start_stream(ConnectionId connection, const Member& leader, const StartStream& start);
   void handle_start_relay(ConnectionId connection, const Member& sender, const StartRelay& start);
   void handle_snapshot(const Member& sender, const InstallSnapshot& message);
-  void handle_batches(ConnectionId connection, const Member& sender, const StreamBatches& message);
+  void handle_batches(ConnectionId connection, const Member& sender, StreamBatches&& message);
 
   /// Starts and ends the streams that this node sends. `feeds` applies on the primary.
   void update_streams(const SpareFeeds& feeds);
   /// Call when the durable end or the free space may have changed.
   void request_acks();
+  void send_acks();
   /// Sends a follower's acknowledgments, and then a standby's batches for the spares.
   void advance_follower();
   /// Compares the durable log with the primary's heartbeats.
   void update_synchronization();
 
-  /// Loads the role's streams.
+  /// Loads the role's streams. The other two follow it.
   void preload_state(Preloader& preloader) const;
+  void preload_acks(Preloader& preloader) const;
+  void preload_relay(Preloader& preloader) const;
 
+  /// Returns true if flushes or acknowledgments have made a commit possible, or have affected a stream that
+  /// this node sends.
+  [[nodiscard]] bool has_sender_work() const;
   [[nodiscard]] Role get_role() const;
   [[nodiscard]] bool has_started() const { return is_started_; }
   [[nodiscard]] bool is_running() const { return is_started_ && !is_stopped_; }

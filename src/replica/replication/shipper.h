@@ -42,6 +42,7 @@ class Shipper {
   [[nodiscard]] std::span<OutboundStream* const> list_streams() const { return streams_.list_streams(); }
   [[nodiscard]] Epoch get_epoch_number() const { return epoch_number_; }
   [[nodiscard]] StreamSet& get_stream_set() { return streams_; }
+  [[nodiscard]] const StreamSet& get_stream_set() const { return streams_; }
 
  private:
   const LocalLog& log_;

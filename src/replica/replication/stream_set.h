@@ -36,6 +36,9 @@ class StreamSet {
 
   /// Returns the values of `get_streams`, in the same order, without a walk through the map.
   [[nodiscard]] std::span<OutboundStream* const> list_streams() const { return {list_.data(), list_.size()}; }
+  [[nodiscard]] bool needs_advance() const {
+    return std::ranges::any_of(list_, &OutboundStream::needs_advance);
+  }
   [[nodiscard]] bool has_stream(ConnectionId connection) const {
     return std::ranges::count(list_, connection, &OutboundStream::get_connection) > 0;
   }

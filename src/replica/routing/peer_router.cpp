@@ -9,11 +9,11 @@ constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
 
 }  // namespace
 
-bool PeerRouter::route_stream_message(ConnectionId connection, const Message& message) {
-  if (const auto* batches = std::get_if<StreamBatches>(&message)) {
+bool PeerRouter::route_stream_message(ConnectionId connection, Message& message) {
+  if (auto* batches = std::get_if<StreamBatches>(&message)) {
     const Member* sender = replicator_.find_stream_sender(connection);
     // The call can destroy the follower, but only after its last use of `sender`.
-    if (sender != nullptr) replicator_.handle_batches(connection, *sender, *batches);
+    if (sender != nullptr) replicator_.handle_batches(connection, *sender, std::move(*batches));
     return sender != nullptr;
   }
   const auto* ack = std::get_if<StreamAck>(&message);
@@ -24,8 +24,8 @@ bool PeerRouter::route_stream_message(ConnectionId connection, const Message& me
 }
 
 Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello& sender, Message&& message) {
-  if (const auto* batches = std::get_if<StreamBatches>(&message)) {
-    replicator_.handle_batches(connection, sender.sender, *batches);
+  if (auto* batches = std::get_if<StreamBatches>(&message)) {
+    replicator_.handle_batches(connection, sender.sender, std::move(*batches));
   } else if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     RWAL_RETURN_IF_ERROR(peers_.check_incarnation(sender));
     replicator_.learn_active_epoch(heartbeat->active);

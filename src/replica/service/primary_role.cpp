@@ -38,13 +38,16 @@ void PrimaryRole::record_skipped_ranges() {
   services_->ranges.handle_tick(std::move(connections));
 }
 
-void PrimaryRole::preload_state(Preloader& preloader) const {
-  Preloader::load_presence(services_);
-  preloader.defer_step([this](Preloader& next) {
-    if (!services_) return;
-    Preloader::load_prefix(*this, counters_.confirmed_count);
-    services_->sequencer.preload_state(next);
-    services_->writers.preload_state(next);
+void PrimaryRole::preload_commit_path(Preloader& preloader, const Shipper& shipper) const {
+  Preloader::load_prefix(*this, counters_.confirmed_count);
+  services_->sequencer.preload_state(preloader);
+  services_->writers.preload_state(preloader);
+  for (const OutboundStream* stream : shipper.list_streams()) stream->preload_batches(preloader);
+  preloader.defer_step([this, &shipper](Preloader& next) {
+    const BatchIndex commit_index = shipper.get_replicated_index();
+    if (commit_index <= log_.get_committed_end().batch_index) return;
+    log_.preload_commit(next, commit_index);
+    services_->writers.preload_confirmations(next);
   });
 }
 

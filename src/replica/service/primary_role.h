@@ -61,7 +61,10 @@ class PrimaryRole final : public RoleListener {
   /// Commits what is replicated, sequences and ships what has arrived, and confirms.
   void advance_commit_path(Shipper& shipper, bool is_epoch_active);
 
-  void preload_state(Preloader& preloader) const;
+  /// Loads what `find_services` reads.
+  void preload_services() const { Preloader::load_presence(services_); }
+  /// Loads what `advance_commit_path` will use, except to append. Requires the services.
+  void preload_commit_path(Preloader& preloader, const Shipper& shipper) const;
 
   /// Call it at each tick of an active epoch.
   void record_skipped_ranges();

@@ -137,7 +137,7 @@ void ReaderService::send_batches(bool is_synchronized) {
 void ReaderService::preload_state(Preloader& preloader) const {
   Preloader::load_prefix(*this, subscriptions_);
   preloader.defer_step([this](Preloader& next) {
-    if (commit_waiters_.empty()) return;
+    if (commit_waiters_.empty() || commit_lsn_ == log_.get_end().lsn) return;
     const Subscription& subscription = commit_waiters_.front();
     Preloader::load_objects(subscription, log_.get_state().nodes);
     next.defer_step([this, &subscription](Preloader& third) {

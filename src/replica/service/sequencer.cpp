@@ -114,13 +114,14 @@ void Sequencer::seal_batch() {
     tail_.apply_record(record, options_.max_generation_count);
     builder_.add_control_record(record);
   }
-  const Batch batch = builder_.build(log_.get_end(), shipper_->get_epoch_number(),
-                                     log_.get_committed_end().batch_index, unix_time);
-  log_.append_batch(batch);
+  Batch batch = builder_.build(log_.get_end(), shipper_->get_epoch_number(),
+                               log_.get_committed_end().batch_index, unix_time);
+  const BatchHeader header = batch.get_header();
+  log_.append_batch(std::move(batch));
   node_usage_.set_bytes(log_.get_uncommitted_bytes());
   if (uncommitted_.empty()) drain_start_time_ = now_;
-  uncommitted_.push_back({batch.get_index(), batch.size(), batch.get_header().commit_count,
-                          log_.get_uncommitted_bytes(), arrival_time_, now_, drain_start_time_});
+  uncommitted_.push_back({header.batch_index, header.size, header.commit_count, log_.get_uncommitted_bytes(),
+                          arrival_time_, now_, drain_start_time_});
 }
 
 LogPosition Sequencer::find_requested_trim() const {

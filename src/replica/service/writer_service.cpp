@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <ranges>
 
 #include "replica/log/names.h"
 #include "replica/service/engine_registry.h"
@@ -15,6 +16,7 @@ namespace {
 bool is_entitled_to_reserve(const OpenWriter& open) { return open.writer_id != 0 || !open.name.empty(); }
 
 constexpr uint64_t kMinWriterWindowBytes = 16 * kKiB;
+constexpr size_t kMaxPreloadedRunCount = 4;
 
 SpaceClass get_space_class(const OpenWriter& open) {
   // A writer that only needs a new generation cannot use it until commits fit again.
@@ -97,24 +99,27 @@ Result<void> WriterService::handle_commits(ConnectionId connection, SubmitCommit
   return {};
 }
 
+void WriterService::preload_commits(Preloader& preloader, const SubmitCommits& commits) const {
+  Preloader::load_prefix(*this, arrivals_);
+  preloader.defer_step([this](Preloader& /*next*/) { Preloader::load_next_element(arrivals_); });
+  for (const CommitRun& run : commits.runs | std::views::take(kMaxPreloadedRunCount))
+    sessions_.preload_session(preloader, run.generation);
+}
+
 void WriterService::preload_state(Preloader& preloader) const {
   Preloader::load_prefix(*this, reservations_);
   intake_.preload_state();
   preloader.defer_step([this](Preloader& next) {
     unconfirmed_.preload_ends();
-    if (unconfirmed_.empty()) return;
-    next.defer_step(
-        [this](Preloader& third) { network_.preload_connection(third, unconfirmed_.front().connection); });
+    for (const QueuedCommits& queued : arrivals_ | std::views::take(kMaxPreloadedRunCount))
+      sequencer_.preload_commits(next, queued.commits.generation);
   });
 }
 
-void WriterService::preload_commits(Preloader& preloader, const SubmitCommits& commits) const {
-  constexpr size_t kMaxRunCount = 4;
-  preloader.defer_step([this](Preloader& /*next*/) { Preloader::load_next_element(arrivals_); });
-  for (const CommitRun& run : std::span(commits.runs).first(std::min(commits.runs.size(), kMaxRunCount))) {
-    sessions_.preload_session(preloader, run.generation);
-    sequencer_.preload_commits(preloader, run.generation);
-  }
+void WriterService::preload_confirmations(Preloader& preloader) const {
+  if (unconfirmed_.empty()) return;
+  preloader.defer_step(
+      [this](Preloader& next) { network_.preload_connection(next, unconfirmed_.front().connection); });
 }
 
 void WriterService::handle_release(ConnectionId connection, const ReleaseWriter& release) {

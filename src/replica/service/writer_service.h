@@ -60,10 +60,14 @@ class WriterService final : private MemoryBudget::Intake {
   /// Tells every writer that this node is no longer the primary.
   void end_writers(const Error& reason);
 
-  void preload_state(Preloader& preloader) const;
-  /// Loads what `handle_commits` and `sequence_commits` use in addition.
+  /// Loads what `handle_commits` uses.
   void preload_commits(Preloader& preloader, const SubmitCommits& commits) const;
+  /// Loads what `sequence_commits` uses.
+  void preload_state(Preloader& preloader) const;
+  /// Follows `preload_state`, and loads what `confirm_commits` uses.
+  void preload_confirmations(Preloader& preloader) const;
 
+  [[nodiscard]] bool has_arrivals() const { return !arrivals_.empty(); }
   /// Returns when `refuse_overdue_commits` or `apply_reservations` may next have work.
   [[nodiscard]] TimePoint get_refusal_time() const {
     return std::min(intake_.get_refusal_time(), reservations_.get_release_time());
