@@ -34,7 +34,7 @@ class FastRandom {
 
   /// Returns an index below `count` from the continuous form of the Zipf distribution with exponent 1.
   uint32_t draw_zipf_index(uint32_t count) {
-    return (static_cast<uint32_t>(std::pow(count + 1.0, draw_fraction())) - 1) % count;
+    return (static_cast<uint32_t>(std::exp2(std::log2(count + 1.0) * draw_fraction())) - 1) % count;
   }
 
  private:

@@ -14,7 +14,10 @@ void BranchTracker::record_range(Lsn first_lsn, Lsn last_lsn) {
   if (default_log_id_ == LogId{} ? is_unforked_ && !requires_log_id_ : default_log_id_ == get_log_id())
     return;
   const std::scoped_lock lock(mutex_);
-  const auto first = std::ranges::lower_bound(ranges_, first_lsn - 1, {}, &Range::last_lsn);
+  // Most ranges follow all earlier ones, and a search would load a dozen cache lines.
+  const bool is_last = !ranges_.empty() && ranges_.back().first_lsn <= first_lsn;
+  const auto first = std::ranges::lower_bound(is_last ? std::prev(ranges_.end()) : ranges_.begin(),
+                                              ranges_.end(), first_lsn - 1, {}, &Range::last_lsn);
   const auto end = std::ranges::upper_bound(first, ranges_.end(), last_lsn + 1, {}, &Range::first_lsn);
   if (first != end) {
     first_lsn = std::min(first_lsn, first->first_lsn);

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 #include <random>
-#include <unordered_map>
 
 #include "client/core/cluster_session.h"
 #include "client/core/coalescer.h"
@@ -75,7 +75,7 @@ class ClientLoop {
   Coalescer coalescer_;
   OutcomeDispatcher outcomes_;
   std::mt19937_64 random_;
-  std::unordered_map<ConnectionId, ConnectionHandler*> handlers_;
+  boost::unordered_flat_map<ConnectionId, ConnectionHandler*> handlers_;
   /// For each address, a lower bound on the node's monotonic clock minus the client's.
   std::map<std::string, Duration> clock_offsets_;
   std::map<std::pair<std::string, ConnectionPurpose>, std::weak_ptr<NodeLink>> links_;

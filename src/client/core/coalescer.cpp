@@ -86,8 +86,8 @@ TimePoint Coalescer::get_due_time() const {
 void Coalescer::update_shared_intervals(TimePoint now) {
   if (const Duration elapsed = now - window_start_time_; elapsed >= kBusyWindow) {
     const bool was_busy = busy_socket_count_ > 1 && elapsed < 2 * kBusyWindow;
-    socket_interval_ =
-        was_busy ? std::min(busy_socket_count_ * kIntervalPerBusySocket, kMaxSocketInterval) : Duration{};
+    const int socket_count = was_busy ? busy_socket_count_ * options_.thread_count : 0;
+    socket_interval_ = std::min(socket_count * kIntervalPerBusySocket, kMaxSocketInterval);
     window_start_time_ = now;
     ++window_index_;
     busy_socket_count_ = 0;

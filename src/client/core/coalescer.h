@@ -12,6 +12,7 @@ namespace rwal {
 struct CoalescerOptions {
   Duration min_interval{};
   Duration max_interval = std::chrono::milliseconds(2);  ///< Unless `min_interval` is longer.
+  int thread_count = 1;  ///< Of the client. Each thread has its part of the busy sockets.
   /// Makes the core's owner run a group of events. Called on the submitting thread.
   std::function<void()> wake_owner = [] {};
 };

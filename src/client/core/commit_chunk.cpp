@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "client/core/prefetch.h"
 #include "protocol/client_messages.h"
 
 namespace rwal {
 namespace {
 
-constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kMinBlockBytes = 4 * kKiB;
 /// Below the size at which malloc maps new pages for each allocation.
 constexpr size_t kMaxBlockBytes = 120 * kKiB;
@@ -23,16 +23,16 @@ void CommitChunk::add_commit(std::span<const Record> records, size_t encoded_siz
     free_space_ = {block.get(), size};
     block_ = std::move(block);
   }
+  // The network thread has used this memory last.
+  prefetch_bytes(commits_.data() + commits_.size(),
+                 commits_.size() < commits_.capacity() ? sizeof(PendingCommit) : 0);
+  prefetch_bytes(free_space_.data(), std::min(encoded_size, kKiB));
   encode_commit(records, free_space_.data());
   PendingCommit& commit = commits_.emplace_back();  // If this throws, the caller keeps `callback`.
   commit = {block_, {free_space_.data(), encoded_size}, std::move(callback), submit_time, deadline};
   for (const Record record : records) commits_.back().record_bytes += record.size();
   free_space_ = free_space_.subspan(encoded_size);
   if (free_space_.empty()) block_.reset();
-  // The network thread has used this memory last, so the next commit would wait for another core's cache.
-  for (size_t offset = kCacheLineBytes; offset < std::min({free_space_.size(), encoded_size, kKiB});
-       offset += kCacheLineBytes)
-    __builtin_prefetch(&free_space_[offset], /*rw=*/1);
 }
 
 void CommitChunk::take_commits(std::vector<PendingCommit>& commits) {

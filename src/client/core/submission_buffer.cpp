@@ -1,5 +1,6 @@
 #include "client/core/submission_buffer.h"
 
+#include "client/core/prefetch.h"
 #include "format/commit.h"
 
 namespace rwal {
@@ -11,6 +12,7 @@ thread_local bool is_in_refusal_callback = false;
 
 bool SubmissionBuffer::submit_commit(std::span<const Record> records, TimePoint now, TimePoint deadline,
                                      bool may_block, OutcomeCallback&& callback, TimePoint block_deadline) {
+  prefetch_bytes(this, sizeof(*this));
   const uint64_t reset_count = finished_reset_count_;
   const size_t size = get_encoded_commit_size(records);
   Result<void> admission = validate_records(records, kMaxCommitBytesLimit);
@@ -76,13 +78,10 @@ void SubmissionBuffer::end_reset(bool has_succeeded) {
   coalescer_.request_dispatch(source_);
 }
 
-void SubmissionBuffer::take_commits(std::vector<PendingCommit>& commits) {
+void SubmissionBuffer::take_commits(std::vector<PendingCommit>& commits,
+                                    std::list<DeferredRefusal>& refusals) {
   const std::scoped_lock lock(mutex_);
   chunk_.take_commits(commits);
-}
-
-void SubmissionBuffer::take_refusals(std::list<DeferredRefusal>& refusals) {
-  const std::scoped_lock lock(mutex_);
   refusals.splice(refusals.end(), refusals_);
 }
 

@@ -38,10 +38,8 @@ class SubmissionBuffer {
   void begin_reset();
   void end_reset(bool has_succeeded);
 
-  /// Replaces `commits`, and reuses its capacity.
-  void take_commits(std::vector<PendingCommit>& commits);
-  /// Appends to `refusals`.
-  void take_refusals(std::list<DeferredRefusal>& refusals);
+  /// Replaces `commits`, and reuses its capacity. Appends to `refusals`.
+  void take_commits(std::vector<PendingCommit>& commits, std::list<DeferredRefusal>& refusals);
   void release_bytes(size_t byte_count) { budget_.release_bytes(buffered_bytes_, byte_count); }
   [[nodiscard]] bool empty() const;
 

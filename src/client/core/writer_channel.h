@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
-#include <unordered_map>
 
 #include "client/core/standby_connection.h"
 
@@ -52,7 +52,7 @@ class WriterChannel final : public Session {
   void update_replica_links();
 
   std::map<uint64_t, WriterSession*> writers_;  ///< By open token.
-  std::unordered_map<uint64_t, WriterSession*> writers_by_generation_;
+  boost::unordered_flat_map<uint64_t, WriterSession*> writers_by_generation_;
   TimePoint connect_time_;
   std::multimap<TimePoint, WriterSession*> backlog_writers_;  ///< By the submission of their next commit.
   std::deque<WriterSession*> sending_writers_;

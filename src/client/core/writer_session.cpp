@@ -1,6 +1,7 @@
 #include "client/core/writer_session.h"
 
 #include "base/jitter.h"
+#include "client/core/prefetch.h"
 
 namespace rwal {
 namespace {
@@ -48,10 +49,11 @@ void WriterSession::open(TimePoint deadline, OpenCallback callback, Duration res
 }
 
 void WriterSession::dispatch_submissions() {
-  buffer_.take_commits(dispatched_commits_);
+  prefetch_bytes(this, sizeof(*this));
+  prefetch_bytes(&channel_, sizeof(Session));
+  buffer_.take_commits(dispatched_commits_, refusals_);
   for (PendingCommit& commit : dispatched_commits_) queue_.add_commit(std::move(commit));
   dispatched_commits_.clear();
-  buffer_.take_refusals(refusals_);
   if (!refusals_.empty()) refusal_time_ = std::min(refusal_time_, get_time() + kDeferredRefusalDelay);
   schedule_advance();
 }

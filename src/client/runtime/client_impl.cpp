@@ -24,11 +24,11 @@ Result<void> check_log_id_known(const TopologyWatcher& watcher) {
 }  // namespace
 
 Client::Impl::Impl(std::shared_ptr<Cluster::Impl> cluster, ClientCoreOptions options,
-                   size_t sessions_per_thread)
+                   size_t sessions_per_thread, size_t first_thread_index)
     : cluster_(std::move(cluster)),
       options_(std::move(options)),
       sessions_per_thread_(sessions_per_thread),
-      log_index_(cluster_->allocate_log_index()),
+      first_thread_index_(first_thread_index),
       budget_(cluster_->get_buffer_pool()),
       threads_(cluster_->get_options().thread_count) {
   instance_cache_.emplace(start_thread(0));
@@ -45,11 +45,11 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::open_only_log(
   return make_shared_impl<Impl>(
       cluster,
       ClientCoreOptions{options.servers, std::make_shared<BranchTracker>(default_log_id), options.log_name},
-      /*sessions_per_thread=*/1);
+      /*sessions_per_thread=*/1, /*first_thread_index=*/0);
 }
 
 Result<std::shared_ptr<Client::Impl>> Client::Impl::open_located_log(
-    const std::shared_ptr<Cluster::Impl>& cluster, const LogLocation& location) {
+    const std::shared_ptr<Cluster::Impl>& cluster, const LogLocation& location, size_t node_count) {
   LogId default_log_id;
   if (location.log_name == cluster->get_options().log_name) {
     RWAL_ASSIGN_OR_RETURN(default_log_id, select_default_log_id(cluster->get_options().log_id));
@@ -59,14 +59,16 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::open_located_log(
                             .is_catalog_log = location.shares_connections};
   for (const NodeAddress& replica : location.replicas) options.servers.push_back(replica.address);
   if (options.is_catalog_log) options.branch->bind_log_id(location.log_id);
-  return make_shared_impl<Impl>(cluster, std::move(options), kClusterSessionsPerThread);
+  const std::string node = location.replicas.empty() ? "" : location.replicas.front().node;
+  return make_shared_impl<Impl>(cluster, std::move(options), kClusterSessionsPerThread,
+                                cluster->select_thread_index(node, node_count));
 }
 
 LogThread& Client::Impl::start_thread(size_t index) {
   const std::scoped_lock lock(thread_mutex_);
   std::unique_ptr<LogThread>& thread = threads_[index % threads_.size()];
   if (thread) return *thread;
-  thread = std::make_unique<LogThread>(cluster_->get_thread(log_index_ + index), options_,
+  thread = std::make_unique<LogThread>(cluster_->get_thread(first_thread_index_ + index), options_,
                                        cluster_->get_options().connections_per_thread);
   thread->post_task([this](ClientCore& core) {
     core.get_watcher().set_observer([this, &core] { publish_topology(core.get_watcher()); });

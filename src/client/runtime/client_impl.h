@@ -11,15 +11,17 @@ namespace rwal {
 /// What the writers and readers of one log share. Thread-safe.
 class Client::Impl {
  public:
-  /// `sessions_per_thread` writers and readers share a network thread before the next one is used.
-  Impl(std::shared_ptr<Cluster::Impl> cluster, ClientCoreOptions options, size_t sessions_per_thread);
+  /// `sessions_per_thread` writers and readers share a network thread, from `first_thread_index` on, before
+  /// the next one is used.
+  Impl(std::shared_ptr<Cluster::Impl> cluster, ClientCoreOptions options, size_t sessions_per_thread,
+       size_t first_thread_index);
   ~Impl();
 
   /// Starts to connect to the log that the cluster's options select, without a lookup.
   static Result<std::shared_ptr<Impl>> open_only_log(const std::shared_ptr<Cluster::Impl>& cluster);
   /// Starts to connect to one of many logs. It uses further threads only if it gets many writers or readers.
   static Result<std::shared_ptr<Impl>> open_located_log(const std::shared_ptr<Cluster::Impl>& cluster,
-                                                        const LogLocation& location);
+                                                        const LogLocation& location, size_t node_count);
   /// Waits until a node has answered each of the log's first `thread_count` threads.
   Result<void> wait_for_topology(TimePoint deadline, size_t thread_count = 1);
 
@@ -64,7 +66,7 @@ class Client::Impl {
   const std::shared_ptr<Cluster::Impl> cluster_;
   const ClientCoreOptions options_;
   const size_t sessions_per_thread_;
-  const size_t log_index_;
+  const size_t first_thread_index_;
   BufferBudget budget_;
   std::mutex mutex_;
   std::condition_variable report_received_;

@@ -58,6 +58,7 @@ Result<std::unique_ptr<ClientThread>> ClientThread::start(const ClientOptions& o
   const uint64_t random_seed = std::uniform_int_distribution<uint64_t>()(random_device);
   ClientLoopOptions loop_options{.servers = options.servers, .random_seed = random_seed, .hello = hello};
   loop_options.coalescer = {.min_interval = options.coalescing_interval,
+                            .thread_count = static_cast<int>(options.thread_count),
                             .wake_owner = [self = thread.get()] { self->post_task([](ClientLoop&) {}); }};
   thread->loop_ = std::make_unique<ClientLoop>(loop_options, *thread->transport_, TimePoint::clock::now());
   return thread;

@@ -17,7 +17,8 @@ Result<std::vector<Client>> open_located_logs(const std::shared_ptr<Cluster::Imp
   for (const std::string& log_name : log_names) {
     const auto entry = logs.find(log_name);
     if (entry == logs.end()) return make_error(ErrorCode::kNotFound, "the cluster has no log={:?}", log_name);
-    RWAL_ASSIGN_OR_RETURN(impls.emplace_back(), Client::Impl::open_located_log(cluster, *entry->second));
+    RWAL_ASSIGN_OR_RETURN(impls.emplace_back(),
+                          Client::Impl::open_located_log(cluster, *entry->second, locations.nodes.size()));
   }
   std::vector<Client> clients;
   for (const auto& impl : impls) {
@@ -91,7 +92,7 @@ void Cluster::send_commits() {
   if (impl_->check_process()) impl_->send_commits();
 }
 
-Timeout Cluster::get_send_interval() const { return impl_->get_thread(0).get_send_interval(); }
+Timeout Cluster::get_send_interval() const { return impl_->get_send_interval(); }
 
 Result<ResponseBody> AdminCluster::call_any_node(const RequestBody& request, Timeout timeout) {
   return cluster_.impl_->send_request(request, make_deadline(timeout));

@@ -56,6 +56,12 @@ Result<std::shared_ptr<Cluster::Impl>> Cluster::Impl::start(const ClientOptions&
   return impl;
 }
 
+Duration Cluster::Impl::get_send_interval() const {
+  Duration interval{};
+  for (const auto& thread : threads_) interval = std::max(interval, thread->get_send_interval());
+  return interval;
+}
+
 Result<ResponseBody> Cluster::Impl::send_request(const RequestBody& request, TimePoint deadline,
                                                  const std::string& address) {
   RWAL_RETURN_IF_ERROR(check_process());

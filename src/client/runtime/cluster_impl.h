@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/core/buffer_budget.h"
+#include "client/core/thread_selector.h"
 #include "client/runtime/client_thread.h"
 #include "client/runtime/fork_detector.h"
 #include "rwal/cluster.h"
@@ -22,8 +23,13 @@ class Cluster::Impl {
   [[nodiscard]] const ClientOptions& get_options() const { return options_; }
   [[nodiscard]] const std::shared_ptr<BufferPool>& get_buffer_pool() const { return buffer_pool_; }
   ClientThread& get_thread(size_t index) { return *threads_[index % threads_.size()]; }
-  /// Returns consecutive values, which spread the logs over the threads.
-  size_t allocate_log_index() { return log_count_++; }
+  /// Thread-safe. See `ThreadSelector`.
+  size_t select_thread_index(const std::string& node, size_t node_count) {
+    const std::scoped_lock lock(mutex_);
+    return thread_selector_.select_thread_index(node, node_count);
+  }
+  /// Returns the longest of the threads' intervals.
+  [[nodiscard]] Duration get_send_interval() const;
   void send_commits() {
     for (const auto& thread : threads_) thread->send_commits();
   }
@@ -38,7 +44,8 @@ class Cluster::Impl {
   const ClientOptions options_;
   const std::shared_ptr<BufferPool> buffer_pool_;
   ForkDetector fork_detector_;
-  std::atomic<size_t> log_count_ = 0;
+  std::mutex mutex_;
+  ThreadSelector thread_selector_{options_.thread_count};  ///< Guarded by `mutex_`.
   std::vector<std::unique_ptr<ClientThread>> threads_;
 };
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "client/core/prefetch.h"
 #include "client/core/reader_session.h"
 #include "client/runtime/client_impl.h"
 #include "format/commit_decoder.h"
@@ -10,6 +11,16 @@ namespace {
 /// Up to this size, batches join a result that the application has not taken yet. A backlog in the session
 /// would cost both threads another wake-up.
 constexpr uint64_t kMaxAppendedBytes = kMiB;
+
+/// The decoder follows the sizes of records, so it would wait for the network thread's cache at each one.
+void prefetch_batches(std::span<const Batch> batches) {
+  size_t remaining_bytes = 256 * kKiB;
+  for (const Batch& batch : batches) {
+    const std::string_view bytes = batch.get_bytes().view().substr(0, remaining_bytes);
+    prefetch_bytes(bytes.data(), bytes.size());
+    remaining_bytes -= bytes.size();
+  }
+}
 
 }  // namespace
 
@@ -63,6 +74,7 @@ class Reader::Impl {
       RWAL_ASSIGN_OR_RETURN(batches_, timeout ? wait_for_batches(make_deadline(*timeout)) : poll_batches());
     }
     is_decoding_ = true;
+    prefetch_batches(batches_);
     std::span<const Commit> commits = decoder_.decode_batches(batches_, from_lsn_);
     is_decoding_ = false;
     while (!commits.empty() && commits.back().lsn > to_lsn_) commits = commits.first(commits.size() - 1);
