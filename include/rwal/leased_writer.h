@@ -39,6 +39,9 @@ class LeasedWriter {
   /// Sets what the instance reports. `Client::get_active_instance` returns it while `is_active` is true and
   /// its lease is valid. Does not block.
   void report_state(Lsn applied_lsn, bool is_active);
+  /// For a published instance. Returns true if the log has recently ended at the reported `applied_lsn`, and
+  /// the primary will announce further commits. Always false for the log of `rwal init`. Does not block.
+  [[nodiscard]] bool is_log_idle() const;
 
   /// Returns true as soon as the holder's lease has ended, or false after `timeout`. A name that nobody
   /// renews, or holds, has a lease for one `lease_timeout` from when it is first watched.

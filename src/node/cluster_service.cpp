@@ -50,6 +50,10 @@ Result<void> ClusterService::route_message(ConnectionId connection, Message mess
     network_.send(connection, std::move(topology));
     return {};
   }
+  if (const auto* renewal = std::get_if<RenewLeases>(&message)) {
+    context_.replicas.get_lease_links().record_renewal(connection, renewal->link_token, context_.now);
+    return {};
+  }
   const auto* request = std::get_if<Request>(&message);
   if (request == nullptr) return reject_message(message);
   const Call call{connection, request->request_id, client->second};

@@ -5,7 +5,11 @@
 namespace rwal {
 
 HostedReplica& ReplicaTable::add_replica(ReplicaId id, ReplicaOptions options, ReplicaPorts ports) {
-  if (options.shares_connections) options.node_load = &load_;
+  if (options.shares_connections) {
+    options.node_load = &load_;
+    options.lease_links = &lease_links_;
+    lease_links_.set_max_round_gap(2 * options.get_tick_interval());
+  }
   HostedReplica& hosted =
       *(replicas_[id] = std::make_unique<HostedReplica>(id, std::move(options), std::move(ports), *this,
                                                         connections_, environment_.observer));
@@ -64,6 +68,7 @@ Replica& ReplicaTable::request_tick(HostedReplica& hosted) {
 }
 
 void ReplicaTable::finish_events() {
+  if (lease_links_.finish_round(now_)) wake_timed_replicas();
   wake_due_replicas();
   // A replica can call a service that wakes another one.
   for (size_t index = 0; index < ready_replicas_.size(); ++index) {
@@ -86,6 +91,12 @@ void ReplicaTable::wake_due_replicas() {
     } else {
       update_timer(*hosted);
     }
+  }
+}
+
+void ReplicaTable::wake_timed_replicas() {
+  for (const auto& [id, hosted] : replicas_) {
+    if (hosted->is_started_ && hosted->replica_.get_tick_delay() != Duration::max()) request_tick(*hosted);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "node/hosted_replica.h"
 #include "replica/failover/node_health.h"
+#include "replica/log/lease_links.h"
 #include "replica/log/node_load.h"
 
 namespace rwal {
@@ -30,6 +31,7 @@ class ReplicaTable {
   [[nodiscard]] HostedReplica* find_replica(ReplicaId id) const { return id_index_.get_or_default(id); }
   [[nodiscard]] HostedReplica* find_by_name(const std::string& log_name) const;
   [[nodiscard]] NodeHealth& get_health() const { return health_; }
+  [[nodiscard]] LeaseLinks& get_lease_links() { return lease_links_; }
   /// In the order of their creation.
   [[nodiscard]] const std::map<ReplicaId, std::unique_ptr<HostedReplica>>& get_replicas() const {
     return replicas_;
@@ -71,13 +73,15 @@ class ReplicaTable {
   void finish_events();
   /// Can be earlier than necessary.
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return timers_.empty() ? TimePoint::max() : timers_.top().first;
+    return std::min(timers_.empty() ? TimePoint::max() : timers_.top().first, lease_links_.get_deadline());
   }
 
  private:
   using Timer = std::pair<TimePoint, ReplicaId>;
 
   void wake_due_replicas();
+  /// After the end of a `LeaseLink`, the replicas of its leases need ticks again.
+  void wake_timed_replicas();
   /// Brings the timers of an idle replica up to date, before the event that has woken it.
   void resume_replica(HostedReplica& hosted);
   void run_tick(HostedReplica& hosted);
@@ -91,6 +95,7 @@ class ReplicaTable {
   const NodeEnvironment& environment_;
   NodeHealth& health_;
   NodeLoad load_;
+  LeaseLinks lease_links_;
   ReplicaId last_id_ = 0;
   std::map<ReplicaId, std::unique_ptr<HostedReplica>> replicas_;
   IdMap<HostedReplica*> id_index_;

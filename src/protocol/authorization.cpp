@@ -19,7 +19,7 @@ AccessRole get_required_role(const Type& /*message*/) {
             GetEngineInfo, WatchEngine, LocateLogs, ListLogs, GetNodeSummary>) {
     return AccessRole::kRead;
   }
-  if (OneOf<Type, OpenWriter, SubmitCommits, LeaseRequest, ReleaseWriter, ResolveCommit>) {
+  if (OneOf<Type, OpenWriter, SubmitCommits, LeaseRequest, RenewLeases, ReleaseWriter, ResolveCommit>) {
     return AccessRole::kWrite;
   }
   if (OneOf<Type, StartSwitchover, UpgradeFormat, TimeResetRecord, ConsumerRemovalRecord, ConsumerOwnerRecord,

@@ -15,6 +15,10 @@ namespace rwal {
 
 inline constexpr Duration kMinLeaseTimeout = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxLeaseTimeout = std::chrono::hours(24);
+inline constexpr Duration kLeaseLinkInterval = std::chrono::milliseconds(40);
+inline constexpr Duration kLeaseLinkTimeout = std::chrono::milliseconds(100);
+/// A shorter lease needs more frequent renewals than a link sends.
+inline constexpr Duration kMinStandingLeaseTimeout = 8 * kLeaseLinkInterval;
 
 /// What an instance of an engine publishes with each `LeaseRequest`.
 struct InstanceReport {
@@ -35,6 +39,14 @@ struct LeaseRequest {
   uint64_t writer_id = 0;  ///< Of the holder that renews. Zero from a client that only watches.
   Duration lease_timeout{};
   std::optional<InstanceReport> report;  ///< Absent from a host of release 0.2.
+  /// If nonzero, the request may *stand*: each `RenewLeases` with this token then repeats it.
+  uint64_t link_token = 0;
+  Duration renewal_age{};  ///< The renewal counts from this long ago, when the holder was last alive.
+};
+
+/// Sent every kLeaseLinkInterval on a connection for the whole cluster. It has no answer.
+struct RenewLeases {
+  uint64_t link_token = 0;  ///< Random.
 };
 
 /// Also sent to each watching client when the holder's connection closes.
@@ -43,6 +55,7 @@ struct LeaseState {
   Duration remaining_time{};             ///< Zero if the lease has ended.
   bool is_instance_name_in_use = false;  ///< Another process, which may be dead, has the reported `instance`.
   bool is_unsolicited = false;           ///< This is no answer to a request.
+  bool is_standing = false;              ///< The request stands until the next one, or the next `LeaseState`.
 };
 
 struct LeaseRefused {

@@ -33,7 +33,8 @@ using Message =
                  ReadBatches, SubscriptionEnded, Request, Response, PeerHello, Heartbeat, Fence, Fenced,
                  StartStream, StreamStarted, InstallSnapshot, StreamBatches, StreamAck, FetchBatches,
                  FetchedBatches, ClientHello, LeaseRequest, LeaseState, LeaseRefused, SubscriptionStarted,
-                 WatchEngine, EngineState, NodeHeartbeat, LogProgress, SocketHello, SocketProbe, StartRelay>;
+                 WatchEngine, EngineState, NodeHeartbeat, LogProgress, SocketHello, SocketProbe, StartRelay,
+                 RenewLeases>;
 
 template <typename... Types, typename Variant>
 bool holds_any_of(const Variant& variant) {

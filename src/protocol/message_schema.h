@@ -78,12 +78,14 @@ RWAL_DEFINE_FIELDS(ReleaseWriter, (1, open_token), (2, generation), (3, is_close
 RWAL_DEFINE_FIELDS(Subscribe, (1, log_id), (2, from_lsn), (3, credit_bytes), (4, position_log_id),
                    (5, from_unix_time), (10, min_run_lsn), (11, to_lsn), (320, omits_idle_keepalives));
 RWAL_DEFINE_FIELDS(SubscriptionStarted, (1, from_lsn), (2, first_lsn), (3, is_open_ended));
-RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout), (5, report));
+RWAL_DEFINE_FIELDS(LeaseRequest, (1, log_id), (2, name), (3, writer_id), (4, lease_timeout), (5, report),
+                   (460, link_token), (461, renewal_age));
+RWAL_DEFINE_FIELDS(RenewLeases, (1, link_token));
 RWAL_DEFINE_FIELDS(WatchEngine, (1, log_id), (2, engine));
 RWAL_DEFINE_FIELDS(EngineState, (1, engine), (2, is_known), (3, active));
 RWAL_DEFINE_FIELDS(RetireEngine, (1, engine));
 RWAL_DEFINE_FIELDS(LeaseState, (1, holder_id), (2, remaining_time), (3, is_instance_name_in_use),
-                   (4, is_unsolicited));
+                   (4, is_unsolicited), (460, is_standing));
 RWAL_DEFINE_FIELDS(LeaseRefused, (1, reason));
 RWAL_DEFINE_FIELDS(GetEngineInfo, (1, engine), (2, replay_prefix));
 RWAL_DEFINE_FIELDS(EngineInfo, (1, commit_lsn), (2, periods), (3, consumers), (5, holder_id),
@@ -165,6 +167,6 @@ RWAL_DEFINE_TYPES(Message, (1, ConnectionRejected), (2, WatchTopology), (3, Topo
                   (27, FetchedBatches), (28, ClientHello), (40, LeaseRequest), (41, LeaseState),
                   (42, LeaseRefused), (29, SubscriptionStarted), (50, WatchEngine), (51, EngineState),
                   (80, NodeHeartbeat), (81, LogProgress), (90, SocketHello), (91, SocketProbe),
-                  (43, StartRelay));
+                  (43, StartRelay), (210, RenewLeases));
 
 }  // namespace rwal

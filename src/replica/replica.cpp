@@ -89,7 +89,7 @@ struct Replica::Components : ReplicaComponents {
     const PrimaryServices* services = primary.find_services();
     const StorageState& state = log.get_storage();
     return readers.has_due_keepalives(replicator.is_tail_current()) || state.has_unprepared_segment ||
-           state.needs_compaction || (services != nullptr && services->engines.has_clients());
+           state.needs_compaction || (services != nullptr && services->engines.needs_ticks());
   }
 
   /// An event that is not on the commit path.

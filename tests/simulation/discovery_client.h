@@ -8,8 +8,8 @@ namespace rwal::simulation {
 /// A game server that watches the active instance of one engine.
 class DiscoveryClient final : public ClientProcess {
  public:
-  DiscoveryClient(World& world, std::string engine)
-      : ClientProcess(world, "watcher"), engine_(std::move(engine)) {}
+  DiscoveryClient(World& world, std::string engine, SimulatedLog* log = nullptr)
+      : ClientProcess(world, "watcher", log), engine_(std::move(engine)) {}
 
   /// Returns zero if the client knows no active instance.
   [[nodiscard]] uint64_t get_takeover_id() const { return takeover_id_; }

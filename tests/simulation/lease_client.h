@@ -28,8 +28,9 @@ class TakeoverChecker {
 /// An engine instance that watches a lease, takes the name over, renews, and watches again when fenced.
 class LeaseClient final : public ClientProcess {
  public:
-  LeaseClient(World& world, const std::string& host_name, TakeoverChecker& checker)
-      : ClientProcess(world, host_name), checker_(checker) {}
+  LeaseClient(World& world, const std::string& host_name, TakeoverChecker& checker,
+              SimulatedLog* log = nullptr)
+      : ClientProcess(world, host_name, log), checker_(checker) {}
 
   /// A stalled instance keeps its connections, but neither renews nor takes over.
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }

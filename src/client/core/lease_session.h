@@ -5,6 +5,8 @@
 namespace rwal {
 
 /// Watches the lease of a writer name on the primary, and renews it once this client holds the name.
+/// On a shared socket, it offers a request that has not changed as a standing one, which the `NodeLink`
+/// repeats.
 class LeaseSession final : public Session {
  public:
   /// Returns true if the application has been alive since the previous call.
@@ -26,6 +28,9 @@ class LeaseSession final : public Session {
   [[nodiscard]] std::optional<uint64_t> get_expired_holder() const { return expired_holder_; }
   /// Returns true once the primary has answered, and knows no other process with the published instance name.
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
+  /// Returns true while the primary needs no further request. The log then ends at the reported
+  /// `applied_lsn`.
+  [[nodiscard]] bool is_standing() const { return is_standing_; }
   /// Returns the error, such as kWriterFenced, that ended the session.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
@@ -34,11 +39,27 @@ class LeaseSession final : public Session {
   void handle_connection_failure(const Error& cause) override;
   TimePoint advance() override;
 
+  /// The fields of a request that can change.
+  using RequestState = std::tuple<uint64_t, Lsn, bool>;
+
+  /// Runs at each interval. Returns true if it has updated the report.
+  bool check_application();
+  void update_report();
+  void send_request();
+  void end_standing();
+  [[nodiscard]] RequestState get_request_state() const;
+  [[nodiscard]] bool can_request_stand() const;
+
   LeaseRequest request_;
+  std::optional<RequestState> sent_state_;  ///< Of the last request on this connection.
+  std::shared_ptr<uint64_t> link_token_;
+  Epoch epoch_;
+  bool may_request_stand_ = false;  ///< The primary has not answered a later request than one with a token.
+  bool is_standing_ = false;
   LivenessCheck is_alive_;  ///< Empty while watching.
   ReportUpdate update_report_;
   TimePoint next_request_time_;
-  TimePoint alive_time_;  ///< Of the last successful liveness check.
+  TimePoint alive_time_;  ///< Of the last successful liveness check, or of a watcher's last progress.
   bool is_admitted_ = false;
   bool is_request_due_ = false;
   size_t pending_reply_count_ = 0;

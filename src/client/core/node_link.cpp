@@ -28,6 +28,24 @@ NodeLink::~NodeLink() {
 
 void NodeLink::record_commit_send() { loop_.get_coalescer().record_busy_socket(busy_window_index_); }
 
+std::shared_ptr<uint64_t> NodeLink::acquire_lease_token() {
+  std::shared_ptr<uint64_t> token = lease_token_.lock();
+  if (token && *token != 0) return token;
+  lease_token_ = token = std::make_shared<uint64_t>(loop_.generate_random() | 1U);
+  renew_leases();
+  schedule_advance();
+  return token;
+}
+
+void NodeLink::renew_leases() {
+  const std::shared_ptr<const uint64_t> token = lease_token_.lock();
+  renewal_time_ = kNoDeadline;
+  if (!token || *token == 0) return;
+  if (connection_ != 0) loop_.get_network().send(connection_, RenewLeases{*token});
+  // With aligned times, one wake-up serves all links.
+  renewal_time_ = get_time() + kLeaseLinkInterval - get_time().time_since_epoch() % kLeaseLinkInterval;
+}
+
 void NodeLink::receive_message(Message& message) {
   if (const auto* rejection = std::get_if<ConnectionRejected>(&message))
     return handle_disconnect(rejection->reason);
@@ -42,6 +60,7 @@ void NodeLink::receive_message(Message& message) {
 
 void NodeLink::handle_disconnect(Error cause) {
   loop_.close_connection(std::exchange(connection_, 0));
+  if (const std::shared_ptr<uint64_t> token = lease_token_.lock()) *token = 0;
   receive_deadline_ = kNoDeadline;
   probe_time_ = get_time() + apply_jitter(backoff_, loop_.generate_random());
   backoff_ = std::clamp(2 * backoff_, kMinLinkBackoff, kMaxLinkBackoff);
@@ -60,7 +79,8 @@ TimePoint NodeLink::advance() {
     probe_time_ = kNoDeadline;
     receive_deadline_ = get_time() + receive_timeout_;
   }
-  return std::min(probe_time_, receive_deadline_);
+  if (get_time() >= renewal_time_) renew_leases();
+  return std::min({probe_time_, receive_deadline_, renewal_time_});
 }
 
 void NodeLink::check_receive_timeout() {

@@ -30,6 +30,10 @@ class NodeLink final : public ClientTask, private ConnectionHandler {
   /// Counts this socket as busy, which lengthens the interval between the sends of commits.
   void record_commit_send();
 
+  /// Returns the token of the `RenewLeases` that the link sends while anyone holds the result. Anyone may set
+  /// it to zero, which stops them. The link does so when its connection fails.
+  std::shared_ptr<uint64_t> acquire_lease_token();
+
   Registration add_listener(Listener& listener) { return listeners_.insert(listeners_.end(), &listener); }
   void remove_listener(Registration registration) { listeners_.erase(registration); }
 
@@ -39,6 +43,7 @@ class NodeLink final : public ClientTask, private ConnectionHandler {
   TimePoint advance() override;
 
   void check_receive_timeout();
+  void renew_leases();
   void set_unreachable(bool is_unreachable);
 
   const std::string address_;
@@ -50,6 +55,8 @@ class NodeLink final : public ClientTask, private ConnectionHandler {
   TimePoint probe_time_;                      ///< Also the end of the backoff, while disconnected.
   TimePoint receive_deadline_ = kNoDeadline;  ///< Of the unanswered probe.
   Duration backoff_{};
+  std::weak_ptr<uint64_t> lease_token_;
+  TimePoint renewal_time_ = kNoDeadline;
   bool is_unreachable_ = false;
   uint64_t busy_window_index_ = 0;
 };

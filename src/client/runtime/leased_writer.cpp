@@ -111,12 +111,15 @@ class LeasedWriter::Impl {
     is_renewal_automatic_.store(is_enabled, std::memory_order_relaxed);
   }
 
+  [[nodiscard]] bool is_log_idle() const { return is_standing_; }
+
   void set_commit_prefix(std::string commit_prefix) { commit_prefix_ = std::move(commit_prefix); }
 
  private:
   /// Runs on the network thread.
   void publish_state() {
     const std::scoped_lock lock(mutex_);
+    is_standing_ = session_->is_standing();
     expired_holder_ = session_->get_expired_holder();
     if (session_->get_error() && !has_error_) {
       error_ = *session_->get_error();
@@ -133,6 +136,7 @@ class LeasedWriter::Impl {
   std::atomic<bool> is_renewal_automatic_ = false;
   std::atomic<bool> has_progress_ = false;
   std::atomic<bool> is_active_ = false;
+  std::atomic<bool> is_standing_ = false;
   std::atomic<Lsn> applied_lsn_;
   std::atomic<bool> has_error_ = false;
   Error error_;  ///< Constant once `has_error_` is true.
@@ -191,6 +195,8 @@ Result<void> LeasedWriter::wait_for_instance_name(Timeout timeout) {
 void LeasedWriter::report_state(Lsn applied_lsn, bool is_active) {
   impl_->report_state(applied_lsn, is_active);
 }
+
+bool LeasedWriter::is_log_idle() const { return impl_->is_log_idle(); }
 
 Writer& LeasedWriter::get_writer() { return impl_->get_writer(); }
 

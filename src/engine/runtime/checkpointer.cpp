@@ -61,7 +61,7 @@ void Checkpointer::run_checkpoints(const std::stop_token& stop_token) {
       policy_.clear_stalls();
     }
     const Position previous_position = std::exchange(position, driver_.get_position());
-    if (position == previous_position && driver_.is_active())
+    if (position == previous_position && driver_.is_active() && !driver_.is_log_idle())
       driver_.observe_log_end(client_.get_commit_lsn(options_.timeout).value_or(Lsn{}));
   }
 }

@@ -144,6 +144,11 @@ void HostDriver::observe_log_end(Lsn commit_lsn) {
   publish_state();
 }
 
+bool HostDriver::is_log_idle() {
+  const Lock lock(mutex_);
+  return !core_.is_ended() && writer_->is_log_idle();
+}
+
 std::optional<Result<void>> HostDriver::run_step(Lock& lock, bool may_call_engine) {
   Result<void> result;
   const auto execute_request = [&](auto handle_result, const auto& request) {

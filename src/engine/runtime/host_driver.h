@@ -45,6 +45,8 @@ class HostDriver {
 
   void end_host(const Error& reason);
   void observe_log_end(Lsn commit_lsn);
+  /// See `LeasedWriter::is_log_idle`.
+  [[nodiscard]] bool is_log_idle();
   /// Call it before and after each `save_checkpoint`.
   void count_save_event() { ++save_count_; }
   [[nodiscard]] Position get_position() const { return {log_id_, applied_lsn_}; }

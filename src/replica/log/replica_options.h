@@ -8,6 +8,7 @@
 
 namespace rwal {
 
+class LeaseLinks;
 class MemoryBudget;
 class NodeLoad;
 
@@ -36,6 +37,7 @@ struct ReplicaOptions {
   /// What the replicas of a node share, in addition to the limits above. `Node` sets it. May be null.
   MemoryBudget* memory_budget = nullptr;
   const NodeLoad* node_load = nullptr;  ///< `Node` sets it for catalog logs.
+  const LeaseLinks* lease_links = nullptr;  ///< Likewise.
   /// Prewrites only the segments that commits may soon need, because the disk is mainly for other logs.
   bool prewrites_on_demand = false;
   /// A stream that always has this much in the network uses several connections.

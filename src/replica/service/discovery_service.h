@@ -18,7 +18,8 @@ class DiscoveryService {
   /// Sends the state of `engine` to its watchers, if it has changed.
   void publish_change(const std::string& engine);
 
-  [[nodiscard]] bool has_watches() const { return !watches_.empty(); }
+  /// Returns true if a watch waits for instances to reconnect to this new primary.
+  [[nodiscard]] bool has_pending_watches() const { return !watches_.empty() && !was_table_complete_; }
 
  private:
   struct Watch {

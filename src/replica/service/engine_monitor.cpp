@@ -58,6 +58,7 @@ std::vector<Problem> evaluate_conditions(const EngineStatus& status) {
 void EngineMonitor::handle_tick() {
   if (now_ < evaluation_time_) return;
   evaluation_time_ = now_ + kEvaluationInterval;
+  is_current_ = true;
   const auto previous_conditions = std::exchange(conditions_, {});
   for (const EngineStatus& status : list_engines()) {
     if (status.count_instances(InstanceState::kActive) > 0 && unrecorded_engines_.size() < kMaxNameCount)

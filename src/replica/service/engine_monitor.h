@@ -15,6 +15,10 @@ class EngineMonitor {
       : now_(now), log_(log), instances_(instances) {}
 
   void handle_tick();
+  /// Reports that the state of an instance may have changed.
+  void record_change() { is_current_ = false; }
+  /// Returns true if the conditions were evaluated after the last `record_change`.
+  [[nodiscard]] bool is_current() const { return is_current_; }
   [[nodiscard]] std::vector<EngineStatus> list_engines() const;
   void add_problems(std::vector<Problem>& problems) const;
 
@@ -35,6 +39,7 @@ class EngineMonitor {
   std::set<std::string> unrecorded_engines_;
   std::map<std::pair<std::string, std::string>, Condition> conditions_;  ///< By engine and `Problem::kind`.
   TimePoint evaluation_time_;
+  bool is_current_ = true;
 };
 
 }  // namespace rwal

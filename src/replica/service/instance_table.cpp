@@ -13,6 +13,7 @@ void InstanceTable::record_request(ConnectionId connection, const ClientHello& c
     instance.process_token = client.process_token;
     instance.client_index = client.client_index;
   }
+  set_link(connection, nullptr);
   instance.request = request;
   instance.request_time = now_;
   if (is_new || !request.report || !request.report->is_stalled) instance.progress_time = now_;
@@ -40,7 +41,7 @@ Result<bool> InstanceTable::admit_instance(ConnectionId connection) {
     return true;
   }
   if (!instance.conflict_time) instance.conflict_time = now_;
-  if (owner->second.request_time <= *instance.conflict_time) return false;
+  if (owner->second.get_request_time() <= *instance.conflict_time) return false;
   return make_error(ErrorCode::kInvalidArgument,
                     "instance={:?} of engine={:?} is already running with process_id={} at address={}; give "
                     "each process its own instance name",
@@ -60,6 +61,12 @@ std::optional<Duration> InstanceTable::find_lease_timeout(const std::string& nam
           std::clamp(instance.request.lease_timeout, timeout.value_or(kMinLeaseTimeout), kMaxLeaseTimeout);
   }
   return timeout;
+}
+
+void InstanceTable::set_link(ConnectionId connection, std::shared_ptr<const LeaseLink> link) {
+  Instance& instance = instances_.at(engines_by_connection_.at(connection)).at(connection);
+  if (instance.link) instance.progress_time = instance.request_time = instance.get_request_time();
+  instance.link = std::move(link);
 }
 
 std::optional<std::string> InstanceTable::remove_connection(ConnectionId connection) {
@@ -134,7 +141,8 @@ InstanceState InstanceTable::evaluate_state(ConnectionId connection, const Insta
 }
 
 bool InstanceTable::is_overdue(const Instance& instance, TimePoint time) const {
-  return now_ - time > std::clamp(instance.request.lease_timeout, kMaxFollowerDelay, kMaxLeaseTimeout);
+  return !instance.link &&
+         now_ - time > std::clamp(instance.request.lease_timeout, kMaxFollowerDelay, kMaxLeaseTimeout);
 }
 
 }  // namespace rwal

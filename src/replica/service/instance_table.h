@@ -26,6 +26,11 @@ class InstanceTable {
     TimePoint progress_time;  ///< Of the last request without `is_stalled`.
     uint64_t lag_commit_count = 0;
     bool is_lagging = false;
+    std::shared_ptr<const LeaseLink> link;  ///< Repeats `request`, if that is standing.
+
+    [[nodiscard]] TimePoint get_request_time() const {
+      return link ? std::max(request_time, link->renewal_time) : request_time;
+    }
   };
   using Instances = std::map<ConnectionId, Instance>;
 
@@ -41,6 +46,8 @@ class InstanceTable {
   /// Returns the `lease_timeout` with which `client` watches or renews the lease of `name`.
   [[nodiscard]] std::optional<Duration> find_lease_timeout(const std::string& name,
                                                            const ClientHello& client) const;
+  /// `link` repeats the last request of `connection` from now on. It may be null.
+  void set_link(ConnectionId connection, std::shared_ptr<const LeaseLink> link);
   /// Returns the engine of `connection`, if it has one.
   std::optional<std::string> remove_connection(ConnectionId connection);
   void handle_tick();
@@ -49,6 +56,7 @@ class InstanceTable {
   [[nodiscard]] bool is_complete() const { return now_ - start_time_ >= kReconnectionPeriod; }
   /// By writer name, which need not be that of an engine. No entry is empty.
   [[nodiscard]] const std::map<std::string, Instances>& get_instances() const { return instances_; }
+  [[nodiscard]] size_t get_connection_count() const { return engines_by_connection_.size(); }
   [[nodiscard]] std::optional<ActiveInstance> find_active_instance(const std::string& engine) const;
   [[nodiscard]] std::vector<InstanceStatus> list_instances(const std::string& engine) const;
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "replica/log/lease_links.h"
 #include "replica/log/replica_options.h"
 
 namespace rwal {
@@ -12,10 +13,12 @@ class LeaseClock {
   LeaseClock(const ReplicaOptions& options, const TimePoint& now)
       : options_(options), now_(now), update_time_(now) {}
 
-  /// Returns the time since the construction. Call it at least at each tick.
+  /// Returns the time since the construction. Call it at least at each tick. An idle replica has none.
   Duration update_time() {
+    const bool was_running =
+        options_.lease_links != nullptr && options_.lease_links->has_run_since(update_time_, now_);
     const Duration elapsed = now_ - std::exchange(update_time_, now_);
-    if (options_.compute_pause(elapsed) > Duration{} || is_suspended()) {
+    if ((!was_running && options_.compute_pause(elapsed) > Duration{}) || is_suspended()) {
       interruption_time_ = time_;
     } else {
       time_ += elapsed;

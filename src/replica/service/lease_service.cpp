@@ -58,7 +58,11 @@ Result<std::optional<LeaseState>> LeaseService::handle_request(ConnectionId conn
       return std::nullopt;
     }
     inherited_timeouts_.erase(request.writer_id);
-    lease = {timeout, time, request.writer_id, connection, std::nullopt, std::move(lease.connections)};
+    Duration renewal_time = time - std::clamp(request.renewal_age, {}, timeout);
+    // Only a link can have renewed the lease after the holder was last alive.
+    if (!lease.link) renewal_time = std::max(renewal_time, lease.renewal_time);
+    lease = {timeout,    renewal_time, request.writer_id,
+             connection, std::nullopt, std::move(lease.connections)};
   }
   return update_lease(entry);
 }
@@ -73,6 +77,7 @@ void LeaseService::handle_disconnect(ConnectionId connection) {
     leases_.erase(entry);
   } else if (connection == lease.holder_connection) {
     update_clock();
+    lease.link.reset();
     lease.release_time = clock_.get_interruption_time();
     LeaseState state = update_lease(entry);
     state.is_unsolicited = true;
@@ -83,6 +88,7 @@ void LeaseService::handle_disconnect(ConnectionId connection) {
 void LeaseService::detach_holder(ConnectionId connection) {
   const auto entry = leases_by_connection_.find(connection);
   if (entry == leases_by_connection_.end()) return;
+  set_link(connection, nullptr);
   if (Lease& lease = entry->second->second; lease.holder_connection == connection)
     lease.holder_connection = 0;
 }
@@ -115,6 +121,19 @@ bool LeaseService::is_lease_valid(ConnectionId connection) {
          entry->second->second.holder_connection == connection;
 }
 
+LeaseState LeaseService::set_link(ConnectionId connection, std::shared_ptr<const LeaseLink> link) {
+  const auto entry = leases_by_connection_.at(connection);
+  const LeaseState state = update_lease(entry);
+  if (entry->second.holder_connection == connection) entry->second.link = std::move(link);
+  return state;
+}
+
+bool LeaseService::is_lease_standing(ConnectionId connection) {
+  const auto entry = leases_by_connection_.at(connection);
+  update_lease(entry);
+  return entry->second.link != nullptr;
+}
+
 Duration LeaseService::update_clock() {
   const Duration time = clock_.update_time();
   // The two epochs differ from the start of an epoch change through the first call after its activation.
@@ -136,6 +155,10 @@ LeaseState LeaseService::update_lease(Leases::iterator entry) {
              0,
              std::nullopt,
              std::move(lease.connections)};
+  }
+  if (lease.link) {
+    const Duration age = std::min(now_ - lease.link->renewal_time, kLeaseLinkTimeout);
+    lease.renewal_time = std::max(lease.renewal_time, time - age);
   }
   Duration end_time = lease.release_time ? std::max(restart_time_, *lease.release_time) +
                                                std::min(lease.timeout, 2 * options_.failure_timeout)

@@ -33,6 +33,13 @@ class LeaseService {
   /// Returns true if `connection` renews a lease that has not ended.
   bool is_lease_valid(ConnectionId connection);
 
+  // For `StandingLeases`. Both require that `connection` has sent a request.
+
+  /// If `connection` is the holder's, `link` renews the lease from now on. It may be null.
+  LeaseState set_link(ConnectionId connection, std::shared_ptr<const LeaseLink> link);
+  /// Returns true if a link renews the lease that `connection` renews or watches.
+  bool is_lease_standing(ConnectionId connection);
+
  private:
   /// Exists while a connection renews or watches it. Its times are those of `clock_`.
   struct Lease {
@@ -43,6 +50,7 @@ class LeaseService {
     /// Set when `holder_connection` closes: the last interruption, which may have made the holder reconnect.
     std::optional<Duration> release_time;
     std::set<ConnectionId> connections;
+    std::shared_ptr<const LeaseLink> link;
   };
   using Leases = std::map<std::string, Lease>;
 

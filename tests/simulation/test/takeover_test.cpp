@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "simulation/catalog_logs.h"
 #include "simulation/discovery_client.h"
 #include "simulation/fault_injector.h"
 #include "simulation/lease_client.h"
 #include "simulation/simulation.h"
+#include "simulation/test/healthy_cluster.h"
 
 namespace rwal::simulation {
 namespace {
@@ -13,28 +15,42 @@ namespace {
 /// Covers the round trips and the flush of a takeover in the slowest scenario.
 constexpr Duration kMaxTakeoverDuration = 100ms;
 
+/// From this seed on, the name is in a catalog log, where leases can stand.
+constexpr uint64_t kFirstCatalogSeed = 101;
+
+std::optional<Scenario> select_takeover_scenario(uint64_t seed) {
+  if (seed < kFirstCatalogSeed) return std::nullopt;
+  Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, /*log_budget=*/8 * kMiB);
+  scenario.volume_options = {.node_budget = 32 * kMiB, .extent_bytes = 32 * kKiB, .journal_bytes = kMiB};
+  return scenario;
+}
+
 /// Three instances compete for one name on the cluster of a seed. A violation throws, and so fails the test.
 class TakeoverTest : public testing::TestWithParam<uint64_t> {
  protected:
   TakeoverTest() {
     prepare_world(world_);
     cluster_.emplace(world_);
+    if (GetParam() >= kFirstCatalogSeed) log_ = &create_catalog_log(world_, draw_replicas(world_), 2 * kMiB);
     for (int index = 1; index <= 3; ++index)
-      instances_.emplace_back(world_, fmt::format("instance{}", index), checker_);
+      instances_.emplace_back(world_, fmt::format("instance{}", index), checker_, log_);
     wait_until_stable();
   }
 
   void wait_until_stable() {
     cluster_->wait_until("takeover: no single instance is active on a synchronized log", [this] {
       return std::ranges::count_if(instances_, &LeaseClient::is_active) == 1 &&
-             std::ranges::all_of(cluster_->hosts,
-                                 [](const NodeHost& host) { return host.get_status().is_synchronized; });
+             std::ranges::all_of(cluster_->hosts, [this](const NodeHost& host) {
+               return host.get_status(*log_).is_synchronized;
+             });
     });
     world_.scheduler.run_for(2 * kLeaseTimeout);
   }
 
   LeaseClient& get_holder() { return *std::ranges::find_if(instances_, &LeaseClient::is_active); }
-  NodeHost& get_primary() { return cluster_->get_host(world_.etcd.get_record().active->primary.node); }
+  NodeHost& get_primary() {
+    return cluster_->get_host(world_.etcd.get_record(log_->record_name).active->primary.node);
+  }
 
   /// Returns the time from now until the only takeover of the next second.
   Duration measure_takeover() {
@@ -46,7 +62,9 @@ class TakeoverTest : public testing::TestWithParam<uint64_t> {
   }
 
   // A killed holder keeps its generation for 10 s, and its successor needs another one at once.
-  World world_{GetParam(), {}, {}, /*min_generation_count=*/16};
+  World world_{GetParam(), HealthyCluster::create_trace_sink(), select_takeover_scenario(GetParam()),
+               /*min_generation_count=*/16};
+  SimulatedLog* log_ = &world_.initial_log;
   std::optional<Cluster> cluster_;
   TakeoverChecker checker_;
   std::deque<LeaseClient> instances_;
@@ -94,7 +112,7 @@ TEST_P(TakeoverTest, TimeoutRestartsAfterEpochChangeAndAfterPauseOfPrimary) {
   LeaseClient& holder = get_holder();
   holder.pause_for(450ms);
   world_.scheduler.run_for(150ms);
-  cluster_->get_host(world_.etcd.get_record().active->get_standby().node).kill_process(1ms);
+  cluster_->get_host(world_.etcd.get_record(log_->record_name).active->get_standby().node).kill_process(1ms);
   wait_until_stable();
   EXPECT_EQ(checker_.get_takeover_count(), takeover_count) << "epoch change";
 
@@ -121,12 +139,14 @@ TEST_P(TakeoverTest, EachHolderHasOneSuccessorUnderRandomFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TakeoverTest, testing::Range<uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(CatalogSeeds, TakeoverTest,
+                         testing::Range(kFirstCatalogSeed, kFirstCatalogSeed + 4));
 
 class DiscoveryTest : public TakeoverTest {
  protected:
   DiscoveryTest() { world_.scheduler.run_for(2s); }
 
-  DiscoveryClient watcher_{world_, kLeasedName};
+  DiscoveryClient watcher_{world_, kLeasedName, log_};
 };
 
 TEST_P(DiscoveryTest, WatcherKeepsInstanceThroughFailoversAndThenFindsItsSuccessor) {
@@ -169,6 +189,38 @@ TEST_P(DiscoveryTest, WatcherFindsHolderAfterRandomFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DiscoveryTest, testing::Range<uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(CatalogSeeds, DiscoveryTest,
+                         testing::Range(kFirstCatalogSeed, kFirstCatalogSeed + 4));
+
+using StandingLeaseTest = DiscoveryTest;
+
+TEST_P(StandingLeaseTest, IdleLogWithLeaseAndWatchersHasNoMessageOrTimer) {
+  world_.scheduler.run_for(3s);
+  const size_t takeover_count = checker_.get_takeover_count();
+  log_->message_count = 0;
+  for (int count = 0; count < 100; ++count) {
+    world_.scheduler.run_for(70ms);
+    ASSERT_TRUE(get_primary().are_catalog_replicas_idle());
+  }
+  EXPECT_EQ(log_->message_count, 0);
+  EXPECT_EQ(checker_.get_takeover_count(), takeover_count);
+  EXPECT_EQ(watcher_.get_takeover_id(), get_holder().get_writer_id());
+}
+
+TEST_P(StandingLeaseTest, ReplacesPausedHolderOnlyAtTimeout) {
+  get_holder().pause_for(kLeaseTimeout * 3 / 4);
+  const size_t takeover_count = checker_.get_takeover_count();
+  world_.scheduler.run_for(3s);
+  EXPECT_EQ(checker_.get_takeover_count(), takeover_count);
+
+  get_holder().pause_for(2s);
+  const Duration gap = measure_takeover();
+  EXPECT_GT(gap, kLeaseTimeout * 3 / 4);
+  EXPECT_LT(gap, kLeaseTimeout + kMaxTakeoverDuration);
+}
+
+INSTANTIATE_TEST_SUITE_P(CatalogSeeds, StandingLeaseTest,
+                         testing::Range(kFirstCatalogSeed, kFirstCatalogSeed + 4));
 
 TEST(TakeoverCheckerTest, RejectsSecondSuccessorOfOneHolder) {
   TakeoverChecker checker;
