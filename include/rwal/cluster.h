@@ -60,7 +60,7 @@ class Cluster {
   /// Like `Client::send_commits`, which also sends the commits of all logs of its cluster.
   void send_commits();
   /// Returns how long the client currently collects commits between two sends: `coalescing_interval`, or up
-  /// to 400 us while it sends to many nodes, or up to 2 ms while most logs are slow. Does not block.
+  /// to 500 us while it sends to many nodes, or up to 2 ms while most logs are slow. Does not block.
   [[nodiscard]] Timeout get_send_interval() const;
 
  private:

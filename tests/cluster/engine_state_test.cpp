@@ -147,6 +147,26 @@ TEST_F(EngineHostOnCreatedLogTest, RefusesCheckpointWithoutLogId) {
   EXPECT_EQ(get_error_code(start_with_new_client(engine)), ErrorCode::kLogMismatch);
 }
 
+TEST_F(EngineHostOnCreatedLogTest, IdleInstanceLearnsOfCommitsOfOtherWriters) {
+  ClientOptions client_options = load_client_options(config_path_).value();
+  client_options.log_name = "log-1";
+  Client client = Client::connect(client_options, kTimeout).value();
+  LeasedWriter lease = LeasedWriter::create(client, {.name = name_}, 2s).value();
+  lease.set_automatic_renewal(true);
+  ASSERT_TRUE(lease.publish_instance("a", "") && lease.force_takeover(kTimeout));
+  lease.report_state(lease.get_writer().get_start_lsn(), /*is_active=*/true);
+  ASSERT_TRUE(wait_until([&] { return lease.is_log_idle(); }));
+
+  Writer writer = client.open_writer({}, kTimeout).value();
+  const Outcome outcome = writer.commit_records(std::array<Record, 1>{"import"}, kTimeout);
+  ASSERT_TRUE(wait_until([&] { return !lease.is_log_idle(); }));
+  lease.report_state(outcome.lsn, /*is_active=*/true);
+  ASSERT_TRUE(wait_until([&] { return lease.is_log_idle(); }));
+
+  ASSERT_TRUE(client.open_writer({.name = name_}, kTimeout));
+  EXPECT_TRUE(wait_until([&] { return get_error_code(lease.renew_lease()) == ErrorCode::kWriterFenced; }));
+}
+
 // The log must have lsn 1 and keep its primary, so test_engine_host.py gives these tests their own cluster.
 using UntrimmedLogTest = EngineHostTest;
 

@@ -48,6 +48,8 @@ class ClientLoop {
   [[nodiscard]] Network& get_network() { return network_; }
   [[nodiscard]] ClusterSession& get_cluster_session() { return cluster_session_; }
   [[nodiscard]] LogLocator& get_locator() { return locator_; }
+  /// Returns a `SubmitCommits` without runs, which the logs share for its capacity.
+  [[nodiscard]] Message& get_commit_frame() { return commit_frame_; }
   uint64_t generate_random() { return random_(); }
 
   /// Returns the hello of a connection for no log, with `is_cluster_scope`.
@@ -74,6 +76,7 @@ class ClientLoop {
   TaskScheduler scheduler_;
   Coalescer coalescer_;
   OutcomeDispatcher outcomes_;
+  Message commit_frame_ = SubmitCommits{};
   std::mt19937_64 random_;
   boost::unordered_flat_map<ConnectionId, ConnectionHandler*> handlers_;
   /// For each address, a lower bound on the node's monotonic clock minus the client's.

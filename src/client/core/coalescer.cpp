@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/moving_average.h"
+#include "client/core/prefetch.h"
 
 namespace rwal {
 namespace {
@@ -14,13 +15,16 @@ constexpr uint32_t kMinConnectionCount = kFramesPerLatency / 16;
 constexpr uint32_t kMaxConnectionCount = kFramesPerLatency / 4;
 /// Half a commit latency, about one flush. A confirmation then wakes the owner before its timer does.
 constexpr uint32_t kPostponedIntervalCount = kFramesPerLatency / kMinConnectionCount / 2;
-/// A message costs both sides about 25 us, so this bounds that cost for all sockets together to about a core.
-constexpr Duration kIntervalPerBusySocket = std::chrono::microseconds(30);
-constexpr Duration kMaxSocketInterval = std::chrono::microseconds(400);
+/// A message costs both sides about 25 us, so this bounds that cost for all sockets together to under a core.
+constexpr Duration kIntervalPerBusySocket = std::chrono::microseconds(40);
+constexpr Duration kMaxSocketInterval = std::chrono::microseconds(500);
+/// For a few slow channels.
+constexpr Duration kMaxChannelInterval = std::chrono::microseconds(400);
 constexpr Duration kBusyWindow = std::chrono::milliseconds(2);
 constexpr Duration kLatencyPeriod = std::chrono::milliseconds(20);
 /// Fewer slow channels do not show that the nodes are overloaded.
 constexpr size_t kMinOverloadChannelCount = 8;
+constexpr size_t kPrefetchDistance = 2;
 
 }  // namespace
 
@@ -88,6 +92,7 @@ void Coalescer::update_shared_intervals(TimePoint now) {
     const bool was_busy = busy_socket_count_ > 1 && elapsed < 2 * kBusyWindow;
     const int socket_count = was_busy ? busy_socket_count_ * options_.thread_count : 0;
     socket_interval_ = std::min(socket_count * kIntervalPerBusySocket, kMaxSocketInterval);
+    last_socket_count_.store(socket_count, std::memory_order_relaxed);
     window_start_time_ = now;
     ++window_index_;
     busy_socket_count_ = 0;
@@ -98,7 +103,7 @@ void Coalescer::update_shared_intervals(TimePoint now) {
   const Duration interval =
       std::min(*median * kMinConnectionCount / kFramesPerLatency, options_.max_interval);
   channel_interval_ = channel_latencies_.size() < kMinOverloadChannelCount
-                          ? std::min(interval, kMaxSocketInterval)
+                          ? std::min(interval, kMaxChannelInterval)
                           : interval;
   period_start_time_ = now;
   ++period_index_;
@@ -116,7 +121,11 @@ void Coalescer::dispatch_sources(TimePoint now) {
   update_shared_intervals(now);
   last_interval_.store(get_interval(), std::memory_order_relaxed);
   dispatch_time_ = now + get_interval();
-  for (Source* source : dispatched_sources_) source->dispatch_submissions();
+  for (const Source* source : dispatched_sources_) prefetch_object(*source);
+  for (size_t index = 0; index < dispatched_sources_.size() + kPrefetchDistance; ++index) {
+    if (index < dispatched_sources_.size()) dispatched_sources_[index]->prefetch_state();
+    if (index >= kPrefetchDistance) dispatched_sources_[index - kPrefetchDistance]->dispatch_submissions();
+  }
   dispatched_sources_.clear();
 }
 

@@ -24,6 +24,8 @@ class Coalescer {
   class Source {
    public:
     virtual ~Source() = default;
+    /// Precedes `dispatch_submissions` by that of a few other sources.
+    virtual void prefetch_state() const {}
     virtual void dispatch_submissions() = 0;
   };
 
@@ -50,6 +52,10 @@ class Coalescer {
 
   /// Thread-safe. Returns the interval that followed the last dispatch.
   [[nodiscard]] Duration get_last_interval() const { return last_interval_.load(std::memory_order_relaxed); }
+  /// Thread-safe. Returns how many shared sockets of the client were recently busy, if there were several.
+  [[nodiscard]] int get_busy_socket_count() const {
+    return last_socket_count_.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const {
     return is_active_ ? std::max(now, get_due_time()) : TimePoint::max();
   }
@@ -73,6 +79,7 @@ class Coalescer {
   uint64_t period_index_ = 1;
   std::vector<Duration> channel_latencies_;  ///< The first one of each channel in the current period.
   std::atomic<Duration> last_interval_ = options_.min_interval;
+  std::atomic<int> last_socket_count_ = 0;
   std::atomic<TimePoint> dispatch_time_;
   std::atomic<bool> is_postponed_ = false;
   std::atomic<bool> is_urgent_ = false;

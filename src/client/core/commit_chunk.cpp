@@ -23,10 +23,11 @@ void CommitChunk::add_commit(std::span<const Record> records, size_t encoded_siz
     free_space_ = {block.get(), size};
     block_ = std::move(block);
   }
-  // The network thread has used this memory last.
+  // The network thread has used this memory last. A busy writer will soon need the following bytes too.
   prefetch_bytes(commits_.data() + commits_.size(),
                  commits_.size() < commits_.capacity() ? sizeof(PendingCommit) : 0);
-  prefetch_bytes(free_space_.data(), std::min(encoded_size, kKiB));
+  prefetch_bytes(free_space_.data(),
+                 std::min({free_space_.size(), (commits_.empty() ? 1 : 2) * encoded_size, 2 * kKiB}));
   encode_commit(records, free_space_.data());
   PendingCommit& commit = commits_.emplace_back();  // If this throws, the caller keeps `callback`.
   commit = {block_, {free_space_.data(), encoded_size}, std::move(callback), submit_time, deadline};

@@ -1,5 +1,7 @@
 #include "client/core/reader_session.h"
 
+#include "client/core/prefetch.h"
+
 namespace rwal {
 namespace {
 
@@ -70,6 +72,7 @@ bool ReaderSession::is_receiving_message() const {
 }
 
 void ReaderSession::handle_message(Message& message) {
+  prefetch_object(*this);
   if (is_range_complete()) return;
   message_time_ = get_time();
   first_answer_deadline_ = kNoDeadline;

@@ -4,6 +4,7 @@
 
 #include "base/jitter.h"
 #include "client/core/client_core.h"
+#include "client/core/prefetch.h"
 
 namespace rwal {
 namespace {
@@ -184,6 +185,7 @@ Error Session::get_primary_error() const {
 }
 
 void Session::receive_message(Message& message) {
+  prefetch_object(*this);
   handshake_rejection_times_.erase(peer_.address);
   receive_timeout_ = policy_.receive_timeout;
   receive_deadline_ = kNoDeadline;

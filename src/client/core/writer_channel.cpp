@@ -1,5 +1,6 @@
 #include "client/core/writer_channel.h"
 
+#include "client/core/prefetch.h"
 #include "client/core/writer_session.h"
 
 namespace rwal {
@@ -25,9 +26,10 @@ WriterSession* find_writer(const auto& writers, uint64_t key) {
 
 WriterChannel::WriterChannel(ClientCore& core) : Session(core, kWriterPolicy) {}
 
+void WriterChannel::prefetch_state() const { prefetch_bytes(this, sizeof(*this) - sizeof(standby_)); }
+
 void WriterChannel::remove_writer(uint64_t open_token, uint64_t generation) {
   const WriterSession* writer = writers_.extract(open_token).mapped();
-  std::erase(sending_writers_, writer);
   std::erase_if(backlog_writers_, [writer](const auto& entry) { return entry.second == writer; });
   writers_by_generation_.erase(generation);
   if (!writers_.empty()) return;
@@ -48,11 +50,11 @@ bool WriterChannel::request_connection() {
   return false;
 }
 
-void WriterChannel::request_send(WriterSession& writer, TimePoint submit_time) {
+void WriterChannel::request_send(SendingWriter& entry, TimePoint submit_time) {
   if (submit_time < connect_time_) {
-    backlog_writers_.emplace(submit_time, &writer);
+    backlog_writers_.emplace(submit_time, &entry.writer);
   } else {
-    sending_writers_.push_back(&writer);
+    sending_writers_.push_back(entry);
   }
   schedule_advance();
 }
@@ -68,6 +70,7 @@ Duration WriterChannel::get_reopen_interval() const {
 }
 
 void WriterChannel::handle_message(Message& message) {
+  prefetch_state();
   if (const auto* confirmed = std::get_if<CommitsConfirmed>(&message)) {
     handle_confirmed(*confirmed);
   } else if (const auto* refused = std::get_if<CommitsRefused>(&message)) {
@@ -128,7 +131,7 @@ void WriterChannel::open_requested_connection() {
 
 WriterSession& WriterChannel::take_sending_writer() {
   if (!backlog_writers_.empty()) return *backlog_writers_.extract(backlog_writers_.begin()).mapped();
-  WriterSession& writer = *sending_writers_.front();
+  WriterSession& writer = sending_writers_.front().writer;
   sending_writers_.pop_front();
   return writer;
 }
@@ -144,9 +147,10 @@ void WriterChannel::update_replica_links() {
 }
 
 void WriterChannel::send_runs() {
-  std::vector<CommitRun>& runs = std::get<SubmitCommits>(frame_).runs;
+  Message& frame = loop_.get_commit_frame();
+  std::vector<CommitRun>& runs = std::get<SubmitCommits>(frame).runs;
   const auto send_frame = [&] {
-    if (!runs.empty()) send(frame_);
+    if (!runs.empty()) send(frame);
     runs.clear();
   };
   for (size_t byte_count = 0; byte_count < kTargetFrameBytes && has_sending_writer();) {

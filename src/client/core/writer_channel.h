@@ -1,7 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+#include <boost/intrusive/list.hpp>
 #include <map>
 
 #include "client/core/standby_connection.h"
@@ -9,6 +10,14 @@
 namespace rwal {
 
 class WriterSession;
+
+/// The entry of a writer among those that wait for their turn to send.
+struct SendingWriter
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  explicit SendingWriter(WriterSession& session) : writer(session) {}
+
+  WriterSession& writer;
+};
 
 /// One connection to the primary, which any number of writers share. It must outlive them.
 class WriterChannel final : public Session {
@@ -21,6 +30,7 @@ class WriterChannel final : public Session {
   using Session::get_primary_error;
   using Session::send;
 
+  void prefetch_state() const;
   void add_writer(uint64_t open_token, WriterSession& writer) { writers_[open_token] = &writer; }
   void remove_writer(uint64_t open_token, uint64_t generation);
   /// Routes the replies for `generation`, instead of those for `previous_generation`, to `writer`.
@@ -29,7 +39,7 @@ class WriterChannel final : public Session {
   bool request_connection();
   /// Makes the channel take the next run from `writer`, in turn with other writers. Commits that were
   /// submitted before the connection was opened, such as the backlog of a failover, go first, oldest first.
-  void request_send(WriterSession& writer, TimePoint submit_time);
+  void request_send(SendingWriter& entry, TimePoint submit_time);
   /// Counts the writers that wait for a message.
   void add_waiting_count(int difference);
   /// Returns the interval between the opens of each refused writer that bounds their rate on this channel.
@@ -52,16 +62,15 @@ class WriterChannel final : public Session {
   void update_replica_links();
 
   std::map<uint64_t, WriterSession*> writers_;  ///< By open token.
-  boost::unordered_flat_map<uint64_t, WriterSession*> writers_by_generation_;
+  boost::container::small_flat_map<uint64_t, WriterSession*, 2> writers_by_generation_;
   TimePoint connect_time_;
   std::multimap<TimePoint, WriterSession*> backlog_writers_;  ///< By the submission of their next commit.
-  std::deque<WriterSession*> sending_writers_;
-  StandbyConnection standby_{core_};
+  boost::intrusive::list<SendingWriter, boost::intrusive::constant_time_size<false>> sending_writers_;
   std::vector<std::shared_ptr<NodeLink>> replica_links_;
   uint64_t latency_period_index_ = 0;
   int waiting_count_ = 0;
   bool is_connection_requested_ = false;
-  Message frame_ = SubmitCommits{};  ///< Reused for its capacity.
+  StandbyConnection standby_{core_};  ///< Last, because commits do not use it.
 };
 
 }  // namespace rwal

@@ -21,6 +21,7 @@ WriterSession::WriterSession(ClientCore& core, WriterChannel& channel, BufferBud
                              Duration progress_timeout)
     : ClientTask(core.get_loop()),
       core_(core),
+      branch_(core.get_branch()),
       channel_(channel),
       name_(std::move(name)),
       progress_timeout_(std::min(progress_timeout, kMaxProgressTimeout)),
@@ -48,9 +49,10 @@ void WriterSession::open(TimePoint deadline, OpenCallback callback, Duration res
   schedule_advance();
 }
 
+void WriterSession::prefetch_state() const { prefetch_object(*this); }
+
 void WriterSession::dispatch_submissions() {
-  prefetch_bytes(this, sizeof(*this));
-  prefetch_bytes(&channel_, sizeof(Session));
+  channel_.prefetch_state();
   buffer_.take_commits(dispatched_commits_, refusals_);
   for (PendingCommit& commit : dispatched_commits_) queue_.add_commit(std::move(commit));
   dispatched_commits_.clear();
@@ -84,7 +86,7 @@ TimePoint WriterSession::advance() {
     send_open();
   if (get_time() >= get_renewal_time()) send_open();
   if (state_ == State::kOpen && queue_.has_unsent() && !std::exchange(is_send_requested_, true))
-    channel_.request_send(*this, queue_.get_unsent_submit_time());
+    channel_.request_send(send_entry_, queue_.get_unsent_submit_time());
   set_waiting(state_ == State::kOpening || queue_.has_sent());
   release_bytes(0);
   if (get_time() >= refusal_time_) report_refusals();
@@ -97,8 +99,8 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
   schedule_advance();
   if (opened.previous) {
     if (queue_.has_unknown_outcome())
-      core_.get_branch().get_generation_cache().add_generation(get_writer_id(), queue_.get_generation(),
-                                                               *opened.previous);
+      branch_.get_generation_cache().add_generation(get_writer_id(), queue_.get_generation(),
+                                                    *opened.previous);
     queue_.requeue_commits(opened.previous->last_sequence + 1);
     confirm_commits(opened.previous->runs);
   }
@@ -121,6 +123,7 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
 }
 
 Duration WriterSession::handle_confirmed(const SequenceRun& run, uint64_t window_bytes) {
+  prefetch_state();
   schedule_advance();
   window_bytes_ = window_bytes;
   const Duration latency = queue_.sample_latency(get_time());
@@ -172,7 +175,7 @@ std::optional<CommitRun> WriterSession::take_run() {
   if (queue_.get_finished_bytes() != released_bytes_) schedule_advance();
   set_waiting(queue_.has_sent());
   is_send_requested_ = run && queue_.has_unsent();
-  if (is_send_requested_) channel_.request_send(*this, queue_.get_unsent_submit_time());
+  if (is_send_requested_) channel_.request_send(send_entry_, queue_.get_unsent_submit_time());
   return run;
 }
 
@@ -183,7 +186,7 @@ void WriterSession::set_waiting(bool is_waiting) {
 void WriterSession::confirm_commits(std::span<const SequenceRun> runs) {
   const uint64_t finished_bytes = queue_.get_finished_bytes();
   for (const SequenceRun& run : runs)
-    core_.get_branch().record_range(run.first_lsn, run.first_lsn + run.commit_count - 1);
+    branch_.record_range(run.first_lsn, run.first_lsn + run.commit_count - 1);
   // The callbacks may need the space of their commits.
   if (!runs.empty())
     release_bytes(queue_.count_sent_bytes(runs.back().first_sequence + runs.back().commit_count - 1));

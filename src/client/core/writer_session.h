@@ -63,6 +63,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
 
   TimePoint advance() override;
   [[nodiscard]] bool is_sender() const override { return !open_call_; }
+  void prefetch_state() const override;
   void dispatch_submissions() override;
 
   void set_waiting(bool is_waiting);
@@ -83,6 +84,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   [[nodiscard]] Error get_timeout_cause() const;
 
   ClientCore& core_;
+  BranchTracker& branch_;
   WriterChannel& channel_;
   std::string name_;
   Duration progress_timeout_;
@@ -97,6 +99,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   CommitQueue queue_;
   State state_ = State::kClosed;
   uint64_t window_bytes_ = 0;
+  SendingWriter send_entry_{*this};
   bool is_send_requested_ = false;
   bool is_waiting_ = false;
   TimePoint open_time_;  ///< When the last `OpenWriter` was sent.

@@ -96,7 +96,9 @@ void ClientThread::send_commits() noexcept {
   const CancellationBlocker cancellation_blocker;
   const SignalBlocker signal_blocker;  // A reconnection can start a thread, also after the task returns.
   thread_local const ThreadExitDetector kExitDetector;
-  if (is_network_thread || is_thread_exiting || !transport_->try_run_task([this] {
+  const bool has_many_sockets =
+      std::cmp_greater(loop_->get_coalescer().get_busy_socket_count(), kMaxCallerConnectionCount);
+  if (has_many_sockets || is_network_thread || is_thread_exiting || !transport_->try_run_task([this] {
         loop_->send_submissions(TimePoint::clock::now());
         request_wakeup();
       })) {

@@ -68,6 +68,7 @@ class Reader::Impl {
 
   /// Without `timeout`, it does not block.
   Result<std::span<const Commit>> read_commits(std::optional<Timeout> timeout) {
+    prefetch_object(*this);
     RWAL_RETURN_IF_ERROR(client_->check_process());
     if (!is_decoding_) {
       batches_.clear();
@@ -143,6 +144,7 @@ class Reader::Impl {
 
   /// Runs on the network thread. The session grants more credit only for batches that are published.
   void publish_result() {
+    prefetch_object(*this);
     std::unique_lock lock(mutex_);
     if (std::exchange(is_at_tail_, session_->is_at_tail()) && !is_at_tail_)
       tail_end_time_ = TimePoint::clock::now();

@@ -16,13 +16,13 @@ class Writer::Impl {
                                                  options_.name, options_.progress_timeout);
       session_->set_expected_holder(options_.expected_holder);
       session_->set_commit_prefix(commit_prefix);
-      session_->set_observer([this] { handle_progress(); });
     });
   }
 
   ~Impl() {
     thread_.run_operation<std::monostate>([this](ClientCore&, const auto& complete) {
       on_idle_ = complete;
+      session_->set_observer([this] { handle_progress(); });
       handle_progress();
     });
     thread_.run_task([this](ClientCore&) { session_.reset(); });
@@ -30,7 +30,7 @@ class Writer::Impl {
 
   bool try_submit_commit(std::span<const Record> records, Timeout timeout, Timeout max_block_time,
                          OutcomeCallback&& callback) {
-    if (const auto checked = client_->check_process(); !checked) {
+    if (const auto checked = fork_detector_.check_process(); !checked) {
       if (callback) callback({.kind = OutcomeKind::kRefused, .reason = checked.error()});
       return true;
     }
@@ -77,6 +77,7 @@ class Writer::Impl {
     if (on_idle_ && session_->is_idle()) std::exchange(on_idle_, nullptr)({});
   }
 
+  const ForkDetector fork_detector_;  ///< The client's is two cache misses away.
   std::shared_ptr<Client::Impl> client_;
   LogThread& thread_;
   WriterOptions options_;

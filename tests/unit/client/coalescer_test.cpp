@@ -53,7 +53,8 @@ TEST_F(CoalescerTest, LengthensIntervalOnlyWhileManySharedSocketsAreBusy) {
     }
     return interval;
   };
-  EXPECT_EQ(measure_interval(12), std::chrono::microseconds(360));
+  EXPECT_EQ(measure_interval(12), std::chrono::microseconds(480));
+  EXPECT_EQ(coalescer.get_busy_socket_count(), 12);
   EXPECT_EQ(measure_interval(1), kTestInterval);
 }
 
