@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Channels on shared sockets](channels.md)
 - [Fewer and cheaper messages for many logs](cheap-messages.md)
 - [One client runtime for many logs](cluster-client.md)
+- [Standing leases](standing-leases.md)
 - [One memory budget for a node](memory-budget.md)
 
 ## Commit path and speed

@@ -40,7 +40,7 @@ class LeasedWriter {
   /// its lease is valid. Does not block.
   void report_state(Lsn applied_lsn, bool is_active);
   /// For a published instance. Returns true if the log has recently ended at the reported `applied_lsn`, and
-  /// the primary will announce further commits. Always false for the log of `rwal init`. Does not block.
+  /// the primary will announce further commits. Only for created logs of a `Cluster`. Does not block.
   [[nodiscard]] bool is_log_idle() const;
 
   /// Returns true as soon as the holder's lease has ended, or false after `timeout`. A name that nobody

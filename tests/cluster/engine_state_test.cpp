@@ -4,6 +4,7 @@
 #include "cluster/engine_host_fixture.h"
 #include "engine/core/skipped_range.h"
 #include "engine/runtime/commit_cursor.h"
+#include "rwal/cluster.h"
 #include "rwal/leased_writer.h"
 
 namespace rwal {
@@ -148,9 +149,8 @@ TEST_F(EngineHostOnCreatedLogTest, RefusesCheckpointWithoutLogId) {
 }
 
 TEST_F(EngineHostOnCreatedLogTest, IdleInstanceLearnsOfCommitsOfOtherWriters) {
-  ClientOptions client_options = load_client_options(config_path_).value();
-  client_options.log_name = "log-1";
-  Client client = Client::connect(client_options, kTimeout).value();
+  Cluster cluster = Cluster::connect(load_client_options(config_path_).value(), kTimeout).value();
+  Client client = cluster.open_log("log-2", kTimeout).value();
   LeasedWriter lease = LeasedWriter::create(client, {.name = name_}, 2s).value();
   lease.set_automatic_renewal(true);
   ASSERT_TRUE(lease.publish_instance("a", "") && lease.force_takeover(kTimeout));

@@ -12,7 +12,7 @@
 namespace rwal::simulation {
 namespace {
 
-/// Covers the round trips and the flush of a takeover in the slowest scenario.
+/// Covers the round trips and the flush of a takeover in the slowest scenario without slow disks.
 constexpr Duration kMaxTakeoverDuration = 100ms;
 
 /// From this seed on, the name is in a catalog log, where leases can stand.
@@ -39,15 +39,29 @@ class TakeoverTest : public testing::TestWithParam<uint64_t> {
 
   void wait_until_stable() {
     cluster_->wait_until("takeover: no single instance is active on a synchronized log", [this] {
-      return std::ranges::count_if(instances_, &LeaseClient::is_active) == 1 &&
-             std::ranges::all_of(cluster_->hosts, [this](const NodeHost& host) {
-               return host.get_status(*log_).is_synchronized;
-             });
+      return std::ranges::count_if(instances_, &LeaseClient::is_active) == 1 && is_log_synchronized();
     });
     world_.scheduler.run_for(2 * kLeaseTimeout);
   }
 
-  LeaseClient& get_holder() { return *std::ranges::find_if(instances_, &LeaseClient::is_active); }
+  /// A further spare with a slow disk may never keep up with the writers.
+  bool is_log_synchronized() {
+    if (world_.scenario.max_flush_latency > Duration{} && get_primary().get_status(*log_).can_fail_over)
+      return true;
+    return std::ranges::all_of(
+        cluster_->hosts, [this](const NodeHost& host) { return host.get_status(*log_).is_synchronized; });
+  }
+
+  /// A slow disk adds its running flush and that of the open record, each up to three times its latency.
+  [[nodiscard]] Duration get_max_takeover_duration() const {
+    return kMaxTakeoverDuration + 2 * 3 * world_.scenario.max_flush_latency;
+  }
+
+  LeaseClient& get_holder() {
+    const auto holder = std::ranges::find_if(instances_, &LeaseClient::is_active);
+    require(holder != instances_.end(), "takeover: no instance is active");
+    return *holder;
+  }
   NodeHost& get_primary() {
     return cluster_->get_host(world_.etcd.get_record(log_->record_name).active->primary.node);
   }
@@ -61,9 +75,10 @@ class TakeoverTest : public testing::TestWithParam<uint64_t> {
     return checker_.get_takeover_time() - start_time;
   }
 
-  // A killed holder keeps its generation for 10 s, and its successor needs another one at once.
+  // Each killed holder and each abandoned writer keeps its generation for 10 s, and a successor needs another
+  // one at once.
   World world_{GetParam(), HealthyCluster::create_trace_sink(), select_takeover_scenario(GetParam()),
-               /*min_generation_count=*/16};
+               /*min_generation_count=*/64};
   SimulatedLog* log_ = &world_.initial_log;
   std::optional<Cluster> cluster_;
   TakeoverChecker checker_;
@@ -75,13 +90,13 @@ TEST_P(TakeoverTest, ReplacesStalledHolderAtTimeoutAndKilledHolderAtOnce) {
   stalled.set_stalled(true);
   const Duration gap = measure_takeover();
   EXPECT_GT(gap, kLeaseTimeout * 3 / 4);
-  EXPECT_LT(gap, kLeaseTimeout + kMaxTakeoverDuration);
+  EXPECT_LT(gap, kLeaseTimeout + get_max_takeover_duration());
   stalled.set_stalled(false);
   wait_until_stable();
   EXPECT_FALSE(stalled.is_active());
 
   get_holder().terminate();
-  EXPECT_LT(measure_takeover(), kMaxTakeoverDuration);
+  EXPECT_LT(measure_takeover(), get_max_takeover_duration());
 }
 
 TEST_P(TakeoverTest, FailuresOfTheLogCauseNoTakeover) {
@@ -163,7 +178,7 @@ TEST_P(DiscoveryTest, WatcherKeepsInstanceThroughFailoversAndThenFindsItsSuccess
   get_holder().terminate();
   world_.scheduler.run_for(1s);
   EXPECT_EQ(watcher_.get_takeover_id(), get_holder().get_writer_id());
-  EXPECT_LT(watcher_.get_change_time() - kill_time, kMaxTakeoverDuration);
+  EXPECT_LT(watcher_.get_change_time() - kill_time, get_max_takeover_duration());
 }
 
 TEST_P(DiscoveryTest, HolderReconnectsBetweenTwoRenewals) {
@@ -216,7 +231,7 @@ TEST_P(StandingLeaseTest, ReplacesPausedHolderOnlyAtTimeout) {
   get_holder().pause_for(2s);
   const Duration gap = measure_takeover();
   EXPECT_GT(gap, kLeaseTimeout * 3 / 4);
-  EXPECT_LT(gap, kLeaseTimeout + kMaxTakeoverDuration);
+  EXPECT_LT(gap, kLeaseTimeout + get_max_takeover_duration());
 }
 
 INSTANTIATE_TEST_SUITE_P(CatalogSeeds, StandingLeaseTest,
