@@ -36,7 +36,7 @@ struct ReplicaOptions {
   uint64_t max_cache_bytes = 96 * kMiB;   ///< Recent batches that are served from memory.
   /// What the replicas of a node share, in addition to the limits above. `Node` sets it. May be null.
   MemoryBudget* memory_budget = nullptr;
-  const NodeLoad* node_load = nullptr;  ///< `Node` sets it for catalog logs.
+  const NodeLoad* node_load = nullptr;      ///< `Node` sets it for catalog logs.
   const LeaseLinks* lease_links = nullptr;  ///< Likewise.
   /// Prewrites only the segments that commits may soon need, because the disk is mainly for other logs.
   bool prewrites_on_demand = false;
