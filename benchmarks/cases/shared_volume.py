@@ -14,7 +14,7 @@ from functools import partial
 
 from deployment import NODES, Deployment, JsonObject, wait_until
 from many_logs import append_to_log, create_logs, wait_for_logs
-from measurements import (NORMAL_RATE, REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics,
+from measurements import (NORMAL_RATE, PEAK_RATE, REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics,
                           start_reference_cluster, summarize_load)
 from node_metrics import read_node_metrics
 
@@ -43,12 +43,13 @@ def start_shared_cluster(options: MeasurementOptions, node_count: int = 3) -> It
         yield deployment
 
 
-def start_zipf_load(deployment: Deployment, options: MeasurementOptions, *arguments: str,
-                    rate: int = ZIPF_RATE) -> subprocess.Popen[str]:
+def start_zipf_load(
+    deployment: Deployment, options: MeasurementOptions, *arguments: str
+) -> subprocess.Popen[str]:
     """Returns when the load has started."""
     process = deployment.start_process(
         deployment.executable, "bench", f"--config={deployment.config_path}", "--json", "--duration=1h",
-        f"--logs={options.scale_value(LOG_COUNT)}", f"--rate={options.get_rate(rate)}", *arguments,
+        f"--logs={options.scale_value(LOG_COUNT)}", f"--rate={options.get_rate(ZIPF_RATE)}", *arguments,
         stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     assert process.stderr and any("starting the load" in line for line in process.stderr)
     return process
@@ -157,10 +158,11 @@ def measure_restart(options: MeasurementOptions, has_load: bool) -> Metrics:
 def measure_drain(options: MeasurementOptions) -> Metrics:
     """No log checkpoints. `copy_MB/s` counts only what the drained node held at the start."""
     with start_shared_cluster(options, node_count=6) as deployment:
-        load = start_zipf_load(deployment, options, "--checkpoint-interval=0s", "--clients=2", rate=250_000)
-        time.sleep(options.get_seconds(12))
-        stop_load(load)
-        load = start_zipf_load(deployment, options, "--checkpoint-interval=0s")
+        fill_seconds = options.get_seconds(12)
+        load = start_zipf_load(deployment, options, "--checkpoint-interval=0s", "--clients=2",
+                               f"--start-rate={options.scale_value(PEAK_RATE)}",
+                               f"--start-duration={fill_seconds}s", f"--warmup={fill_seconds + 1}s")
+        time.sleep(fill_seconds + 1)
         used_bytes = read_node_metrics(deployment.config_path, "n1")["rwal_node_used_bytes"]
         start_time = time.monotonic()
         deployment.run_command("node", "drain", "--node=n1", "--wait", "--timeout=60s")

@@ -2,14 +2,15 @@
 
 #include <array>
 
-#include "storage/volume/prefetch.h"
+#include "base/preloader.h"
 
 namespace rwal {
 namespace {
 
 /// The store number, the type and the size of the batch.
 constexpr size_t kBatchRecordHeaderBytes = 13;
-constexpr size_t kBatchPrefetchDistance = 2;
+/// The processor prefetches the rest of a longer copy by itself.
+constexpr size_t kMaxPreloadedBytes = kKiB;
 
 }  // namespace
 
@@ -74,12 +75,9 @@ void FlushBuilder::finish_entry(Journal& journal, std::optional<PreviousEntry>& 
 /// Has the result of the `Encoder`, without its copy of each batch's reference.
 void FlushBuilder::append_batch_records(std::string& entry) const {
   constexpr uint8_t kType = boost::mp11::mp_find<VolumeChange, JournalBatch>::value;
-  for (size_t index = 0; index < batches_.size(); ++index) {
-    if (index + kBatchPrefetchDistance < batches_.size()) {
-      const SharedBytes& next = batches_[index + kBatchPrefetchDistance].batch->get_bytes();
-      prefetch_bytes(next.data(), next.size());
-    }
-    const auto& [number, store, batch] = batches_[index];
+  for (const auto& [number, store, batch] : batches_)
+    Preloader::load_bytes(batch->get_bytes().data(), std::min(batch->size(), kMaxPreloadedBytes));
+  for (const auto& [number, store, batch] : batches_) {
     const auto size = static_cast<uint32_t>(batch->size());
     std::array<char, kBatchRecordHeaderBytes> header{};
     std::memcpy(header.data(), &number, sizeof number);
@@ -95,15 +93,12 @@ std::vector<ExtentNumber> FlushBuilder::apply_records(VolumeTable& table) const 
     if (!std::holds_alternative<AddExtent>(record.change))
       table.apply_record(layout_, record, flush_number_, released);
   }
-  for (size_t index = 0; index < batches_.size(); ++index) {
-    if (index + kBatchPrefetchDistance < batches_.size()) {
-      const AddedBatch& next = batches_[index + kBatchPrefetchDistance];
-      const std::string& bytes = next.store->journaled_bytes;
-      prefetch_bytes(bytes.data() + bytes.size(),
-                     std::min(next.batch->size(), bytes.capacity() - bytes.size()));
-    }
-    batches_[index].store->append_journaled_batch(*batches_[index].batch, flush_number_);
+  for (const auto& [number, store, batch] : batches_) {
+    const std::string& bytes = store->journaled_bytes;
+    Preloader::load_bytes(bytes.data() + bytes.size(),
+                          std::min({batch->size(), bytes.capacity() - bytes.size(), kMaxPreloadedBytes}));
   }
+  for (const auto& [number, store, batch] : batches_) store->append_journaled_batch(*batch, flush_number_);
   return released;
 }
 

@@ -4,9 +4,9 @@
 #include <bit>
 #include <random>
 
+#include "base/preloader.h"
 #include "storage/log/file_access.h"
 #include "storage/log/metadata_files.h"
-#include "storage/volume/prefetch.h"
 
 namespace rwal {
 namespace {
@@ -179,11 +179,19 @@ void Volume::save_properties(VolumeProperties properties) {
 
 void Volume::submit_commands(std::span<StoreCommand> commands) {
   const std::lock_guard lock(mutex_);
-  for (const StoreCommand& command : commands)
-    prefetch_bytes(sessions_.at(command.handle).get(), sizeof(StoreSession) / 2);
-  for (auto& [handle, command] : commands) {
-    StoreSession& session = *sessions_.at(handle);
-    if (!session.is_queued) prefetch_bytes(&session.store, sizeof session.store);
+  // Most stores are in no cache. Each of these loops lets their misses overlap.
+  Preloader::load_bytes(commands.data(), commands.size_bytes());
+  std::vector<StoreSession*> sessions(commands.size());
+  std::ranges::transform(commands, sessions.begin(),
+                         [this](const StoreCommand& command) { return sessions_.at(command.handle).get(); });
+  for (const StoreSession* session : sessions) Preloader::load_members(session->handle, session->repair);
+  for (const StoreSession* session : sessions) {
+    Preloader::load_members(session->store.extents, session->store.chunks);
+    Preloader::load_members(session->store.tail_damage, session->store.journaled_flush_number);
+  }
+  for (size_t index = 0; index < commands.size(); ++index) {
+    StoreSession& session = *sessions[index];
+    StorageCommand& command = commands[index].command;
     session.pending_urgent_count += is_urgent_command(command) ? 1 : 0;
     if (const auto* append = std::get_if<AppendBatch>(&command)) {
       session.pending_bytes += append->batch.size();
