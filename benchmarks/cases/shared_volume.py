@@ -158,7 +158,7 @@ def measure_restart(options: MeasurementOptions, has_load: bool) -> Metrics:
 def measure_drain(options: MeasurementOptions) -> Metrics:
     """No log checkpoints. `copy_MB/s` counts only what the drained node held at the start."""
     with start_shared_cluster(options, node_count=6) as deployment:
-        fill_seconds = options.get_seconds(12)
+        fill_seconds = options.get_seconds(10)
         load = start_zipf_load(deployment, options, "--checkpoint-interval=0s", "--clients=2",
                                f"--start-rate={options.scale_value(PEAK_RATE)}",
                                f"--start-duration={fill_seconds}s", f"--warmup={fill_seconds + 1}s")

@@ -4,11 +4,12 @@
 
 namespace rwal {
 
-void NodeSpace::limit_initial_log(StorageState& state, uint64_t log_budget, uint64_t min_writable_bytes) {
+void NodeSpace::limit_initial_log(StorageState& state, uint64_t min_writable_bytes) {
   if (node_budget_ == 0) return;
-  // The snapshots take less than a twentieth of `log_budget`, and one segment may be partly prewritten.
+  constexpr uint64_t kSnapshotFileBytes = 20 * kMiB;
+  // One segment may be partly prewritten.
   const uint64_t file_bytes = subtract_saturating(state.capacity_bytes, state.unprepared_bytes) +
-                              log_budget / 20 + state.segment_bytes;
+                              kSnapshotFileBytes + state.segment_bytes;
   initial_log_bytes_.store(file_bytes, std::memory_order_relaxed);
   const uint64_t volume_bytes = volume_bytes_;
   if (volume_bytes == 0) return;

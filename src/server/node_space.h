@@ -15,7 +15,7 @@ class NodeSpace {
 
   /// Records the size of the initial log's files, and removes from `state` the space that the volume needs.
   /// The log can always grow to `min_writable_bytes`.
-  void limit_initial_log(StorageState& state, uint64_t log_budget, uint64_t min_writable_bytes);
+  void limit_initial_log(StorageState& state, uint64_t min_writable_bytes);
   void set_volume_bytes(uint64_t file_bytes) { volume_bytes_ = file_bytes; }
   /// Returns the size to which the volume may grow.
   [[nodiscard]] uint64_t get_max_volume_bytes() const;

@@ -11,7 +11,7 @@ using Clock = std::chrono::steady_clock;
 
 Result<void> StorageService::recover_log(FileSystem& files, const LogStoreOptions& options) {
   RWAL_ASSIGN_OR_RETURN(store_, LogStore::open(files, options, driver_.get_recovery_handler()));
-  options_ = options;
+  min_writable_bytes_ = options.reserve.min_free_bytes;
   // The volume opens next, and must know the size of these files.
   maintenance_state_ = get_state();
   return {};
@@ -19,7 +19,7 @@ Result<void> StorageService::recover_log(FileSystem& files, const LogStoreOption
 
 StorageState StorageService::get_state() const {
   StorageState state = store_->get_state();
-  space_.limit_initial_log(state, options_.log_budget, options_.reserve.min_free_bytes);
+  space_.limit_initial_log(state, min_writable_bytes_);
   return state;
 }
 

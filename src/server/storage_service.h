@@ -49,7 +49,7 @@ class StorageService final : public DiskPort {
   Logger& logger_;
   NodeMetrics& metrics_;
   NodeSpace& space_;
-  LogStoreOptions options_;
+  uint64_t min_writable_bytes_ = 0;
   std::deque<TimePoint> submission_times_;  ///< One for each incomplete command. Only for the node's loop.
   std::unique_ptr<LogStore> store_;
   FlushPredictor predictor_;

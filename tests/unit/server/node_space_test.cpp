@@ -14,7 +14,7 @@ StorageState create_limited_state(NodeSpace& space, uint64_t used_mib, uint64_t 
                      .free_bytes = (950 - used_mib) * kMiB,
                      .unprepared_bytes = (950 - used_mib - prewritten_mib) * kMiB,
                      .has_unprepared_segment = true};
-  space.limit_initial_log(state, kSpaceBudget, 5 * kMiB);
+  space.limit_initial_log(state, 5 * kMiB);
   return state;
 }
 
@@ -33,12 +33,12 @@ TEST(NodeSpaceTest, EachGrowsOnlyIntoWhatTheOtherLeaves) {
   NodeSpace space(kSpaceBudget);
   space.set_volume_bytes(600 * kMiB);
   const StorageState state = create_limited_state(space, 200, 40);
-  EXPECT_EQ(state.free_bytes, 140 * kMiB);
+  EXPECT_EQ(state.free_bytes, 170 * kMiB);
   EXPECT_EQ(state.get_writable_bytes(), 40 * kMiB);
   EXPECT_GT(state.requested_trim_bytes, 0);
-  EXPECT_EQ(space.get_max_volume_bytes(), 700 * kMiB);
+  EXPECT_EQ(space.get_max_volume_bytes(), 730 * kMiB);
 
-  space.set_volume_bytes(700 * kMiB);
+  space.set_volume_bytes(730 * kMiB);
   EXPECT_FALSE(create_limited_state(space, 200, 40).has_unprepared_segment);
   EXPECT_TRUE(create_limited_state(space, 238, 2).has_unprepared_segment);
 }
@@ -46,7 +46,7 @@ TEST(NodeSpaceTest, EachGrowsOnlyIntoWhatTheOtherLeaves) {
 TEST(NodeSpaceTest, AQuarterIsLeftForTheVolume) {
   NodeSpace space(kSpaceBudget);
   space.set_volume_bytes(kMiB);
-  EXPECT_EQ(create_limited_state(space, 0, 40).capacity_bytes, 690 * kMiB);
+  EXPECT_EQ(create_limited_state(space, 0, 40).capacity_bytes, 720 * kMiB);
   create_limited_state(space, 0, 950);
   EXPECT_EQ(space.get_max_volume_bytes(), 250 * kMiB);
 }
