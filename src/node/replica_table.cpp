@@ -96,7 +96,8 @@ void ReplicaTable::wake_due_replicas() {
 
 void ReplicaTable::wake_timed_replicas() {
   for (const auto& [id, hosted] : replicas_) {
-    if (hosted->is_started_ && hosted->replica_.get_tick_delay() != Duration::max()) request_tick(*hosted);
+    if (hosted->is_started_ && hosted->get_replica().get_tick_delay() != Duration::max())
+      request_tick(*hosted);
   }
 }
 
