@@ -17,7 +17,9 @@ namespace rwal {
 class ChannelMultiplexer final : public Network {
  public:
   ChannelMultiplexer(SocketNetwork& sockets, ChannelOptions options)
-      : sockets_(sockets), options_(std::move(options)), feeds_(options_.feed_interval) {}
+      : sockets_(sockets),
+        options_(std::move(options)),
+        feeds_(options_.feed_interval, options_.max_feed_interval) {}
 
   ConnectionId connect(const std::string& address) override { return sockets_.connect(address); }
   ConnectionId open_channel(const std::string& address, ConnectionPurpose purpose) override;
@@ -50,6 +52,7 @@ class ChannelMultiplexer final : public Network {
 
   /// Call when `SocketNetwork::has_output_space` has changed to true for `socket`.
   void handle_output_space(ConnectionId socket);
+  void set_active_log_count(int64_t count) { feeds_.set_active_log_count(count); }
   /// Call at the end of each round, and at `get_output_deadline`.
   void send_due_output();
   [[nodiscard]] TimePoint get_output_deadline() const { return feeds_.get_deadline(); }

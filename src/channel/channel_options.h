@@ -20,6 +20,8 @@ struct ChannelOptions {
   size_t max_bulk_socket_count = kMaxBulkSocketCount;
   /// Between two sends of the deferred messages and the light background frames.
   Duration feed_interval = std::chrono::milliseconds(5);
+  /// That interval grows with the number of active logs, up to this.
+  Duration max_feed_interval = std::chrono::milliseconds(15);
   /// Receives a description of each rejected channel or group.
   std::function<void(std::string_view)> log_warning = [](std::string_view) {};
 };

@@ -12,7 +12,15 @@ namespace rwal {
 /// write and one wake-up of the receiver then serve all logs. See journal/cheap-messages.md.
 class FeedSchedule {
  public:
-  explicit FeedSchedule(Duration interval) : interval_(interval) {}
+  FeedSchedule(Duration min_interval, Duration max_interval)
+      : min_interval_(min_interval),
+        max_interval_(std::max(min_interval, max_interval)),
+        interval_(min_interval) {}
+
+  /// Each feed costs a write and a wake-up for each socket. With many active logs, every socket has output.
+  void set_active_log_count(int64_t count) {
+    interval_ = std::clamp(min_interval_ * count / kLogsPerMinInterval, min_interval_, max_interval_);
+  }
 
   /// `id` is a channel with a deferred message, or the main socket of a group with held frames.
   void add_entry(TimePoint due_time, ConnectionId id) { entries_.emplace(due_time, id); }
@@ -34,7 +42,11 @@ class FeedSchedule {
  private:
   using Entry = std::pair<TimePoint, ConnectionId>;
 
-  const Duration interval_;
+  static constexpr int64_t kLogsPerMinInterval = 64;
+
+  const Duration min_interval_;
+  const Duration max_interval_;
+  Duration interval_;
   TimePoint feed_time_;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> entries_;
 };

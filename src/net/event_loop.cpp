@@ -77,7 +77,7 @@ void EventLoop::post_task(std::function<void()> task) {
   if (is_blocked_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);
 }
 
-void EventLoop::post_background_task(std::function<void()> task) {
+void EventLoop::post_input_task(std::function<void()> task) {
   queue_task(std::move(task));
   // The loop clears the first flag before it next looks for tasks.
   if (!is_deferring_input_ && is_blocked_.exchange(false)) eventfd_write(wakeup_event_.get(), 1);

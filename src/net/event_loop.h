@@ -42,7 +42,7 @@ class EventLoop {
   /// Thread-safe. Tasks run in order.
   void post_task(std::function<void()> task);
   /// Like `post_task`, but it does not wake a loop that waits for the time of `defer_input`.
-  void post_background_task(std::function<void()> task);
+  void post_input_task(std::function<void()> task);
   /// Runs `task` on the calling thread, in place of a round, if the loop is blocked and no posted task must
   /// run first. `task` returns the time by which the next round must run. Not on the loop's thread.
   bool try_run_task(const std::function<TimePoint()>& task);

@@ -309,11 +309,8 @@ void SocketRouter::forward_events(size_t index) {
   events.reserve(round.events.size());
   for (const NetworkEvent& event : round.events) round.work_bytes += estimate_work_bytes(event);
   round.window->add_round(round.work_bytes);
-  if (selector_.is_background(index)) {
-    return get_handler_loop().thread.post_background_task(
-        [this, round = std::move(round)]() mutable { background_events_.add_round(std::move(round)); });
-  }
-  post_task([this, round = std::move(round)]() mutable {
+  get_handler_loop().thread.post_input_task([this, index, round = std::move(round)]() mutable {
+    if (selector_.is_background(index)) return background_events_.add_round(std::move(round));
     round.window->remove_round(round.work_bytes);
     add_events(round.events);
   });

@@ -44,9 +44,9 @@ class Transport : public Network {
   /// Only on the handler's loop. Replaces the previous event.
   virtual void expect_event(const DueEvent& event) = 0;
 
-  /// Only on the handler's loop. While enabled, a busy handler reads its sockets at intervals, and gets the
-  /// events of background loops in small groups. That suits a handler with many active logs.
-  virtual void set_pacing(bool is_enabled) = 0;
+  /// Only on the handler's loop. With many active logs, a busy handler reads its sockets at intervals and
+  /// gets the events of background loops in small groups, and background output waits longer.
+  virtual void set_active_log_count(int64_t count) = 0;
 
   /// Only on the handler's loop. Returns for how long the busiest loop of the commit path has worked since
   /// the last call.

@@ -13,7 +13,7 @@ using ConnectionId = uint64_t;
 /// How urgent a message is. Messages on one connection stay in order whatever their priority.
 enum class SendPriority : uint8_t {
   kCommitPath,  ///< A commit or an epoch change waits for it.
-  kBackground,  ///< Bulk data for spares and readers. It delays no other message, and may wait 5 ms.
+  kBackground,  ///< Bulk data for spares and readers. It delays no other message, and may wait 15 ms.
 };
 
 /// A channel sends a background message of this size without waiting for others.

@@ -25,8 +25,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kCertificateReloadInterval = 1s;
 constexpr Duration kEtcdRetryInterval = 50ms;
-/// With fewer active logs, input arrives in few large messages anyway.
-constexpr int64_t kMinPacedReplicaCount = 16;
 
 Result<LogId> wait_for_log_id(EtcdStore& etcd, const NodeConfig& node, Logger& logger) {
   for (;;) {
@@ -106,7 +104,7 @@ class Server final : private ReplicaObserver {
       }
     });
     transport_->request_wakeup(state.get_next_deadline());
-    transport_->set_pacing(state.get_replica_table().get_active_count() >= kMinPacedReplicaCount);
+    transport_->set_active_log_count(state.get_replica_table().get_active_count());
     // With several logs, a node has every role.
     const bool has_one_log = state.get_replica_table().get_replicas().size() == 1;
     const Role role = has_one_log ? state.get_initial_replica().get_role() : Role::kPrimary;

@@ -76,7 +76,9 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Cer
       .poll_duration = config.poll_duration,
       .client_limits = {.max_connections = max_connections + 2 * kOperatorConnectionCount},
       .log_warning = std::bind_front(&Logger::log_rate_limited_warning, &logger)};
-
+  // A spare's batch and its acknowledgment each wait for a feed, which must not look like a stall.
+  Duration& max_feed_interval = options.channels.max_feed_interval;
+  max_feed_interval = std::min(max_feed_interval, config.failure_timeout / 12);
   return options;
 }
 

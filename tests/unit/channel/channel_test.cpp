@@ -414,6 +414,18 @@ TEST_F(FeedTest, SendsBackgroundFramesOfAllChannelsOnceInEachInterval) {
   EXPECT_THAT(finish_round(), ElementsAre(6, 0));
 }
 
+TEST_F(FeedTest, IntervalGrowsWithNumberOfActiveLogs) {
+  const Ends ends = open_channel();
+  for (const auto& [log_count, interval] : {std::pair(128, 10ms), {1000, 15ms}, {3, 5ms}}) {
+    get_server().set_active_log_count(log_count);
+    send_background(ends, 1);
+    EXPECT_THAT(finish_round(1s), ElementsAre(1));
+    send_background(ends, 2);
+    EXPECT_EQ(get_server().get_output_deadline(), now_ + interval);
+    EXPECT_THAT(finish_round(interval), ElementsAre(2));
+  }
+}
+
 TEST_F(FeedTest, ReplacesDeferredMessageOnlyByOneOfItsType) {
   const Ends ends = open_channel();
   get_server().send_deferrable(ends.server, make_message(1), 20ms);

@@ -72,7 +72,7 @@ TEST(EventLoopTest, DeferredInputWaitsButTasksDoNot) {
   defer_input(std::chrono::milliseconds(20));
   // This task wakes nobody, so it runs when the delay ends.
   std::promise<void> task_promise;
-  loop.post_background_task([&] { task_promise.set_value(); });
+  loop.post_input_task([&] { task_promise.set_value(); });
   EXPECT_EQ(task_promise.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
   EXPECT_EQ(input_future.wait_for(std::chrono::minutes(1)), std::future_status::ready);
   loop.stop();

@@ -56,7 +56,7 @@ void SharedSocketTest::echo_light_and_heavy_channels() {
 TEST_P(SharedSocketTest, EchoesEachChannelInOrderBesideHeavyOnes) { echo_light_and_heavy_channels(); }
 
 TEST_P(SharedSocketTest, PacedHandlerEchoesEachChannelInOrder) {
-  server_->run_task([&] { server_->get_transport().set_pacing(true); });
+  server_->run_task([&] { server_->get_transport().set_active_log_count(100); });
   echo_light_and_heavy_channels();
 }
 
