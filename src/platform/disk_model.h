@@ -33,6 +33,7 @@ class DiskModel final : public FileSystem {
   }
   Result<void> remove_file(const std::string& name) override { return files_->remove_file(name); }
   Result<void> sync_directory() override;
+  std::optional<DirectoryStamp> read_directory_stamp() override { return files_->read_directory_stamp(); }
 
  private:
   class ModelledFile;

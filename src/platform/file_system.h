@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -86,6 +88,11 @@ class FileSystem {
   /// Succeeds if the file is missing.
   virtual Result<void> remove_file(const std::string& name) = 0;
   virtual Result<void> sync_directory() = 0;
+
+  using DirectoryStamp = std::array<uint64_t, 5>;
+  /// Two equal results show that no file was created, renamed or removed between the calls, and that the
+  /// directory has kept its path. Returns nothing if that cannot be told.
+  virtual std::optional<DirectoryStamp> read_directory_stamp() { return std::nullopt; }
 };
 
 }  // namespace rwal

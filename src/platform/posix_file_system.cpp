@@ -253,6 +253,18 @@ class PosixFileSystem final : public FileSystem {
 
   Result<void> sync_directory() override { return directory_->sync_inode(); }
 
+  std::optional<DirectoryStamp> read_directory_stamp() override {
+    // Two changes within the resolution of the file system's clock can have the same time.
+    constexpr int64_t kMaxResolutionSeconds = 2;
+    struct statx status {};
+    if (statx(AT_FDCWD, path_.c_str(), 0, STATX_INO | STATX_CTIME, &status) != 0 ||
+        (status.stx_mask & STATX_CTIME) == 0 ||
+        time(nullptr) - status.stx_ctime.tv_sec <= kMaxResolutionSeconds)
+      return std::nullopt;
+    return DirectoryStamp{status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                          static_cast<uint64_t>(status.stx_ctime.tv_sec), status.stx_ctime.tv_nsec};
+  }
+
   /// A killed process can release the directory's lock before its asynchronous write ends, which could then
   /// overwrite a flush of this process. The write keeps its own file open, and so that file's lock.
   Result<void> wait_for_pending_writes() {

@@ -7,6 +7,16 @@
 #include "replica/tick_schedule.h"
 
 namespace rwal {
+namespace {
+
+uint64_t count_missing_bytes(const PeerTable& peers, const LogPosition& end) {
+  uint64_t max_offset = end.offset;
+  for (const auto& [node, peer] : peers.get_peers())
+    max_offset = std::max(max_offset, peer.state.log.end.offset);
+  return max_offset - end.offset;
+}
+
+}  // namespace
 
 struct Replica::Components : ReplicaComponents {
   using ReplicaComponents::ReplicaComponents;
@@ -178,6 +188,8 @@ void Replica::handle_tick() {
     parts.handle_control_tick();
   if (PrimaryServices* services = parts.primary.find_services()) services->engines.handle_tick();
   parts.readers.handle_tick();
+  if (parts.log.get_storage().has_unprepared_segment)
+    parts.scheduler.set_missing_bytes(count_missing_bytes(parts.peers, parts.log.get_end()));
   parts.scheduler.handle_tick(parts.log.get_storage());
 }
 

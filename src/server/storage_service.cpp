@@ -58,12 +58,13 @@ void StorageService::repair_range(const DamagedRange& range, std::vector<Batch> 
   });
 }
 
-void StorageService::prewrite_segment(uint64_t max_bytes) {
-  maintenance_thread_.submit_task([this, max_bytes] {
+void StorageService::prepare_segment(uint64_t max_bytes, bool may_allocate) {
+  maintenance_thread_.submit_task([=, this] {
     // The volume may have taken the space since the replica's last state.
     const StorageState state = get_state();
-    const Result<bool> has_prewritten =
-        state.has_unprepared_segment || state.needs_compaction ? store_->prepare_step(max_bytes) : false;
+    const Result<bool> has_prewritten = state.has_unprepared_segment || state.needs_compaction
+                                            ? store_->prepare_step(max_bytes, may_allocate)
+                                            : false;
     if (!has_prewritten)
       logger_.exit_process(EXIT_FAILURE, "cannot prewrite a segment: " + has_prewritten.error().message);
     report_maintenance_result(*has_prewritten);

@@ -33,10 +33,12 @@ class StorageService final : public DiskPort {
   void submit_command(StorageCommand command) override;
   void read_batches(uint64_t read_id, const ReadRequest& request) override;
   void repair_range(const DamagedRange& range, std::vector<Batch> batches) override;
-  void prewrite_segment(uint64_t max_bytes) override;
+  void prewrite_segment(uint64_t max_bytes) override { prepare_segment(max_bytes, /*may_allocate=*/false); }
+  void allocate_segment(uint64_t max_bytes) override { prepare_segment(max_bytes, /*may_allocate=*/true); }
   void scrub_extent() override;
 
  private:
+  void prepare_segment(uint64_t max_bytes, bool may_allocate);
   /// Returns the store's state within the node's budget. Thread-safe.
   [[nodiscard]] StorageState get_state() const;
   size_t execute_commands(std::span<StorageCommand> commands);

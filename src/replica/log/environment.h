@@ -36,6 +36,9 @@ class DiskPort : public StoragePort {
  public:
   /// Prewrites up to `max_bytes` of an unused segment.
   virtual void prewrite_segment(uint64_t max_bytes) = 0;
+  /// Like `prewrite_segment`, but may skip the writing. For segments that a catch-up fills with large
+  /// flushes.
+  virtual void allocate_segment(uint64_t max_bytes) { prewrite_segment(max_bytes); }
   virtual void scrub_extent() = 0;
 };
 

@@ -74,13 +74,13 @@ void StorageScheduler::record_transfer(uint64_t byte_count, TimePoint start_time
 
 void StorageScheduler::handle_maintenance_result(bool has_prewritten, const StorageState& state) {
   RWAL_ASSERT(step_.has_value(), "no maintenance step is in progress: has_prewritten={}", has_prewritten);
-  const auto [start_time, prewrite_bytes] = *std::exchange(step_, std::nullopt);
+  const auto [start_time, prewrite_bytes, is_allocation] = *std::exchange(step_, std::nullopt);
   background_end_time_ = now_;
   if (prewrite_bytes == 0) {
     scrub_start_time_ = start_time;
     scrub_duration_ = now_ - start_time;
   } else if (has_prewritten) {
-    record_transfer(prewrite_bytes, start_time);
+    if (!is_allocation) record_transfer(prewrite_bytes, start_time);
   } else {
     prewrite_retry_time_ = now_ + (state.is_file_system_full ? kNoSpaceRetryInterval : kLoadInterval);
   }
@@ -95,6 +95,11 @@ uint64_t StorageScheduler::get_io_bytes(ReadPriority priority) const {
 double StorageScheduler::get_commit_load() const {
   if (!membership_.is_member()) return 0;
   return std::max(commit_rate_, static_cast<double>(interval_commit_bytes_) / to_seconds(kLoadInterval));
+}
+
+bool StorageScheduler::is_catching_up(const StorageState& state) const {
+  return missing_bytes_ > 2 * state.segment_bytes && (commit_rate_ > 0 || interval_commit_bytes_ > 0) &&
+         state.has_unprepared_segment && !state.needs_compaction && !state.is_file_system_full;
 }
 
 void StorageScheduler::start_waiting_reads() {
@@ -124,12 +129,17 @@ void StorageScheduler::start_read(uint64_t read_id, ReadRequest request) {
 
 void StorageScheduler::start_maintenance(const StorageState& state) {
   if (step_ || state.is_shared) return;
+  // In a catch-up, prewriting would take half of the disk's bandwidth. It needs only a few segments at a
+  // time.
+  const bool is_allocation = is_catching_up(state);
+  const bool needs_segment =
+      is_allocation ? get_missing_prewritten_bytes(state) > 0 && state.get_writable_bytes() < missing_bytes_
+                    : state.has_unprepared_segment || state.needs_compaction;
   const uint64_t prewrite_bytes =
-      (state.has_unprepared_segment || state.needs_compaction) && now_ >= prewrite_retry_time_
-          ? sizes_.get_prewrite_bytes(state, get_commit_load())
-          : 0;
+      needs_segment && now_ >= prewrite_retry_time_ ? sizes_.get_prewrite_bytes(state, get_commit_load()) : 0;
   if (prewrite_bytes > 0) {
-    step_ = {now_, prewrite_bytes};
+    step_ = {now_, prewrite_bytes, is_allocation};
+    if (is_allocation) return disk_.allocate_segment(prewrite_bytes);
     disk_.prewrite_segment(prewrite_bytes);
   } else if (now_ - scrub_start_time_ >= get_scrub_interval()) {
     step_ = {now_, 0};

@@ -23,6 +23,8 @@ class StorageScheduler final : public StoragePort {
 
   /// Measures the load, and starts the prewrite or the scrub step that is due.
   void handle_tick(const StorageState& state);
+  /// `byte_count` is how much longer the log of another node is. Call before `handle_tick`.
+  void set_missing_bytes(uint64_t byte_count) { missing_bytes_ = byte_count; }
   /// Reports completed commands. `latency` excludes their wait for earlier commands.
   void record_flush(Duration latency);
   void record_read_result(uint64_t read_id, const Result<std::vector<Batch>>& batches);
@@ -41,11 +43,14 @@ class StorageScheduler final : public StoragePort {
   struct MaintenanceStep {
     TimePoint start_time;
     uint64_t prewrite_bytes = 0;  ///< Zero for a scrub step.
+    bool is_allocation = false;
   };
 
   /// Returns the bytes per second of the commits that wait for this disk.
   [[nodiscard]] double get_commit_load() const;
   [[nodiscard]] bool has_background_work() const { return step_ || !started_reads_.empty(); }
+  /// Returns true while the next segments will be filled by large flushes of batches that other nodes have.
+  [[nodiscard]] bool is_catching_up(const StorageState& state) const;
   void start_waiting_reads();
   void start_read(uint64_t read_id, ReadRequest request);
   void start_maintenance(const StorageState& state);
@@ -59,6 +64,7 @@ class StorageScheduler final : public StoragePort {
   TimePoint interval_start_time_;
   uint64_t interval_commit_bytes_ = 0;
   double commit_rate_ = 0;  ///< Bytes per second in the previous interval.
+  uint64_t missing_bytes_ = 0;
   TimePoint background_end_time_;
   TimePoint transfer_end_time_;
 

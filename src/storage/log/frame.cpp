@@ -132,16 +132,36 @@ Result<std::vector<SegmentFrame>> FlushScanner::read_flush(uint64_t flush_offset
   return flush;
 }
 
+Result<std::vector<SegmentFrame>> FlushScanner::read_flush_headers(uint64_t flush_offset) {
+  // Reading a smaller frame takes a device less time than a further I/O does.
+  constexpr uint64_t kMinSkippedBytes = 64 * kKiB;
+  std::vector<SegmentFrame> flush;
+  for (uint64_t offset = flush_offset; flush.empty() || !flush.back().header.ends_flush;) {
+    RWAL_ASSIGN_OR_RETURN(
+        const SharedBytes bytes,
+        read_bytes(offset, kFrameHeaderSize, std::min(small_frame_bytes_, 8 * kExtentBytes)));
+    RWAL_ASSIGN_OR_RETURN(const FrameHeader header, verify_frame_header(bytes.view(), segment_, offset));
+    if (header.flush_offset != flush_offset ||
+        (!flush.empty() && header.start.offset != flush.back().header.get_end_log_offset()))
+      return make_frame_error(segment_, offset);
+    flush.push_back({header});
+    const uint64_t frame_bytes = header.get_next_offset() - offset;
+    small_frame_bytes_ = frame_bytes < kMinSkippedBytes ? small_frame_bytes_ + frame_bytes : 0;
+    offset += frame_bytes;
+  }
+  return flush;
+}
+
 Result<bool> FlushScanner::has_flush_header(uint64_t flush_offset) {
   RWAL_ASSIGN_OR_RETURN(const SharedBytes bytes, read_bytes(flush_offset, kFrameHeaderSize));
   const auto header = parse_frame_header(bytes.view(), flush_offset);
   return header && header->segment == segment_ && header->flush_offset == flush_offset;
 }
 
-Result<SharedBytes> FlushScanner::read_bytes(uint64_t offset, uint64_t size) {
+Result<SharedBytes> FlushScanner::read_bytes(uint64_t offset, uint64_t size, uint64_t min_read_bytes) {
   if (file_ == nullptr || offset + size > segment_bytes_) return make_frame_error(segment_, offset);
   if (offset < buffer_offset_ || offset + size > buffer_offset_ + buffer_.size()) {
-    const uint64_t read_size = std::min(std::max(size, 8 * kExtentBytes), segment_bytes_ - offset);
+    const uint64_t read_size = std::min(std::max(size, min_read_bytes), segment_bytes_ - offset);
     RWAL_ASSIGN_OR_RETURN(buffer_, read_range(*file_, offset, read_size));
     buffer_offset_ = offset;
   }

@@ -42,6 +42,8 @@ struct FrameHeader {
   bool ends_flush = false;
 
   [[nodiscard]] uint64_t get_next_offset() const;
+  /// Returns the `LogPosition::offset` after the frame's batches.
+  [[nodiscard]] uint64_t get_end_log_offset() const { return start.offset + payload_bytes; }
 };
 
 struct SegmentFrame {
@@ -87,16 +89,19 @@ class FlushScanner {
   /// Fails with kCorruption unless a whole, valid flush starts at `flush_offset`, and with
   /// kUnsupportedVersion if it has valid checksums and unknown content.
   Result<std::vector<SegmentFrame>> read_flush(uint64_t flush_offset);
+  /// Like `read_flush`, but skips the payloads, so the frames have no batches.
+  Result<std::vector<SegmentFrame>> read_flush_headers(uint64_t flush_offset);
   Result<bool> has_flush_header(uint64_t flush_offset);
 
  private:
-  Result<SharedBytes> read_bytes(uint64_t offset, uint64_t size);
+  Result<SharedBytes> read_bytes(uint64_t offset, uint64_t size, uint64_t min_read_bytes = 8 * kExtentBytes);
 
   File* file_;
   SegmentId segment_;
   uint64_t segment_bytes_;
   SharedBytes buffer_;
   uint64_t buffer_offset_ = 0;
+  uint64_t small_frame_bytes_ = 0;  ///< That `read_flush_headers` has passed since the last large frame.
 };
 
 }  // namespace rwal

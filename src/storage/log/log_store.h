@@ -60,7 +60,8 @@ class LogStore {
 
   /// Prewrites up to `max_bytes` of an unused segment, or else compacts one segment if the log needs that.
   /// Returns false if there is nothing to do for now.
-  Result<bool> prepare_step(uint64_t max_bytes);
+  /// With `may_allocate`, it allocates a whole segment instead, whose flushes then take longer.
+  Result<bool> prepare_step(uint64_t max_bytes, bool may_allocate = false);
   /// Looks for detached files, and verifies the identity, the snapshot and the next log extent in a cycle.
   Result<void> scrub_step();
   /// See `StoragePort::repair_range`.
@@ -84,6 +85,7 @@ class LogStore {
   /// Returns false unless the file is attached after the write.
   Result<bool> write_attached_file(const SegmentPool::Entry& entry,
                                    std::span<const SegmentFrame> flush) const;
+  [[nodiscard]] Result<bool> has_full_size(File& file) const;
   /// Returns false if the file was deleted, replaced or shortened, so that a recovery would not read it.
   [[nodiscard]] Result<bool> is_attached(const SegmentPool::Entry& entry) const;
   /// Marks the file's segment as damaged, or has an unused file prewritten again. Requires `write_mutex_`.
@@ -165,6 +167,7 @@ class LogStore {
   SnapshotFiles snapshot_files_;
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<File> probe_file_;
+  std::optional<FileSystem::DirectoryStamp> checked_stamp_;  ///< Before the last `check_replayed_files`.
   uint64_t last_segment_sequence_ = 0;
   std::atomic<bool> is_modified_ = false;  ///< May be read without the mutex.
   Result<void> failure_;

@@ -8,8 +8,8 @@
 
 namespace rwal {
 
-Result<bool> LogStore::prepare_step(uint64_t max_bytes) {
-  RWAL_ASSIGN_OR_RETURN(const bool has_prewritten, pool_.prepare_step(max_bytes));
+Result<bool> LogStore::prepare_step(uint64_t max_bytes, bool may_allocate) {
+  RWAL_ASSIGN_OR_RETURN(const bool has_prewritten, pool_.prepare_step(max_bytes, may_allocate));
   if (has_prewritten) return true;
   Result<bool> has_progress = compact_segment();
   if (has_progress && !*has_progress) return false;

@@ -37,7 +37,7 @@ Result<void> LogStore::index_segment(const SegmentId& id, const LogPosition& end
   if (segment == nullptr || !segment->index.empty()) return {};
   Segment scanned = *segment;
   lock.unlock();
-  RWAL_RETURN_IF_ERROR(build_index(scanned, end, segment_bytes_));
+  RWAL_RETURN_IF_ERROR(build_index(scanned, end, segment_bytes_, ScanDepth::kHeaders));
   lock.lock();
   segment = find_segment(id);
   if (segment == nullptr) return {};

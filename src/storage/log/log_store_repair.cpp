@@ -99,9 +99,13 @@ Result<void> LogStore::scrub_snapshot() {
   return failure_ = save_snapshot();
 }
 
+Result<bool> LogStore::has_full_size(File& file) const {
+  RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, file.get_size());
+  return file_bytes >= segment_bytes_;
+}
+
 Result<bool> LogStore::is_attached(const SegmentPool::Entry& entry) const {
-  RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, entry.file->get_size());
-  if (file_bytes < segment_bytes_) return false;
+  if (Result<bool> is_whole = has_full_size(*entry.file); !is_whole || !*is_whole) return is_whole;
   return entry.file->is_linked_as(format_segment_name(entry.file_number));
 }
 
@@ -136,16 +140,23 @@ Result<void> LogStore::find_deleted_files() {
 }
 
 Result<void> LogStore::check_replayed_files() {
-  RWAL_ASSIGN_OR_RETURN(const bool are_linked, are_metadata_files_linked());
-  if (!are_linked) RWAL_RETURN_IF_ERROR(restore_metadata_files());
+  // One lookup takes the place of one for each file.
+  const auto stamp = files_.read_directory_stamp();
+  const bool are_names_unchanged = stamp && stamp == checked_stamp_;
+  if (!are_names_unchanged) {
+    RWAL_ASSIGN_OR_RETURN(const bool are_linked, are_metadata_files_linked());
+    if (!are_linked) RWAL_RETURN_IF_ERROR(restore_metadata_files());
+  }
   for (size_t count = segments_.size();
        count > 1 && segments_[count - 1].start.batch_index > replay_start_index_; --count) {
     const Segment& segment = segments_[count - 2];
     if (segment.file == nullptr || segment.is_detached) continue;
     const SegmentPool::Entry entry{segment.file_number, segment.file};
-    RWAL_ASSIGN_OR_RETURN(const bool is_usable, is_attached(entry));
+    RWAL_ASSIGN_OR_RETURN(const bool is_usable,
+                          are_names_unchanged ? has_full_size(*entry.file) : is_attached(entry));
     if (!is_usable) RWAL_RETURN_IF_ERROR(discard_detached_file(entry));
   }
+  checked_stamp_ = stamp;
   return {};
 }
 

@@ -110,13 +110,22 @@ Result<std::vector<Batch>> read_extents(std::span<const Extent> extents, uint64_
   return batches;
 }
 
-Result<void> build_index(Segment& segment, const LogPosition& end, uint64_t segment_bytes) {
+Result<void> build_index(Segment& segment, const LogPosition& end, uint64_t segment_bytes, ScanDepth depth) {
   FlushScanner scanner(segment.file.get(), segment.id, segment_bytes);
   segment.end_offset = 0;
-  for (LogPosition position = segment.start;;) {
-    RWAL_ASSIGN_OR_RETURN(const std::vector<SegmentFrame> flush, scanner.read_flush(segment.end_offset));
-    segment.index_flush(flush, position);
-    position = flush.back().get_end();
+  for (uint64_t log_offset = segment.start.offset;;) {
+    RWAL_ASSIGN_OR_RETURN(std::vector<SegmentFrame> flush,
+                          depth == ScanDepth::kBatches ? scanner.read_flush(segment.end_offset)
+                                                       : scanner.read_flush_headers(segment.end_offset));
+    const LogPosition start = flush.front().header.start;
+    // Each truncation lowers the offset.
+    const LogPosition previous_end = start.offset == log_offset ? start : LogPosition{.offset = log_offset};
+    log_offset = flush.back().header.get_end_log_offset();
+    // Only its batches show whether this flush has `end`, or others that were truncated later.
+    if (depth == ScanDepth::kHeaders && start.offset < end.offset && end.offset <= log_offset) {
+      RWAL_ASSIGN_OR_RETURN(flush, scanner.read_flush(segment.end_offset));
+    }
+    segment.index_flush(flush, previous_end);
     for (const SegmentFrame& frame : flush) {
       if (std::any_of(frame.batches.begin(), frame.batches.end(),
                       [&](const Batch& batch) { return batch.get_end() == end; })) {

@@ -61,8 +61,15 @@ uint64_t get_file_bytes(const Extent& first, const Extent& last);
 /// Reads adjacent extents into one buffer. Fails unless the batches form the checksum chain from each
 /// extent's start to its end, and the adjacent truncated frames are intact.
 Result<std::vector<Batch>> read_extents(std::span<const Extent> extents, uint64_t max_io_bytes);
+
+enum class ScanDepth : uint8_t {
+  kBatches,  ///< Verifies all of the segment.
+  kHeaders,  ///< Leaves the batches to the reads.
+};
+
 /// Scans `segment`, which is not the current one and ends at `end`, and sets its index.
-Result<void> build_index(Segment& segment, const LogPosition& end, uint64_t segment_bytes);
+Result<void> build_index(Segment& segment, const LogPosition& end, uint64_t segment_bytes,
+                         ScanDepth depth = ScanDepth::kBatches);
 
 std::string format_segment_name(uint64_t file_number);
 std::optional<uint64_t> parse_segment_name(std::string_view name);

@@ -42,13 +42,13 @@ Result<void> SegmentPool::return_file(Entry entry) {
   return {};
 }
 
-Result<bool> SegmentPool::prepare_step(uint64_t max_bytes) {
+Result<bool> SegmentPool::prepare_step(uint64_t max_bytes, bool may_allocate) {
   const std::lock_guard prepare_lock(prepare_mutex_);
   std::unique_lock lock(mutex_);
   if (unprepared_.empty()) return false;
   const uint64_t file_number = *unprepared_.begin();
   lock.unlock();
-  const Result<void> result = prewrite_file(file_number, max_bytes);
+  const Result<void> result = prewrite_file(file_number, max_bytes, may_allocate);
   lacks_descriptors_ = !result && result.error().code == ErrorCode::kOverloaded;
   if (result) return true;
   if (!is_resource_exhausted(result.error())) return make_error(result.error());
@@ -103,13 +103,21 @@ SegmentPool::Space SegmentPool::measure_space(bool selects_extra) const {
   return {ready_count * segment_bytes_, unprepared_count * segment_bytes_};
 }
 
-Result<void> SegmentPool::prewrite_file(uint64_t file_number, uint64_t max_bytes) {
+Result<void> SegmentPool::prewrite_file(uint64_t file_number, uint64_t max_bytes, bool may_allocate) {
   if (partial_file_ == nullptr) {
     RWAL_ASSIGN_OR_RETURN(partial_file_, create_empty_file(files_, kPartialName));
     partial_bytes_ = 0;
   }
+  if (may_allocate) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_allocated,
+                          partial_file_->allocate_range(partial_bytes_, segment_bytes_ - partial_bytes_));
+    if (is_allocated) {
+      RWAL_RETURN_IF_ERROR(partial_file_->sync());
+      partial_bytes_ = segment_bytes_;
+    }
+  }
   const uint64_t size = std::min(round_up_to_block(max_bytes), segment_bytes_ - partial_bytes_);
-  RWAL_RETURN_IF_ERROR(write_padded(*partial_file_, partial_bytes_, {}, size));
+  if (size > 0) RWAL_RETURN_IF_ERROR(write_padded(*partial_file_, partial_bytes_, {}, size));
   partial_bytes_ += size;
   if (partial_bytes_ < segment_bytes_) return {};
   RWAL_RETURN_IF_ERROR(rename_durably(files_, kPartialName, format_segment_name(file_number)));

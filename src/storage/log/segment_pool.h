@@ -32,7 +32,8 @@ class SegmentPool {
   /// A null `entry.file` must be prewritten again. An extra file is removed.
   Result<void> return_file(Entry entry);
   /// Prewrites up to `max_bytes`. Returns false if there is nothing to do, or no space for it.
-  Result<bool> prepare_step(uint64_t max_bytes);
+  /// With `may_allocate`, a new file is only allocated, if the file system can do that.
+  Result<bool> prepare_step(uint64_t max_bytes, bool may_allocate = false);
   /// Removes a file from the pool. Returns false unless it was ready.
   bool take_file(uint64_t file_number);
 
@@ -46,7 +47,7 @@ class SegmentPool {
   void describe_space(StorageState& state) const;
 
  private:
-  Result<void> prewrite_file(uint64_t file_number, uint64_t max_bytes);
+  Result<void> prewrite_file(uint64_t file_number, uint64_t max_bytes, bool may_allocate);
   /// Requires `mutex_`.
   [[nodiscard]] Space measure_space(bool selects_extra) const;
 

@@ -138,6 +138,14 @@ Result<void> MemoryFileSystem::remove_file(const std::string& name) {
   return {};
 }
 
+std::optional<FileSystem::DirectoryStamp> MemoryFileSystem::read_directory_stamp() {
+  if (stamped_names_ != names_.back()) {
+    stamped_names_ = names_.back();
+    ++stamp_count_;
+  }
+  return DirectoryStamp{stamp_count_};
+}
+
 Result<void> MemoryFileSystem::sync_directory() {
   RWAL_RETURN_IF_ERROR(begin_operation());
   names_.erase(names_.begin(), names_.end() - 1);

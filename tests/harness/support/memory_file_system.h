@@ -49,6 +49,7 @@ class MemoryFileSystem final : public FileSystem {
   Result<void> rename_file(const std::string& old_name, const std::string& new_name) override;
   Result<void> remove_file(const std::string& name) override;
   Result<void> sync_directory() override;
+  std::optional<DirectoryStamp> read_directory_stamp() override;
 
  private:
   class MemoryFile;
@@ -70,6 +71,8 @@ class MemoryFileSystem final : public FileSystem {
   std::mt19937_64 random_;
   /// The durable directory, then its state after each unsynced change.
   std::vector<Names> names_{1};
+  Names stamped_names_;  ///< At the last `read_directory_stamp`.
+  uint64_t stamp_count_ = 0;
   std::vector<UnsyncedWrite> unsynced_writes_;
   std::optional<uint64_t> remaining_operation_count_;
   ErrorCode failure_code_ = ErrorCode::kIoError;

@@ -191,5 +191,17 @@ TEST_F(DiskModelTest, PowerLossDropsOnlyIncompleteFlushAndEndsProcess) {
   EXPECT_EQ(read_first_byte(*file_, 1).value(), '\0');
 }
 
+TEST(DirectoryStampTest, ChangesWithTheNamesButNotWithTheContent) {
+  const TemporaryDirectory directory;
+  const auto files = open_data_directory(directory.get_path()).value();
+  const auto file = files->open_file("file").value();
+  ASSERT_TRUE(wait_until([&] { return files->read_directory_stamp().has_value(); }));
+  const auto stamp = files->read_directory_stamp();
+  ASSERT_TRUE(write_block(*file, 0, 'a'));
+  EXPECT_EQ(files->read_directory_stamp(), stamp);
+  fs::remove(directory.get_path() / "file");
+  EXPECT_NE(files->read_directory_stamp(), stamp);
+}
+
 }  // namespace
 }  // namespace rwal

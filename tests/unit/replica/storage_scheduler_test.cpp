@@ -17,6 +17,10 @@ class StorageSchedulerTest : public testing::Test, public NullEnvironment {
     ++prewrite_count_;
     is_step_pending_ = true;
   }
+  void allocate_segment(uint64_t /*max_bytes*/) override {
+    ++allocation_count_;
+    is_step_pending_ = true;
+  }
   void scrub_extent() override {
     ++scrub_count_;
     is_step_pending_ = true;
@@ -44,6 +48,7 @@ class StorageSchedulerTest : public testing::Test, public NullEnvironment {
 
   std::map<uint64_t, ReadRequest> reads_;
   uint64_t prewrite_count_ = 0;
+  uint64_t allocation_count_ = 0;
   uint64_t scrub_count_ = 0;
   bool is_step_pending_ = false;
   StorageState state_;
@@ -51,6 +56,22 @@ class StorageSchedulerTest : public testing::Test, public NullEnvironment {
   Membership membership_{{"n1", 1}};
   StorageScheduler scheduler_{ReplicaOptions{}, now_, membership_, *this};
 };
+
+TEST_F(StorageSchedulerTest, AllocatesSegmentsInsteadOfPrewritingThemOnlyDuringACatchUp) {
+  state_.segment_bytes = 64 * kMiB;
+  state_.capacity_bytes = state_.free_bytes = state_.unprepared_bytes = 32 * state_.segment_bytes;
+  state_.has_unprepared_segment = true;
+  scheduler_.set_missing_bytes(16 * state_.segment_bytes);
+  run_for(1s, /*has_commits=*/true);
+  EXPECT_GT(std::exchange(allocation_count_, 0), 0);
+  state_.unprepared_bytes /= 2;
+  run_for(1s, /*has_commits=*/true);
+  EXPECT_EQ(prewrite_count_, 0);
+  scheduler_.set_missing_bytes(0);
+  run_for(1s, /*has_commits=*/true);
+  EXPECT_GT(prewrite_count_, 0);
+  EXPECT_EQ(allocation_count_, 0);
+}
 
 TEST_F(StorageSchedulerTest, AlternatesSingleReadsOfSpareAndReadersBesideCommits) {
   become_member();

@@ -92,7 +92,28 @@ TEST_F(ConcurrencyTest, ConcurrentReadsBuildTheIndexOfASegmentOnce) {
     for (std::jthread& reader : readers)
       reader = std::jthread([&] { EXPECT_TRUE(store->read_batches({BatchIndex{1}})); });
   }
-  EXPECT_LT(read_process_read_bytes() - old_bytes, 2 * kSegmentBytes);
+  // Each reader has one extent. The index needs the frame headers and the last flush.
+  EXPECT_LT(read_process_read_bytes() - old_bytes, kSegmentBytes / 2);
+}
+
+TEST_F(ConcurrencyTest, AllocatedSegmentsHoldALogAcrossARestart) {
+  constexpr uint64_t kSegmentBytes = kMiB;
+  const TemporaryDirectory directory;
+  const auto files = open_data_directory(directory.get_path()).value();
+  const LogStoreOptions options{LogId{1}, 8 * kSegmentBytes, kSegmentBytes};
+  auto store = LogStore::open(*files, options, *this).value();
+  const uint64_t writable_bytes = store->get_state().get_writable_bytes();
+  ASSERT_TRUE(store->prepare_step(kBlockBytes, /*may_allocate=*/true).value());
+  ASSERT_EQ(store->get_state().get_writable_bytes(), writable_bytes + kSegmentBytes);
+  LogPosition end;
+  while (store->get_state().segment_ends.size() < 2) {
+    const Batch batch = create_batch(end, std::string(100'000, 'r'));
+    const StorageCommand command = AppendBatch{batch};
+    ASSERT_TRUE(store->execute_commands({&command, 1}));
+    end = batch.get_end();
+  }
+  store.reset();
+  EXPECT_EQ(LogStore::open(*files, options, *this).value()->get_state().durable_end, end);
 }
 
 }  // namespace
