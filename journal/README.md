@@ -108,6 +108,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Recovery and branches
 
 - [`rwal recover`, and what the storage tests found](offline-recovery.md)
+- [Recovering one log among many](one-log-recovery.md)
 - [Ending the old log, the loss bound, and copied directories](one-history.md)
 - [Positions belong to a branch](branch-positions.md)
 - [A copy owns its history](history-ownership.md)

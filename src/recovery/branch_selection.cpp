@@ -58,18 +58,32 @@ Result<bool> is_replaced(ObjectStore& store, const ArchiveMarker& marker,
   return !has_continued;
 }
 
+/// Also true if `log_id` itself is deleted.
+Result<bool> has_deleted_successor(ObjectStore& store, LogId log_id) {
+  for (std::set<LogId> visited; visited.insert(log_id).second;) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_deleted, has_deletion_mark(store, log_id));
+    RWAL_ASSIGN_OR_RETURN(const auto supersession, read_supersession(store, log_id));
+    if (is_deleted || !supersession) return is_deleted;
+    log_id = supersession->successor_log_id;
+  }
+  return false;
+}
+
 /// `rwal init` writes its marker before the record, and refuses a log_name with archived commits. So the
 /// empty log of `marker` was never created, or was replaced, if another log with its name has objects.
 Result<bool> is_abandoned_init(ObjectStore& store, const ArchiveMarker& marker,
                                const std::vector<ArchiveMarker>& markers) {
   if (marker.parent || marker.log_name.empty()) return false;
+  const bool is_catalog_log = parse_record_name(marker.log_name).has_value();
   RWAL_ASSIGN_OR_RETURN(const bool is_deleted,
-                        parse_record_name(marker.log_name) ? has_deletion_mark(store, marker.log_id) : false);
+                        is_catalog_log ? has_deletion_mark(store, marker.log_id) : false);
   if (is_deleted) return false;
   for (const ArchiveMarker& other : markers) {
     if (other.log_id == marker.log_id || other.log_name != marker.log_name) continue;
     RWAL_ASSIGN_OR_RETURN(const bool other_has_objects, has_archived_objects(store, other.log_id));
-    if (!other_has_objects) continue;
+    RWAL_ASSIGN_OR_RETURN(const bool is_other_deleted,
+                          is_catalog_log ? has_deleted_successor(store, other.log_id) : false);
+    if (!other_has_objects || is_other_deleted) continue;
     RWAL_ASSIGN_OR_RETURN(const bool has_objects, has_archived_objects(store, marker.log_id));
     return !has_objects;
   }
@@ -83,7 +97,14 @@ Result<void> omit_replaced_deletions(ObjectStore& store, std::vector<ArchiveMark
     RWAL_ASSIGN_OR_RETURN(const bool is_deleted, has_deletion_mark(store, marker.log_id));
     if (!is_deleted) remaining.push_back(marker);
   }
-  if (!remaining.empty()) markers = std::move(remaining);
+  if (remaining.size() == markers.size()) return {};
+  // A log that a deleted one has replaced must not appear to be current.
+  std::vector<ArchiveMarker> current;
+  for (const ArchiveMarker& marker : remaining) {
+    RWAL_ASSIGN_OR_RETURN(const bool has_ended, is_replaced(store, marker, markers));
+    if (!has_ended) current.push_back(marker);
+  }
+  if (!current.empty()) markers = std::move(current);
   return {};
 }
 
@@ -144,8 +165,8 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
   if (markers.empty() && !log_name.empty())
     return make_error(ErrorCode::kNotFound, "the archive holds no log with log_name={}", log_name);
   if (log_id_text.empty()) {
-    if (!log_name.empty()) RWAL_RETURN_IF_ERROR(omit_replaced_deletions(store, markers));
     RWAL_ASSIGN_OR_RETURN(markers, list_created_logs(store, markers));
+    if (!log_name.empty()) RWAL_RETURN_IF_ERROR(omit_replaced_deletions(store, markers));
   }
   if (markers.empty())
     return make_error(ErrorCode::kNotFound, "the archive holds no log; check its URL and its mount");
@@ -181,6 +202,12 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
   return make_error(ErrorCode::kInvalidArgument,
                     "the archive holds several logs{}; --log-id must be one of:{}",
                     has_branches ? ", or its history has forked" : "", descriptions);
+}
+
+std::string describe_detached_objects(const ContinuingObjects& later) {
+  if (later.detached_objects.empty()) return "";
+  return fmt::format("not restored: object_count={} through lsn={}, which follow a missing object\n",
+                     later.detached_objects.size(), later.detached_objects.back().last_lsn);
 }
 
 Result<void> check_no_archived_successor(ObjectStore& store, LogId log_id) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/store/object_store.h"
+#include "archive/format/archive_head.h"
 
 namespace rwal {
 
@@ -10,6 +10,9 @@ namespace rwal {
 /// has lost its marker. Only the logs named `log_name` count, or without both arguments the initial logs.
 Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text,
                                   const std::string& log_name = "");
+
+/// Returns a line of text if objects follow a missing one, so that a restore omits them.
+std::string describe_detached_objects(const ContinuingObjects& later);
 
 /// Fails with kInvalidArgument if a log that has replaced `log_id`, directly or through others, has an
 /// object, and with kCorruption if a log has lost its marker.

@@ -133,17 +133,14 @@ std::optional<Lsn> find_shared_lsn(const LogState& state, LogId log_id) {
   return std::min(branch->shared_lsn, state.end.lsn);
 }
 
-Result<void> record_replaced_branch(FileSystem& files, LogId log_id, uint64_t log_budget,
-                                    const LogState& state, LogId replaced_id,
-                                    std::span<const ControlRecord> other_records) {
+std::optional<Batch> create_fork_batch(const LogState& state, LogId replaced_id,
+                                       std::span<const ControlRecord> other_records) {
   const bool is_branch_unknown = replaced_id != LogId{} && !find_shared_lsn(state, replaced_id);
-  if (!is_branch_unknown && other_records.empty()) return {};
+  if (!is_branch_unknown && other_records.empty()) return std::nullopt;
   BatchBuilder builder;
   if (is_branch_unknown) builder.add_control_record(RelatedBranch{replaced_id});
   for (const ControlRecord& record : other_records) builder.add_control_record(record);
-  const Batch batch =
-      builder.build(state.end, state.end.epoch, state.end.batch_index, state.time_runs.get_last_time());
-  return execute_offline_command(files, log_id, log_budget, AppendBatch{batch});
+  return builder.build(state.end, state.end.epoch, state.end.batch_index, state.time_runs.get_last_time());
 }
 
 Result<void> execute_offline_command(FileSystem& files, LogId log_id, uint64_t log_budget,

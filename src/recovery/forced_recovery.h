@@ -33,11 +33,10 @@ Result<void> execute_offline_command(FileSystem& files, LogId log_id, uint64_t l
 /// Returns the `active` under which the next epoch change selects the log of `node`, which has `state`.
 ActiveEpoch create_single_member_epoch(const std::string& node, const LogState& state);
 
-/// Appends a record of `replaced_id` to the rewritten log, unless `state` knows that branch. Clients may
-/// hold positions of it, and where it forked is unknown, so every position then needs a log_id.
-/// The same batch has `other_records`.
-Result<void> record_replaced_branch(FileSystem& files, LogId log_id, uint64_t log_budget,
-                                    const LogState& state, LogId replaced_id,
-                                    std::span<const ControlRecord> other_records = {});
+/// Returns the batch that follows the recovered log of `state`, if it needs one. It has `other_records`, and
+/// a record of `replaced_id` unless `state` knows that branch. Clients may hold positions of it, and where it
+/// forked is unknown, so every position then needs a log_id.
+std::optional<Batch> create_fork_batch(const LogState& state, LogId replaced_id,
+                                       std::span<const ControlRecord> other_records = {});
 
 }  // namespace rwal

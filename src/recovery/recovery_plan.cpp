@@ -157,20 +157,21 @@ std::string format_loss(const StoredLog& log, const TailDivision& tail, const Lo
 
 }  // namespace
 
-Result<RecoveryPlan> plan_recovery(FileSystem& files, const StoredLog& log, const RecoveryOptions& options) {
-  RWAL_ASSIGN_OR_RETURN(const std::vector<SegmentDamage> damages, find_damaged_segments(log));
+Result<RecoveryPlan> plan_recovery(const StoppedReplica& replica, const StoredLog& log,
+                                   const RecoveryOptions& options) {
+  RWAL_ASSIGN_OR_RETURN(const std::vector<SegmentDamage> damages, replica.find_damage(log));
   RWAL_ASSIGN_OR_RETURN(const ArchivedSuffix archived, read_archived_suffix(options.archive, log));
   RecoveryPlan plan{.report = format_damage(log, damages) + archived.warning};
   const TailDivision tail =
       divide_tail(log, evaluate_record(options, log, archived.end.epoch, plan.report), archived);
   const LogPosition& end = options.keeps_unverified ? tail.unverified_end : tail.verified_end;
-  RWAL_ASSIGN_OR_RETURN(const StoredLog prefix, read_stored_log(files, end.batch_index));
+  RWAL_ASSIGN_OR_RETURN(const StoredLog prefix, replica.read_log(end.batch_index));
   RWAL_ASSIGN_OR_RETURN(plan.state, select_recovered_state(prefix, damages, options.archive != nullptr));
   plan.has_unverified_commits =
       tail.verified_end.lsn < tail.unverified_end.lsn && plan.state.end.lsn >= tail.verified_end.lsn;
   if (options.archive != nullptr) {
-    RWAL_ASSIGN_OR_RETURN(TrimCheck check,
-                          check_recovery_trim(*options.archive, prefix, damages, plan.state.trimmed));
+    RWAL_ASSIGN_OR_RETURN(
+        TrimCheck check, check_recovery_trim(*options.archive, replica, prefix, damages, plan.state.trimmed));
     plan.report += check.report;
     plan.uploads = std::move(check.uploads);
   }

@@ -2,7 +2,7 @@
 
 #include "archive/store/object_store.h"
 #include "format/archive_jobs.h"
-#include "recovery/stored_log.h"
+#include "recovery/stopped_replica.h"
 
 namespace rwal {
 
@@ -22,7 +22,8 @@ struct RecoveryPlan {
   std::vector<UploadJob> uploads;  ///< Must be stored before the directory is trimmed.
 };
 
-/// Decides which part of `log`, read from `files`, `rwal recover` keeps. Writes nothing.
-Result<RecoveryPlan> plan_recovery(FileSystem& files, const StoredLog& log, const RecoveryOptions& options);
+/// Decides which part of `log`, read from `replica`, `rwal recover` keeps. Writes nothing.
+Result<RecoveryPlan> plan_recovery(const StoppedReplica& replica, const StoredLog& log,
+                                   const RecoveryOptions& options);
 
 }  // namespace rwal

@@ -8,33 +8,9 @@
 namespace rwal {
 namespace {
 
-class StateBuilder : public RecoveryHandler {
- public:
-  StateBuilder(StoredLog& log, BatchIndex max_index) : log_(log), max_index_(max_index) {}
-
-  Result<void> restore_snapshot(const Snapshot& snapshot) override {
-    RWAL_ASSIGN_OR_RETURN(log_.state, decode_log_state(snapshot.state));
-    log_.committed_end = log_.state.end;
-    return {};
-  }
-  void replay_batch(const Batch& batch) override {
-    if (batch.get_index() > max_index_) return;
-    log_.state.apply_batch(batch, ReplicaOptions{}.max_generation_count);
-    std::deque<LogPosition>& ends = log_.uncommitted_ends;
-    for (; !ends.empty() && ends.front().batch_index <= batch.get_header().commit_batch_index;
-         ends.pop_front())
-      log_.committed_end = ends.front();
-    ends.push_back(batch.get_end());
-  }
-
- private:
-  StoredLog& log_;
-  BatchIndex max_index_;
-};
-
 /// Completes `log`, which has only its identity and version.
 Result<StoredLog> replay_stored_log(FileSystem& files, StoredLog log, BatchIndex max_index) {
-  StateBuilder builder(log, max_index);
+  StoredLogBuilder builder(log, max_index);
   RWAL_ASSIGN_OR_RETURN(const StoredSnapshot snapshot, read_newest_snapshot(files));
   RWAL_ASSIGN_OR_RETURN(const RecoveredLog recovered,
                         recover_log(files, snapshot, log.identity.segment_bytes, builder));
@@ -51,6 +27,21 @@ Result<StoredLog> replay_stored_log(FileSystem& files, StoredLog log, BatchIndex
 }
 
 }  // namespace
+
+Result<void> StoredLogBuilder::restore_snapshot(const Snapshot& snapshot) {
+  RWAL_ASSIGN_OR_RETURN(log_.state, decode_log_state(snapshot.state));
+  log_.committed_end = log_.state.end;
+  return {};
+}
+
+void StoredLogBuilder::replay_batch(const Batch& batch) {
+  if (batch.get_index() > max_index_) return;
+  log_.state.apply_batch(batch, ReplicaOptions{}.max_generation_count);
+  std::deque<LogPosition>& ends = log_.uncommitted_ends;
+  for (; !ends.empty() && ends.front().batch_index <= batch.get_header().commit_batch_index; ends.pop_front())
+    log_.committed_end = ends.front();
+  ends.push_back(batch.get_end());
+}
 
 Result<StoredLog> read_stored_log(FileSystem& files, BatchIndex max_index) {
   RWAL_ASSIGN_OR_RETURN(const auto identity, read_identity(files));

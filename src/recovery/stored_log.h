@@ -31,6 +31,19 @@ struct StoredLog {
   }
 };
 
+/// Sets `state`, `committed_end` and `uncommitted_ends` of `log`. Ignores the batches after `max_index`.
+class StoredLogBuilder final : public RecoveryHandler {
+ public:
+  StoredLogBuilder(StoredLog& log, BatchIndex max_index) : log_(log), max_index_(max_index) {}
+
+  Result<void> restore_snapshot(const Snapshot& snapshot) override;
+  void replay_batch(const Batch& batch) override;
+
+ private:
+  StoredLog& log_;
+  BatchIndex max_index_;
+};
+
 /// Writes nothing. Fails with kNotFound if `files` holds no log. Ignores the batches after `max_index`,
 /// except in `segments`.
 Result<StoredLog> read_stored_log(FileSystem& files, BatchIndex max_index = BatchIndex{UINT64_MAX});

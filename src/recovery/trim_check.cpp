@@ -22,28 +22,9 @@ Result<void> scan_archived_range(ObjectStore& archive, const StoredLog& log, Bat
       last_index);
 }
 
-/// Returns the intact batches that follow `start` in the directory, through `last_index`.
-std::vector<Batch> read_intact_batches(const StoredLog& log, LogPosition start, BatchIndex last_index) {
-  std::vector<Batch> batches;
-  for (auto [segment, end] : log.segments) {
-    if (end.batch_index <= start.batch_index) continue;
-    if (start.batch_index >= last_index || segment.start.batch_index > start.batch_index ||
-        !build_index(segment, end, log.identity.segment_bytes))
-      break;
-    const auto extents = find_extents(
-        segment, end,
-        {.start = start.batch_index + 1, .max_bytes = UINT64_MAX, .last_batch_index = last_index});
-    for (const Batch& batch : read_extents(extents, kMaxIoBytes).value_or(std::vector<Batch>{})) {
-      if (batch.is_successor_of(start) && batch.get_index() <= last_index)
-        start = batches.emplace_back(batch).get_end();
-    }
-  }
-  return batches;
-}
-
 /// Requires an intact header, which has the digest from which the object's chain continues.
-Result<std::optional<UploadJob>> plan_object_replacement(ObjectStore& archive, const StoredLog& log,
-                                                         BatchIndex index) {
+Result<std::optional<UploadJob>> plan_object_replacement(ObjectStore& archive, const StoppedReplica& replica,
+                                                         const StoredLog& log, BatchIndex index) {
   RWAL_ASSIGN_OR_RETURN(const auto names, list_objects(archive, log.identity.log_id, index));
   for (const ObjectName& name : names) {
     if (name.first_batch_index > index) continue;
@@ -52,7 +33,7 @@ Result<std::optional<UploadJob>> plan_object_replacement(ObjectStore& archive, c
     RWAL_RETURN_IF_ERROR(object);
     const ObjectHeader& header = object->header;
     UploadJob job{header.get_previous(), header.start.position, header.get_end().position, header.extent,
-                  read_intact_batches(log, header.start.position, name.last_batch_index)};
+                  replica.read_intact_batches(log, header.start.position, name.last_batch_index)};
     job.time_runs = header.time_runs;
     if (!job.cached_batches.empty() && job.cached_batches.back().get_end() == job.end) return job;
   }
@@ -61,8 +42,9 @@ Result<std::optional<UploadJob>> plan_object_replacement(ObjectStore& archive, c
 
 }  // namespace
 
-Result<TrimCheck> check_recovery_trim(ObjectStore& archive, const StoredLog& log,
-                                      std::span<const SegmentDamage> damages, const LogPosition& trim_end) {
+Result<TrimCheck> check_recovery_trim(ObjectStore& archive, const StoppedReplica& replica,
+                                      const StoredLog& log, std::span<const SegmentDamage> damages,
+                                      const LogPosition& trim_end) {
   TrimCheck check;
   for (BatchIndex index = log.state.trimmed.batch_index + 1; index <= trim_end.batch_index;) {
     const Result<void> scan = scan_archived_range(archive, log, index, trim_end.batch_index);
@@ -77,7 +59,7 @@ Result<TrimCheck> check_recovery_trim(ObjectStore& archive, const StoredLog& log
       index = damage->range.end.batch_index + 1;
       continue;
     }
-    RWAL_ASSIGN_OR_RETURN(auto job, plan_object_replacement(archive, log, index));
+    RWAL_ASSIGN_OR_RETURN(auto job, plan_object_replacement(archive, replica, log, index));
     if (!job) {
       return make_error(
           ErrorCode::kCorruption,

@@ -35,6 +35,7 @@ CatalogResult CatalogService::execute_request(const CatalogRequest& request) {
   if (result.read_status && !request.record_names.empty())
     result.records = store_.read_records(request.record_names);
   if (has_answer) result.etcd_generation = store_.get_catalog()->generation;
+  if (settings_archiver_) settings_archiver_->handle_catalog(catalog_);
   result.catalog = catalog_;
   result.is_stored = catalog_->generation == stored_generation_;
   return result;

@@ -8,6 +8,7 @@
 #include "platform/worker_pool.h"
 #include "server/logger.h"
 #include "server/node_driver.h"
+#include "server/settings_archiver.h"
 
 namespace rwal {
 
@@ -19,13 +20,15 @@ class CatalogService final : public CatalogPort {
  public:
   /// `archive` is null without `archive_url`. `initial_log_id` identifies its store.
   CatalogService(CatalogStore store, FileSystem& files, ObjectStore* archive, LogId initial_log_id,
-                 NodeDriver& driver, Logger& logger)
+                 const std::string& node, NodeDriver& driver, Logger& logger)
       : store_(std::move(store)),
         files_(files),
         archive_(archive),
         initial_log_id_(initial_log_id),
         driver_(driver),
-        logger_(logger) {}
+        logger_(logger) {
+    if (archive != nullptr) settings_archiver_.emplace(*archive, node, logger);
+  }
 
   void submit_request(CatalogRequest request) override;
 
@@ -47,6 +50,7 @@ class CatalogService final : public CatalogPort {
   Logger& logger_;
   std::shared_ptr<const Catalog> catalog_;  ///< The newest. Null before the first request.
   uint64_t stored_generation_ = 0;
+  std::optional<SettingsArchiver> settings_archiver_;
   PrestartedWorkerPool thread_{"rwal-catalog"};
 };
 

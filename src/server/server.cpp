@@ -60,7 +60,7 @@ class Server final : private ReplicaObserver {
         volume_(disk_, {.node_budget = get_node_budget(config), .random_seed = generate_random_seed()},
                 driver_, logger, metrics_, space_),
         catalog_({resources.etcd, config.get_cluster_name()}, disk_, resources.archive.get(), options_.log_id,
-                 driver_, logger),
+                 options_.node, driver_, logger),
         metadata_(std::move(resources.etcd), resources.archive.get(), driver_),
         archive_(create_archive_service(std::move(resources.archive))),
         driver_(options_, create_environment(), create_cluster_options(config), *transport_) {}

@@ -34,10 +34,12 @@ def test_refused_request_creates_none_of_its_logs(deployment):
     assert "not_found" in deployment.run_command("read", "--log=valid", "--timeout=60s", expected_status=1)
 
 
-def test_offline_commands_refuse_another_log(deployment):
+def test_offline_commands_refuse_unknown_log(deployment):
     deployment.start_cluster()
-    for command in ["recover", "--node=n1"], ["restore", "--node=n1"], ["reinstate"]:
-        assert "only on the initial log" in deployment.run_command(*command, "--log=other", expected_status=2)
+    for command in ["recover", "--node=n1"], ["reinstate"]:
+        assert "has no log" in deployment.run_command(*command, "--log=other", expected_status=1)
+    assert "only on the initial log" in deployment.run_command("archive", "init", "--log=other",
+                                                               expected_status=2)
 
 
 def test_creation_is_refused_until_upgrade(deployment):

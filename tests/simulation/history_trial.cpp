@@ -191,11 +191,13 @@ bool plan_recoveries(Cluster& cluster) {
     const StoredLog log = read_stored_log(files).value();
     ObjectStore* archive = world.scenario.has_archive ? &world.object_store : nullptr;
     const bool keeps_unverified = log.end.epoch >= world.etcd.get_record().get_active_epoch();
-    const auto plan = plan_recovery(files, log, {world.etcd.get_record(), archive, keeps_unverified});
+    const auto plan =
+        plan_recovery(DirectoryReplica(files), log, {world.etcd.get_record(), archive, keeps_unverified});
     require(plan.has_value(), "recover: node={} has no plan: {}", host.get_node(),
             plan ? "" : plan.error().message);
     const LogPosition end = plan->state.end;
-    const LogPosition end_without_record = plan_recovery(files, log, {{}, archive}).value().state.end;
+    const LogPosition end_without_record =
+        plan_recovery(DirectoryReplica(files), log, {{}, archive}).value().state.end;
     require(world.log_checker.agrees_with_committed_log(end) &&
                 world.log_checker.agrees_with_committed_log(end_without_record),
             "recover: node={} keeps a batch that a later epoch replaced", host.get_node());

@@ -14,8 +14,8 @@ namespace rwal {
 namespace {
 
 /// Prefers the current log if that inherits the token's history, because it has the later expiry records.
-LogId select_token_log(ObjectStore& store, const DigestToken& token) {
-  const LogId current_id = select_archived_log(store, "").value_or(token.log_id);
+LogId select_token_log(ObjectStore& store, const DigestToken& token, const std::string& log_name) {
+  const LogId current_id = select_archived_log(store, "", log_name).value_or(token.log_id);
   for (const ArchivedLog& log : load_lineage(store, current_id).value_or(std::vector<ArchivedLog>{})) {
     if (log.log_id == token.log_id && token.batch_index <= log.end.batch_index) return current_id;
   }
@@ -42,7 +42,7 @@ Result<ArchiveReader> DigestOption::open_reader(ObjectStore& store, std::string 
   constexpr unsigned kMaxScanConcurrency = 16;
   RWAL_ASSIGN_OR_RETURN(const auto tokens, parse_tokens());
   const auto token = tokens.empty() ? std::nullopt : std::optional(select_last_token(tokens));
-  if (token && log_id_text.empty()) log_id_text = format_log_id(select_token_log(store, *token));
+  if (token && log_id_text.empty()) log_id_text = format_log_id(select_token_log(store, *token, log_name));
   RWAL_ASSIGN_OR_RETURN(const LogId log_id, select_archived_log(store, log_id_text, log_name));
   ArchiveReader reader(store, log_id);
   reader.set_scan_concurrency(std::min(2 * get_core_count(), kMaxScanConcurrency));

@@ -5,12 +5,16 @@
 #include "client/runtime/admin_cluster.h"
 #include "metadata/catalog_store.h"
 #include "platform/worker_pool.h"
+#include "recovery/archive_index.h"
 #include "recovery/catalog_rebuild.h"
+#include "recovery/operations/log_setup.h"
+#include "recovery/operations/old_log.h"
 
 namespace rwal {
 namespace {
 
 constexpr Duration kCatalogProbeTimeout = std::chrono::seconds(5);
+constexpr size_t kRebuildThreadCount = 32;
 
 void add_catalog_probes(AdminCluster& admin, const std::map<std::string, CatalogNode>& nodes,
                         std::vector<CatalogProbe>& probes) {
@@ -58,7 +62,9 @@ struct RecordRepair {
   bool has_unverified_record = false;  ///< etcd has it, and it may be stale.
 };
 
-void repair_records(EtcdStore& etcd, const Catalog& catalog, std::span<const CatalogLog* const> logs,
+/// `archive` may be null.
+void repair_records(const ClusterConfig& config, EtcdStore& etcd, ArchiveIndex* archive,
+                    const Catalog& catalog, std::span<const CatalogLog* const> logs,
                     std::span<const CatalogProbe> probes, RecordRepair& repair) {
   const auto record_error = [&](std::string_view record_name, const Error& error, bool may_exist) {
     repair.errors.push_back(format_error(error.code, "{}: {}", record_name, error.message));
@@ -68,13 +74,26 @@ void repair_records(EtcdStore& etcd, const Catalog& catalog, std::span<const Cat
   for (const CatalogLog* log : logs)
     reads.push_back({format_record_name(catalog.cluster_name, log->log_name)});
   const RecordResults replies = etcd.execute_operations(reads);
+  const auto rebuild_record = [&](size_t index) -> Result<EpochRecord> {
+    if (!replies[index] && replies[index].error().code != ErrorCode::kNotFound)
+      return make_error(replies[index].error());
+    const EpochRecord current = replies[index].value_or(MetadataReply{}).record;
+    RWAL_ASSIGN_OR_RETURN(EpochRecord record, rebuild_log_record(catalog, *logs[index], current, probes));
+    if (record == current || archive == nullptr) return record;
+    RWAL_RETURN_IF_ERROR(check_rebuilt_record(config, archive->open_view(logs[index]->log_name).get(),
+                                              /*was_archived=*/true, record));
+    return record;
+  };
+  std::vector<std::future<Result<EpochRecord>>> calls;
+  WorkerPool pool("rwal-rebuild", archive != nullptr ? kRebuildThreadCount : 0);
+  calls.reserve(logs.size());
+  for (size_t index = 0; index < logs.size(); ++index)
+    calls.push_back(pool.submit_call([&rebuild_record, index] { return rebuild_record(index); }));
   std::vector<RecordOperation> swaps;
   for (size_t index = 0; index < logs.size(); ++index) {
     const bool is_absent = !replies[index] && replies[index].error().code == ErrorCode::kNotFound;
     const MetadataReply current = replies[index].value_or(MetadataReply{});
-    const Result<EpochRecord> record = replies[index] || is_absent
-                                           ? rebuild_log_record(catalog, *logs[index], current.record, probes)
-                                           : make_error(replies[index].error());
+    const Result<EpochRecord> record = calls[index].get();
     if (!record) {
       record_error(reads[index].record_name, record.error(), !is_absent);
     } else if (*record != current.record) {
@@ -97,9 +116,11 @@ void repair_records(EtcdStore& etcd, const Catalog& catalog, std::span<const Cat
 
 }  // namespace
 
-Result<void> repair_catalog(const ClusterConfig& config, EtcdStore& etcd) {
+Result<void> repair_catalog(const ClusterConfig& config, EtcdStore& etcd, const std::string& selected_name) {
   std::vector<CatalogProbe> probes;
   RWAL_ASSIGN_OR_RETURN(Catalog catalog, probe_catalogs(config, probes));
+  if (!selected_name.empty() && !catalog.logs.contains(selected_name))
+    return make_error(ErrorCode::kNotFound, "the cluster has no log={:?}", selected_name);
   if (catalog.generation == 0) return {};
   if (catalog.cluster_name != config.get_cluster_name()) {
     return make_error(ErrorCode::kLogMismatch, "the nodes have cluster_name={}, expected {}",
@@ -111,13 +132,27 @@ Result<void> repair_catalog(const ClusterConfig& config, EtcdStore& etcd) {
                         select_rebuilt_generation(catalog, store.get_catalog()->generation,
                                                   store.check_integrity().has_value(), probes));
   if (!generation) catalog = *store.get_catalog();
+  if (generation && !selected_name.empty())
+    return make_error(ErrorCode::kLogMismatch,
+                      "etcd's catalog is stale too; repeat this command without --log");
+  RWAL_ASSIGN_OR_RETURN(const auto archive, open_configured_archive(config));
+  const auto index = archive ? std::make_unique<ArchiveIndex>(*archive) : nullptr;
 
   std::vector<const CatalogLog*> logs;
   logs.reserve(catalog.logs.size());
-  for (const auto& [log_name, log] : catalog.logs) logs.push_back(&log);
+  for (const auto& [log_name, log] : catalog.logs) {
+    if (!selected_name.empty() && log_name != selected_name) continue;
+    if (log.is_stopped()) {
+      fmt::print(
+          "log {:?} is stopped, so its record is not checked; repeat this command once it has started\n",
+          log_name);
+    } else {
+      logs.push_back(&log);
+    }
+  }
   RecordRepair repair;
   for (size_t start = 0; start < logs.size(); start += kMaxRecordOperationCount)
-    repair_records(etcd, catalog,
+    repair_records(config, etcd, index.get(), catalog,
                    std::span(logs).subspan(start, std::min(kMaxRecordOperationCount, logs.size() - start)),
                    probes, repair);
   fmt::print("rebuilt the records of {} of the {} created logs\n", repair.rebuilt_count, logs.size());

@@ -30,11 +30,15 @@ void ConfigOptions::declare_log_options(OptionList& options) {
   declare_log_option(options, log_name_);
 }
 
-Result<ClusterConfig> ConfigOptions::load_config() const {
+Result<ClusterConfig> ConfigOptions::load_config_for_any_log() const {
   if (config_path_.empty())
     return make_error(ErrorCode::kInvalidArgument, "--config is required unless RWAL_CONFIG is set");
-  RWAL_ASSIGN_OR_RETURN(ClusterConfig config, rwal::load_config(config_path_, overrides_));
-  if (log_name_.empty() || log_name_ == config.log_name) return config;
+  return rwal::load_config(config_path_, overrides_);
+}
+
+Result<ClusterConfig> ConfigOptions::load_config() const {
+  RWAL_ASSIGN_OR_RETURN(ClusterConfig config, load_config_for_any_log());
+  if (get_catalog_log_name(config).empty()) return config;
   return make_error(
       ErrorCode::kInvalidArgument,
       "this command cannot act on --log {}, but only on the initial log, log_name={}; nothing was "

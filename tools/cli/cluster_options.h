@@ -13,9 +13,16 @@ namespace rwal {
 class ConfigOptions {
  public:
   void declare_options(OptionList& options);
-  /// Also declares `--log`, for a command that can act only on the initial log.
+  /// Also declares `--log`, which `load_config` accepts only for the initial log.
   void declare_log_options(OptionList& options);
   [[nodiscard]] Result<ClusterConfig> load_config() const;
+  /// For a command that can also act on a catalog log.
+  [[nodiscard]] Result<ClusterConfig> load_config_for_any_log() const;
+  /// Returns an empty string if `--log` is absent, or names the initial log of `config`.
+  [[nodiscard]] std::string get_catalog_log_name(const ClusterConfig& config) const {
+    return log_name_ == config.log_name ? "" : log_name_;
+  }
+  [[nodiscard]] bool has_log_name() const { return !log_name_.empty(); }
 
  private:
   std::string log_name_;

@@ -59,18 +59,23 @@ class RebuildRecordCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml");
-    config_options_.declare_options(options);
+    config_options_.declare_log_options(options);
   }
 
   Result<ExitStatus> run() override {
-    RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config());
+    RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config_for_any_log());
     RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
+    if (const std::string log_name = config_options_.get_catalog_log_name(config); !log_name.empty()) {
+      RWAL_RETURN_IF_ERROR(repair_catalog(config, etcd, log_name));
+      return ExitStatus::kSuccess;
+    }
     RWAL_ASSIGN_OR_RETURN(const MetadataReply current, read_record_if_present(etcd));
     const std::vector<NodeProbe> probes = probe_all_nodes(config);
     // The initial log's format_version does not tell: a node that waits for its record has not applied it.
-    const bool may_have_catalog = std::ranges::any_of(probes, [](const NodeProbe& probe) {
-      return probe.status && probe.status->max_format_version >= kClusterFormatVersion;
-    });
+    const bool may_have_catalog =
+        !config_options_.has_log_name() && std::ranges::any_of(probes, [](const NodeProbe& probe) {
+          return probe.status && probe.status->max_format_version >= kClusterFormatVersion;
+        });
     // One log's trouble must not prevent the repair of the others.
     Result<ExitStatus> status = rebuild_initial_record(config, etcd, current, probes);
     const Result<void> repaired = may_have_catalog ? repair_catalog(config, etcd) : Result<void>();
@@ -91,14 +96,12 @@ class RebuildRecordCommand : public Command {
     for (const NodeProbe& probe : probes) {
       if (probe.status) RWAL_RETURN_IF_ERROR(check_not_a_copy(config, probe));
     }
-    const auto archive = open_configured_archive(config).value_or(nullptr);
-    // An archive outage does not prevent the rebuild, because each node also reads the mark.
-    if (const auto result = check_archive_mark(archive.get(), record.log_id);
-        !result && result.error().code == ErrorCode::kLogMismatch)
-      return make_error(result.error());
-    if (const auto result = archive ? set_related_branches(*archive, record) : Result<void>(); !result)
-      fmt::print(stderr, "warning: cannot read the log's branches from the archive: {}\n",
-                 result.error().message);
+    RWAL_ASSIGN_OR_RETURN(const auto archive, open_configured_archive(config));
+    // A node that waits for its record has not applied all its batches.
+    const bool was_archived = std::ranges::any_of(probes, [](const NodeProbe& probe) {
+      return probe.status && (probe.status->archived_lsn != Lsn{} || probe.status->role == Role::kStarting);
+    });
+    RWAL_RETURN_IF_ERROR(check_rebuilt_record(config, archive.get(), was_archived, record));
     RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
     fmt::print("rebuilt the record of log {:?} with log_id={:016x} and epoch={}\n", config.log_name,
                record.log_id, record.get_active_epoch());

@@ -79,6 +79,12 @@ std::vector<std::string> list_standby_nodes(const SurveyedLog& log) {
   return log.summary.active.value_or(ActiveEpoch{}).list_standby_names();
 }
 
+std::vector<std::string> list_superseded_ids(const SurveyedLog& log) {
+  std::vector<std::string> log_ids;
+  std::ranges::transform(log.location.superseded_log_ids, std::back_inserter(log_ids), format_log_id);
+  return log_ids;
+}
+
 std::string format_logs_json(const std::vector<SurveyedLog>& logs) {
   auto rows = nlohmann::ordered_json::array();
   for (const SurveyedLog& log : logs) {
@@ -89,6 +95,8 @@ std::string format_logs_json(const std::vector<SurveyedLog>& logs) {
                     {"primary", encode_optional_text(log.primary)},
                     {"standbys", list_standby_nodes(log)},
                     {"replicas", list_replica_nodes(log)},
+                    {"stopped_nodes", log.location.stopped_nodes},
+                    {"superseded_log_ids", list_superseded_ids(log)},
                     {"commit_lsn", summary.commit_lsn.value},
                     {"writable", summary.is_writable},
                     {"can_fail_over", summary.can_fail_over},
@@ -111,7 +119,9 @@ std::string format_logs_table(const std::vector<SurveyedLog>& logs) {
                                               "CAN_FAIL_OVER", "COMMIT_LSN", "USED", "COMMITS/S", "P99"}};
   for (const SurveyedLog& log : logs) {
     const ReplicaSummary& summary = log.summary;
-    rows.push_back({log.location.log_name, log.primary.empty() ? "-" : log.primary,
+    const bool is_stopped = log.location.stopped_nodes.size() == log.location.replicas.size();
+    const std::string absence = is_stopped ? "(stopped)" : "-";
+    rows.push_back({log.location.log_name, log.primary.empty() ? absence : log.primary,
                     join_nodes(list_standby_nodes(log)), join_nodes(list_replica_nodes(log)),
                     summary.is_writable ? "yes" : "no", summary.can_fail_over ? "yes" : "no",
                     fmt::to_string(summary.commit_lsn), format_rounded_size(summary.used_bytes),

@@ -4,6 +4,7 @@
 #include "cli/cluster_survey.h"
 #include "cli/command.h"
 #include "recovery/operations/log_setup.h"
+#include "recovery/operations/replica_prober.h"
 
 namespace rwal {
 namespace {
@@ -21,6 +22,12 @@ Result<void> check_archived_commits(ObjectStore& store, const NodeStatus& status
   return {};
 }
 
+Error add_stop_advice(Error error) {
+  if (error.code == ErrorCode::kUnavailable)
+    error.message += "; to delete a log without a primary, first run `rwal log stop`";
+  return error;
+}
+
 class DeleteLogCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
@@ -29,6 +36,7 @@ class DeleteLogCommand : public Command {
     connection_.declare_cluster_options(options);
     options.add_option("--log-id", log_id_, "Its log_id, from `rwal log list --json`").set_required();
     options.add_flag("--discard-commits", discards_commits_, "Also delete commits that are in no archive");
+    declare_assume_stopped(options, assumed_stopped_);
   }
 
   Result<ExitStatus> run() override {
@@ -40,7 +48,13 @@ class DeleteLogCommand : public Command {
     if (!locations.logs.empty() && !locations.logs.front().shares_connections)
       return make_error(ErrorCode::kInvalidArgument,
                         "log_name={} is the initial log, which cannot be deleted", log_name_);
-    RWAL_ASSIGN_OR_RETURN(Client client, cluster.open_log(log_name_, timeout));
+    for (const LogLocation& location : locations.logs) {
+      const bool is_stopped = location.stopped_nodes.size() == location.replicas.size();
+      if (std::ranges::count(location.superseded_log_ids, log_id_) > 0 ||
+          (location.log_id == log_id_ && is_stopped))
+        return delete_stopped_log(AdminCluster(cluster), locations);
+    }
+    RWAL_ASSIGN_OR_RETURN(Client client, cluster.open_log(log_name_, timeout).map_error(add_stop_advice));
     AdminClient log(std::move(client));
     RWAL_ASSIGN_OR_RETURN(const NodeStatus status, check_deletable(log));
     // The seal fails unless the log still ends where it was checked.
@@ -55,11 +69,33 @@ class DeleteLogCommand : public Command {
   }
 
  private:
+  /// Nothing can seal such a log, or show where it ends.
+  Result<ExitStatus> delete_stopped_log(AdminCluster cluster, const LogLocations& locations) const {
+    if (!discards_commits_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "log_id={:016x} is stopped or superseded, so its commits cannot be compared with an "
+                        "archive; pass --discard-commits to delete them for good",
+                        log_id_);
+    }
+    // A node that the catalog no longer lists can still be a member.
+    std::vector<NodeProbe> probes =
+        ReplicaProber(cluster, log_name_, assumed_stopped_).probe_replicas(log_id_, locations.nodes);
+    const LogLocation& log = locations.logs.front();
+    std::erase_if(probes, [&](const NodeProbe& probe) {
+      return !probe.status && (log.log_id != log_id_ || std::ranges::count(log.replicas, probe.target) == 0);
+    });
+    RWAL_RETURN_IF_ERROR(check_old_nodes_stopped(log_id_, /*members=*/{}, probes, assumed_stopped_));
+    RWAL_RETURN_IF_ERROR(cluster.call_any_node(DeleteLog{log_name_, log_id_}, connection_.get_timeout()));
+    fmt::print("deleted log {:?} with log_id={:016x}\n", log_name_, log_id_);
+    return ExitStatus::kSuccess;
+  }
+
   /// Waits until the archive has all commits.
   Result<NodeStatus> check_deletable(AdminClient& log) const {
     const TimePoint deadline = TimePoint::clock::now() + connection_.get_timeout();
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
-      RWAL_ASSIGN_OR_RETURN(NodeStatus status, log.get_primary_status(connection_.get_timeout()));
+      RWAL_ASSIGN_OR_RETURN(NodeStatus status,
+                            log.get_primary_status(connection_.get_timeout()).map_error(add_stop_advice));
       if (status.log_id != log_id_)
         return make_error(ErrorCode::kLogMismatch, "log_name={} does not have log_id={:016x}", log_name_,
                           log_id_);
@@ -107,6 +143,7 @@ class DeleteLogCommand : public Command {
   ConnectionOptions connection_{std::chrono::seconds(30)};
   std::string log_name_;
   LogId log_id_;
+  std::vector<std::string> assumed_stopped_;
   bool discards_commits_ = false;
 };
 

@@ -3,9 +3,12 @@
 #include "cli/cluster_options.h"
 #include "cli/command.h"
 #include "cli/progress_bar.h"
+#include "cli/restore_all_logs.h"
+#include "cli/selected_archive.h"
 #include "recovery/archived_state.h"
 #include "recovery/branch_selection.h"
-#include "recovery/operations/log_restore.h"
+#include "recovery/operations/catalog_log_host.h"
+#include "storage/log/metadata_files.h"
 
 namespace rwal {
 namespace {
@@ -15,10 +18,18 @@ class RestoreCommand : public Command {
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml --node n1 --dry-run");
     options.add_example("--config drill.toml --node n1 --source file:///mnt/archive --to-lsn 4420");
+    options.add_example("--config cluster.toml --log wallet-1 --to-lsn 4420");
+    options.add_example("--config cluster.toml --node n1 --all");
     config_options_.declare_log_options(options);
-    options.add_option("--node", request_.node, "The local node, which becomes the first primary")
-        .set_value_name("NODE")
-        .set_required();
+    options
+        .add_option("--node", node_,
+                    "The first primary. The initial log requires it, and runs the command there")
+        .set_value_name("NODE");
+    options.add_flag("--all", restores_all_,
+                     "Restore every log that the cluster lacks and that was not deleted");
+    options
+        .add_option("--source-cluster", source_clusters_, "With --all: an earlier cluster_name; repeatable")
+        .set_value_name("NAME");
     options.add_option("--log-id", log_id_text_, "Selects one of several archived logs").set_value_name("ID");
     options.add_option("--verify-from", first_lsn_, "First verify the history from this lsn on")
         .set_value_name("LSN");
@@ -60,27 +71,97 @@ class RestoreCommand : public Command {
     if (request_.copies_in_background && (request_.source_url.empty() || request_.shares_history))
       return make_error(ErrorCode::kInvalidArgument,
                         "--copy-in-background requires --source, and excludes --share-history");
-    RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config());
+    if (restores_all_ && (config_options_.has_log_name() || !log_id_text_.empty() || first_lsn_ ||
+                          request_.target.lsn || request_.target.time || digest_.is_given() || is_dry_run_)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "--all excludes --log, --log-id, --verify-from, --to-lsn, --to-time, --digest and --dry-run");
+    }
+    if (!restores_all_ && !source_clusters_.empty())
+      return make_error(ErrorCode::kInvalidArgument, "--source-cluster requires --all");
+    RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_options_.load_config_for_any_log());
+    log_name_ = config_options_.get_catalog_log_name(config);
+    if (node_.empty() && log_name_.empty() && !restores_all_)
+      return make_error(ErrorCode::kInvalidArgument, "--node is required for the initial log");
     // The marker passes this URL to nodes that have other working directories.
     request_.source_url = resolve_url_paths(request_.source_url, std::filesystem::current_path());
-    RWAL_ASSIGN_OR_RETURN(const auto store,
-                          open_object_store(request_.source_url.empty()
-                                                ? resolve_url_paths(config.archive_url, config.base_directory)
-                                                : request_.source_url,
-                                            config.allow_insecure_network));
-    if (const auto node = find_node(config, request_.node); node && log_id_text_.empty()) {
-      RWAL_ASSIGN_OR_RETURN(log_id_text_, find_unfinished_restore_source(*node, *store));
+    const bool is_copy = !request_.source_url.empty();
+    RWAL_ASSIGN_OR_RETURN(
+        auto source_store,
+        open_object_store(
+            is_copy ? request_.source_url : resolve_url_paths(config.archive_url, config.base_directory),
+            config.allow_insecure_network));
+    RWAL_ASSIGN_OR_RETURN(auto copy_store,
+                          is_copy && !is_dry_run_ ? open_configured_archive(config) : nullptr);
+    if (is_copy && !is_dry_run_ && !copy_store)
+      return make_error(ErrorCode::kInvalidArgument, "--source requires an archive_url for the copy");
+    const SelectedArchive source(std::move(source_store), log_name_);
+    const SelectedArchive copy(std::move(copy_store), log_name_);
+    const SelectedArchive& archive = is_copy ? copy : source;
+    if (restores_all_) return restore_all_logs(config, source.get_index(), archive.get_index());
+    RWAL_RETURN_IF_ERROR(log_name_.empty()
+                             ? restore_initial_log(config, *source.get_store(), archive.get_store())
+                             : restore_catalog_log(config, *source.get_store(), archive.get_store()));
+    return ExitStatus::kSuccess;
+  }
+
+  Result<ExitStatus> restore_all_logs(const ClusterConfig& config, ArchiveIndex& source,
+                                      ArchiveIndex& archive) {
+    if (!node_.empty()) {
+      RWAL_ASSIGN_OR_RETURN(const NodeConfig node, find_node(config, node_));
+      // A repeated command finds the restored log, which may be running.
+      if (std::error_code error; !std::filesystem::exists(node.data_directory / kIdentityName, error) ||
+                                 !find_restore_attempts(node).empty())
+        RWAL_RETURN_IF_ERROR(restore_initial_log(config, *source.open_view(""), archive.open_view("").get()));
     }
-    RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(*store, log_id_text_));
+    return restore_all_catalog_logs(config, source, archive,
+                                    {request_, {source_clusters_.begin(), source_clusters_.end()}});
+  }
+
+  /// `archive` is null only for a dry run.
+  Result<void> restore_initial_log(const ClusterConfig& config, ObjectStore& source, ObjectStore* archive) {
+    if (const auto node = find_node(config, node_); node && log_id_text_.empty()) {
+      RWAL_ASSIGN_OR_RETURN(log_id_text_, find_unfinished_restore_source(*node, source));
+    }
+    RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, open_reader(source, log_id_text_));
+    if (is_dry_run_) return run_dry_restore(reader);
+    RWAL_ASSIGN_OR_RETURN(const auto host, open_initial_log_host(config, node_));
+    RWAL_ASSIGN_OR_RETURN(const ContinuedLog log, restore_log(*host, *archive, reader));
+    fmt::print("created log {:?} with log_id={:016x}, which continues at lsn={}; start all nodes now\n",
+               config.log_name, log.log_id, log.next_lsn);
+    return report_background_copy();
+  }
+
+  Result<void> restore_catalog_log(const ClusterConfig& config, ObjectStore& source,
+                                   ObjectStore* archive) const {
+    if (is_dry_run_) {
+      RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, open_reader(source, log_id_text_));
+      return run_dry_restore(reader);
+    }
+    RWAL_ASSIGN_OR_RETURN(const auto cluster, RunningCluster::connect(config, request_.assumed_stopped,
+                                                                      /*creates_catalog=*/true));
+    RWAL_ASSIGN_OR_RETURN(const CatalogLog* entry, cluster->find_stopped_log(log_name_));
+    const bool selects_entry =
+        entry != nullptr && log_id_text_.empty() && !digest_.is_given() && request_.source_url.empty();
+    RWAL_ASSIGN_OR_RETURN(ArchiveReader reader,
+                          open_reader(source, selects_entry ? format_log_id(entry->log_id) : log_id_text_));
+    std::string warnings;
+    RWAL_ASSIGN_OR_RETURN(const LogSettings settings,
+                          entry != nullptr ? entry->settings
+                                           : load_restored_settings(*cluster, config.log_budget, source,
+                                                                    reader.get_log_id(), warnings));
+    RWAL_ASSIGN_OR_RETURN(const auto host, open_catalog_log_host(*cluster, log_name_, node_, settings));
+    RWAL_ASSIGN_OR_RETURN(const ContinuedLog log, restore_log(*host, *archive, reader));
+    fmt::print("{}{}", warnings, describe_started_log(*cluster, log_name_, log));
+    return report_background_copy();
+  }
+
+  Result<ArchiveReader> open_reader(ObjectStore& store, const std::string& log_id_text) const {
+    RWAL_ASSIGN_OR_RETURN(ArchiveReader reader, digest_.open_reader(store, log_id_text, log_name_));
     if (request_.target.lsn) RWAL_RETURN_IF_ERROR(select_readable_prefix(reader, Lsn{*request_.target.lsn}));
     RWAL_RETURN_IF_ERROR(check_readable_end(reader));
     RWAL_RETURN_IF_ERROR(check_selected_log(reader));
-    if (is_dry_run_) {
-      RWAL_RETURN_IF_ERROR(load_point(reader));
-    } else {
-      RWAL_RETURN_IF_ERROR(restore_log(config, reader));
-    }
-    return ExitStatus::kSuccess;
+    return reader;
   }
 
   /// Adds the last restorable lsn to the error for a lost or damaged last object.
@@ -102,7 +183,8 @@ class RestoreCommand : public Command {
   /// Without --log-id, a restore must not end a later log than that of `reader`.
   Result<void> check_selected_log(ArchiveReader& reader) const {
     if (!log_id_text_.empty() || !request_.source_url.empty()) return {};
-    if (digest_.is_given()) return check_no_archived_successor(reader.get_store(), reader.get_log_id());
+    if (digest_.is_given() || !log_name_.empty())
+      return check_no_archived_successor(reader.get_store(), reader.get_log_id());
     RWAL_ASSIGN_OR_RETURN(const LogId log_id, select_archived_log(reader.get_store(), ""));
     if (log_id == reader.get_log_id()) return {};
     return make_error(
@@ -153,10 +235,7 @@ class RestoreCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const ArchiveView view, reader.get_view());
     RWAL_ASSIGN_OR_RETURN(const ContinuingObjects later,
                           list_continuing_objects(reader.get_store(), reader.get_log_id(), view.head));
-    if (!later.detached_objects.empty()) {
-      fmt::print("not restored: object_count={} through lsn={}, which follow a missing object\n",
-                 later.detached_objects.size(), later.detached_objects.back().last_lsn);
-    }
+    RWAL_RETURN_IF_ERROR(write_output(describe_detached_objects(later)));
     if (later.objects.empty() || !later.objects.front().name.is_format1()) return {};
     const std::string text = fmt::format(
         "the last objects, through lsn={}, lack their index keys; only a restore that ends the log adds them",
@@ -190,18 +269,26 @@ class RestoreCommand : public Command {
     return point;
   }
 
-  Result<void> restore_log(const ClusterConfig& config, ArchiveReader& reader) const {
-    RWAL_ASSIGN_OR_RETURN(const ContinuedLog log,
-                          restore_archived_log(config, reader, request_, [&] { return load_point(reader); }));
-    fmt::print("created log {:?} with log_id={:016x}, which continues at lsn={}; start all nodes now\n",
-               config.log_name, log.log_id, log.next_lsn);
-    if (request_.copies_in_background)
-      fmt::print(
-          "the nodes copy the history in the background; keep --source while `rwal status` reports that\n");
+  Result<void> run_dry_restore(ArchiveReader& reader) const {
+    RWAL_RETURN_IF_ERROR(load_point(reader));
     return {};
   }
 
+  Result<ContinuedLog> restore_log(LogHost& host, ObjectStore& archive, ArchiveReader& reader) const {
+    return restore_archived_log(host, archive, reader, request_, [&] { return load_point(reader); });
+  }
+
+  [[nodiscard]] Result<void> report_background_copy() const {
+    if (!request_.copies_in_background) return {};
+    return write_output(
+        "the nodes copy the history in the background; keep --source while `rwal status` reports that\n");
+  }
+
   ConfigOptions config_options_;
+  std::string node_;
+  std::string log_name_;  ///< Empty for the initial log.
+  std::vector<std::string> source_clusters_;
+  bool restores_all_ = false;
   DigestOption digest_;
   RestoreRequest request_;
   std::string log_id_text_;

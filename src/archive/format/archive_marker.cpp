@@ -19,7 +19,6 @@ RWAL_DEFINE_LAYOUT(ArchiveMarker, log_id, parent);
 namespace {
 
 constexpr std::string_view kMarkerMagic = "RWALMARK";
-constexpr const char* kMarkerPrefix = "markers/";
 
 Result<ArchiveMarker> read_marker_object(ObjectStore& store, const std::string& key) {
   RWAL_ASSIGN_OR_RETURN(const std::string bytes, store.read_object(key, 0, kMaxHeaderBytes));
@@ -38,7 +37,7 @@ Result<ArchiveMarker> read_marker_object(ObjectStore& store, const std::string& 
 std::string format_marker_key(LogId log_id) { return fmt::format("{}{:016x}", kMarkerPrefix, log_id); }
 
 Result<std::vector<std::string>> list_marker_keys(ObjectStore& store) {
-  return list_matching_keys(store, kMarkerPrefix, {std::string(16, '#')});
+  return list_matching_keys(store, std::string(kMarkerPrefix), {std::string(16, '#')});
 }
 
 std::string encode_archive_marker(const ArchiveMarker& marker) {
@@ -78,6 +77,12 @@ Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id) {
                     "the archive has no marker for log_id={:016x}: check archive_url and its mount, or run "
                     "`rwal archive init` if the archive is new ({})",
                     log_id, marker.error().message);
+}
+
+Result<std::optional<ArchiveMarker>> find_archive_marker(ObjectStore& store, LogId log_id) {
+  Result<ArchiveMarker> marker = read_marker_object(store, format_marker_key(log_id));
+  if (marker ? marker->is_inherited : marker.error().code == ErrorCode::kNotFound) return std::nullopt;
+  return marker;
 }
 
 Result<std::vector<ArchiveMarker>> list_archive_markers(ObjectStore& store) {

@@ -39,6 +39,8 @@ struct ArchiveMarker {
   Lsn shared_lsn;
 };
 
+inline constexpr std::string_view kMarkerPrefix = "markers/";
+
 std::string format_marker_key(LogId log_id);
 Result<std::vector<std::string>> list_marker_keys(ObjectStore& store);
 
@@ -50,6 +52,8 @@ Result<void> write_archive_marker(ObjectStore& store, const ArchiveMarker& marke
 
 /// Fails with kLogMismatch if `store` has no marker for `log_id`.
 Result<ArchiveMarker> read_archive_marker(ObjectStore& store, LogId log_id);
+/// Returns nothing if `store` has no marker for `log_id`, or an inherited one.
+Result<std::optional<ArchiveMarker>> find_archive_marker(ObjectStore& store, LogId log_id);
 /// Like `read_archive_marker`, but a marker in cold storage suffices: its key has the log_id.
 /// Also fails with kLogMismatch for an inherited marker.
 Result<void> check_archive_marker(ObjectStore& store, LogId log_id);

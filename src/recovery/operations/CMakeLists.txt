@@ -1,1 +1,1 @@
-rwal_add_library(recovery_operations PUBLIC rwal_recovery rwal_metadata rwal_client PRIVATE rwal_net)
+rwal_add_library(recovery_operations PUBLIC rwal_recovery rwal_metadata rwal_client rwal_placement PRIVATE rwal_net)

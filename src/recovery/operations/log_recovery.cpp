@@ -7,9 +7,8 @@
 #include "archive/format/completion_mark.h"
 #include "archive/format/object_catalog.h"
 #include "archive/format/supersession_mark.h"
-#include "platform/posix_file_system.h"
 #include "recovery/forced_recovery.h"
-#include "recovery/operations/replaced_logs.h"
+#include "recovery/operations/branch_creation.h"
 #include "recovery/operations/restored_removals.h"
 #include "recovery/recovery_plan.h"
 #include "recovery/trim_check.h"
@@ -28,10 +27,8 @@ LogId find_source_log(const StoredLog& log, const EpochRecord& record) {
 }
 
 Result<bool> has_created_log(ObjectStore& archive, LogId log_id) {
-  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
-  const auto marker = std::ranges::find(markers, log_id, &ArchiveMarker::log_id);
-  if (marker == markers.end()) return false;
-  return is_log_created(archive, *marker);
+  RWAL_ASSIGN_OR_RETURN(const auto marker, find_archive_marker(archive, log_id));
+  return marker ? is_log_created(archive, *marker) : false;
 }
 
 /// A successor under this etcd key is ended like the log itself, and that of an interrupted recovery does not
@@ -51,13 +48,12 @@ Result<void> check_no_other_successor(const ClusterConfig& config, const EpochRe
   return check_archive_mark(archive, log_id);
 }
 
-/// Returns the successors that another command is creating, or has failed to create. Fails for any other one,
+/// Adds the successors that another command is creating, or has failed to create. Fails for any other one,
 /// because it would continue beside the recovered log.
-Result<ReplacedLogs> list_unfinished_successors(const ClusterConfig& config, const EpochRecord& record,
-                                                const std::map<LogId, OldLog>& old_logs,
-                                                ObjectStore* archive) {
-  ReplacedLogs unfinished;
-  if (archive == nullptr) return unfinished;
+Result<void> add_unfinished_successors(const ClusterConfig& config, const EpochRecord& record,
+                                       const std::map<LogId, OldLog>& old_logs, ObjectStore* archive,
+                                       ReplacedLogs& unfinished) {
+  if (archive == nullptr) return {};
   std::set<LogId> visited;
   for (const auto& [log_id, old_log] : old_logs) {
     RWAL_ASSIGN_OR_RETURN(const auto successors, old_log.open_unmarked_successors());
@@ -73,33 +69,15 @@ Result<ReplacedLogs> list_unfinished_successors(const ClusterConfig& config, con
       if (!is_attempt) RWAL_RETURN_IF_ERROR(check_archive_mark(archive, log_id));
     }
   }
-  return unfinished;
-}
-
-/// Returns the highest epoch on the disk of a node that answered.
-Result<Epoch> check_logs_stopped(const std::map<LogId, OldLog>& old_logs, const LogState& state,
-                                 const NodeConfig& node, const RecoveryRequest& request) {
-  std::set<std::string> nodes;
-  for (const auto& [log_id, old_log] : old_logs) nodes.merge(old_log.list_nodes(state));
-  RWAL_RETURN_IF_ERROR(validate_assumed_nodes(request.assumed_stopped, nodes));
-  Epoch last_epoch;
-  for (const auto& [log_id, old_log] : old_logs) {
-    RWAL_ASSIGN_OR_RETURN(
-        const Epoch probed_epoch,
-        old_log.check_stopped(state, node.tls, /*probes_configured_nodes=*/true, request.assumed_stopped));
-    last_epoch = std::max(last_epoch, probed_epoch);
-  }
-  return last_epoch;
+  return {};
 }
 
 /// Returns the record of a new log, which continues `log` with `state`.
 EpochRecord create_recovered_record(const EpochRecord& current, const NodeConfig& node, const StoredLog& log,
                                     const LogState& state) {
-  EpochRecord record{.log_id = generate_log_id(),
-                     .reserved_epoch = std::max(current.reserved_epoch, log.state.end.epoch) + 1,
-                     .active = create_single_member_epoch(node.name, state),
-                     .member_addresses = {{node.name, node.address}},
-                     .supersessions = current.supersessions};
+  EpochRecord record =
+      create_branch_record(node, state, std::max(current.reserved_epoch, log.state.end.epoch) + 1);
+  record.supersessions = current.supersessions;
   const Lsn max_shared_lsn = current.log_id == log.identity.log_id
                                  ? state.end.lsn
                                  : find_shared_lsn(state, current.log_id).value_or(Lsn{});
@@ -163,23 +141,20 @@ Result<void> confirm_plan(const RecoveryPlan& plan, const RecoveredRemovals& rem
 Result<bool> is_attempt_of_earlier_release(const ClusterConfig& config, const EpochRecord& record,
                                            ObjectStore& archive, LogId log_id) {
   if (std::ranges::count(record.supersessions, log_id, &Supersession::successor_log_id) == 0) return false;
-  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
-  const auto marker = std::ranges::find(markers, log_id, &ArchiveMarker::log_id);
-  if (marker == markers.end() || marker->needs_completion || marker->log_name != config.log_name)
-    return false;
+  RWAL_ASSIGN_OR_RETURN(const auto marker, find_archive_marker(archive, log_id));
+  if (!marker || marker->needs_completion || marker->log_name != config.log_name) return false;
   RWAL_ASSIGN_OR_RETURN(const bool has_objects, has_archived_objects(archive, log_id));
   return !has_objects;
 }
 
-Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const RecoveryRequest& request) {
-  RWAL_ASSIGN_OR_RETURN(const NodeConfig node, find_node(config, request.node));
-  RWAL_ASSIGN_OR_RETURN(EtcdStore etcd, EtcdStore::open(config));
-  RWAL_ASSIGN_OR_RETURN(const auto files, open_data_directory(node.data_directory,
-                                                              request.accepted_lsn ? AccessMode::kReadWrite
-                                                                                   : AccessMode::kReadOnly));
-  RWAL_ASSIGN_OR_RETURN(MetadataReply current, read_record_if_present(etcd));
-  RWAL_ASSIGN_OR_RETURN(const auto archive, open_configured_archive(config));
-  RWAL_ASSIGN_OR_RETURN(StoredLog log, read_stored_log(*files));
+Result<ContinuedLog> recover_stored_log(LogHost& host, ObjectStore* archive, const RecoveryRequest& request) {
+  const ClusterConfig& config = host.get_config();
+  const NodeConfig& node = host.get_node();
+  RWAL_ASSIGN_OR_RETURN(
+      const StoppedReplica* replica,
+      host.open_replica(request.accepted_lsn ? AccessMode::kReadWrite : AccessMode::kReadOnly));
+  RWAL_ASSIGN_OR_RETURN(const MetadataReply current, read_record_if_present(host.get_etcd()));
+  RWAL_ASSIGN_OR_RETURN(StoredLog log, replica->read_log(BatchIndex{UINT64_MAX}));
   const LogId source_id = find_source_log(log, current.record);
   // etcd's key may hold another log than the directory. Both end.
   std::set log_ids{source_id, log.identity.log_id, current.record.log_id};
@@ -188,22 +163,26 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
         request.report_plan("warning: an earlier `rwal recover` was interrupted on this node\n"));
   log_ids.erase(LogId{});
   for (const LogId log_id : log_ids)
-    RWAL_RETURN_IF_ERROR(check_no_other_successor(config, current.record, archive.get(), log_id));
+    RWAL_RETURN_IF_ERROR(check_no_other_successor(config, current.record, archive, log_id));
 
-  RWAL_RETURN_IF_ERROR(check_history_reachable(archive.get(), log, request));
+  RWAL_RETURN_IF_ERROR(check_history_reachable(archive, log, request));
 
-  RecoveryOptions options{current.record, archive.get(), request.keeps_unverified};
+  RecoveryOptions options{current.record, archive, request.keeps_unverified};
   std::map<LogId, OldLog> old_logs;
   for (const LogId log_id : log_ids) {
-    RWAL_ASSIGN_OR_RETURN(OldLog old_log, OldLog::open(config, etcd, archive.get(), log_id));
+    RWAL_ASSIGN_OR_RETURN(OldLog old_log, OldLog::open(config, host.get_etcd(), archive, log_id));
     if (log_id == current.record.log_id && old_log.get_revision() != current.revision)
       return make_error(ErrorCode::kAlreadyExists, "a node has changed etcd's record; repeat this command");
     old_logs.emplace(log_id, std::move(old_log));
   }
-  RWAL_ASSIGN_OR_RETURN(ReplacedLogs unfinished_logs,
-                        list_unfinished_successors(config, current.record, old_logs, archive.get()));
-  RWAL_ASSIGN_OR_RETURN(options.probed_epoch, check_logs_stopped(old_logs, log.state, node, request));
-  RWAL_ASSIGN_OR_RETURN(RecoveryPlan plan, plan_recovery(*files, log, options));
+  StopPolicy policy = host.create_stop_policy(request.assumed_stopped);
+  ReplacedLogs successors(policy);
+  RWAL_RETURN_IF_ERROR(add_unfinished_successors(config, current.record, old_logs, archive, successors));
+  policy.probes_configured_nodes = true;
+  ReplacedLogs sources(policy);
+  for (const auto& [log_id, old_log] : old_logs) sources.add_log(old_log, log.state);
+  RWAL_ASSIGN_OR_RETURN(options.probed_epoch, sources.check_stopped());
+  RWAL_ASSIGN_OR_RETURN(RecoveryPlan plan, plan_recovery(*replica, log, options));
   const LogState& state = plan.state;
   // A log that was ever archived releases nothing else without its archive.
   const bool overrides_archive = request.abandons_archive && log.state.was_archived();
@@ -213,51 +192,32 @@ Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const Recov
         "override --end`\n";
   }
   RWAL_ASSIGN_OR_RETURN(const RecoveredRemovals removals,
-                        find_lost_removals(config, node, current.record, archive.get(), log, state));
+                        find_lost_removals(config, node, current.record, archive, log, state));
   RWAL_RETURN_IF_ERROR(confirm_plan(plan, removals, log, request));
-  RWAL_RETURN_IF_ERROR(check_recovered_size(log, state, config.log_budget));
+  RWAL_RETURN_IF_ERROR(host.check_recovered_size(log, state));
 
   EpochRecord record = create_recovered_record(current.record, node, log, state);
   record.removed_nodes = state.list_removed_nodes();
   for (const NodeRecord& removal : removals.records) {
     if (!state.is_node_removed(removal.node)) record.removed_nodes.push_back(removal.node);
   }
-  RWAL_RETURN_IF_ERROR(add_ended_branches(archive.get(), source_id, state, record));
-  if (archive) RWAL_RETURN_IF_ERROR(replace_damaged_objects(*archive, log, plan.uploads));
-  for (const auto& [log_id, old_log] : old_logs) RWAL_RETURN_IF_ERROR(old_log.check_unchanged());
-  RWAL_RETURN_IF_ERROR(unfinished_logs.mark_superseded(record.log_id));
-  RWAL_RETURN_IF_ERROR(unfinished_logs.check_still_stopped(node.tls, request.assumed_stopped));
-  for (auto& [log_id, old_log] : old_logs) {
-    add_supersession(record, {log_id, record.log_id, config.log_name});
-    RWAL_RETURN_IF_ERROR(old_log.mark_superseded(record.log_id, state.archived.batch_index));
-    if (log_id == current.record.log_id) current.revision = old_log.get_revision();
-  }
-  // A pair with another etcd may have started before the archive had the marks.
-  if (const Result<Epoch> epoch = archive ? check_logs_stopped(old_logs, log.state, node, request) : Epoch{};
-      !epoch)
-    return make_marked_log_error(epoch.error());
-  if (archive) {
-    RWAL_RETURN_IF_ERROR(write_archive_marker(
-        *archive, {.log_id = record.log_id,
-                   .parent = ParentLog{source_id, state.archived, "", state.get_archive_view()},
-                   .log_name = config.log_name,
-                   .needs_completion = true,
-                   .addresses = list_configured_addresses(config),
-                   .shared_lsn = state.end.lsn}));
-  }
-  const uint64_t segment_bytes = log.identity.segment_bytes;
-  RWAL_RETURN_IF_ERROR(
-      rewrite_stored_log(*files, {record.log_id, segment_bytes, source_id}, config.log_budget, state));
+  RWAL_RETURN_IF_ERROR(add_ended_branches(archive, source_id, state, record));
+  for (const LogId log_id : log_ids) add_supersession(record, {log_id, record.log_id, config.log_name});
+  if (archive != nullptr) RWAL_RETURN_IF_ERROR(replace_damaged_objects(*archive, log, plan.uploads));
+
   std::vector<ControlRecord> records(removals.records.begin(), removals.records.end());
   if (overrides_archive) records.emplace_back(ArchiveOverrideRecord{true, "rwal recover --abandon-archive"});
-  const LogId replaced_id = current.record.log_id != log.identity.log_id ? current.record.log_id : LogId{};
-  RWAL_RETURN_IF_ERROR(
-      record_replaced_branch(*files, record.log_id, config.log_budget, state, replaced_id, records));
-  // Nodes can start as soon as the record matches the directory.
-  RWAL_RETURN_IF_ERROR(replace_record(etcd, current.revision, record));
-  if (archive) RWAL_RETURN_IF_ERROR(write_completion_mark(*archive, record.log_id));
-  RWAL_RETURN_IF_ERROR(repair_identity(*files, {record.log_id, segment_bytes}));
-  return ContinuedLog{record.log_id, state.end.lsn + 1};
+  const std::optional<Batch> last_batch =
+      create_fork_batch(state, current.record.log_id != source_id ? current.record.log_id : LogId{}, records);
+  return create_branch(
+      host, archive,
+      {.initial_record = current,
+       .record = record,
+       .parent = {source_id, state.archived, "", state.get_archive_view()},
+       .last_lsn = state.end.lsn,
+       .successors = std::move(successors),
+       .sources = std::move(sources),
+       .write_store = [&] { return host.write_recovered_log(record.log_id, log, state, last_batch); }});
 }
 
 }  // namespace rwal

@@ -2,12 +2,12 @@
 
 #include <functional>
 
+#include "recovery/operations/log_host.h"
 #include "recovery/operations/log_setup.h"
 
 namespace rwal {
 
 struct RecoveryRequest {
-  std::string node;
   std::optional<uint64_t> accepted_lsn;
   std::vector<std::string> assumed_stopped;
   bool keeps_unverified = false;
@@ -17,9 +17,9 @@ struct RecoveryRequest {
   std::function<Result<void>(std::string_view)> report_plan;
 };
 
-/// Continues the log in the node's data directory under a new log_id. Changes nothing unless `accepted_lsn`
-/// is the last lsn that is kept.
-Result<ContinuedLog> recover_stored_log(const ClusterConfig& config, const RecoveryRequest& request);
+/// Continues the log of the host's node under a new log_id. Changes nothing unless `accepted_lsn` is the last
+/// lsn that is kept. `archive` may be null.
+Result<ContinuedLog> recover_stored_log(LogHost& host, ObjectStore* archive, const RecoveryRequest& request);
 
 /// Release 0.3 and earlier did not record whether a command has finished. Their successor `log_id` counts as
 /// an interrupted recovery if etcd's `record` names it, and it has this log_name and no object. One that only

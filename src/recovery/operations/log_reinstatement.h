@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/config.h"
+#include "recovery/operations/running_cluster.h"
 
 namespace rwal {
 
@@ -17,5 +17,10 @@ struct ReinstatedLog {
 
 /// Ends the successor of a superseded log, and cancels the marks that prevent that log from starting.
 Result<ReinstatedLog> reinstate_log(const ClusterConfig& config, const ReinstatementRequest& request);
+
+/// Likewise for a stopped catalog log, or one that it has superseded. That log then starts. `archive` may be
+/// null.
+Result<ReinstatedLog> reinstate_catalog_log(RunningCluster& cluster, const std::string& log_name,
+                                            ObjectStore* archive, const ReinstatementRequest& request);
 
 }  // namespace rwal

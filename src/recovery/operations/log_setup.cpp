@@ -125,8 +125,12 @@ Result<void> write_catalog_markers(ObjectStore& store, const std::string& cluste
   calls.reserve(logs.size());
   for (const CatalogLog& log : logs) {
     calls.push_back(pool.submit_call([&] {
-      return write_archive_marker(
+      const Result<void> result = write_archive_marker(
           store, {.log_id = log.log_id, .log_name = format_record_name(cluster_name, log.log_name)});
+      // The marker of a recovered or restored log also names its parent.
+      return !result && result.error().code == ErrorCode::kAlreadyExists
+                 ? check_archive_marker(store, log.log_id)
+                 : result;
     }));
   }
   for (auto& call : calls) RWAL_RETURN_IF_ERROR(call.get());

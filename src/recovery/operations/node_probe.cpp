@@ -14,7 +14,25 @@ namespace {
 
 constexpr std::chrono::seconds kProbeTimeout{2};
 
-/// Returns true only if every IP address of HOST:PORT answers with a reset, so no process listens there.
+Result<NodeStatus> query_status(const std::string& address, const std::optional<TlsOptions>& tls,
+                                const std::string& deny_list_file) {
+  RWAL_ASSIGN_OR_RETURN(
+      Client client,
+      Client::connect({.servers = {address}, .tls = tls, .deny_list_file = deny_list_file}, kProbeTimeout));
+  return extract_response<NodeStatus>(
+      AdminClient(std::move(client)).call_node(address, GetStatus{}, kProbeTimeout));
+}
+
+NodeProbe probe_node(const NodeAddress& target, const std::optional<TlsOptions>& tls,
+                     const std::string& deny_list_file) {
+  if (!refuses_connections(target.address))
+    return {target, query_status(target.address, tls, deny_list_file)};
+  return {target, make_error(ErrorCode::kUnavailable, "address={} refuses connections", target.address),
+          true};
+}
+
+}  // namespace
+
 bool refuses_connections(const std::string& address) {
   const auto [host, port] = split_address(address);
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
@@ -35,32 +53,19 @@ bool refuses_connections(const std::string& address) {
   return is_refused;
 }
 
-Result<NodeStatus> query_status(const std::string& address, const std::optional<TlsOptions>& tls,
-                                const std::string& deny_list_file) {
-  RWAL_ASSIGN_OR_RETURN(
-      Client client,
-      Client::connect({.servers = {address}, .tls = tls, .deny_list_file = deny_list_file}, kProbeTimeout));
-  return extract_response<NodeStatus>(
-      AdminClient(std::move(client)).call_node(address, GetStatus{}, kProbeTimeout));
-}
-
-NodeProbe probe_node(const NodeAddress& target, const std::optional<TlsOptions>& tls,
-                     const std::string& deny_list_file) {
-  if (!refuses_connections(target.address))
-    return {target, query_status(target.address, tls, deny_list_file)};
-  return {target, make_error(ErrorCode::kUnavailable, "address={} refuses connections", target.address),
-          true};
-}
-
-}  // namespace
-
 std::vector<NodeProbe> probe_nodes(const std::vector<NodeAddress>& targets,
                                    const std::optional<TlsOptions>& tls, const std::string& deny_list_file) {
+  return run_probes(targets,
+                    [&](const NodeAddress& target) { return probe_node(target, tls, deny_list_file); });
+}
+
+std::vector<NodeProbe> run_probes(const std::vector<NodeAddress>& targets,
+                                  const std::function<NodeProbe(const NodeAddress&)>& probe_target) {
   std::vector<std::future<NodeProbe>> calls;
   WorkerPool pool("rwal-probe", targets.size());
   calls.reserve(targets.size());
   for (const NodeAddress& target : targets)
-    calls.push_back(pool.submit_call([&] { return probe_node(target, tls, deny_list_file); }));
+    calls.push_back(pool.submit_call([&] { return probe_target(target); }));
   std::vector<NodeProbe> probes;
   std::ranges::transform(calls, std::back_inserter(probes), [](auto& call) { return call.get(); });
   return probes;

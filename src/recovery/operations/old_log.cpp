@@ -77,6 +77,14 @@ AddressMap list_configured_addresses(const ClusterConfig& config) {
   return addresses;
 }
 
+StopPolicy create_initial_stop_policy(const ClusterConfig& config, const std::optional<TlsOptions>& tls,
+                                      std::vector<std::string> assumed_stopped) {
+  return {[&config, tls](LogId /*log_id*/, const std::vector<NodeAddress>& targets) {
+            return probe_nodes(targets, tls, config.deny_list_file);
+          },
+          std::move(assumed_stopped)};
+}
+
 Result<void> validate_assumed_nodes(const std::vector<std::string>& assumed_stopped,
                                     const std::set<std::string>& nodes) {
   for (const std::string& node : assumed_stopped) {
@@ -106,17 +114,15 @@ Result<OldLog> OldLog::reopen() const {
 }
 
 Result<void> OldLog::read_archive_state(ObjectStore& archive, bool is_successor) {
-  RWAL_ASSIGN_OR_RETURN(const auto markers, list_archive_markers(archive));
-  if (const auto marker = std::ranges::find(markers, log_id_, &ArchiveMarker::log_id);
-      marker != markers.end())
-    marker_ = *marker;
-  // Its nodes answer with their initial log, so they would count as stopped while it runs.
-  if (marker_ && parse_record_name(marker_->log_name)) {
+  RWAL_ASSIGN_OR_RETURN(marker_, find_archive_marker(archive, log_id_));
+  // The probe of one kind of log would count the other kind as stopped while it runs.
+  const auto catalog_name = marker_ ? parse_record_name(marker_->log_name) : std::nullopt;
+  if (marker_ && catalog_name != parse_record_name(config_.log_name)) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "log_id={:016x} is the catalog log {}, which cannot be replaced in place; `rwal restore "
-        "--source` makes an independent copy",
-        log_id_, marker_->log_name);
+        "log_id={:016x} is the log {}, which cannot be replaced in place under another name; pass {}, "
+        "or make an independent copy with `rwal restore --source`",
+        log_id_, marker_->log_name, catalog_name ? fmt::format("--log {}", *catalog_name) : "no --log");
   }
   RWAL_ASSIGN_OR_RETURN(const bool is_created, marker_ ? is_log_created(archive, *marker_)
                                                        : has_creation_evidence(archive, log_id_));
@@ -135,20 +141,31 @@ Result<void> OldLog::read_archive_state(ObjectStore& archive, bool is_successor)
   return {};
 }
 
+Result<RecordMap> OldLog::list_records(const std::set<std::string>& log_names) const {
+  // The record of a catalog log has no other name than those in its marker and in the catalog.
+  if (!parse_record_name(config_.log_name)) {
+    // etcd's user may have access to single keys only.
+    Result<RecordMap> records = etcd_.list_records();
+    if (records || records.error().code != ErrorCode::kPermissionDenied) return records;
+  }
+  RecordMap records;
+  for (const std::string& log_name : log_names) {
+    const Result<MetadataReply> reply =
+        etcd_.execute_operations(std::array{RecordOperation{log_name}}).front();
+    if (reply || reply.error().code != ErrorCode::kNotFound) records[log_name] = reply;
+  }
+  return records;
+}
+
 Result<void> OldLog::read_records() {
   std::set<std::string> log_names{config_.log_name};
   if (marker_ && !marker_->log_name.empty()) log_names.insert(marker_->log_name);
-  Result<RecordMap> records = etcd_.list_records();
-  // etcd's user may have access to single keys only.
-  if (!records && records.error().code == ErrorCode::kPermissionDenied) {
-    records = RecordMap{};
-    for (const std::string& log_name : log_names) {
-      EtcdStore store = etcd_.open_log(log_name);
-      RWAL_ASSIGN_OR_RETURN((*records)[log_name], read_record_if_present(store));
-    }
-  }
-  RWAL_RETURN_IF_ERROR(records);
-  for (const auto& [log_name, reply] : *records) {
+  if (parse_record_name(config_.log_name))
+    log_names.insert(format_superseded_record_name(config_.get_cluster_name(), log_id_));
+  RWAL_ASSIGN_OR_RETURN(const RecordMap records, list_records(log_names));
+  for (const auto& [log_name, reply] : records) {
+    // It may name members that no other source does, and would not get the mark.
+    if (log_names.contains(log_name)) RWAL_RETURN_IF_ERROR(reply);
     if (reply && reply->record.log_id == log_id_) records_[log_name] = *reply;
     if (const Supersession* supersession = reply ? reply->record.find_supersession(log_id_) : nullptr;
         supersession != nullptr && !supersession_)
@@ -196,13 +213,11 @@ std::set<std::string> OldLog::list_nodes(const LogState& state) const {
   return names;
 }
 
-Result<Epoch> OldLog::check_stopped(const LogState& state, const std::optional<TlsOptions>& tls,
-                                    bool probes_configured_nodes,
-                                    const std::vector<std::string>& assumed_stopped) const {
+Result<Epoch> OldLog::check_stopped(const LogState& state, const StopPolicy& policy) const {
   const KnownNodes recorded = list_known_nodes(log_id_, state, records_, initial_addresses_, config_);
   auto addresses_by_node = recorded.addresses;
   for (const NodeConfig& node : config_.nodes) {
-    if (probes_configured_nodes || recorded.lacks_address(node.name))
+    if (policy.probes_configured_nodes || recorded.lacks_address(node.name))
       addresses_by_node[node.name].insert(node.address);
   }
   // An unfinished command may have created a record in another etcd, and nodes may have started.
@@ -214,13 +229,16 @@ Result<Epoch> OldLog::check_stopped(const LogState& state, const std::optional<T
   for (const auto& [node, addresses] : addresses_by_node) {
     for (const std::string& address : addresses) targets.push_back({node, address});
   }
-  std::vector<NodeProbe> probes = probe_nodes(targets, tls, config_.deny_list_file);
+  std::vector<NodeProbe> probes = policy.probe_nodes(log_id_, targets);
   // Release 0.1 recorded no addresses, and the configuration may be that of another site.
   std::erase_if(probes, [&](const NodeProbe& probe) {
     return (probes_marker_addresses || recorded.lacks_address(probe.target.node)) &&
            (!probe.status || probe.status->log_id != log_id_);
   });
-  RWAL_RETURN_IF_ERROR(check_old_nodes_stopped(log_id_, recorded.members, probes, assumed_stopped));
+  Result<void> stopped = check_old_nodes_stopped(log_id_, recorded.members, probes, policy.assumed_stopped);
+  if (!stopped && stopped.error().code == ErrorCode::kAlreadyExists && parse_record_name(config_.log_name))
+    stopped.error().message += ", or run `rwal log stop` on their cluster";
+  RWAL_RETURN_IF_ERROR(stopped);
   Epoch last_epoch;
   for (const auto& [target, status, refuses_connections] : probes) {
     if (status && status->log_id == log_id_ && status->last_stored_epoch)
@@ -261,6 +279,30 @@ Result<void> check_archive_mark(ObjectStore* archive, LogId log_id) {
   RWAL_ASSIGN_OR_RETURN(const auto supersession, read_supersession(*archive, log_id));
   if (supersession) return make_error(convert_to_error(describe_supersession("the archive", *supersession)));
   return {};
+}
+
+Result<void> check_rebuilt_record(const ClusterConfig& config, ObjectStore* archive, bool was_archived,
+                                  EpochRecord& record) {
+  if (archive == nullptr) return {};
+  // An empty mount point has no mark either.
+  Result<void> status = check_archive_marker(*archive, record.log_id);
+  if (!status && status.error().code == ErrorCode::kLogMismatch && !was_archived) return {};
+  if (status) {
+    status = check_archive_mark(archive, record.log_id);
+    if (!status && status.error().code == ErrorCode::kLogMismatch) return status;
+  }
+  if (status) status = set_related_branches(*archive, record);
+  if (status) return {};
+  if (config.allow_start_without_archive) {
+    fmt::print(stderr, "warning: log_id={:016x} is not checked against the archive: {}\n", record.log_id,
+               status.error().message);
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the archive cannot be read, so a restore may have replaced log_id={:016x}; repair the archive "
+      "or, if the log was never restored, pass --set allow_start_without_archive=true: {}",
+      record.log_id, status.error().message);
 }
 
 Result<void> set_related_branches(ObjectStore& archive, EpochRecord& record) {

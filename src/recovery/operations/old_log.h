@@ -4,9 +4,23 @@
 
 #include "archive/format/archive_marker.h"
 #include "metadata/etcd_store.h"
+#include "recovery/node_survey.h"
 #include "replica/log/log_state.h"
 
 namespace rwal {
+
+/// How a command finds out that an old log is stopped.
+struct StopPolicy {
+  std::function<std::vector<NodeProbe>(LogId, const std::vector<NodeAddress>&)> probe_nodes;
+  std::vector<std::string> assumed_stopped;
+  bool validates_assumed_nodes = true;
+  /// A refusal at a configured address does not show that the node is stopped at its recorded one.
+  bool probes_configured_nodes = false;
+};
+
+/// For an initial log. `config` must outlive the result.
+StopPolicy create_initial_stop_policy(const ClusterConfig& config, const std::optional<TlsOptions>& tls,
+                                      std::vector<std::string> assumed_stopped);
 
 Result<void> validate_assumed_nodes(const std::vector<std::string>& assumed_stopped,
                                     const std::set<std::string>& nodes);
@@ -29,12 +43,9 @@ class OldLog {
   /// Returns the configured nodes, and those that the record and `state` name.
   [[nodiscard]] std::set<std::string> list_nodes(const LogState& state) const;
 
-  /// Probes, with the certificate of `tls`, the nodes that the record and `state` name. Also probes a node's
-  /// configured address if none is recorded, or if `probes_configured_nodes`; a refusal there does not show
-  /// that the node is stopped. Returns the highest epoch on the disk of a node that answered.
-  [[nodiscard]] Result<Epoch> check_stopped(const LogState& state, const std::optional<TlsOptions>& tls,
-                                            bool probes_configured_nodes,
-                                            const std::vector<std::string>& assumed_stopped) const;
+  /// Probes the nodes that the record and `state` name, and a node's configured address if none is recorded.
+  /// Returns the highest epoch on the disk of a node that answered.
+  [[nodiscard]] Result<Epoch> check_stopped(const LogState& state, const StopPolicy& policy) const;
 
   /// Marks the record and the archive. Fails if either has changed since `open`: a pair may have started, or
   /// another command may have created a successor.
@@ -64,6 +75,7 @@ class OldLog {
   [[nodiscard]] Result<OldLog> open_successor(LogId log_id) const;
   Result<void> read_archive_state(ObjectStore& archive, bool is_successor);
   Result<void> read_records();
+  [[nodiscard]] Result<RecordMap> list_records(const std::set<std::string>& log_names) const;
 
   const ClusterConfig& config_;
   EtcdStore& etcd_;
@@ -83,8 +95,15 @@ class OldLog {
 /// Returns the value of `ArchiveMarker::addresses` for a new log.
 AddressMap list_configured_addresses(const ClusterConfig& config);
 
-/// Fails with kLogMismatch if `archive`, which may be null, marks the log as superseded.
+/// Fails with kLogMismatch if `archive`, which may be null, marks the log as superseded. The caller must
+/// exclude a missing mount.
 Result<void> check_archive_mark(ObjectStore* archive, LogId log_id);
+
+/// Prepares the `record` that `rwal etcd rebuild` is about to write. Fails if `archive`, which may be null,
+/// marks its log as superseded, or cannot show that it does not. `allow_start_without_archive` turns the
+/// latter into a warning. A store without the log's marker is new unless the log `was_archived`.
+Result<void> check_rebuilt_record(const ClusterConfig& config, ObjectStore* archive, bool was_archived,
+                                  EpochRecord& record);
 
 /// If `archive` has ever marked the log of `record` as superseded, sets its `related_branches`.
 Result<void> set_related_branches(ObjectStore& archive, EpochRecord& record);

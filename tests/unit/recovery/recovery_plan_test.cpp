@@ -41,7 +41,8 @@ class RecoveryPlanTest : public testing::Test {
   }
 
   void expect_plan(const RecoveryOptions& options, uint64_t expected_lsn, const std::string& expected_text) {
-    const RecoveryPlan plan = plan_recovery(files_, read_stored_log(files_).value(), options).value();
+    const RecoveryPlan plan =
+        plan_recovery(DirectoryReplica(files_), read_stored_log(files_).value(), options).value();
     EXPECT_EQ(plan.state.end.lsn.value, expected_lsn);
     EXPECT_THAT(plan.report, HasSubstr(expected_text));
   }
@@ -51,8 +52,8 @@ class RecoveryPlanTest : public testing::Test {
 };
 
 TEST_F(RecoveryPlanTest, RecordAloneDoesNotVerifyTailOfItsActiveEpoch) {
-  EXPECT_TRUE(
-      plan_recovery(files_, read_stored_log(files_).value(), {create_record(1)})->has_unverified_commits);
+  EXPECT_TRUE(plan_recovery(DirectoryReplica(files_), read_stored_log(files_).value(), {create_record(1)})
+                  ->has_unverified_commits);
   expect_plan({create_record(1)}, 1, "unverified: lsn=2 to lsn=4");
   expect_plan({.record = create_record(1), .keeps_unverified = true}, 4, "after lsn=4,");
 }
@@ -86,10 +87,10 @@ TEST_F(RecoveryPlanTest, DetectsBackupFromBetweenReservationAndActivation) {
 TEST_F(RecoveryPlanTest, RelatesRecordOfAncestorByLineage) {
   StoredLog log = read_stored_log(files_).value();
   log.state.lineage.branches = {{LogId{5}, Lsn{1}}};
-  const RecoveryPlan plan = plan_recovery(files_, log, {EpochRecord{LogId{5}}}).value();
+  const RecoveryPlan plan = plan_recovery(DirectoryReplica(files_), log, {EpochRecord{LogId{5}}}).value();
   EXPECT_THAT(plan.report, HasSubstr("they share the commits through lsn=1"));
-  ASSERT_TRUE(record_replaced_branch(files_, kOriginalLogId, kMiB, log.state, LogId{5}));
-  EXPECT_EQ(read_stored_log(files_)->end, log.end);
+  EXPECT_FALSE(create_fork_batch(log.state, LogId{5}));
+  EXPECT_TRUE(create_fork_batch(log.state, LogId{6}));
 }
 
 TEST_F(RecoveryPlanTest, DetectsStaleRecordFromAnotherNode) {
@@ -117,7 +118,7 @@ TEST_F(RecoveryPlanTest, HasAPlanIfNoArchivedBranchMatchesTheNode) {
   log.state.archived = log.committed_end;
   const RecoveryOptions options{create_record(1), &archive, /*keeps_unverified=*/true};
   ASSERT_TRUE(write_fork_mark(archive, kOriginalLogId, BatchIndex{2}));
-  const RecoveryPlan plan = plan_recovery(files_, log, options).value();
+  const RecoveryPlan plan = plan_recovery(DirectoryReplica(files_), log, options).value();
   EXPECT_THAT(plan.report, HasSubstr("no readable branch matches this node"));
   EXPECT_EQ(plan.state.end, log.end);
 }
@@ -166,7 +167,7 @@ TEST_F(RecoveryPlanTest, KeepsWholeLogAndWarnsIfAnObjectIsUnreadableOrCold) {
     expect_plan(options, 4, "warning: the archive is partly unreadable");
   }
   archive.error = outage;
-  EXPECT_FALSE(plan_recovery(files_, read_stored_log(files_).value(), options));
+  EXPECT_FALSE(plan_recovery(DirectoryReplica(files_), read_stored_log(files_).value(), options));
 }
 
 TEST_F(RecoveryPlanTest, ReportsTheRemovalsInTheDirectory) {
