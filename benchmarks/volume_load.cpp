@@ -141,6 +141,8 @@ class VolumeLoadCommand : public Command {
     options.add_option("directory", directory_, "A new data directory").set_required();
     options.add_option("--logs", log_count_, "The number of logs");
     options.add_option("--rate", rate_, "Commits per second, spread by Zipf");
+    options.add_option("--zipf-exponent", zipf_exponent_, "0 spreads --rate evenly");
+    options.add_option("--stall-duration", stall_duration_, "The disk pauses this long once a second");
     options.add_option("--hot-log-rate", hot_rate_, "Further commits per second on the coldest log");
     options.add_flag("--bulk-log", has_bulk_log_,
                      "Add a log that writes as much as its grant allows; its latency is not counted");
@@ -190,7 +192,7 @@ class VolumeLoadCommand : public Command {
     std::vector<double> rates(log_count_);
     double weight_sum = 0;
     for (size_t index = 0; index < log_count_; ++index)
-      weight_sum += rates[index] = 1.0 / static_cast<double>(index + 1);
+      weight_sum += rates[index] = std::pow(static_cast<double>(index + 1), -zipf_exponent_);
     for (double& rate : rates) rate *= rate_ / weight_sum;
     rates.back() += hot_rate_;
     for (LoadedLog& log : logs_) log.checkpoint_time = Duration(random() % Duration(2s).count());
@@ -202,6 +204,10 @@ class VolumeLoadCommand : public Command {
         logs_[draw_log(random)].unsealed_times.push_back(arrival_time);
       if (has_bulk_log_) add_bulk_commits(device.now);
       for (StoreHandle handle = 0; handle < logs_.size(); ++handle) seal_batches(handle, device.now);
+      if (device.now >= stall_time_) {
+        stall_time_ += 1s;
+        device.now += stall_duration_;
+      }
       if (growth_pace_ == GrowthPace::kFast || device.now >= slow_growth_time_) {
         slow_growth_time_ = device.now + 200ms;
         RWAL_RETURN_IF_ERROR(volume_->grow_file());
@@ -304,7 +310,10 @@ class VolumeLoadCommand : public Command {
   std::string directory_;
   uint64_t log_count_ = 250;
   double rate_ = 87'500;
+  double zipf_exponent_ = 1;
   double hot_rate_ = 0;
+  Duration stall_duration_{};
+  Duration stall_time_{};
   bool has_bulk_log_ = false;
   uint64_t max_flush_bytes_ = 2 * kMiB;
   Duration duration_ = 30s;

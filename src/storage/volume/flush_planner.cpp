@@ -84,6 +84,14 @@ void Volume::FlushPlanner::add_turns() {
   std::vector<StoreSession*> large_sessions;
   std::vector<StoreSession*> background_sessions;
   uint64_t backlog_bytes = 0;
+  uint64_t urgent_bytes = 0;
+  for (const StoreSession* session : volume_.queue_)
+    urgent_bytes += session->pending_urgent_count > 0 ? session->pending_bytes : 0;
+  // Write-backs keep up with the journal, except during a burst. They must overtake it before a blocking
+  // checkpoint is due.
+  write_back_ratio_ = std::max<uint64_t>(
+      volume_.shares_.record_demand(urgent_bytes) ? 0 : 1,
+      subtract_saturating(16 * volume_.journal_.get_used_bytes() / layout_.journal_bytes, 6));
   for (StoreSession* session : volume_.queue_) {
     if (defers_background && session->pending_urgent_count == 0) {
       background_sessions.push_back(session);
@@ -144,19 +152,12 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
   if (turn.has_commits) volume_.append_flush_number_ = flush_number_;
   if (turn.has_commits && session.pending_urgent_count > 0)
     volume_.shares_.charge_turn(session.number, turn.batch_bytes, session.charged_bytes);
-  const bool is_write_back_due = holds_journal(store) || store.journaled_bytes.size() + turn.batch_bytes >=
-                                                             layout_.get_write_back_bytes();
   if (turn.snapshot != nullptr || turn.truncation != nullptr || turn.discards_tail ||
-      turn.batch_bytes >= std::min(volume_.options_.min_direct_bytes, max_record_bytes_ / 2) ||
-      (is_write_back_due && charge_write_back(store))) {
+      select_direct_write(store, turn.batch_bytes)) {
     builder_.write_runs(session.number, store, batches_, session.is_last_chunk_damaged());
   } else {
     for (const Batch* batch : batches_) builder_.add_batch(session.number, store, *batch);
-    // Write-backs must keep up with the journal, and overtake it before a blocking checkpoint is due.
-    write_back_share_ +=
-        turn.batch_bytes *
-        std::max<uint64_t>(
-            1, subtract_saturating(16 * volume_.journal_.get_used_bytes() / layout_.journal_bytes, 6));
+    write_back_share_ += turn.batch_bytes * write_back_ratio_;
   }
   if (turn.snapshot != nullptr) add_snapshot(session.number, *turn.snapshot);
   if (turn.truncation != nullptr) builder_.add_record(session.number, TruncateStore{turn.truncation->end});
@@ -164,6 +165,19 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
   session.turn_flush_number = flush_number_;
   turns_.push_back(turn);
   has_work_ = true;
+}
+
+bool Volume::FlushPlanner::select_direct_write(const StoreState& store, uint64_t batch_bytes) {
+  const uint64_t write_back_bytes = layout_.get_write_back_bytes();
+  const bool is_large = batch_bytes >= volume_.options_.min_direct_bytes;
+  // A direct write includes the write-back. After a pause every store is large, and cannot wait for all
+  // those.
+  if (batch_bytes >= std::min(write_back_bytes, max_record_bytes_ / 2) ||
+      (is_large && store.journaled_bytes.size() <= batch_bytes / 2))
+    return true;
+  return (is_large || holds_journal(store) ||
+          store.journaled_bytes.size() + batch_bytes >= write_back_bytes) &&
+         charge_write_back(store);
 }
 
 Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& session, uint64_t max_bytes) {

@@ -38,6 +38,8 @@ class Volume::FlushPlanner {
   void add_background_turns(std::span<StoreSession* const> sessions, uint64_t max_bytes);
   /// Takes batches up to `max_bytes`, but at least one.
   void add_turn(StoreSession& session, uint64_t max_bytes);
+  /// Returns false if the batches go to the journal.
+  bool select_direct_write(const StoreState& store, uint64_t batch_bytes);
   /// Also sets `batches_`.
   Turn select_commands(StoreSession& session, uint64_t max_bytes);
   /// The same turn takes `snapshot_count` extents for a snapshot.
@@ -64,6 +66,7 @@ class Volume::FlushPlanner {
   FlushBuilder builder_;
   uint64_t write_back_share_;  ///< No write-back starts once `write_back_bytes_` has reached it.
   uint64_t write_back_bytes_ = 0;
+  uint64_t write_back_ratio_ = 0;  ///< What each journaled byte adds to that share.
   bool has_work_ = false;
   size_t change_count_ = 0;
   std::vector<Turn> turns_;

@@ -316,6 +316,20 @@ TEST_F(VolumeSpaceTest, BesideCommitsItTrimsReleasedSpaceAndGrowsFastOnlyForReta
   }
 }
 
+TEST_F(VolumeSpaceTest, ABurstInManyLogsDoesNotWaitForTheirWriteBacks) {
+  options.extent_bytes = 128 * kKiB;
+  options.journal_bytes = 8 * kMiB;
+  open_logs(20);
+  for (int count = 0; count < 20; ++count) {
+    for (const auto& [id, log] : logs) append_batch(id, 3'000);
+    ASSERT_TRUE(flush_all());
+  }
+  for (const auto& [id, log] : logs) append_batch(id, 20'000);
+  ASSERT_TRUE(flush_once(512 * kKiB));
+  for (const auto& [id, log] : logs) EXPECT_EQ(log.versions.size(), 1) << id;
+  expect_power_loss_recovery();
+}
+
 TEST_F(VolumeSpaceTest, OtherFilesReduceTheBudget) {
   open_logs(2);
   volume->limit_file(16 * kMiB);
