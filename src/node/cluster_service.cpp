@@ -164,6 +164,12 @@ Result<void> ClusterService::start_call(const Call& call, const CreateLogs& requ
 }
 
 Result<void> ClusterService::start_call(const Call& call, const GetNodeSummary& request) {
+  if (request.is_traffic_report) {
+    if (!call.sender.has_role(AccessRole::kNode))
+      RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
+    finish_call(call, NodeSummary{.node = context_.options.node, .traffic = create_traffic_report(context_)});
+    return {};
+  }
   if (request.requires_all_logs || (request.includes_catalog && context_.catalog->generation > 0))
     RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
   summarizer_.request_summary(

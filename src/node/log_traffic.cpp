@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <utility>
 
 namespace rwal {
 namespace {
@@ -21,14 +22,26 @@ Duration get_bucket_end(size_t index) {
   return static_cast<int64_t>((index - 4 * shift + 1) << shift) * kLatencyUnit;
 }
 
+void add_totals(TrafficTotals& sum, const TrafficTotals& totals) {
+  sum.byte_count += totals.byte_count;
+  sum.batch_count += totals.batch_count;
+  sum.latency_sum += totals.latency_sum;
+}
+
 }  // namespace
 
 void LogTraffic::record_batch(TimePoint now, uint64_t byte_count, uint64_t commit_count, Duration latency) {
   const int64_t index = now.time_since_epoch() / kWindowLength;
   Window& window = windows_.at(index % 2);
-  if (window.index != index) window = {index};
-  window.byte_count += byte_count;
+  if (window.index != index) add_totals(earlier_totals_, std::exchange(window, {index}).totals);
+  add_totals(window.totals, {byte_count, 1, latency});
   window.commit_counts.at(std::min(get_bucket_index(latency), kBucketCount - 1)) += commit_count;
+}
+
+TrafficTotals LogTraffic::get_totals() const {
+  TrafficTotals totals = earlier_totals_;
+  for (const Window& window : windows_) add_totals(totals, window.totals);
+  return totals;
 }
 
 LogTraffic::Summary LogTraffic::summarize_traffic(TimePoint now) const {
@@ -36,7 +49,7 @@ LogTraffic::Summary LogTraffic::summarize_traffic(TimePoint now) const {
   Window total;
   for (const Window& window : windows_) {
     if (window.index < first_index) continue;
-    total.byte_count += window.byte_count;
+    add_totals(total.totals, window.totals);
     std::ranges::transform(total.commit_counts, window.commit_counts, total.commit_counts.begin(),
                            std::plus());
   }
@@ -47,7 +60,7 @@ LogTraffic::Summary LogTraffic::summarize_traffic(TimePoint now) const {
   for (uint64_t count = total.commit_counts[0]; 100 * count < 99 * commit_count;)
     count += total.commit_counts.at(++index);
   const double seconds = to_seconds(now.time_since_epoch() - first_index * kWindowLength);
-  return {static_cast<double>(commit_count) / seconds, static_cast<double>(total.byte_count) / seconds,
+  return {static_cast<double>(commit_count) / seconds, static_cast<double>(total.totals.byte_count) / seconds,
           get_bucket_end(index)};
 }
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "base/types.h"
+#include "protocol/traffic_report.h"
 
 namespace rwal {
 
@@ -18,6 +18,7 @@ class LogTraffic {
 
   void record_batch(TimePoint now, uint64_t byte_count, uint64_t commit_count, Duration latency);
   [[nodiscard]] Summary summarize_traffic(TimePoint now) const;
+  [[nodiscard]] TrafficTotals get_totals() const;
 
  private:
   static constexpr Duration kWindowLength = std::chrono::seconds(5);
@@ -26,11 +27,12 @@ class LogTraffic {
 
   struct Window {
     int64_t index = -1;  ///< It starts at this multiple of `kWindowLength`.
-    uint64_t byte_count = 0;
+    TrafficTotals totals;
     std::array<uint32_t, kBucketCount> commit_counts{};
   };
 
   std::array<Window, 2> windows_;
+  TrafficTotals earlier_totals_;  ///< Of the windows that have been replaced.
 };
 
 }  // namespace rwal

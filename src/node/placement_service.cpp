@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "placement/role_planner.h"
+
 namespace rwal {
 namespace {
 
@@ -19,6 +21,7 @@ void PlacementService::handle_catalog() {
     if (log.move && log.move->target == context_.options.node) incoming_logs_[log_name] = log.log_id;
   }
   evaluation_time_ = context_.now;
+  if (roles_.handle_catalog()) role_time_ = context_.now;
 }
 
 void PlacementService::advance() {
@@ -31,29 +34,23 @@ void PlacementService::advance() {
     role_time_ = context_.now + kPlacementInterval;
     roles_.restore_roles();
   }
-  std::optional<ControllerInput> input = observe_nodes();
-  // A node that is cut off must not replace all the others, nor change a catalog that may be an old one.
+  CatalogChange controller_step = create_controller_step();
+  // A node that is cut off must not change a catalog that may be an old one.
   if (!tracker_.has_quorum()) return;
-  if (!is_elected(*input)) input.reset();
   std::map<std::string, LogId> finished_logs = list_synchronized_targets();
-  const bool is_planned =
-      std::exchange(planned_input_, input) == input && planned_generation_ == context_.catalog->generation;
   std::vector<LogId> deleted_ids = list_applied_tombstones();
-  if (finished_logs.empty() && deleted_ids.empty() && (!input || is_planned)) return;
+  if (finished_logs.empty() && deleted_ids.empty() && !controller_step) return;
 
-  planned_generation_ = context_.catalog->generation;
   is_change_pending_ = true;
   const auto change = [node = context_.options.node, finished_logs = std::move(finished_logs),
-                       deleted_ids = std::move(deleted_ids), input,
-                       known_nodes = context_.catalog->nodes](Catalog& catalog) -> Result<void> {
+                       deleted_ids = std::move(deleted_ids),
+                       controller_step = std::move(controller_step)](Catalog& catalog) -> Result<void> {
     for (const auto& [log_name, log_id] : finished_logs) {
       const auto log = catalog.logs.find(log_name);
       if (log != catalog.logs.end() && log->second.log_id == log_id) finish_move(log->second, node);
     }
     acknowledge_tombstones(catalog, node, deleted_ids);
-    // `input` says nothing about a node that was added meanwhile.
-    if (input && catalog.nodes == known_nodes) plan_moves(catalog, *input);
-    return {};
+    return controller_step ? controller_step(catalog) : Result<void>();
   };
   tracker_.change_catalog(change, [this](const Result<void>& result) {
     is_change_pending_ = false;
@@ -61,6 +58,32 @@ void PlacementService::advance() {
     planned_input_.reset();
     evaluation_time_ = context_.now + kPlacementRetryDelay;
   });
+}
+
+CatalogChange PlacementService::create_controller_step() {
+  ControllerInput input = observe_nodes();
+  if (!is_elected(input) || !tracker_.has_quorum()) {
+    planned_input_.reset();
+    load_model_.reset();
+    traffic_.close_connections();
+    return {};
+  }
+  if (!load_model_) load_model_ = std::make_shared<LoadModel>();
+  std::optional<TrafficCollector::Reports> reports = traffic_.collect_reports();
+  const bool has_new_input = std::exchange(planned_input_, input) != input;
+  const uint64_t generation = context_.catalog->generation;
+  if (std::exchange(planned_generation_, generation) == generation && !has_new_input && !reports) return {};
+  return [model = load_model_, now = context_.now, input = std::move(input),
+          reports = std::make_shared<const std::optional<TrafficCollector::Reports>>(std::move(reports)),
+          known_nodes = context_.catalog->nodes](Catalog& catalog) -> Result<void> {
+    // `input` says nothing about a node that was added meanwhile.
+    if (catalog.nodes != known_nodes) return {};
+    if (*reports) model->record_reports(catalog, **reports, now);
+    const ClusterLoad& load = model->compute_load(catalog, now);
+    plan_roles(catalog, load, input.limits.unreachable_nodes);
+    plan_moves(catalog, input, load);
+    return {};
+  };
 }
 
 TimePoint PlacementService::get_next_deadline() const {

@@ -3,7 +3,9 @@
 #include "node/catalog_tracker.h"
 #include "node/replica_launcher.h"
 #include "node/role_balancer.h"
+#include "node/traffic_collector.h"
 #include "placement/controller.h"
+#include "placement/load_model.h"
 
 namespace rwal {
 
@@ -36,6 +38,8 @@ class PlacementService final : public NodeService {
     bool has_heartbeat = false;
   };
 
+  /// Returns the controller's part of a change of the catalog, or nothing if it has no new input.
+  CatalogChange create_controller_step();
   [[nodiscard]] bool is_elected(const ControllerInput& input) const;
   [[nodiscard]] std::map<std::string, LogId> list_synchronized_targets() const;
   [[nodiscard]] std::vector<LogId> list_applied_tombstones() const;
@@ -50,6 +54,9 @@ class PlacementService final : public NodeService {
   std::map<std::string, LogId> incoming_logs_;  ///< Those with a move to this node, by name.
   TimePoint evaluation_time_;
   bool is_change_pending_ = false;
+  TrafficCollector traffic_{context_};
+  /// Null unless this node is elected. Only the changes of the catalog use it, on their thread.
+  std::shared_ptr<LoadModel> load_model_;
   /// The arguments of the last run of the controller.
   std::optional<ControllerInput> planned_input_;
   uint64_t planned_generation_ = 0;

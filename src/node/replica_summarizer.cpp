@@ -5,6 +5,15 @@ namespace {
 
 constexpr size_t kSummariesPerRound = 8;
 
+NodeMeasurements collect_measurements(const NodeHealth& health) {
+  const DiskHealth disk = health.disk.get_health();
+  NodeMeasurements measurements{disk.flush_latency, std::max(disk.recurring_stall, disk.time_without_flush),
+                                health.network.scheduling_delay, health.network.is_overloaded};
+  for (const auto& [peer, link] : health.network.links)
+    measurements.links[peer] = {link.round_trip, link.stream_delay, link.loss.fraction};
+  return measurements;
+}
+
 }  // namespace
 
 void ReplicaSummarizer::advance() {
@@ -25,6 +34,7 @@ void ReplicaSummarizer::advance() {
   job.summary.rack = context_.options.rack;
   job.summary.catalog_generation = context_.catalog->generation;
   job.summary.node_budget = options_.node_budget;
+  job.summary.measurements = collect_measurements(context_.replicas.get_health());
   job.callback(std::move(job.summary));
   jobs_.pop_front();
 }
@@ -50,7 +60,8 @@ ReplicaSummary ReplicaSummarizer::summarize_replica(HostedReplica& hosted) {
           .is_initial_log = hosted.get_id() == kInitialReplicaId,
           .log_budget = status.log_budget,
           .fence_epoch = status.fence_epoch,
-          .last_stored_epoch = std::move(status.last_stored_epoch)};
+          .last_stored_epoch = std::move(status.last_stored_epoch),
+          .intake_bytes = status.intake_bytes};
 }
 
 }  // namespace rwal

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kMinStableDuration = std::chrono::seconds(10);
 constexpr Duration kMinRoleRetryDelay = std::chrono::seconds(1);
 constexpr Duration kMaxRoleDelay = std::chrono::minutes(10);
+constexpr Duration kReassignmentTimeout = std::chrono::minutes(1);
 constexpr size_t kMaxToleratedLogCount = 2;
 constexpr size_t kMaxRestorationsPerCall = 8;
 
@@ -19,7 +20,27 @@ void RoleBalancer::Delay::restart_delay(TimePoint now, Duration min_duration) {
   end_time = now + duration;
 }
 
+bool RoleBalancer::handle_catalog() {
+  const std::shared_ptr<const Catalog> previous = std::exchange(known_catalog_, context_.catalog);
+  if (!previous) return false;
+  bool has_new_pair = false;
+  auto before = previous->logs.begin();
+  for (const auto& [log_name, log] : known_catalog_->logs) {
+    while (before != previous->logs.end() && before->first < log_name) ++before;
+    if (before == previous->logs.end() || before->second.log_id != log.log_id || log.replicas.size() < 2 ||
+        before->second.replicas.size() < 2 ||
+        std::equal(log.replicas.begin(), log.replicas.begin() + 2, before->second.replicas.begin()) ||
+        !log.has_replica(context_.options.node))
+      continue;
+    reassignment_times_[log.log_id] = context_.now;
+    has_new_pair = true;
+  }
+  return has_new_pair;
+}
+
 void RoleBalancer::restore_roles() {
+  std::erase_if(reassignment_times_,
+                [&](const auto& entry) { return context_.now - entry.second > kReassignmentTimeout; });
   update_sessions();
   std::erase_if(retry_delays_,
                 [&](const auto& entry) { return context_.now - entry.second.end_time > kMaxRoleDelay; });
@@ -32,7 +53,7 @@ void RoleBalancer::restore_roles() {
   for (const auto& [hosted, log] : displaced) {
     const bool lacks_rack =
         !log->settings.primary_rack.empty() && log->settings.primary_rack != context_.options.rack;
-    if (!is_restoring_ && !lacks_rack) continue;
+    if (!is_restoring_ && !lacks_rack && !reassignment_times_.contains(log->log_id)) continue;
     Delay& delay = retry_delays_[log->log_id];
     if (context_.now < delay.end_time) continue;
     // The failover policy may know better, and then must not be overruled again and again.

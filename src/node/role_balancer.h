@@ -8,11 +8,13 @@ namespace rwal {
 ///
 /// Failovers and moves leave the roles wherever they were available. A restarted or new node would otherwise
 /// stay a spare of all its logs. A few displaced logs stay as they are, such as after `rwal switchover`,
-/// unless they have a `primary_rack`.
+/// unless they have a `primary_rack`, or the catalog has just changed their pair.
 class RoleBalancer {
  public:
   explicit RoleBalancer(const NodeContext& context) : context_(context) {}
 
+  /// Returns true if the catalog has a new preferred pair for a replica of this node.
+  bool handle_catalog();
   /// Call it periodically.
   void restore_roles();
 
@@ -39,6 +41,8 @@ class RoleBalancer {
   const NodeContext& context_;
   std::map<std::string, NodeSession> sessions_;
   std::map<LogId, Delay> retry_delays_;
+  std::shared_ptr<const Catalog> known_catalog_;
+  std::map<LogId, TimePoint> reassignment_times_;  ///< When the catalog changed the log's preferred pair.
   bool is_restoring_ = false;
 };
 

@@ -1,1 +1,1 @@
-rwal_add_library(placement PUBLIC rwal_config)
+rwal_add_library(placement PUBLIC rwal_config rwal_protocol)

@@ -29,7 +29,8 @@ struct LogSettings {
   friend bool operator==(const LogSettings&, const LogSettings&) = default;
 };
 
-enum class MoveReason : uint8_t { kReplacement, kDrain, kBalance };
+/// `kBackgroundBalance` evens out a healthy cluster, and moves no member of a busy log.
+enum class MoveReason : uint8_t { kReplacement, kDrain, kBalance, kBackgroundBalance };
 
 struct ReplicaMove {
   std::string source;  ///< Empty if the log only gains a replica.

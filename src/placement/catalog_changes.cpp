@@ -174,7 +174,7 @@ Result<void> set_node_state(Catalog& catalog, const std::string& name, NodeState
           "in fewer racks or exceeding its node_budget; add a node in rack={} first",
           log_name, name, node->second.rack);
     }
-    placer.count_move({name, *target});
+    placer.count_move(moved, {name, *target});
   }
   return {};
 }

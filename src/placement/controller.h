@@ -21,8 +21,8 @@ struct ControllerInput {
 };
 
 /// Cancels the moves that have lost their reason or their target, and starts new ones: first those that
-/// restore redundancy, then those of a drain, then those that balance the numbers of replicas.
-void plan_moves(Catalog& catalog, const ControllerInput& input);
+/// restore redundancy, then those of a drain, then those that balance traffic and replica counts.
+void plan_moves(Catalog& catalog, const ControllerInput& input, const ClusterLoad& load = {});
 
 /// Ends the move of `log` to `target`, if that is still its move. `target` takes the source's preferred role.
 void finish_move(CatalogLog& log, const std::string& target);

@@ -21,7 +21,8 @@ bool has_clearly_more_replicas(const auto& node, const auto& other) {
 
 }  // namespace
 
-ReplicaPlacer::ReplicaPlacer(const Catalog& catalog, PlacementLimits limits) : limits_(std::move(limits)) {
+ReplicaPlacer::ReplicaPlacer(const Catalog& catalog, PlacementLimits limits, const ClusterLoad& load)
+    : limits_(std::move(limits)) {
   for (const auto& [name, node] : catalog.nodes) {
     nodes_[name] = {.name = name,
                     .rack = node.rack,
@@ -30,6 +31,20 @@ ReplicaPlacer::ReplicaPlacer(const Catalog& catalog, PlacementLimits limits) : l
   }
   assign_groups();
   for (const auto& [log_name, log] : catalog.logs) count_log(find_nodes(log.list_final_replicas()));
+  count_heavy_logs(catalog, load);
+}
+
+void ReplicaPlacer::count_heavy_logs(const Catalog& catalog, const ClusterLoad& load) {
+  constexpr double kMinHeavyRate = 500'000;
+  for (const auto& [log_id, log] : load.logs) mean_rate_ += log.bytes_per_second;
+  mean_rate_ *=
+      static_cast<double>(kReplicaCount) / static_cast<double>(std::max<size_t>(active_node_count_, 1));
+  for (const auto& [log_name, log] : catalog.logs) {
+    const double rate = load.get_log_load(log.log_id).bytes_per_second;
+    if (rate < std::max(mean_rate_ / 100, kMinHeavyRate)) continue;
+    heavy_rates_[log.log_id] = rate;
+    for (NodeLoad* node : find_nodes(log.list_final_replicas())) node->heavy_rate += rate;
+  }
 }
 
 void ReplicaPlacer::assign_groups() {
@@ -122,26 +137,50 @@ ReplicaPlacer::NodeList ReplicaPlacer::assign_roles(NodeList nodes, const std::s
 std::optional<std::string> ReplicaPlacer::select_target(const CatalogLog& log,
                                                         const std::string& source) const {
   const size_t min_rack_count = rate_racks(log).first;
+  const bool is_heavy = get_heavy_rate(log) > 0;
+  std::map<std::string_view, std::pair<size_t, bool>> rack_ratings;
   const NodeLoad* best = nullptr;
-  std::tuple<std::pair<size_t, bool>, int64_t, size_t> best_rank;
+  std::tuple<std::pair<size_t, bool>, double, int64_t> best_rank;
+  const auto count_partners = [&](const NodeLoad& target) {
+    return std::ranges::count_if(log.replicas, [&](const std::string& other) {
+      return nodes_.contains(other) && target.shared_log_counts.contains(&nodes_.at(other));
+    });
+  };
   for (const auto& [name, node] : nodes_) {
     if (!accepts_replica(node) || !node.is_reachable || log.has_replica(name)) continue;
-    const size_t partner_count =
-        std::ranges::count_if(log.replicas, [&, &target = node](const std::string& other) {
-          return nodes_.contains(other) && target.shared_log_counts.contains(&nodes_.at(other));
-        });
-    const std::tuple rank(rate_racks(log, source, name), -static_cast<int64_t>(node.replica_count),
-                          partner_count);
-    if (std::get<0>(rank).first < min_rack_count || (best != nullptr && rank <= best_rank)) continue;
+    const auto [rating, is_new] = rack_ratings.try_emplace(node.rack);
+    if (is_new) rating->second = rate_racks(log, source, name);
+    const std::tuple rank(rating->second, is_heavy || is_filled_by_heavy_logs(node) ? -node.heavy_rate : 0,
+                          -static_cast<int64_t>(node.replica_count));
+    if (rating->second.first < min_rack_count ||
+        (best != nullptr &&
+         (rank < best_rank || (rank == best_rank && count_partners(node) <= count_partners(*best)))))
+      continue;
     best = &node;
     best_rank = rank;
   }
   return best != nullptr ? std::optional(best->name) : std::nullopt;
 }
 
-void ReplicaPlacer::count_move(const ReplicaMove& move) {
-  if (nodes_.contains(move.source)) --nodes_.at(move.source).replica_count;
+void ReplicaPlacer::count_move(const CatalogLog& log, const ReplicaMove& move) {
+  if (const auto source = nodes_.find(move.source); source != nodes_.end()) {
+    --source->second.replica_count;
+    source->second.heavy_rate -= get_heavy_rate(log);
+  }
   ++nodes_.at(move.target).replica_count;
+  nodes_.at(move.target).heavy_rate += get_heavy_rate(log);
+}
+
+double ReplicaPlacer::get_heavy_rate(const CatalogLog& log) const {
+  const auto rate = heavy_rates_.find(log.log_id);
+  return rate != heavy_rates_.end() ? rate->second : 0;
+}
+
+bool ReplicaPlacer::can_move(const CatalogLog& log, const std::string& source,
+                             const std::string& target) const {
+  const NodeLoad& node = nodes_.at(target);
+  return accepts_replica(node) && node.is_reachable && !log.has_replica(target) &&
+         rate_racks(log, source, target) >= rate_racks(log);
 }
 
 bool ReplicaPlacer::is_misplaced(const CatalogLog& log) const {
@@ -166,7 +205,8 @@ bool ReplicaPlacer::is_improvement(const CatalogLog& log, const std::string& sou
   const auto next = rate_racks(log, source, target);
   return next != current
              ? next > current
-             : nodes_.contains(source) && has_clearly_more_replicas(nodes_.at(source), nodes_.at(target));
+             : get_heavy_rate(log) == 0 && !is_filled_by_heavy_logs(nodes_.at(target)) &&
+                   nodes_.contains(source) && has_clearly_more_replicas(nodes_.at(source), nodes_.at(target));
 }
 
 std::pair<size_t, bool> ReplicaPlacer::rate_racks(const CatalogLog& log, const std::string& source,

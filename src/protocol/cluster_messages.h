@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/node_status.h"
+#include "protocol/traffic_report.h"
 
 // Requests that concern the whole cluster. Any node answers them, on a connection whose `ClientHello` has
 // `is_cluster_scope`. cluster_schema.h has their encoding.
@@ -145,6 +146,7 @@ struct LogLocations {
 struct GetNodeSummary {
   bool requires_all_logs = false;  ///< Fails unless the certificate is one for the whole cluster.
   bool includes_catalog = false;   ///< Likewise, if the node has a catalog.
+  bool is_traffic_report = false;  ///< Likewise. The answer has only `node` and `traffic`.
 };
 
 /// The few fields of a `NodeStatus` that a list of many logs shows.
@@ -170,6 +172,23 @@ struct ReplicaSummary {
   // For `rwal etcd rebuild`.
   Epoch fence_epoch;
   std::optional<ActiveEpoch> last_stored_epoch;
+  uint64_t intake_bytes = 0;
+};
+
+/// See `LinkHealth`.
+struct LinkMeasurements {
+  Duration round_trip{};
+  Duration stream_delay{};
+  double loss_fraction = 0;
+};
+
+/// The recent delays of a node's disk, CPU and links. See `DiskHealth` and `NetworkHealth`.
+struct NodeMeasurements {
+  Duration flush_latency{};
+  Duration stall_duration{};  ///< Of the pending flush or of recurring stalls.
+  Duration scheduling_delay{};
+  bool is_overloaded = false;
+  std::map<std::string, LinkMeasurements> links;  ///< By peer.
 };
 
 struct NodeSummary {
@@ -182,6 +201,8 @@ struct NodeSummary {
   // With `includes_catalog`.
   std::string encoded_catalog;      ///< The tagged `Catalog` of `catalog_generation`.
   uint64_t highest_generation = 0;  ///< That any node has reported to this one.
+  NodeMeasurements measurements;
+  TrafficReport traffic;  ///< With `is_traffic_report`.
 };
 
 }  // namespace rwal

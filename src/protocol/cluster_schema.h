@@ -27,13 +27,19 @@ RWAL_DEFINE_FIELDS(CheckHistories, (1, positions));
 RWAL_DEFINE_FIELDS(HistoriesChecked, (1, node), (2, log_ids));
 RWAL_DEFINE_FIELDS(LogLocations, (1, logs), (2, nodes), (3, catalog_generation), (4, racks),
                    (5, draining_nodes));
-RWAL_DEFINE_FIELDS(GetNodeSummary, (1, requires_all_logs), (2, includes_catalog));
+RWAL_DEFINE_FIELDS(GetNodeSummary, (1, requires_all_logs), (2, includes_catalog), (340, is_traffic_report));
 RWAL_DEFINE_FIELDS(ReplicaSummary, (1, log_name), (2, log_id), (3, role), (4, active), (5, commit_lsn),
                    (6, is_synchronized), (7, is_writable), (8, can_fail_over), (9, used_bytes),
                    (10, held_bytes), (11, confirmed_count), (12, commits_per_second), (13, bytes_per_second),
                    (14, p99_latency), (15, problems), (16, is_initial_log), (17, log_budget),
-                   (18, fence_epoch), (19, last_stored_epoch));
+                   (18, fence_epoch), (19, last_stored_epoch), (340, intake_bytes));
+RWAL_DEFINE_FIELDS(LinkMeasurements, (1, round_trip), (2, stream_delay), (3, loss_fraction));
+RWAL_DEFINE_FIELDS(NodeMeasurements, (1, flush_latency), (2, stall_duration), (3, scheduling_delay),
+                   (4, is_overloaded), (5, links));
+RWAL_DEFINE_FIELDS(TrafficTotals, (1, byte_count), (2, batch_count), (3, latency_sum));
+RWAL_DEFINE_FIELDS(TrafficReport, (1, time), (2, primaries));
 RWAL_DEFINE_FIELDS(NodeSummary, (1, node), (2, rack), (3, catalog_generation), (4, node_budget),
-                   (5, replicas), (6, used_bytes), (7, encoded_catalog), (8, highest_generation));
+                   (5, replicas), (6, used_bytes), (7, encoded_catalog), (8, highest_generation),
+                   (340, measurements), (341, traffic));
 
 }  // namespace rwal

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ctime>
 #include <limits>
 
 #include "base/names.h"
@@ -160,6 +161,31 @@ MetricFamily collect_refusals(std::map<ErrorCode, uint64_t> counts) {
   return family;
 }
 
+Families collect_measurements(const NodeMeasurements& node) {
+  MetricFamily round_trips{"rwal_link_round_trip_seconds", "Of the heartbeats to a peer.", MetricType::Gauge};
+  MetricFamily delays{"rwal_link_stream_delay_seconds", "The round trip of batches.", MetricType::Gauge};
+  MetricFamily losses{"rwal_link_loss_ratio", "Of the TCP segments to a peer.", MetricType::Gauge};
+  for (const auto& [peer, link] : node.links) {
+    const Labels labels{{"peer", peer}};
+    round_trips.metric.push_back(make_sample(to_seconds(link.round_trip), labels));
+    delays.metric.push_back(make_sample(to_seconds(link.stream_delay), labels));
+    losses.metric.push_back(make_sample(link.loss_fraction, labels));
+  }
+  return {round_trips,
+          delays,
+          losses,
+          make_gauge("rwal_disk_stall_seconds", "Of the pending flush, or of recurring stalls.",
+                     to_seconds(node.stall_duration)),
+          make_gauge("rwal_scheduling_delay_seconds", "The longest recent wait for a CPU.",
+                     to_seconds(node.scheduling_delay)),
+          make_gauge("rwal_thread_overloaded", "1 if a thread of the commit path is over two thirds busy.",
+                     node.is_overloaded),
+          {"rwal_cpu_seconds_total",
+           "The CPU time of this process.",
+           MetricType::Counter,
+           {make_sample(static_cast<double>(std::clock()) / CLOCKS_PER_SEC)}}};
+}
+
 /// A log has one series on each replica, and six more on its primary.
 Families collect_replicas(const NodeSummary& summary) {
   Families families{
@@ -248,6 +274,7 @@ std::string NodeMetrics::format_metrics(NodeStatus status, const NodeSummary& su
                   {collect_node_info(status), collect_consumers(status), collect_problems(status),
                    collect_certificates(status), collect_refusals(status.refusal_counts)});
   std::ranges::move(collect_engines(status), std::back_inserter(families));
+  std::ranges::move(collect_measurements(summary.measurements), std::back_inserter(families));
   const auto add_histogram = [&](const char* name, const char* help, const LockFreeHistogram& histogram,
                                  double divisor) {
     families.push_back({name, help, MetricType::Histogram, {histogram.collect_metric(divisor)}});

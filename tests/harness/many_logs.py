@@ -47,3 +47,15 @@ def append_to_log(deployment: Deployment, log_name: str, *records: str) -> None:
 
 def list_catalog_keys(deployment: Deployment) -> list[str]:
     return run_etcdctl(deployment, "get", "--prefix", "--keys-only", "/rwal/logs/default/").split()
+
+
+def add_node(deployment: Deployment, number: int, rack: str) -> None:
+    """Starts the node `n{number}` of a cluster with TLS, on the ports that `rwal dev` would give it."""
+    node, address = f"n{number}", f"127.0.0.1:{deployment.base_port + 2 * (number - 1)}"
+    deployment.run_executable("certs", "issue", f"--directory={deployment.config_path.with_name('certs')}",
+                              "--role=node", f"--name={node}", "--host=127.0.0.1")
+    settings = {"rack": rack, "address": address, "data_directory": node, "tls.ca_file": "certs/ca.crt",
+                "tls.certificate_file": f"certs/{node}.crt", "tls.key_file": f"certs/{node}.key"}
+    deployment.start_node(node, *(f"--set=nodes.{node}.{key}={value}" for key, value in settings.items()))
+    deployment.run_command("node", "add", f"--node={node}", f"--address={address}", f"--rack={rack}",
+                           "--timeout=60s")

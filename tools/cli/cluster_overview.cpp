@@ -33,12 +33,14 @@ bool survives_rack_loss(const SurveyedLog& log, const std::string& lost_rack, co
 
 void add_surveyed_node(const SurveyedNode& node, ClusterOverview& overview) {
   const char* reachable_state = node.is_draining ? "draining" : "active";
-  overview.nodes.push_back({.node = node.identity.node,
-                            .rack = node.rack,
-                            .address = node.identity.address,
-                            .state = node.summary ? reachable_state : "unreachable",
-                            .used_bytes = node.summary ? node.summary->used_bytes : 0,
-                            .node_budget = node.summary ? node.summary->node_budget : 0});
+  overview.nodes.push_back(
+      {.node = node.identity.node,
+       .rack = node.rack,
+       .address = node.identity.address,
+       .state = node.summary ? reachable_state : "unreachable",
+       .used_bytes = node.summary ? node.summary->used_bytes : 0,
+       .node_budget = node.summary ? node.summary->node_budget : 0,
+       .flush_latency = node.summary ? node.summary->measurements.flush_latency : Duration{}});
   if (!node.rack.empty()) overview.dependent_log_counts[node.rack] = 0;
   if (node.summary) return;
   add_to_problem_group({"unreachable: " + node.summary.error().message,
@@ -83,6 +85,23 @@ std::string format_problem_group(const ProblemGroup& group) {
   return fmt::format("- {}: {}\n  Action: {}\n", subject, group.example.description, group.example.action);
 }
 
+std::string format_latency_causes(const std::vector<LatencyCause>& causes) {
+  constexpr size_t kMaxCauseCount = 3;
+  std::string text;
+  for (const LatencyCause& cause : std::span(causes).first(std::min(causes.size(), kMaxCauseCount))) {
+    const std::string description =
+        fmt::format("slow commits, with a p99 of up to {}; cause {}: {}",
+                    format_optional_milliseconds(cause.p99_latency), cause.cause, cause.description);
+    text += format_problem_group({{description, cause.action},
+                                  cause.node.empty() ? std::set<std::string>() : std::set{cause.node},
+                                  cause.log_names});
+  }
+  if (causes.size() > kMaxCauseCount)
+    text += fmt::format("- {} more causes of slow commits are in the output of --json.\n",
+                        causes.size() - kMaxCauseCount);
+  return text;
+}
+
 std::string format_rack_line(const ClusterOverview& overview) {
   std::vector<std::string> parts;
   for (const auto& [rack, log_count] : overview.dependent_log_counts) {
@@ -121,6 +140,7 @@ ClusterOverview create_overview(const ClusterSurvey& survey) {
     add_log_load(log, nodes);
     add_log_problems(log, overview.problems);
   }
+  overview.latency_causes = diagnose_latency(survey);
   return overview;
 }
 
@@ -137,6 +157,7 @@ std::string format_overview_json(const ClusterOverview& overview) {
                      {"commits_per_second", node.commits_per_second},
                      {"bytes_per_second", node.bytes_per_second},
                      {"p99_ms", encode_optional_milliseconds(node.p99_latency)},
+                     {"flush_ms", encode_optional_milliseconds(node.flush_latency)},
                      {"used_bytes", node.used_bytes},
                      {"node_budget", node.node_budget}});
   }
@@ -156,6 +177,15 @@ std::string format_overview_json(const ClusterOverview& overview) {
                         {"nodes", group.nodes},
                         {"logs", group.log_names}});
   }
+  auto causes = nlohmann::ordered_json::array();
+  for (const LatencyCause& cause : overview.latency_causes) {
+    causes.push_back({{"cause", cause.cause},
+                      {"node", encode_optional_text(cause.node)},
+                      {"description", cause.description},
+                      {"action", cause.action},
+                      {"p99_ms", encode_optional_milliseconds(cause.p99_latency)},
+                      {"logs", cause.log_names}});
+  }
   return format_line({{"catalog_generation", overview.catalog_generation},
                       {"log_count", overview.log_count},
                       {"not_writable_count", overview.not_writable_count},
@@ -163,18 +193,20 @@ std::string format_overview_json(const ClusterOverview& overview) {
                       {"nodes", nodes},
                       {"racks", racks},
                       {"moves", moves},
-                      {"problems", problems}});
+                      {"problems", problems},
+                      {"slow_commits", causes}});
 }
 
 std::string format_overview_text(const ClusterOverview& overview) {
   std::vector<std::vector<std::string>> rows{{"NODE", "RACK", "STATE", "REPLICAS", "PRIMARIES", "STANDBYS",
-                                              "COMMITS/S", "WRITES/S", "P99", "USED", "BUDGET"}};
+                                              "COMMITS/S", "WRITES/S", "P99", "FLUSH", "USED", "BUDGET"}};
   for (const NodeOverview& node : overview.nodes) {
     rows.push_back({node.node, node.rack, node.state, fmt::to_string(node.replica_count),
                     fmt::to_string(node.primary_count), fmt::to_string(node.standby_count),
                     fmt::format("{:.0f}", node.commits_per_second),
                     format_rounded_size(static_cast<uint64_t>(node.bytes_per_second)),
-                    format_optional_milliseconds(node.p99_latency), format_rounded_size(node.used_bytes),
+                    format_optional_milliseconds(node.p99_latency),
+                    format_optional_milliseconds(node.flush_latency), format_rounded_size(node.used_bytes),
                     node.node_budget == 0 ? "-" : format_rounded_size(node.node_budget)});
   }
   std::string text =
@@ -182,7 +214,8 @@ std::string format_overview_text(const ClusterOverview& overview) {
                   overview.not_writable_count, overview.cannot_fail_over_count, format_rack_line(overview),
                   format_table(rows));
   text += format_move_line(overview);
-  text += overview.problems.empty() ? "No problems.\n" : "Problems:\n";
+  text += overview.problems.empty() && overview.latency_causes.empty() ? "No problems.\n" : "Problems:\n";
+  text += format_latency_causes(overview.latency_causes);
   for (const ProblemGroup& group : overview.problems) text += format_problem_group(group);
   return text;
 }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cli/cluster_survey.h"
+#include "cli/latency_diagnosis.h"
 
 namespace rwal {
 
@@ -19,6 +19,7 @@ struct NodeOverview {
   Duration p99_latency{};         ///< The highest of the logs whose primary it is.
   uint64_t used_bytes = 0;
   uint64_t node_budget = 0;
+  Duration flush_latency{};
 };
 
 /// All occurrences of one kind of problem.
@@ -39,6 +40,7 @@ struct ClusterOverview {
   std::map<std::string, uint64_t> dependent_log_counts;
   std::vector<LogLocation> moving_logs;
   std::vector<ProblemGroup> problems;
+  std::vector<LatencyCause> latency_causes;
 };
 
 ClusterOverview create_overview(const ClusterSurvey& survey);

@@ -92,8 +92,18 @@ class DrainNodeCommand : public NodeStateCommand {
   }
 
  private:
+  /// Unlike a survey, this wakes no replica.
+  bool has_pending_moves(AdminCluster& admin) const {
+    const auto locations =
+        extract_response<LogLocations>(admin.call_any_node(ListLogs{}, kDrainSurveyTimeout));
+    return locations && std::ranges::count(locations->draining_nodes, node_) > 0 &&
+           std::ranges::any_of(locations->logs,
+                               [&](const LogLocation& log) { return log.move_source == node_; });
+  }
+
   Result<void> wait_until_drained(AdminCluster& admin) const {
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+      if (has_pending_moves(admin)) continue;
       const Result<ClusterSurvey> survey = survey_cluster(admin, {}, kDrainSurveyTimeout);
       if (!survey && survey.error().code == ErrorCode::kUnavailable) continue;
       RWAL_RETURN_IF_ERROR(survey);
