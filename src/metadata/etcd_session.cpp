@@ -41,7 +41,8 @@ EtcdSession EtcdSession::clone_for_member(const std::string& endpoint) const {
   EtcdConfig config = config_;
   config.endpoints = {endpoint};
   EtcdSession session(config, /*inspects_certificates=*/true);
-  if (config_.endpoints.size() > 1) session.transport_.enable_member_lists();
+  if (config_.endpoints.size() > 1 || get_selector()->get_endpoints().size() > 1)
+    session.transport_.enable_member_lists();
   session.token_ = token_;
   session.is_for_checks_ = true;
   return session;

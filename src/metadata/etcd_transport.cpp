@@ -32,8 +32,8 @@ struct EndpointState {
   std::optional<std::string> response{};
   /// That of `response`. For a cluster of one member it includes the id of that member.
   std::string cluster_id{};
-  std::string term{};      ///< The cluster_id and the raft_term of `response`.
-  bool has_peers = false;  ///< This attempt has read a list of several members.
+  std::string term{};       ///< The cluster_id and the raft_term of `response`.
+  size_t member_count = 0;  ///< Zero unless this attempt has listed the members.
 
   [[nodiscard]] bool has_key() const { return response && !lacks_key; }
 };
@@ -114,8 +114,8 @@ std::string extract_header(const std::string& response) {
 EndpointState apply_member_list(EndpointState state, const std::string& member_list) {
   const std::string member_id = extract_value(member_list, "/members/0/ID");
   if (member_id.empty()) return {fmt::format("the response to {} has no member", kMemberListPath), true};
-  state.has_peers = !extract_value(member_list, "/members/1/ID").empty();
-  if (state.has_peers) return state;
+  state.member_count = nlohmann::json::parse(member_list).at("members").size();
+  if (state.member_count > 1) return state;
   state.cluster_id += "/" + member_id;
   state.error += " (its cluster has one member)";
   return state;
@@ -212,7 +212,7 @@ class Attempt {
   /// least a new term.
   bool needs_member_list(const EndpointState& state, std::string& checked_term) const {
     if (pending_state_) {
-      checked_term = state.has_peers ? state.term : "";
+      checked_term = state.member_count > 1 ? state.term : "";
       return false;
     }
     long connect_count = 0;
@@ -237,7 +237,7 @@ class Attempt {
       if (cluster_id.empty()) return {"the response has no cluster_id", true};
       return {
           .error = fmt::format("it {}, but no majority of etcd.endpoints does so with cluster_id={}; add the "
-                               "other members, or correct etcd.endpoints while a primary runs",
+                               "other members, or correct etcd.endpoints, which needs no restart",
                                lacks_key ? "lacks the key" : "answers", cluster_id),
           .has_failed = true,
           .lacks_key = lacks_key,
@@ -300,7 +300,8 @@ class ResponseCollector {
   std::optional<Result<std::string>> record_state(size_t index, const EndpointState& state,
                                                   bool has_other_attempts) {
     states_[index] = state;
-    if (state.response) selector_.record_cluster_id(config_.endpoints[index], state.cluster_id);
+    if (state.response)
+      selector_.record_cluster_id(config_.endpoints[index], state.cluster_id, state.member_count);
     if (is_final_rejection(state) && !selector_.is_foreign_endpoint(config_.endpoints[index])) {
       // A rejection also shows a running member, where the authentication that follows should start.
       preferred_index_ = index;
@@ -379,6 +380,11 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
   if (config_.tls && !certificates_) {
     RWAL_ASSIGN_OR_RETURN(certificates_,
                           CertificateStore::open({.files = *config_.tls, .requires_role = false}));
+  }
+  if (std::vector<std::string> endpoints = selector_->get_endpoints(); endpoints != config_.endpoints) {
+    config_.endpoints = std::move(endpoints);
+    checked_terms_.assign(config_.endpoints.size(), "");
+    lists_members_ |= config_.endpoints.size() > 1;
   }
   const std::shared_ptr<const PemFiles> files = certificates_ ? certificates_->get_context().files : nullptr;
   // Starts the lookups of the unused endpoints too: a nameserver may fail together with the preferred one.

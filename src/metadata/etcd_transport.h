@@ -37,7 +37,7 @@ class EtcdTransport {
     return certificate_expiry_time_;
   }
   [[nodiscard]] const std::shared_ptr<EtcdClusterSelector>& get_selector() const { return selector_; }
-  /// `selector` must be that of a transport with the same endpoints.
+  /// The endpoints of `selector` replace the configured ones.
   void set_selector(std::shared_ptr<EtcdClusterSelector> selector) { selector_ = std::move(selector); }
   /// Makes a transport for one of several endpoints identify its cluster as a transport for all does.
   void enable_member_lists() { lists_members_ = true; }
@@ -51,8 +51,7 @@ class EtcdTransport {
   size_t preferred_endpoint_index_ = 0;
   bool lists_members_ = config_.endpoints.size() > 1;
   std::vector<std::string> checked_terms_ = std::vector<std::string>(config_.endpoints.size());
-  std::shared_ptr<EtcdClusterSelector> selector_ =
-      std::make_shared<EtcdClusterSelector>(config_.endpoints.size());
+  std::shared_ptr<EtcdClusterSelector> selector_ = std::make_shared<EtcdClusterSelector>(config_.endpoints);
 };
 
 }  // namespace rwal

@@ -278,6 +278,11 @@ Result<void> ClusterService::start_call(const Call& call, const RemoveNode& requ
 }
 
 Result<void> ClusterService::start_call(const Call& call, const CheckHistories& request) {
+  for (const auto& [log_name, log_id, position] : request.abandoned_reservations) {
+    HostedReplica* hosted = context_.replicas.find_by_name(log_name);
+    if (hosted != nullptr && hosted->is_started() && hosted->get_log_id() == log_id)
+      context_.replicas.request_tick(*hosted).raise_fence(position.epoch);
+  }
   HistoriesChecked answer{context_.options.node};
   for (const auto& [log_name, log_id, position] : request.positions) {
     const HostedReplica* hosted = context_.replicas.find_by_name(log_name);

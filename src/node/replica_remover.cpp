@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMinRemovalDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaxRemovalDelay = std::chrono::seconds(1);
 constexpr Duration kMemberQueryTimeout = std::chrono::seconds(1);
+/// For a slower epoch change, the fence only anticipates that of its candidate.
+constexpr Duration kReservationTimeout = std::chrono::seconds(2);
 constexpr Duration kRemovalWarningDelay = std::chrono::seconds(5);
 
 }  // namespace
@@ -77,6 +79,10 @@ void ReplicaRemover::handle_records(const CatalogResult& result) {
     if (!candidate.status) continue;
     const Result<MetadataReply>& reply = result.records.at(index++);
     candidate.status = check_removal_record(reply, candidate.state.known_epochs, context_.options.node);
+    if (!candidate.status && is_reservation_abandoned(log_id, reply)) {
+      requests[reply->record.active->get_standby().node].abandoned_reservations.push_back(
+          {candidate.log_name, log_id, {reply->record.reserved_epoch}});
+    }
     if (!candidate.status) continue;
     const ActiveEpoch& active = *reply->record.active;
     candidate.state.known_epochs.active_epoch = active.epoch;
@@ -87,6 +93,14 @@ void ReplicaRemover::handle_records(const CatalogResult& result) {
   for (const auto& [node, request] : requests) ask_member(node, request);
   step_ = Step::kAskMembers;
   step_deadline_ = context_.now + kMemberQueryTimeout;
+}
+
+bool ReplicaRemover::is_reservation_abandoned(LogId log_id, const Result<MetadataReply>& reply) const {
+  const auto failure = failures_.find(log_id);
+  return failure != failures_.end() && context_.now - failure->second.start_time >= kReservationTimeout &&
+         reply && reply->record.log_id == log_id && reply->record.active &&
+         !reply->record.active->standbys.empty() &&
+         reply->record.reserved_epoch > reply->record.get_active_epoch();
 }
 
 void ReplicaRemover::ask_member(const std::string& node, const CheckHistories& request) {
@@ -161,9 +175,7 @@ void ReplicaRemover::add_problems(std::vector<Problem>& problems) const {
     if (!failure.is_reported) continue;
     return problems.push_back({fmt::format("the replica of log_name={} has moved, but cannot be deleted: {}",
                                            failure.log_name, failure.cause),
-                               "repair that log, or end an unfinished epoch change with `rwal switchover`; "
-                               "the node retries by itself",
-                               "replica_not_removed"});
+                               "repair that log; the node retries by itself", "replica_not_removed"});
   }
 }
 

@@ -45,6 +45,7 @@ class ReplicaRemover final : public NodeService {
   void start_check();
   void add_running_candidates();
   void handle_records(const CatalogResult& result);
+  [[nodiscard]] bool is_reservation_abandoned(LogId log_id, const Result<MetadataReply>& reply) const;
   void ask_member(const std::string& node, const CheckHistories& request);
   void finish_check();
   /// Returns true if `candidate` has passed its first check, and is now stopped.

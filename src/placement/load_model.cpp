@@ -15,7 +15,7 @@ constexpr int kSlowLatencyFactor = 2;
 constexpr Duration kSlowLatencyMargin = std::chrono::microseconds(1500);
 constexpr size_t kMinSampleCount = 3;
 /// With less work than this multiple of the mean, a slow node has a fault, which the failover policy handles.
-constexpr double kCongestedWorkFactor = 1.2;
+constexpr double kCongestedWorkFactor = 1.1;
 /// Three consecutive rounds. A shorter burst moves nothing.
 constexpr Duration kRoleCongestionTime = std::chrono::milliseconds(1500);
 /// The latencies need this long to show the effect of a step.
@@ -130,9 +130,8 @@ void LoadModel::update_congestion(const Catalog& catalog, const std::map<LogId, 
   double mean_work = 0;
   for (const auto& [node, node_work] : work) mean_work += node_work / static_cast<double>(work.size());
   for (auto& [node, history] : nodes_) {
-    update_start_time(history.congestion_time,
-                      node_latencies[node] > max_latency && work[node] > kCongestedWorkFactor * mean_work,
-                      now);
+    update_start_time(history.congestion_time, node_latencies[node] > max_latency, now);
+    history.is_busy = work[node] > kCongestedWorkFactor * mean_work;
   }
 }
 
@@ -202,6 +201,7 @@ const ClusterLoad& LoadModel::compute_load(const Catalog& catalog, TimePoint now
   if (is_within(join_time_, now, kJoinBalancingTime)) load_.balancing = TrafficBalancing::kAllReplicas;
   load_.congested_nodes.clear();
   for (const auto& [node, history] : nodes_) {
+    if (!history.is_busy) continue;
     const TimePoint report_time = report_time_.value_or(now);
     if (has_lasted(history.congestion_time, report_time, kRoleCongestionTime) &&
         !is_within(role_time_, report_time, kRoleStepInterval))

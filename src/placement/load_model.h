@@ -22,7 +22,8 @@ class LoadModel {
   struct NodeHistory {
     Duration report_time{};
     std::map<LogId, TrafficTotals> totals;
-    std::optional<TimePoint> congestion_time;  ///< Since when each round has shown a congestion.
+    std::optional<TimePoint> congestion_time;  ///< Since when each round has shown slow logs.
+    bool is_busy = false;                      ///< It has more work than the mean.
   };
   struct LogHistory {
     std::vector<std::string> replicas;            ///< After its move, if it has one.

@@ -114,6 +114,9 @@ struct ReplicaPosition {
 /// From a node that is about to delete replicas. The answer is a `HistoriesChecked`.
 struct CheckHistories {
   std::vector<ReplicaPosition> positions;
+  /// Reservations that nobody has finished. The receiver fences its replica at each `position.epoch`, which
+  /// makes the primary start an epoch.
+  std::vector<ReplicaPosition> abandoned_reservations;
 };
 
 struct HistoriesChecked {

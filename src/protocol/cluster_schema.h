@@ -23,7 +23,7 @@ RWAL_DEFINE_FIELDS(StoppedReplicaPart, (1, end), (2, bytes), (3, segment_ends), 
 RWAL_DEFINE_FIELDS(WriteDraft, (1, log_name), (2, log_id), (3, log_budget), (4, log_bytes), (5, is_snapshot),
                    (6, bytes), (7, offset), (8, has_more));
 RWAL_DEFINE_FIELDS(ReplicaPosition, (1, log_name), (2, log_id), (3, position));
-RWAL_DEFINE_FIELDS(CheckHistories, (1, positions));
+RWAL_DEFINE_FIELDS(CheckHistories, (1, positions), (2, abandoned_reservations));
 RWAL_DEFINE_FIELDS(HistoriesChecked, (1, node), (2, log_ids));
 RWAL_DEFINE_FIELDS(LogLocations, (1, logs), (2, nodes), (3, catalog_generation), (4, racks),
                    (5, draining_nodes));

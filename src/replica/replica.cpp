@@ -306,6 +306,12 @@ void Replica::update_placement(std::vector<NodeAddress> nodes, uint64_t log_budg
   components_->schedule.record_change();
 }
 
+void Replica::raise_fence(Epoch epoch) {
+  if (!components_->replicator.is_running()) return;
+  components_->replicator.raise_fence(epoch);
+  components_->record_control_event();
+}
+
 void Replica::set_departing(bool is_departing) {
   if (is_departing == components_->policy.is_shutting_down()) return;
   if (is_departing) return handle_shutdown_request();

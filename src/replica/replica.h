@@ -68,6 +68,8 @@ class Replica {
   void handle_shutdown_request();
   /// Replaces these two of the `ReplicaOptions` of a catalog log. A tick must follow in the same group.
   void update_placement(std::vector<NodeAddress> nodes, uint64_t log_budget);
+  /// `epoch` must have been reserved. A tick must follow in the same group.
+  void raise_fence(Epoch epoch);
   /// A departing replica hands its role over and takes no other, as before a shutdown.
   void set_departing(bool is_departing);
 

@@ -55,15 +55,22 @@ void MetadataService::read_archive_mark(ReplicaId replica, LogId log_id) {
   });
 }
 
-void MetadataService::add_endpoint_problem(size_t endpoint_count, std::vector<Problem>& problems) const {
+bool MetadataService::update_endpoints(const std::vector<std::string>& endpoints) {
+  if (endpoints.empty() || std::exchange(configured_endpoints_, endpoints) == endpoints) return false;
+  members_.set_endpoints(endpoints);
+  return true;
+}
+
+void MetadataService::add_endpoint_problem(std::vector<Problem>& problems) const {
+  const size_t endpoint_count = members_.get_endpoints().size();
   const std::vector<std::string> endpoints = members_.list_failing_endpoints();
-  const size_t working_count = endpoint_count - endpoints.size();
+  const size_t working_count = subtract_saturating(endpoint_count, endpoints.size());
   // The check of the record reports a failure of all endpoints.
   if (endpoints.empty() || working_count == 0) return;
   // A node's machine can fail together with an etcd member.
   problems.push_back({fmt::format("requests to the etcd endpoints {} fail, or reach another etcd cluster",
                                   fmt::join(endpoints, ", ")),
-                      "repair those members, or correct etcd.endpoints and restart each node",
+                      "repair those members, or correct etcd.endpoints in the file of each node",
                       kEtcdEndpointProblem,
                       /*prevents_failover=*/working_count - 1 <= endpoint_count / 2});
 }

@@ -22,7 +22,10 @@ class MetadataService final : public RecordStorePort {
   void read_archive_mark(ReplicaId replica, LogId log_id) override;
 
   [[nodiscard]] const EtcdMemberMonitor& get_member_monitor() const { return members_; }
-  void add_endpoint_problem(size_t endpoint_count, std::vector<Problem>& problems) const;
+  /// Applies the `etcd.endpoints` of a reloaded configuration. Returns true if they have changed. For one
+  /// thread.
+  bool update_endpoints(const std::vector<std::string>& endpoints);
+  void add_endpoint_problem(std::vector<Problem>& problems) const;
 
  private:
   struct Lane {
@@ -35,6 +38,7 @@ class MetadataService final : public RecordStorePort {
   ObjectStore* archive_;
   NodeDriver& driver_;
   EtcdMemberMonitor members_;
+  std::vector<std::string> configured_endpoints_ = members_.get_endpoints();
   std::atomic<bool> is_member_check_running_ = false;
   std::deque<Lane> lanes_;
   PrestartedWorkerPool member_thread_{"rwal-etcd-probe"};

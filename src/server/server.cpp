@@ -66,7 +66,9 @@ class Server final : private ReplicaObserver {
         driver_(options_, create_environment(), create_cluster_options(config), *transport_) {}
 
   /// Returns only if the node cannot start.
-  Result<void> run(const NodeConfig& node, CertificateMonitor& certificates) {
+  Result<void> run(const NodeConfig& node, CertificateMonitor& certificates,
+                   const ConfigLoader& reload_config) {
+    reload_config_ = reload_config;
     RWAL_RETURN_IF_ERROR(storage_.recover_log(disk_, {.log_id = options_.log_id,
                                                       .log_budget = options_.log_budget,
                                                       .random_seed = generate_random_seed(),
@@ -182,11 +184,21 @@ class Server final : private ReplicaObserver {
       is_reload_queued_ = false;
       CertificateState state = certificates.reload_files(logger_);
       report_etcd_member_expiry(metadata_.get_member_monitor().get_expiry_times(), state);
-      metadata_.add_endpoint_problem(config_.etcd.endpoints.size(), state.problems);
+      reload_etcd_endpoints();
+      metadata_.add_endpoint_problem(state.problems);
       driver_.post_event([state](Node& node) { node.handle_certificate_state(state); });
     });
   }
 
+  /// An invalid file changes nothing, because an operator may be editing it.
+  void reload_etcd_endpoints() {
+    const Result<ClusterConfig> config = reload_config_();
+    if (config && config->etcd.tls.has_value() == config_.etcd.tls.has_value() &&
+        metadata_.update_endpoints(config->etcd.endpoints))
+      log(Severity::kInfo, "reloaded etcd.endpoints with endpoint_count={}", config->etcd.endpoints.size());
+  }
+
+  ConfigLoader reload_config_;
   const ClusterConfig& config_;
   const ReplicaOptions options_;
   Logger& logger_;
@@ -213,7 +225,8 @@ class Server final : private ReplicaObserver {
 
 }  // namespace
 
-Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
+Result<void> run_node(const ClusterConfig& config, const NodeConfig& node,
+                      const ConfigLoader& reload_config) {
   if (!node.tls && !config.allow_insecure_network) {
     return make_error(ErrorCode::kInvalidArgument,
                       "nodes.{}.tls is required unless allow_insecure_network is set", node.name);
@@ -243,7 +256,7 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node) {
                           std::move(archive)};
   server = std::make_unique<Server>(config, create_replica_options(config, node, log_id, max_connections),
                                     std::move(resources), logger);
-  return server->run(node, certificates);
+  return server->run(node, certificates, reload_config);
 }
 
 }  // namespace rwal

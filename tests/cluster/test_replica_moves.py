@@ -6,7 +6,7 @@ import signal
 import time
 from contextlib import contextmanager
 
-from deployment import TIMEOUT_SECONDS, wait_until
+from deployment import NODES, TIMEOUT_SECONDS, wait_until
 from many_logs import append_to_log, create_logs, get_cluster_status, list_logs, wait_for_logs
 
 
@@ -125,3 +125,46 @@ def test_log_set_changes_budget_and_primary_rack_of_running_log(deployment):
         append_to_log(deployment, "wallet", *["x" * 1_000_000] * 75)
     for name, expected_status in ("unknown", 1), ("default", 2):
         deployment.run_command("log", "set", name, "--budget=1GB", expected_status=expected_status)
+
+
+def test_logs_start_after_all_their_nodes_have_changed_their_addresses(deployment):
+    deployment.start_cluster("--logs=3")
+    append_to_log(deployment, "log-1", "before")
+    wait_for_logs(deployment, is_redundant)
+    config = deployment.config_path.read_text()
+    deployment.kill_nodes()
+    for index in range(3):
+        config = config.replace(f"127.0.0.1:{deployment.base_port + 2 * index}",
+                                f"127.0.0.1:{deployment.base_port + 10 + 2 * index}")
+    deployment.config_path.write_text(config)
+    additions = [("node", "add", f"--node={node}",
+                  f"--address=127.0.0.1:{deployment.base_port + 10 + 2 * index}")
+                 for index, node in enumerate(NODES)]
+    for addition in additions:
+        deployment.run_command(*addition, "--timeout=1s")
+    for node in NODES:
+        deployment.start_node(node)
+    # No node has been running to change the catalog.
+    for addition in additions:
+        deployment.run_command(*addition, "--timeout=60s")
+    wait_for_logs(deployment, is_redundant)
+    append_to_log(deployment, "log-1", "after")
+    assert deployment.read_records("--log=log-1") == ["before", "after"]
+
+
+def test_drain_ends_after_its_controller_has_died(deployment):
+    deployment.start_cluster("--nodes=6", "--racks=3", "--logs=100")
+    with run_verified_load(deployment, 100):
+        deployment.run_command("node", "drain", "--node=n5", "--timeout=60s")
+        deployment.kill_node("n1")
+        deployment.run_command("node", "drain", "--node=n5", "--wait", "--timeout=60s")
+        deployment.start_node("n1")
+
+
+def test_status_names_disks_that_are_all_slow(deployment):
+    deployment.start_cluster("--logs=3")
+    with run_verified_load(deployment, 3):
+        for node in NODES:
+            deployment.inject_fault(node, "--flush-delay=40ms")
+        wait_until(lambda: "cause disk: its disk needs" in deployment.run_command("cluster", "status"))
+        assert "No problems" not in deployment.run_command("cluster", "status")

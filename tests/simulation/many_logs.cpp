@@ -102,9 +102,6 @@ void require_finished_moves(Cluster& cluster) {
   for (LogClients& clients : cluster.catalog_clients) clients.writer.set_load_enabled(false);
   cluster.wait_until("moves: a replica does not arrive, or remains on its source", [&] {
     return std::ranges::all_of(cluster.world.logs, [&](const SimulatedLog& log) {
-      const EpochRecord& record = cluster.world.etcd.get_record(log.record_name);
-      // After an abandoned reservation, a source keeps its replica until the next epoch change.
-      if (record.reserved_epoch != record.get_active_epoch()) return !log.entry.move;
       return !log.entry.move && std::ranges::all_of(cluster.hosts, [&](const NodeHost& host) {
         return log.has_replica(host.get_node()) == (host.get_status(log).log_id != LogId{});
       });

@@ -18,7 +18,7 @@ class ServeCommand : public Command {
   Result<ExitStatus> run() override {
     RWAL_ASSIGN_OR_RETURN(const ClusterConfig config, config_.load_config());
     RWAL_ASSIGN_OR_RETURN(const NodeConfig node, find_node(config, node_));
-    RWAL_RETURN_IF_ERROR(run_node(config, node));
+    RWAL_RETURN_IF_ERROR(run_node(config, node, [this] { return config_.load_config(); }));
     return ExitStatus::kSuccess;
   }
 

@@ -1,4 +1,4 @@
-# handover-6: running nodes cannot fail over after a two-member etcd is reduced to one (open)
+# handover-6: running nodes cannot fail over after a two-member etcd is reduced to one
 
 **Found by.** A model tester (handover). The fix of [quorum-4](quorum-4.md) caused it.
 
@@ -7,8 +7,8 @@ killed, no failover follows, and commits stop. Nothing is lost.
 
 **Cause.** A member that runs alone counts as another cluster, and `EtcdClusterSelector` keeps the cluster that the removed member reported last.
 
-**Not fixed.** No fix was tried, because it was found too late to test one. The remaining member looks like one that was forced into a new
-cluster. The fix of quorum-4 stays, because that bug allowed two primaries. By the code, correcting `etcd.endpoints` and restarting the
-nodes before the removal avoids it.
+**Fix.** If two endpoints have last listed exactly two members, a cluster of one of them is accepted as their continuation. That member has every
+write, and the other has no quorum without it, so the two primaries of quorum-4 cannot occur. A first idea was to observe that the member had not
+restarted since it had a peer. The script restarts it within a fraction of a second, so no node would see that.
 
-**Test.** `handover-etcd-migration-leaves-one-member` in `tests/reproductions`, as an expected failure.
+**Test.** `handover-etcd-migration-leaves-one-member` in `tests/reproductions`.

@@ -1,4 +1,4 @@
-# handover-7: restarting the nodes for a forced etcd member leaves the log without a primary (open)
+# handover-7: restarting the nodes for a forced etcd member leaves the log without a primary
 
 **Found by.** A model tester (handover). The fix of [quorum-4](quorum-4.md) caused it.
 
@@ -8,7 +8,7 @@ stop until the primary returns or `rwal recover` runs. Nothing is lost.
 
 **Cause.** The refusal is intended, but `etcd.endpoints` changes only by a restart.
 
-**Not fixed.** No change of the behavior was tried, because it was found too late to test one. The manual and the error now advise adding an etcd member
-first, with which the script's control resumes. The fix of quorum-4 stays, because that bug allowed two primaries.
+**Fix.** A node reloads `etcd.endpoints` from its file once a second, so the remedy needs no restart. The script no longer restarts the nodes: a
+standby that restarts while its primary is lost cannot continue, by design.
 
-**Test.** `handover-etcd-remedy-restarts-last-member` in `tests/reproductions`, as an expected failure.
+**Test.** `handover-etcd-remedy-restarts-last-member` in `tests/reproductions`.

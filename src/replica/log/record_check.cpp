@@ -89,6 +89,15 @@ Result<void> check_member_address(const EpochRecord& record, const Member& run, 
                     run.node, address, recorded->second);
 }
 
+void assign_member_addresses(EpochRecord& record, std::span<const NodeAddress> nodes) {
+  for (const auto& [node, address] : nodes) {
+    const auto recorded = record.member_addresses.find(node);
+    if (record.assigned_addresses.contains(node) ||
+        (recorded != record.member_addresses.end() && recorded->second != address))
+      record.assigned_addresses[node] = address;
+  }
+}
+
 std::optional<Problem> find_exclusion(const EpochRecord& record, LogId log_id, const Member& run,
                                       const std::string& address) {
   if (const Supersession* supersession = record.find_supersession(log_id))

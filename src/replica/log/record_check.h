@@ -41,6 +41,9 @@ Problem describe_supersession(std::string_view location, const Supersession& sup
 /// Fails if `run` is a restarted member and `record` has another address for it. Its directory may be a copy.
 Result<void> check_member_address(const EpochRecord& record, const Member& run, const std::string& address);
 
+/// Assigns each member its address in `nodes`, if `record` has another.
+void assign_member_addresses(EpochRecord& record, std::span<const NodeAddress> nodes);
+
 /// Returns why `run` must take no part in the log `log_id`: it is superseded, or `check_member_address`
 /// fails.
 std::optional<Problem> find_exclusion(const EpochRecord& record, LogId log_id, const Member& run,

@@ -105,8 +105,10 @@ uint64_t EpochChange::start_request() {
   return ++request_id_;
 }
 
-Result<MetadataReply> EpochChange::accept_reply(const Result<MetadataReply>& reply) {
+Result<MetadataReply> EpochChange::accept_reply(Result<MetadataReply> reply) {
   RWAL_RETURN_IF_ERROR(reply);
+  // For a catalog log, `rwal node add` assigns an address in the catalog.
+  if (options_.shares_connections) assign_member_addresses(reply->record, options_.nodes);
   const std::optional<Problem> contradiction = find_record_problem(reply, known_epochs_);
   std::optional<Problem> stop_cause =
       find_exclusion(reply->record, options_.log_id, options_.get_self(), options_.get_address());

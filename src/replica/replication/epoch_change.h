@@ -72,7 +72,7 @@ class EpochChange {
   void update_priority();
   uint64_t start_request();
   /// Fails unless this node may act on `reply`. Stops the node if the record excludes it.
-  Result<MetadataReply> accept_reply(const Result<MetadataReply>& reply);
+  Result<MetadataReply> accept_reply(Result<MetadataReply> reply);
   [[nodiscard]] bool has_continuous_peer(const EpochRecord& record) const;
   void handle_read_record(const MetadataReply& reply);
 

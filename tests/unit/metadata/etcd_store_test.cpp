@@ -456,7 +456,7 @@ TEST_F(EtcdStoreTest, CreatesRecordOnlyInClusterOfMostEndpoints) {
 }
 
 TEST(EtcdClusterSelectorTest, FollowsMajorityOfEndpoints) {
-  EtcdClusterSelector selector(3);
+  EtcdClusterSelector selector({"a", "b", "c"});
   selector.record_cluster_id("a", "old");
   selector.select_without_majority("old");
   EXPECT_EQ(selector.get_cluster_id(), std::nullopt);
@@ -471,13 +471,38 @@ TEST(EtcdClusterSelectorTest, FollowsMajorityOfEndpoints) {
 }
 
 TEST(EtcdClusterSelectorTest, KeepsClusterOfHalfOfEndpoints) {
-  EtcdClusterSelector selector(2);
+  EtcdClusterSelector selector(std::vector<std::string>{"a", "b"});
   selector.record_cluster_id("a", "old");
   EXPECT_EQ(selector.get_cluster_id(), std::nullopt);
   selector.select_without_majority("old");
   selector.record_cluster_id("b", "copy");
   selector.select_without_majority("copy");
   EXPECT_EQ(selector.get_cluster_id(), "old");
+}
+
+TEST(EtcdClusterSelectorTest, FollowsLastMemberOnlyOfClusterOfTwo) {
+  for (const size_t member_count : {2, 3}) {
+    EtcdClusterSelector selector(std::vector<std::string>{"a", "b"});
+    for (const char* endpoint : {"a", "b"}) selector.record_cluster_id(endpoint, "old", member_count);
+    selector.record_cluster_id("b", "old/b", /*member_count=*/1);
+    EXPECT_EQ(selector.get_cluster_id(), member_count == 2 ? "old/b" : "old");
+  }
+}
+
+TEST_F(EtcdStoreTest, ReplacesOnlyEndpointThatIsNoMember) {
+  ClusterConfig config = start_etcd(3);
+  const std::vector<std::string> members = config.etcd.endpoints;
+  config.etcd.endpoints[2] = reserve_url("http");
+  EtcdStore store = open_store(config);
+  ASSERT_TRUE(store.create_record(make_record(0), kTestTimeout));
+  EtcdMemberMonitor monitor = store.create_member_monitor();
+  for (int index = 0; index < 6; ++index) monitor.check_next_member(kTestTimeout);
+  EXPECT_EQ(monitor.get_endpoints(), members);
+  signal_member(0, SIGKILL);
+  for (int index = 0; index < 6; ++index) monitor.check_next_member(kTestTimeout);
+  EXPECT_EQ(monitor.get_endpoints(), members);
+  monitor.set_endpoints({members[2]});
+  EXPECT_TRUE(store.read_record(kTestTimeout));
 }
 
 TEST_F(EtcdStoreTest, SkipsEndpointThatRefusesConnections) {

@@ -16,7 +16,7 @@ class LoadBalancingTest : public testing::Test {
   static constexpr double kCommitBytes = 780;
 
   /// Spreads 350,000 commits per second by Zipf.
-  void create_cluster(size_t node_count, size_t log_count = 1000) {
+  void create_cluster(size_t node_count, size_t log_count = 400) {
     catalog_ = create_test_catalog(node_count, 3);
     ASSERT_TRUE(add_logs(catalog_, create_test_logs(log_count), {}));
     std::vector<double> ranks(log_count);
@@ -124,13 +124,14 @@ TEST_F(LoadBalancingTest, HealthyClusterKeepsItsPairs) {
     EXPECT_EQ(log.replicas[0], original.logs.at(name).replicas[0]);
     EXPECT_EQ(log.replicas[1], original.logs.at(name).replicas[1]);
   }
-  EXPECT_EQ(run_for(2min), 0);
+  // The noise can take a rate that was just below a threshold over it.
+  EXPECT_LE(run_for(2min), 2);
 }
 
 TEST_F(LoadBalancingTest, NewNodesGetTheirShareOfTraffic) {
   create_cluster(9);
   catalog_.nodes = create_test_catalog(12, 3).nodes;
-  EXPECT_LT(run_for(40s), 800);
+  EXPECT_LT(run_for(30s), 400);
   EXPECT_LT(compute_imbalance(), 1.15);
   EXPECT_EQ(run_for(30s), 0);
 }

@@ -1,0 +1,59 @@
+#include <gtest/gtest.h>
+
+#include "simulation/test/catalog_cluster.h"
+
+namespace rwal::simulation {
+namespace {
+
+TEST(SimulatedPlacementTest, RolesLeaveBusyNodeOnlyOnceItsLogsAreSlow) {
+  CatalogCluster simulation(/*node_count=*/6, /*replacement_delay=*/3600s);
+  World& world = simulation.world;
+  std::deque<SteadyWriter> writers;
+  for (size_t index = 0; index < 12; ++index) {
+    const auto get_node = [&](size_t offset) { return fmt::format("n{}", (index + offset) % 6 + 1); };
+    SimulatedLog& log = create_catalog_log(world, {get_node(0), get_node(1), get_node(2)}, 2 * kMiB);
+    writers.emplace_back(world, /*interval=*/index == 0 ? 10ms : 40ms, /*record_bytes=*/100, &log);
+  }
+  const uint64_t generation = world.catalog->generation;
+  world.scheduler.run_for(11s);
+  EXPECT_EQ(world.catalog->generation, generation);
+  EXPECT_EQ(world.counters["catalog_log.epoch_changed"], 0);
+
+  // That is too little for the failover policy.
+  simulation.cluster->get_host("n1").get_disk().set_flush_latency(2200us);
+  const SimulatedLog& hot_log = world.logs[1];
+  const auto count_roles = [&] {
+    return std::count_if(world.logs.begin() + 1, world.logs.end(), [&](const SimulatedLog& log) {
+      return log.has_replica("n1") && log.entry.replicas.back() != "n1";
+    });
+  };
+  simulation.cluster->wait_until(
+      "no role leaves the node", [&] { return count_roles() < 4; }, 5s);
+  world.scheduler.run_for(2s);
+  EXPECT_EQ(hot_log.entry.replicas.front(), "n1");
+  for (const SimulatedLog& log : world.logs) {
+    if (!log.is_catalog_log() || !log.has_replica("n1") || log.entry.replicas.back() != "n1") continue;
+    EXPECT_EQ(world.etcd.get_record(log.record_name).active.value_or(ActiveEpoch{}).find_member("n1"),
+              nullptr);
+  }
+}
+
+TEST(SimulatedPlacementTest, SourceDeletesReplicaAfterAbandonedReservation) {
+  CatalogCluster simulation(/*node_count=*/4, /*replacement_delay=*/3600s);
+  World& world = simulation.world;
+  const SimulatedLog& log = simulation.create_log({"n2", "n3", "n4"});
+  NodeHost& source = simulation.cluster->get_host("n4");
+  source.pause_process(3s);
+  ASSERT_TRUE(change_catalog(
+      world, [](Catalog& catalog) { return set_node_state(catalog, "n4", NodeState::kDraining, {}); }));
+  simulation.cluster->wait_until("the move does not end", [&] { return !log.has_replica("n4"); });
+  ASSERT_EQ(source.get_status(log).log_id, log.entry.log_id);
+  EpochRecord record = world.etcd.get_record(log.record_name);
+  record.reserved_epoch = record.reserved_epoch + 1;
+  world.etcd.store_record(log.record_name, record);
+  simulation.cluster->wait_until("the source keeps its replica",
+                                 [&] { return source.get_status(log).log_id == LogId{}; });
+}
+
+}  // namespace
+}  // namespace rwal::simulation
