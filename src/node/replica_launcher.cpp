@@ -23,12 +23,14 @@ void ReplicaLauncher::apply_catalog() {
   const bool creates_replicas = !is_shutting_down_ && !find_foreign_address();
   if (creates_replicas) apply_tombstones();
   stop_excluded_replicas();
-  const std::map<LogId, uint64_t> move_generations = std::exchange(move_generations_, {});
+  const auto move_generations = std::exchange(move_generations_, {});
   for (const auto& [log_name, log] : catalog.logs) {
-    if (log.move && log.move->target == context_.options.node) {
-      const auto known = move_generations.find(log.log_id);
-      move_generations_[log.log_id] = known != move_generations.end() ? known->second : catalog.generation;
-      if (move_generations_[log.log_id] > replicated_generation_ && !replicas_.contains(log.log_id)) continue;
+    // The other replicas wait too, because their hello would make the target create its replica.
+    if (log.move && log.has_replica(context_.options.node)) {
+      const std::pair move(log.log_id, log.move->target);
+      const auto known = move_generations.find(move);
+      const uint64_t generation = known != move_generations.end() ? known->second : catalog.generation;
+      if ((move_generations_[move] = generation) > replicated_generation_) continue;
     }
     if (const auto replica = replicas_.find(log.log_id); replica != replicas_.end()) {
       update_replica(replica->second, log, have_nodes_changed);
@@ -50,7 +52,7 @@ void ReplicaLauncher::handle_peer_hello(const PeerHello& hello) {
 
 std::optional<uint64_t> ReplicaLauncher::find_awaited_generation() const {
   std::optional<uint64_t> lowest;
-  for (const auto& [log_id, generation] : move_generations_) {
+  for (const auto& [move, generation] : move_generations_) {
     if (generation > replicated_generation_) lowest = std::min(generation, lowest.value_or(generation));
   }
   return lowest;

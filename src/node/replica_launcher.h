@@ -20,7 +20,7 @@ class ReplicaLauncher {
   /// Creates an empty replica if a peer expects one that the catalog has moved and this node has not deleted.
   /// This node has then lost its disk before it handed its role over, and the next epoch may need its reply.
   void handle_peer_hello(const PeerHello& hello);
-  /// Returns the lowest generation that a replica which moves to this node waits for.
+  /// Returns the lowest generation that a move of a log of this node waits for.
   [[nodiscard]] std::optional<uint64_t> find_awaited_generation() const;
   /// A quorum has stored `generation`, so its moves can start.
   void handle_replicated_generation(uint64_t generation);
@@ -82,8 +82,9 @@ class ReplicaLauncher {
   std::set<LogId> stored_ids_;             ///< The logs whose data the volume may have.
   std::map<LogId, Epoch> removed_epochs_;  ///< Of the replicas that this node has deleted.
   std::map<std::string, CatalogNode> known_nodes_;
-  std::map<std::string, Error> open_errors_;    ///< By `log_name`, until the store opens.
-  std::map<LogId, uint64_t> move_generations_;  ///< At which this node learned of each move to it.
+  std::map<std::string, Error> open_errors_;  ///< By `log_name`, until the store opens.
+  /// By log and target: the generation at which this node learned of that move.
+  std::map<std::pair<LogId, std::string>, uint64_t> move_generations_;
   uint64_t replicated_generation_ = 0;
   TimePoint retry_time_ = TimePoint::max();
   bool has_volume_contents_ = false;

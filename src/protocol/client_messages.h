@@ -62,6 +62,7 @@ struct Topology {
   /// `lagging_consumers` is long and was left out. The node sends each change of it at a limited rate.
   bool omits_consumer_list = false;
   bool requires_position_log_id = false;  ///< Of a checkpoint, also if the log has no fork.
+  std::string next_address;  ///< Where `rwal node add` has moved this node while it was running, if anywhere.
 };
 
 /// Starts a new generation on this connection. The answer is `WriterOpened`, once the record is committed,

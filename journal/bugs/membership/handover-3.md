@@ -1,4 +1,4 @@
-# handover-3: a client that starts during a move of the cluster does not follow it (open)
+# handover-3: a client that starts during a move of the cluster does not follow it
 
 **Found by.** A model tester (handover). It is a remainder of [quorum-1](quorum-1.md), which the fix of [assumption-2](../recovery/assumption-2.md) caused.
 
@@ -8,6 +8,7 @@ nodes start at the new addresses. Each commit of that client is refused with `un
 **Cause.** `TopologyWatcher` accepts a new address only if it saw a running node replace an address at which a node had answered. This client
 saw no such change, and a copy that lists the original's spare gives the same answers.
 
-**Not fixed.** No fix was tried. It was found too late to test one, and a wrong one lets a client commit to a copy, which is worse.
+**Fix.** A running node announces the address that `rwal node add` assigns to it, and the client accepts an answer that lists it there. Only an
+assignment that changes while the node runs counts, because a copy's etcd can have the original's assignments.
 
-**Test.** `handover-client-started-during-move-rejects-cluster` in `tests/reproductions`, as an expected failure.
+**Test.** `handover-client-started-during-move-rejects-cluster` in `tests/reproductions`.

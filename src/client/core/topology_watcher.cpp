@@ -296,7 +296,7 @@ Result<void> TopologyWatcher::check_same_cluster(const std::string& address, con
   for (const auto& [accepted_address, accepted] : accepted_nodes_) {
     const auto listed = std::ranges::find(topology.nodes, accepted.node, &NodeAddress::node);
     if (listed == topology.nodes.end() || accepted.node == topology.node) continue;
-    if (listed->address == accepted.address) return {};
+    if (listed->address == accepted.address || announced_addresses_.contains(listed->address)) return {};
     result =
         make_error(ErrorCode::kUnavailable,
                    "node={} lists node={} at address={} instead of {}, so one of them may belong to a copy "
@@ -322,6 +322,7 @@ void TopologyWatcher::record_topology(const std::string& address, const Topology
                          (topology.node == topology_.primary || topology.node == topology_.node));
   if (topology_.log_id == LogId{} || (topology.log_id != LogId{} && is_newer)) topology_ = topology;
   const bool is_own_log = topology.log_id != LogId{};
+  if (is_own_log && !topology.next_address.empty()) announced_addresses_.insert(topology.next_address);
   if (is_own_log) own_addresses_.insert(address);
   for (const NodeAddress& node : topology.nodes) {
     if (is_own_log) own_addresses_.insert(node.address);

@@ -89,6 +89,7 @@ class TopologyWatcher {
   std::map<std::string, NodeAddress> accepted_nodes_;
   /// The new addresses of accepted nodes, which a running node has listed instead of the accepted ones.
   std::set<std::string> moved_addresses_;
+  std::set<std::string> announced_addresses_;  ///< Each `Topology::next_address` of an accepted node.
   std::set<std::string> other_log_addresses_;  ///< Their last answer had another `log_name`.
   bool is_catalog_log_;
   /// The last lookup found no catalog log with the client's `log_id`, or the client makes no lookups.

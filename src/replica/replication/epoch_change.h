@@ -41,6 +41,7 @@ class EpochChange {
   [[nodiscard]] bool is_idle() const {
     return !attempt_ && (had_leader_ || (replicator_.has_started() && !replicator_.is_running()));
   }
+  [[nodiscard]] const std::string& get_next_address() const { return monitor_.get_next_address(); }
   /// See `Heartbeat::timeout_counts`.
   [[nodiscard]] std::map<std::string, uint64_t> get_timeout_counts() const;
   [[nodiscard]] Role get_role() const {

@@ -94,7 +94,8 @@ Topology StatePublisher::create_topology() const {
           .is_unforked = replicator_.is_synchronized() && log_.get_state().lineage.branches.empty(),
           .min_result_index = log_.get_state().requests.get_min_result_index(),
           .lagging_consumers = retention_.list_lagging_consumers(),
-          .requires_position_log_id = options_.requires_position_log_id};
+          .requires_position_log_id = options_.requires_position_log_id,
+          .next_address = epoch_change_.get_next_address()};
 }
 
 }  // namespace rwal

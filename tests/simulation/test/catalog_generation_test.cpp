@@ -63,6 +63,8 @@ TEST(CatalogQuorumTest, MoveWaitsUntilQuorumHasStoredIt) {
   const SimulatedLog& log = simulation.create_log({"n4", "n5", "n6"});
   for (const char* node : {"n2", "n3", "n5", "n6"})
     world.etcd.block_host(simulation.cluster->get_host(node).get_index(), 5s);
+  // Their pending reads end.
+  world.scheduler.run_for(100ms);
   ASSERT_TRUE(change_catalog(
       world, [](Catalog& catalog) { return set_node_state(catalog, "n4", NodeState::kDraining, {}); }));
   world.scheduler.run_for(4s);

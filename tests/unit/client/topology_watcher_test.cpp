@@ -77,6 +77,22 @@ TEST_F(TopologyWatcherTest, FollowsClusterThatMovesAtOnceAfterListingOneNewAddre
   EXPECT_EQ(core.get_watcher().find_primary(), (NodeAddress{"n2", "moved-n2"}));
 }
 
+TEST_F(TopologyWatcherTest, FollowsMoveThatBeganBeforeItsStartOnlyIfMembersAnnounceIt) {
+  for (const bool is_announced : {false, true}) {
+    Topology first = topologies.at("n1");
+    first.nodes = {{"n1", "n1"}, {"n2", "n2"}, {"n3", "moved-n3"}};
+    first.next_address = is_announced ? "moved-n1" : "";
+    Topology moved = topologies.at("n3");
+    moved.nodes = {{"n1", "moved-n1"}, {"n2", "moved-n2"}, {"n3", "moved-n3"}};
+    SingleLogClient client({.servers = {"n1"}}, *this, now);
+    client.finish_events();
+    client.handle_message(watch_connections.at("n1"), first);
+    client.finish_events();
+    client.handle_message(watch_connections.at("moved-n3"), moved);
+    EXPECT_EQ(client.get_watcher().get_reports().at("moved-n3").has_value(), is_announced);
+  }
+}
+
 TEST_F(TopologyWatcherTest, DoesNotFollowACopyWhoseNodesListOnlySomeAddressesOfTheOriginal) {
   Topology first = topologies.at("n1");
   first.nodes = {{"n1", "copy1"}, {"n2", "copy2"}, {"n3", "n3"}};

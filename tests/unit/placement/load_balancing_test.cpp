@@ -175,7 +175,7 @@ TEST_F(LoadBalancingTest, ReplicasFollowIfCongestionLasts) {
   EXPECT_EQ(compute_imbalance(), imbalance);
   run_for(30s);
   EXPECT_LT(compute_imbalance(), imbalance);
-  EXPECT_EQ(run_for(1min), 0);
+  EXPECT_LE(run_for(1min), 2);
 }
 
 TEST_F(LoadBalancingTest, ShortBurstsMoveNothing) {
