@@ -16,7 +16,7 @@ from statistics import mean, median
 
 from cases.many_logs import HOT_LOG_RATE, ZIPF_RATE
 from deployment import Deployment, JsonObject, wait_until
-from many_logs import add_node, append_to_log, create_logs, get_cluster_status, list_logs
+from many_logs import add_node, append_to_log, create_logs, get_cluster_status, list_logs, replace_etcd_member
 from measurements import (REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics, start_reference_cluster,
                           summarize_load)
 from timeline import get_latency_ms
@@ -168,6 +168,12 @@ def kill_controller(cluster: LoadedCluster) -> Metrics:
     return {"drain_s": 1 + cluster.measure_wait(lambda status: count_replicas(status, node) == 0)}
 
 
+def replace_member(cluster: LoadedCluster) -> Metrics:
+    start_time = time.monotonic()
+    replace_etcd_member(cluster.deployment)
+    return {"followed_s": time.monotonic() - start_time}
+
+
 def slow_all_disks(cluster: LoadedCluster) -> Metrics:
     """`cause_s` is the time until the status names flushes of 6 ms, which no failover avoids."""
     times = [1000 * measure_command(cluster.deployment, "cluster", "status") for _ in range(5)]
@@ -192,6 +198,7 @@ def measure_task(options: MeasurementOptions, task: Callable[[LoadedCluster], Me
     retention_seconds = RETENTION_SECONDS * node_count // 12 if retains_commits and not hot_log_rate else 6
     start_seconds = options.seconds or retention_seconds
     cluster_options = ["--tls", f"--nodes={node_count}", "--racks=3", f"--logs={log_count}",
+                       f"--etcd-members={3 if task is replace_member else 1}",
                        f"--set=node_budget={options.scale_value(20_000)}MB",
                        f"--set=replacement_delay={REPLACEMENT_DELAY_SECONDS if task is lose_node else 600}s"]
     with start_reference_cluster(options, "16GB", cluster_options) as deployment:
@@ -219,6 +226,7 @@ TASKS = {
     "reboot": partial(measure_task, task=reboot_node),
     "move-all": partial(measure_task, task=move_all_replicas),
     "controller": partial(measure_task, task=kill_controller),
+    "etcd-member": partial(measure_task, task=replace_member, retains_commits=False),
     "status": partial(measure_task, task=slow_all_disks, retains_commits=False),
 }
 CASES: dict[str, Case] = {

@@ -17,6 +17,21 @@ groups:
         expr: max by (job, log) (rwal_primary_held_bytes{initial=""} / rwal_primary_budget_bytes) > 0.8
         labels: {severity: critical}
         annotations: {summary: "A consumer or the archive holds most of the budget of the log {{ $labels.log }}."}
+      - alert: RwalCatalogLogsCannotFailOver
+        expr: count by (job) (max by (job, log) (rwal_primary_can_fail_over{initial=""}) == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The loss of one more node would stop {{ $value }} logs."}
+      - alert: RwalNodeWaitsForCpu
+        expr: quantile_over_time(0.5, rwal_scheduling_delay_seconds[2m]) > 0.03
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: A node often waits over 30 ms for a CPU.}
+      - alert: RwalLossyLink
+        expr: avg_over_time(rwal_link_loss_ratio[2m]) > 0.01
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The link to {{ $labels.peer }} loses over 1% of its packets."}
       - alert: RwalNodeNearlyFull
         expr: rwal_node_used_bytes / rwal_node_budget_bytes > 0.8
         for: 5m

@@ -180,6 +180,9 @@ tests:
       - {series: 'rwal_replica_synchronized{job="rwal", instance="b", log="without-primary"}', values: 0+0x40}
       - {series: 'rwal_primary_held_bytes{job="rwal", instance="a", log="held"}', values: 90+0x40}
       - {series: 'rwal_primary_budget_bytes{job="rwal", instance="a", log="held"}', values: 100+0x40}
+      - {series: 'rwal_primary_can_fail_over{job="rwal", instance="a", log="held"}', values: 0+0x40}
+      - {series: 'rwal_scheduling_delay_seconds{job="rwal", instance="a"}', values: 0.05+0x40}
+      - {series: 'rwal_link_loss_ratio{job="rwal", instance="a", peer="b"}', values: 0.02+0x40}
       - {series: 'rwal_node_used_bytes{job="rwal", instance="a"}', values: 85+0x40}
       - {series: 'rwal_node_budget_bytes{job="rwal", instance="a"}', values: 100+0x40}
     promql_expr_test:
@@ -189,3 +192,6 @@ tests:
           - {labels: '{alertname="RwalCatalogLogNotWritable", log="without-primary"}', value: 1}
           - {labels: '{alertname="RwalCatalogLogNearlyFull", log="held"}', value: 1}
           - {labels: '{alertname="RwalNodeNearlyFull"}', value: 1}
+          - {labels: '{alertname="RwalCatalogLogsCannotFailOver"}', value: 1}
+          - {labels: '{alertname="RwalNodeWaitsForCpu"}', value: 1}
+          - {labels: '{alertname="RwalLossyLink"}', value: 1}

@@ -7,7 +7,8 @@ import time
 from contextlib import contextmanager
 
 from deployment import NODES, TIMEOUT_SECONDS, wait_until
-from many_logs import append_to_log, create_logs, get_cluster_status, list_logs, wait_for_logs
+from many_logs import (append_to_log, create_logs, get_cluster_status, list_logs, replace_etcd_member,
+                       wait_for_logs)
 
 
 def is_redundant(log):
@@ -168,3 +169,11 @@ def test_status_names_disks_that_are_all_slow(deployment):
             deployment.inject_fault(node, "--flush-delay=40ms")
         wait_until(lambda: "cause disk: its disk needs" in deployment.run_command("cluster", "status"))
         assert "No problems" not in deployment.run_command("cluster", "status")
+
+
+def test_logs_fail_over_through_etcd_member_at_new_address(deployment):
+    deployment.start_cluster("--etcd-members=3", "--logs=3")
+    replace_etcd_member(deployment)
+    deployment.kill_node("etcd1")
+    deployment.kill_node(list_logs(deployment)["log-1"]["primary"])
+    append_to_log(deployment, "log-1", "record")

@@ -2,8 +2,10 @@
 
 import json
 from collections.abc import Callable
+from pathlib import Path
 
-from deployment import Deployment, JsonObject, format_commit_line, parse_json_lines, wait_until
+from deployment import (ETCD_PORT_OFFSET, Deployment, JsonObject, format_commit_line, parse_json_lines,
+                        wait_until)
 from etcd_control import run_etcdctl
 
 
@@ -59,3 +61,28 @@ def add_node(deployment: Deployment, number: int, rack: str) -> None:
     deployment.start_node(node, *(f"--set=nodes.{node}.{key}={value}" for key, value in settings.items()))
     deployment.run_command("node", "add", f"--node={node}", f"--address={address}", f"--rack={rack}",
                            "--timeout=60s")
+
+
+def replace_etcd_member(deployment: Deployment) -> None:
+    """Gives etcd3 new ports with etcd's own steps. Returns when each node has dropped the old endpoint."""
+    def count_reporting_nodes() -> int:
+        return sum(len(problem["nodes"]) for problem in get_cluster_status(deployment)["problems"]
+                   if problem["kind"] == "etcd_endpoint_failing")
+
+    command = Path(f"/proc/{deployment.get_pid('etcd3')}/cmdline").read_text().rstrip("\0")
+    old_port = deployment.base_port + ETCD_PORT_OFFSET + 4
+    for port in old_port, old_port + 1:
+        command = command.replace(f":{port}", f":{port + 2}")
+    arguments = command.replace("/etcd3\0", "/etcd3-new\0").split("\0")
+    members = json.loads(run_etcdctl(deployment, "member", "list", "--write-out=json"))["members"]
+    member_id = next(member["ID"] for member in members if member["name"] == "etcd3")
+    # etcd refuses a change of its members until they have been connected for 5 s.
+    wait_until(lambda: run_etcdctl(deployment, "member", "remove", f"{member_id:x}", check=False)
+               or "etcd3" not in run_etcdctl(deployment, "member", "list"))
+    node_count = len(get_cluster_status(deployment)["nodes"])
+    wait_until(lambda: count_reporting_nodes() == node_count, interval_seconds=1)
+    peer_url = next(word for word in arguments if word.startswith("--listen-peer-urls=")).partition("=")[2]
+    wait_until(lambda: run_etcdctl(deployment, "member", "add", "etcd3", f"--peer-urls={peer_url}",
+                                   check=False))
+    deployment.start_service("etcd3", *arguments, "--initial-cluster-state=existing")
+    wait_until(lambda: count_reporting_nodes() == 0, interval_seconds=1)
