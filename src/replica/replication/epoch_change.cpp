@@ -17,6 +17,7 @@ void EpochChange::advance(const std::optional<EpochPlan>& plan) {
   const bool has_leader = replicator_.is_primary() || replicator_.find_leader() != nullptr;
   if (std::exchange(had_leader_, has_leader) || has_leader) refresh_time_ = now_ + options_.failure_timeout;
   update_priority();
+  update_next_address();
   if (attempt_) return advance_attempt(plan);
   if (is_request_pending_) return;
   if (replicator_.has_started() ? !replicator_.is_running() : monitor_.is_archive_mark_pending()) return;
@@ -97,6 +98,14 @@ void EpochChange::update_priority() {
   sample_offset_ = offset;
   metadata_.set_priority(static_cast<uint64_t>(static_cast<double>(byte_count) / elapsed.count()));
   sample_time_ = now_;
+}
+
+void EpochChange::update_next_address() {
+  if (options_.shares_connections || !monitor_.get_cached_record()) return;
+  const AddressMap& addresses = monitor_.get_cached_record().value().record.assigned_addresses;
+  const std::string address = addresses.contains(options_.node) ? addresses.at(options_.node) : "";
+  // An assignment in the first record may belong to the original of a copy.
+  if (std::exchange(assigned_address_, address).value_or(address) != address) next_address_ = address;
 }
 
 uint64_t EpochChange::start_request() {

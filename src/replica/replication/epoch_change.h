@@ -41,7 +41,8 @@ class EpochChange {
   [[nodiscard]] bool is_idle() const {
     return !attempt_ && (had_leader_ || (replicator_.has_started() && !replicator_.is_running()));
   }
-  [[nodiscard]] const std::string& get_next_address() const { return monitor_.get_next_address(); }
+  /// See `Topology::next_address`.
+  [[nodiscard]] const std::string& get_next_address() const { return next_address_; }
   /// See `Heartbeat::timeout_counts`.
   [[nodiscard]] std::map<std::string, uint64_t> get_timeout_counts() const;
   [[nodiscard]] Role get_role() const {
@@ -71,6 +72,7 @@ class EpochChange {
   void advance_attempt(const std::optional<EpochPlan>& plan);
   void read_record();
   void update_priority();
+  void update_next_address();
   uint64_t start_request();
   /// Fails unless this node may act on `reply`. Stops the node if the record excludes it.
   Result<MetadataReply> accept_reply(Result<MetadataReply> reply);
@@ -122,6 +124,10 @@ class EpochChange {
   bool had_leader_ = false;  ///< At the last `advance`, which may be long ago. A primary is its own leader.
   TimePoint sample_time_;
   uint64_t sample_offset_ = 0;  ///< The end of the log at `sample_time_`.
+
+  std::optional<std::string>
+      assigned_address_;  ///< Absent before the first record, and empty if it has none.
+  std::string next_address_;
 
   std::optional<Attempt> attempt_;
   /// Doubles with each consecutive failure, so that an attempt can outlast slow disks.

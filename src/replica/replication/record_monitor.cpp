@@ -70,9 +70,7 @@ void RecordMonitor::handle_check_result(const Result<MetadataReply>& reply) {
   cached_record_ = problem ? std::nullopt : std::optional(*reply);
   if (reply) {
     const AddressMap& addresses = reply->record.assigned_addresses;
-    const std::string address = addresses.contains(options_.node) ? addresses.at(options_.node) : "";
-    if (std::exchange(assigned_address_, address).value_or(address) != address)
-      next_address_ = problem ? "" : address;
+    assigned_address_ = addresses.contains(options_.node) ? addresses.at(options_.node) : "";
     const Supersession* supersession = reply->record.find_supersession(options_.log_id);
     if (supersession != nullptr && is_record_outdated(reply->record, known_epochs_) && !archive_mark_) {
       // The archive shows whether a restore has marked an old record, or the mark has been cancelled.
@@ -135,9 +133,9 @@ void RecordMonitor::add_problems(std::vector<Problem>& problems) const {
   }
   if (!replicator_.is_running()) return;
   if (archive_mark_) problems.push_back(*archive_mark_);
-  if (assigned_address_ && !assigned_address_->empty() && assigned_address_ != options_.get_address()) {
+  if (!assigned_address_.empty() && assigned_address_ != options_.get_address()) {
     problems.push_back({fmt::format("this node has address={}, but `rwal node add` assigned it address={}",
-                                    options_.get_address(), *assigned_address_),
+                                    options_.get_address(), assigned_address_),
                         "restart it at the assigned address, or repeat `rwal node add` with the current one",
                         "address_changed"});
   }

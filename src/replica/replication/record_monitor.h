@@ -26,8 +26,6 @@ class RecordMonitor {
   }
   /// Returns the result of the last check, unless that has found a problem.
   [[nodiscard]] const std::optional<MetadataReply>& get_cached_record() const { return cached_record_; }
-  /// See `Topology::next_address`. An assignment in the first record may belong to the original of a copy.
-  [[nodiscard]] const std::string& get_next_address() const { return next_address_; }
   /// Returns true while the archive may have a mark that this node has not read.
   [[nodiscard]] bool is_archive_mark_unknown() const;
   /// Returns true while a starting node waits for the archive's mark, or for a continuous member.
@@ -54,9 +52,7 @@ class RecordMonitor {
   /// Of an outdated record. It applies only if the archive has a mark too.
   bool has_unconfirmed_supersession_ = false;
   std::optional<Problem> record_problem_;
-  std::optional<std::string>
-      assigned_address_;  ///< Absent before the first record, and empty if it has none.
-  std::string next_address_;
+  std::string assigned_address_;
   bool is_log_new_ = false;  ///< etcd's record has no active epoch.
 
   TimePoint mark_read_time_;  ///< The maximum while a read is pending.
