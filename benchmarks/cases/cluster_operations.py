@@ -209,7 +209,8 @@ def measure_task(options: MeasurementOptions, task: Callable[[LoadedCluster], Me
         wait_until(lambda: any(log["commit_lsn"] for log in list_logs(deployment).values()), POLL_SECONDS)
         time.sleep(start_seconds)
         logs = list_logs(deployment)
-        hot_log = max(logs, key=lambda name: logs[name]["bytes_per_second"]) if hot_log_rate else None
+        busiest_log = max(logs, key=lambda name: float(logs[name]["bytes_per_second"]))
+        hot_log = busiest_log if hot_log_rate else None
         metrics = task(LoadedCluster(deployment, options, logs, hot_log))
         bench.send_signal(signal.SIGINT)
         report = read_report(bench)

@@ -50,6 +50,8 @@ def test_twelve_machines_serve_created_logs(deployment):
         run_script(re.search(pattern, guide, re.S | re.M)[0])
     for number in 1, 2, 3:
         variables = [line.replace("$i", str(number)) for line in re.findall("^ETCD_.*", guide, re.M)]
+        # On loopback, each connection comes from 127.0.0.1.
+        variables.append("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true")
         deployment.start_service(f"etcd{number}", "env", *variables, "etcd")
     wait_until(lambda: "created" in deployment.run_command("init", expected_status=None))
     for node in (f"n{number}" for number in range(1, 13)):

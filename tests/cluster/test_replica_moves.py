@@ -145,9 +145,13 @@ def test_logs_start_after_all_their_nodes_have_changed_their_addresses(deploymen
         deployment.run_command(*addition, "--timeout=1s")
     for node in NODES:
         deployment.start_node(node)
-    # No node has been running to change the catalog.
-    for addition in additions:
-        deployment.run_command(*addition, "--timeout=60s")
+
+    def repeat_additions():
+        """No node was running to change the catalog."""
+        results = [deployment.run_executable(*addition, "--timeout=1s", f"--config={deployment.config_path}",
+                                             expected_status=None) for addition in additions]
+        return all(result.returncode == 0 and "warning" not in result.stderr for result in results)
+    wait_until(repeat_additions)
     wait_for_logs(deployment, is_redundant)
     append_to_log(deployment, "log-1", "after")
     assert deployment.read_records("--log=log-1") == ["before", "after"]
