@@ -233,30 +233,51 @@ void SocketRouter::stop() {
 }
 
 TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready) {
-  Loop& loop = *loops_[index].loop;
-  const TimePoint start_time = TimePoint::clock::now();
   const TimePoint accept_deadline = index == get_acceptor_index() ? accept_sockets(ready) : TimePoint::max();
-  if (!loop.forwarding_window.is_full()) {
-    loop.sockets.read_sockets(ready, /*has_completion=*/index == 0 && wakeup_time_ == TimePoint{});
-  } else {
+  if (index == 0) return std::min(run_handler_round(ready), accept_deadline);
+  Loop& loop = *loops_[index].loop;
+  if (loop.forwarding_window.is_full()) {
     std::this_thread::sleep_for(kFullHandlerDelay);
+  } else {
+    loop.sockets.read_sockets(ready, /*has_completion=*/false);
   }
-  if (index != 0) {
-    forward_events(index);
-    return std::min(loop.sockets.write_sockets(), accept_deadline);
-  }
-  take_background_events();
+  forward_events(index);
+  return std::min(loop.sockets.write_sockets(), accept_deadline);
+}
+
+TimePoint SocketRouter::run_handler_round(std::span<const EventLoop::ReadyDescriptor> ready) {
+  Loop& loop = get_handler_loop();
+  const TimePoint start_time = TimePoint::clock::now();
+  const std::optional<RoundPacer::Input> paced_input = collect_events(ready);
   run_handler();
-  const TimePoint deadline = std::min({loop.sockets.write_sockets(), accept_deadline, wakeup_time_});
+  const TimePoint deadline = std::min(loop.sockets.write_sockets(), wakeup_time_);
   const Duration duration = get_time() - start_time;
   busy_time_ += duration;
-  if (duration >= LoopBalancer::kLongRoundDuration) long_round_time_ += duration;
-  if (is_pacing_) {
-    using enum RoundPacer::Input;
-    const auto input = ready.empty() ? kNone : loop.sockets.has_unread_input() ? kPartial : kComplete;
-    loop.thread.defer_input(pacer_.record_round(start_time, duration, input));
-  }
+  // A message waits for a whole cycle of turns, as it does for a round without turns.
+  cycle_time_ += duration;
+  if (cycle_time_ >= LoopBalancer::kLongRoundDuration) long_round_time_ += std::exchange(cycle_time_, {});
+  if (paced_input != RoundPacer::Input::kPartial) cycle_time_ = {};
+  if (paced_input) loop.thread.defer_input(pacer_.record_round(start_time, duration, *paced_input));
   return background_events_.empty() ? deadline : TimePoint{};
+}
+
+std::optional<RoundPacer::Input> SocketRouter::collect_events(
+    std::span<const EventLoop::ReadyDescriptor> ready) {
+  SocketSet& sockets = get_handler_loop().sockets;
+  const bool has_completion = wakeup_time_ == TimePoint{};
+  if (!is_pacing_) {
+    sockets.read_sockets(ready, has_completion);
+    background_events_.take_all(sockets.get_events());
+    return std::nullopt;
+  }
+  InputClasses classes = sockets.list_ready_classes(ready);
+  const bool has_input = !classes.empty();
+  if (!background_events_.empty()) classes.add_class(InputClass::kBackground);
+  const InputRotation::Turn turn = rotation_.select_turn(classes, has_completion);
+  const bool is_complete = sockets.read_turn(ready, turn);
+  if (turn.input_class == InputClass::kBackground) background_events_.take_slice(sockets.get_events());
+  if (is_complete) return RoundPacer::Input::kComplete;
+  return has_input ? RoundPacer::Input::kPartial : RoundPacer::Input::kNone;
 }
 
 void SocketRouter::run_handler() {
@@ -314,14 +335,6 @@ void SocketRouter::forward_events(size_t index) {
     round.window->remove_round(round.work_bytes);
     add_events(round.events);
   });
-}
-
-void SocketRouter::take_background_events() {
-  std::vector<NetworkEvent>& events = get_handler_loop().sockets.get_events();
-  if (!is_pacing_) return background_events_.take_all(events);
-  // A slice prefers a round of its own, but does not wait twice.
-  has_skipped_slice_ = !has_skipped_slice_ && (!events.empty() || wakeup_time_ == TimePoint{});
-  if (!has_skipped_slice_) background_events_.take_slice(events);
 }
 
 void SocketRouter::add_events(std::vector<NetworkEvent>& events) {

@@ -131,10 +131,12 @@ class SocketRouter final : public SocketNetwork {
   /// Returns the encoder for the next frames of `id`, or null if it is closed.
   Encoder* start_output(ConnectionId id, const Route& route, SendPriority priority);
   TimePoint run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready);
+  TimePoint run_handler_round(std::span<const EventLoop::ReadyDescriptor> ready);
+  /// Adds the input of this round to the handler's events. Returns nothing unless rounds are paced.
+  std::optional<RoundPacer::Input> collect_events(std::span<const EventLoop::ReadyDescriptor> ready);
   void run_handler();
   void route_output();
   void forward_events(size_t index);
-  void take_background_events();
   void add_events(std::vector<NetworkEvent>& events);
   static void post_output(Loop& loop);
   void run_on_loop(size_t index, std::function<void(SocketSet&)> function);
@@ -169,14 +171,15 @@ class SocketRouter final : public SocketNetwork {
   std::unordered_map<ConnectionId, Transfer> transfers_;
   TimePoint interval_start_time_;
   Duration busy_time_{};  ///< Of the handler, in this interval.
+  Duration cycle_time_{};
   Duration long_round_time_{};
   Duration start_cpu_time_{};
   std::unordered_map<ConnectionId, Route> routes_;
   std::map<ConnectionId, std::shared_ptr<Socket>> new_sockets_;  ///< Outgoing, and without a message so far.
   bool is_pacing_ = false;
   RoundPacer pacer_;
+  InputRotation rotation_;
   BackgroundEventQueue background_events_;
-  bool has_skipped_slice_ = false;  ///< In the last round.
   std::vector<NetworkEvent> group_;
   size_t next_event_index_ = 0;
   std::optional<TimePoint> handler_time_;

@@ -11,14 +11,7 @@
 namespace rwal {
 namespace {
 
-/// Each ready socket gets one read, and further ones up to the round's budget. After a delay, the backlog
-/// thus moves through the nodes as a pipeline, and acknowledgments pass between its parts. The budget grows
-/// while the backlog persists, because larger rounds cost less for each byte.
-constexpr size_t kMinRoundBytes = 64 * kKiB;
-constexpr size_t kMaxRoundBytes = 512 * kKiB;
 constexpr size_t kMaxSocketWriteBytes = kMiB;
-/// Further outgoing TLS handshakes wait for the next round, so that they delay no timeout and no heartbeat.
-constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
 /// At `max_handshakes`, a handshake that started this long ago is closed in favor of a new one.
 constexpr Duration kHandshakeEvictionAge = std::chrono::seconds(2);
 /// A primary takes the close of a lease connection for a crash. If it has renewed its revoked certificate,
@@ -35,39 +28,6 @@ bool is_abandoned(const Socket& socket) {
 bool needs_server_handshake(const Connection& connection) {
   return connection.get_kind() == ConnectionKind::kUnidentified &&
          (!connection.has_started_tls() || !connection.has_finished_handshake());
-}
-
-bool is_list_full(std::span<const EventLoop::ReadyDescriptor> ready) {
-  return ready.size() + 1 >= EventLoop::kMaxReadyCount;
-}
-
-bool receives_acknowledgments(const Socket* socket) {
-  return socket != nullptr && socket->purpose == ConnectionPurpose::kStream &&
-         socket->connection.get_kind() == ConnectionKind::kOutgoing;
-}
-
-bool receives_payload(const Socket& socket) {
-  return (socket.purpose == ConnectionPurpose::kCommits || socket.purpose == ConnectionPurpose::kStream) &&
-         socket.connection.get_kind() != ConnectionKind::kOutgoing;
-}
-
-/// The highest score is closed first: stalled frames by their silence, then large frames by their lack of
-/// progress. If a new frame displaced an advanced one, its sender's retry would displace the next.
-int64_t score_partial_frame(const Socket& socket) {
-  constexpr Duration kStallTimeout = std::chrono::seconds(1);
-  constexpr double kMinBytesPerSecond = 16 * kKiB;
-  constexpr size_t kMaxSmallFrameBytes = 256 * kKiB;
-  if (socket.counted_partial_frame_bytes == 0) return 0;
-  const FrameReader& reader = socket.connection.get_frame_reader();
-  const TimePoint now = TimePoint::clock::now();
-  const Duration idle_time = now - std::max(socket.gauge->read_time.load(), reader.get_start_time());
-  const auto received_bytes = static_cast<int64_t>(reader.get_received_bytes());
-  const auto max_bytes = static_cast<int64_t>(kMaxClientFrameBytes);
-  if (idle_time >= kStallTimeout ||
-      static_cast<double>(received_bytes) <
-          kMinBytesPerSecond * to_seconds(now - reader.get_start_time() - kStallTimeout))
-    return 2 * max_bytes + idle_time.count();
-  return (socket.counted_partial_frame_bytes > kMaxSmallFrameBytes ? 2 : 1) * max_bytes - received_bytes;
 }
 
 }  // namespace
@@ -149,70 +109,6 @@ void SocketSet::set_preferred_sources(const std::vector<std::string>& addresses)
       hosts.insert(numeric_hosts->begin(), numeric_hosts->end());
   }
   handshake_queue_.set_preferred_hosts(std::move(hosts));
-}
-
-void SocketSet::plan_round(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion) {
-  if (!defers_payload_) {
-    const bool has_backlog = round_input_bytes_ >= round_budget_bytes_ || is_list_full(ready);
-    const size_t grown_bytes = has_backlog ? round_budget_bytes_ * 5 / 4 : 0;
-    round_budget_bytes_ = std::clamp(grown_bytes, kMinRoundBytes, kMaxRoundBytes);
-  }
-  const auto is_acknowledgment = [this](const auto& entry) {
-    return entry.is_readable && receives_acknowledgments(find_socket(entry.key));
-  };
-  // After a full list, epoll reports other sockets first, so the same ones could be deferred each time.
-  defers_payload_ = !defers_payload_ && !is_list_full(ready) &&
-                    (has_completion || std::ranges::any_of(ready, is_acknowledgment));
-}
-
-void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion) {
-  plan_round(ready, has_completion);
-  now_ = TimePoint::clock::now();
-  round_input_bytes_ = 0;
-  has_unread_input_ = is_list_full(ready);
-  TimePoint handshake_deadline = TimePoint::max();
-  for (const auto& [id, is_readable, is_writable] : ready) {
-    Socket* socket = find_socket(id);
-    if (socket == nullptr) continue;
-    if (socket->dialer) {
-      finish_connect_attempt(*socket);
-      continue;
-    }
-    if (is_writable) {
-      socket->is_output_blocked = false;
-      loop_.watch_writability(socket->descriptor, id, false);
-      schedule_write(*socket);
-    }
-    if (!is_readable) continue;
-    if (defers_payload_ && receives_payload(*socket)) {
-      has_unread_input_ = true;
-      continue;
-    }
-    if (delegate_handshake_step(*socket)) continue;
-    if (!socket->connection.has_finished_handshake()) {
-      const TimePoint time = TimePoint::clock::now();
-      if (time > handshake_deadline) continue;
-      handshake_deadline = std::min(handshake_deadline, time + kMaxRoundHandshakeTime);
-    }
-    round_input_bytes_ += read_socket(*socket, subtract_saturating(round_budget_bytes_, round_input_bytes_));
-  }
-  input_bytes_.fetch_add(round_input_bytes_, std::memory_order_relaxed);
-  // Heartbeats and acknowledgments must not wait for their turn among thousands of ready clients.
-  if (is_list_full(ready)) read_peer_sockets();
-  run_timers();
-  enforce_limit(partial_frame_bytes_, limits_.max_partial_frame_bytes, "partial_frame_bytes",
-                score_partial_frame);
-}
-
-InputBacklog SocketSet::get_input_backlog() const {
-  if (round_budget_bytes_ == kMaxRoundBytes) return InputBacklog::kPersistent;
-  return round_budget_bytes_ > kMinRoundBytes ? InputBacklog::kRecent : InputBacklog::kNone;
-}
-
-void SocketSet::read_peer_sockets() {
-  for (auto id = peer_ids_.begin(); id != peer_ids_.end();) {
-    if (Socket& socket = *find_socket(*id++); !socket.dialer) read_socket(socket, kMaxRoundBytes);
-  }
 }
 
 TimePoint SocketSet::write_sockets() {

@@ -9,6 +9,7 @@
 #include "net/connection.h"
 #include "net/event_loop.h"
 #include "net/handshake_queue.h"
+#include "net/input_rotation.h"
 #include "net/saturation_detector.h"
 #include "net/transport_options.h"
 #include "platform/worker_pool.h"
@@ -83,12 +84,14 @@ class SocketSet {
   // The steps of a round.
   /// Leaves commits and batches for the next round if this one has a completion or an acknowledgment.
   void read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion);
+  /// Replaces `read_sockets` in a loop whose classes of input take turns. Returns true if `turn` ends a cycle
+  /// that has emptied the sockets.
+  bool read_turn(std::span<const EventLoop::ReadyDescriptor> ready, InputRotation::Turn turn);
+  [[nodiscard]] InputClasses list_ready_classes(std::span<const EventLoop::ReadyDescriptor> ready) const;
   std::vector<NetworkEvent>& get_events() { return events_; }
   /// Writes what commits wait for first, and a bounded part of the rest. Returns when to run the next round.
   TimePoint write_sockets();
 
-  /// Returns true if the last `read_sockets` has left input in a ready socket.
-  [[nodiscard]] bool has_unread_input() const { return has_unread_input_; }
   [[nodiscard]] InputBacklog get_input_backlog() const;
   /// Returns the bytes read in all rounds. Thread-safe.
   [[nodiscard]] uint64_t get_input_bytes() const { return input_bytes_.load(std::memory_order_relaxed); }
@@ -105,8 +108,10 @@ class SocketSet {
   [[nodiscard]] Socket* find_socket(ConnectionId id) const;
   std::shared_ptr<Socket> remove_socket(Socket& socket);
   void set_timer(Socket& socket, TimePoint time);
-  /// Sets `round_budget_bytes_` and `defers_payload_`.
-  void plan_round(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion);
+  void update_round_budget(bool has_backlog);
+  /// Handles the ready sockets, but reads none of another class than `selected_class`, if that is present.
+  void read_class(std::span<const EventLoop::ReadyDescriptor> ready, std::optional<InputClass> selected_class,
+                  size_t budget_bytes);
   void run_timers();
   void start_dialer(Socket& socket);
   void start_connect_attempt(Socket& socket);
@@ -150,8 +155,8 @@ class SocketSet {
   std::atomic<uint64_t> input_bytes_ = 0;
   size_t round_input_bytes_ = 0;
   size_t round_budget_bytes_ = 0;
-  bool has_unread_input_ = false;
-  bool defers_payload_ = false;  ///< Never in two consecutive rounds.
+  bool has_unread_input_ = false;  ///< In the current cycle of turns.
+  bool defers_payload_ = false;    ///< Never in two consecutive rounds.
   size_t partial_frame_bytes_ = 0;
   size_t unsent_bytes_ = 0;
 
