@@ -42,6 +42,7 @@ struct Replica::Components : ReplicaComponents {
     }
     retention.set_min_checkpoint_lsn(
         replicator.is_primary() ? primary.find_services()->sequencer.find_min_checkpoint_lsn() : Lsn{});
+    log.advance_revision();
     publisher.publish_changes();
     if (options.sends_reports) schedule.set_activity(evaluate_activity());
   }
@@ -332,6 +333,8 @@ void Replica::preload_core(Preloader& preloader) const {
 
 void Replica::preload_message(Preloader& preloader, ConnectionId connection, const Message& message) const {
   const Components& parts = *components_;
+  // The first members of the table decide whether `record_message` does anything.
+  if (holds_any_of<StreamBatches, StreamAck>(message)) Preloader::load_bytes(&parts.peers, 12 * sizeof(void*));
   if (const auto* stream = std::get_if<StreamBatches>(&message)) {
     const auto batches =
         std::span(stream->batches).first(std::min(stream->batches.size(), kMaxPreloadedBatchCount));
@@ -358,7 +361,6 @@ void Replica::preload_message(Preloader& preloader, ConnectionId connection, con
 void Replica::preload_flush_result(Preloader& preloader) const {
   const Components& parts = *components_;
   parts.disk_queue.preload_state(preloader);
-  Preloader::load_objects(parts.retention);
   preloader.defer_step([&parts](Preloader& next) { parts.replicator.preload_acks(next); });
 }
 

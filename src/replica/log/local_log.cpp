@@ -90,6 +90,7 @@ Result<void> LocalLog::truncate_to_match(std::span<const EpochBoundary> history)
 void LocalLog::install_state(LogState state) {
   if (state.end.batch_index <= state_.end.batch_index) return;
   state_ = std::move(state);
+  advance_revision();
   if (end_.batch_index < state_.trimmed.batch_index) {
     observer_.log(Severity::kWarning, "reseeding: the log ends at lsn={}, before first_lsn={}", end_.lsn,
                   state_.trimmed.lsn + 1);
@@ -228,7 +229,8 @@ void LocalLog::cache_batch(const Batch& batch) {
 
 void LocalLog::apply_through(BatchIndex batch_index) {
   while (state_.end.batch_index < std::min(batch_index, end_.batch_index)) {
-    state_.apply_batch(get_cached_batch(state_.end.batch_index + 1), options_.max_generation_count);
+    if (state_.apply_batch(get_cached_batch(state_.end.batch_index + 1), options_.max_generation_count))
+      advance_revision();
   }
   evict_excess_batches();
 }
@@ -277,6 +279,7 @@ void LocalLog::reset_cache(const LogPosition& end) {
 }
 
 void LocalLog::update_segment_ends() {
+  advance_revision();
   // Until a truncation completes, the store lists ends of discarded batches. A trim must never select one.
   std::vector<LogPosition>& ends = storage_.segment_ends;
   while (!ends.empty() && ends.back().batch_index > durable_end_.batch_index) ends.pop_back();

@@ -40,6 +40,11 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   /// Call when the log again holds every committed batch.
   void clear_tail_damage() { tail_damage_.reset(); }
 
+  /// Call when something outside this object may have changed the results of `Retention`.
+  void advance_revision() { ++revision_; }
+  /// Changes with everything but commits and `handle_durable_progress`. Until then, no space is released.
+  [[nodiscard]] uint64_t get_revision() const { return revision_; }
+
   /// Loads the positions and the `StorageState`. The other three need that.
   void preload_positions() const { Preloader::load_prefix(*this, state_.trimmed); }
   void preload_append(Preloader& preloader) const;
@@ -107,6 +112,7 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   MemoryBudget* budget_ = nullptr;  ///< Null during recovery, which can run on another thread.
   LogPosition end_;
   LogPosition durable_end_;
+  uint64_t revision_ = 1;
   boost::container::deque<CachedBatch, void,
                           boost::container::deque_options_t<boost::container::block_size<8>>>
       cache_;

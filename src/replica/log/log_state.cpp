@@ -52,15 +52,17 @@ void apply_checkpoint(LogState& state, const CheckpointRecord& checkpoint) {
 
 }  // namespace
 
-void LogState::apply_batch(const Batch& batch, uint64_t max_generation_count) {
+bool LogState::apply_batch(const Batch& batch, uint64_t max_generation_count) {
   RWAL_ASSERT(batch.is_successor_of(end), "batch_index={} does not continue applied batch_index={}",
               batch.get_index(), end.batch_index);
   end = batch.get_end();
   time_runs.apply_batch(batch.get_header());
+  bool has_record = false;
   Lsn lsn = batch.get_header().first_lsn;
   for (Entries entries = batch.get_entries(); !entries.empty();) {
     const Entry entry = consume_entry(entries);
     if (entry.is_control_record()) {
+      has_record = true;
       const ControlRecord record = decode_control_record(entry).value();
       apply_record(record, max_generation_count);
       // A snapshot of format 1 lacks this index, and must equal the replay of its log.
@@ -71,6 +73,7 @@ void LogState::apply_batch(const Batch& batch, uint64_t max_generation_count) {
       lsn = lsn + entry.header.commit_count;
     }
   }
+  return has_record;
 }
 
 void LogState::apply_record(const ControlRecord& record, uint64_t max_generation_count) {

@@ -36,8 +36,8 @@ struct LogState {
   std::optional<TrimRecord> last_timed_trim;  ///< The last trim with a `unix_time`.
   std::optional<LogId> sealed_log_id;
 
-  /// `batch` must be the successor of `end`.
-  void apply_batch(const Batch& batch, uint64_t max_generation_count);
+  /// `batch` must be the successor of `end`. Returns true if it has a control record.
+  bool apply_batch(const Batch& batch, uint64_t max_generation_count);
   /// Applies one record of the batch that ends at `end`.
   void apply_record(const ControlRecord& record, uint64_t max_generation_count);
   /// Moves `archived` back to `position` or before it, for a recovery that discards later batches.

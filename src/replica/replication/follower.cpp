@@ -75,7 +75,9 @@ Result<void> Follower::append_batches(std::span<Batch> batches) {
 
 void Follower::send_ack_if_due(TimePoint now) {
   if (!is_ack_due_ || (is_passive() && now - *ack_time_ < options_.get_tick_interval() / 2)) return;
-  StreamAck ack{stream_id_, epoch_, log_.get_durable_end(), barrier_, retention_.create_space_report()};
+  if (std::exchange(space_revision_, log_.get_revision()) != log_.get_revision())
+    space_ = retention_.create_space_report();
+  StreamAck ack{stream_id_, epoch_, log_.get_durable_end(), barrier_, space_};
   if (const auto transit = std::exchange(max_transit_, std::nullopt))
     ack.echoed_time = now.time_since_epoch() - *transit;
   const bool is_deferrable = can_defer(ack);

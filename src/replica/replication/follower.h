@@ -27,9 +27,8 @@ class Follower {
   void preload_state() const { Preloader::load_prefix(*this, early_batches_); }
   /// Follows `preload_state`.
   void preload_ack(Preloader& preloader) const {
+    Preloader::load_objects(space_);
     network_.preload_connection(preloader, connection_);
-    Preloader::load_bytes(log_.get_storage().segment_ends.data(),
-                          log_.get_storage().segment_ends.empty() ? 0 : sizeof(LogPosition));
   }
 
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
@@ -60,6 +59,7 @@ class Follower {
   bool has_new_message_ = false;   ///< Since the last acknowledgment.
   bool is_sender_waiting_ = true;  ///< The last message had a `send_time`.
   uint64_t writable_bytes_ = 0;    ///< Of the last acknowledgment.
+  uint64_t space_revision_ = 0;  ///< The log's revision at which `space_` was created.
   uint64_t immediate_ack_offset_ = 0;
   std::optional<TimePoint> ack_time_;
   BatchIndex acknowledged_index_;
@@ -68,6 +68,7 @@ class Follower {
   std::optional<Duration> max_transit_;
   /// Messages that have overtaken earlier ones, by first batch. The sender's window bounds them.
   std::map<BatchIndex, std::vector<Batch>> early_batches_;
+  SpaceReport space_;
   std::set<ConnectionId> connections_{connection_};
 };
 

@@ -31,9 +31,7 @@ Sequencer::Sequencer(const ReplicaOptions& options, const TimePoint& now, const 
       tail_(log.compute_tail_state()) {}
 
 void Sequencer::preload_state(Preloader& preloader) const {
-  Preloader::load_prefix(*this, tail_.is_archive_overridden);
-  Preloader::load_objects(tail_.archive.points);
-  Preloader::load_presence(trim_time_read_);
+  Preloader::load_prefix(*this, deferred_);
   preloader.defer_step([this](Preloader& /*next*/) { uncommitted_.preload_ends(); });
 }
 
@@ -146,8 +144,13 @@ LogPosition Sequencer::find_requested_trim() const {
 }
 
 void Sequencer::trim_if_requested() {
+  // A follower's new request makes its stream need an advance.
+  const std::pair state(log_.get_revision(), record_count_);
+  if (state == trim_check_state_ && !shipper_->get_stream_set().needs_advance()) return;
   const LogPosition end = retention_.select_trim_end(tail_, find_requested_trim());
-  if (end.batch_index <= tail_.trimmed.batch_index) return trim_time_read_.reset();
+  const bool is_due = end.batch_index > tail_.trimmed.batch_index;
+  trim_check_state_ = is_due ? decltype(trim_check_state_){} : state;
+  if (!is_due) return trim_time_read_.reset();
   TrimRecord record{end};
   // Without that time, a search cannot exclude the gap for the time of the first commit after it.
   if (tail_.is_archive_overridden && end.lsn > tail_.archived.lsn && !read_trim_time(record)) return;

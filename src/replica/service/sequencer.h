@@ -130,6 +130,8 @@ class Sequencer {
   TimePoint drain_start_time_;
   uint64_t barrier_ = 0;
   uint64_t record_count_ = 0;
+  /// The log's revision and `record_count_` when `trim_if_requested` last found that no trim is due.
+  std::pair<uint64_t, uint64_t> trim_check_state_;
   std::deque<DeferredAction> deferred_;
   LogState tail_;
   UncertainPeriodRecorder uncertain_periods_{now_, clock_, tail_.requests};
