@@ -54,14 +54,12 @@ Result<void> Decoder::finish() const {
   return {};
 }
 
-std::string_view Decoder::consume_bytes(size_t size) {
-  if (!error_ && size > input_.size() - offset_) {
+std::string_view Decoder::report_overrun(size_t size) {
+  if (!error_) {
     error_ = format_error(ErrorCode::kCorruption, "field_bytes={} at byte_offset={} exceeds input_bytes={}",
                           size, offset_, input_.size());
   }
-  if (error_) return {};
-  offset_ += size;
-  return {input_.data() + offset_ - size, size};
+  return {};
 }
 
 size_t Decoder::read_variant_index(size_t alternative_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <boost/mp11/algorithm.hpp>
 #include <cstring>
@@ -23,13 +24,41 @@ static_assert(std::endian::native == std::endian::little, "integers are encoded 
 
 RWAL_DEFINE_LAYOUT(LogPosition, epoch, batch_index, lsn, offset, checksum);
 
+namespace codec_traits {
+
+/// Returns the largest size of the fixed layout of `Value`, or nothing if it has a list or a variant.
+template <typename Value>
+constexpr std::optional<size_t> find_max_fixed_size() {
+  if constexpr (Scalar<Value>) {
+    return sizeof(Value);
+  } else if constexpr (kIsInstance<Value, std::optional>) {
+    const std::optional<size_t> size = find_max_fixed_size<typename Value::value_type>();
+    return size ? std::optional(*size + 1) : size;
+  } else if constexpr (requires { FixedLayout<Value>::kMembers; }) {
+    return std::apply(
+        []<typename... Members, typename... Owners>(
+            Members Owners::*... /*members*/) -> std::optional<size_t> {
+          if (!(find_max_fixed_size<Members>() && ...)) return std::nullopt;
+          return (find_max_fixed_size<Members>().value_or(0) + ...);
+        },
+        FixedLayout<Value>::kMembers);
+  } else {
+    return std::nullopt;
+  }
+}
+
+}  // namespace codec_traits
+
 class Encoder {
  public:
   template <typename Value>
   void write(const Value& value) {
     using codec_traits::kIsInstance;
-    if constexpr (codec_traits::Scalar<Value>) {
-      buffer_.append(reinterpret_cast<const char*>(&value), sizeof value);
+    if constexpr (constexpr auto kMaxSize = codec_traits::find_max_fixed_size<Value>();
+                  kMaxSize.has_value()) {
+      // An append costs more than several members.
+      std::array<char, *kMaxSize> bytes;  // NOLINT(*-member-init)
+      buffer_.append(bytes.data(), write_bounded(value, bytes.data()) - bytes.data());
     } else if constexpr (std::is_same_v<Value, std::string>) {
       write(static_cast<uint32_t>(value.size()));
       buffer_.append(value);
@@ -67,6 +96,22 @@ class Encoder {
   std::string move_to_string() &&;
 
  private:
+  /// Returns the end of the output.
+  template <typename Value>
+  static char* write_bounded(const Value& value, char* output) {
+    if constexpr (codec_traits::Scalar<Value>) {
+      std::memcpy(output, &value, sizeof value);
+      output += sizeof value;
+    } else if constexpr (codec_traits::kIsInstance<Value, std::optional>) {
+      output = write_bounded(value.has_value(), output);
+      if (value) output = write_bounded(*value, output);
+    } else {
+      std::apply([&](auto... members) { ((output = write_bounded(value.*members, output)), ...); },
+                 FixedLayout<Value>::kMembers);
+    }
+    return output;
+  }
+
   void add_reference(const SharedBytes& bytes);
 
   std::string buffer_;
@@ -103,7 +148,10 @@ class Decoder {
       boost::mp11::mp_with_index<kCount>(read_variant_index(kCount),
                                          [&](auto index) { this->read(value.template emplace<index>()); });
     } else if constexpr (codec_traits::Container<Value>) {
-      for (auto count = read<uint32_t>(); count > 0 && !error_; --count) read_element(value);
+      auto count = read<uint32_t>();
+      // The count is not trusted.
+      if constexpr (kIsInstance<Value, std::vector>) value.reserve(std::min<size_t>(count, 32));
+      for (; count > 0 && !error_; --count) read_element(value);
     } else if constexpr (!std::is_empty_v<Value>) {
       std::apply([&](auto... members) { (this->read(value.*members), ...); }, FixedLayout<Value>::kMembers);
     }
@@ -129,7 +177,13 @@ class Decoder {
     }
   }
 
-  std::string_view consume_bytes(size_t size);
+  std::string_view consume_bytes(size_t size) {
+    if (error_ || size > input_.size() - offset_) return report_overrun(size);
+    offset_ += size;
+    return {input_.data() + offset_ - size, size};
+  }
+  /// Returns no bytes.
+  std::string_view report_overrun(size_t size);
   size_t read_variant_index(size_t alternative_count);
   void read_batch(Batch& batch);
 

@@ -12,6 +12,7 @@ void ConnectionTable::handle_disconnect(ConnectionId connection) {
 
 void ConnectionTable::close_connection(ConnectionId connection) {
   owners_.erase(connection);
+  closed_connections_[connection] = {};
   network_.close(connection);
 }
 

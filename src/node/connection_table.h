@@ -33,6 +33,14 @@ class ConnectionTable {
   [[nodiscard]] ConnectionOwner* find_owner(ConnectionId connection) const {
     return owners_.get_or_default(connection);
   }
+  void preload_owner(ConnectionId connection) const { owners_.preload_entry(connection); }
+  /// Returns true if this node has closed `connection` since the last `forget_closed_connections`.
+  [[nodiscard]] bool was_closed(ConnectionId connection) const {
+    return closed_connections_.contains(connection);
+  }
+  void forget_closed_connections() {
+    if (!closed_connections_.empty()) closed_connections_ = {};
+  }
   void handle_disconnect(ConnectionId connection);
   void close_connection(ConnectionId connection);
   /// Takes time in proportion to all connections of the node.
@@ -47,6 +55,7 @@ class ConnectionTable {
  private:
   Network& network_;
   IdMap<ConnectionOwner*> owners_;
+  IdMap<std::monostate> closed_connections_;
   std::vector<ConnectionId> full_connections_;  ///< Sorted.
 };
 

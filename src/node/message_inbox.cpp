@@ -2,13 +2,16 @@
 
 namespace rwal {
 
-void MessageInbox::add_message(ConnectionId connection, Message&& message) {
-  const bool can_wait = holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit>(message);
+void MessageInbox::add_message(ConnectionId connection, Message&& message, bool may_wait) {
+  if (entries_.empty()) connections_.forget_closed_connections();
+  may_wait &= holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit>(message);
+  if (!may_wait && entries_.empty()) return deliver_message(connection, std::move(message));
   entries_.emplace_back(connection, std::move(message));
-  if (!can_wait || entries_.size() == kPreloadedEventCount) deliver_messages();
+  if (!may_wait || entries_.size() == kPreloadedEventCount) deliver_messages();
 }
 
 void MessageInbox::deliver_messages() {
+  for (const Entry& entry : entries_) connections_.preload_owner(entry.connection);
   for (const Entry& entry : entries_) {
     ConnectionOwner* owner = connections_.find_owner(entry.connection);
     if (owner == nullptr) continue;
@@ -18,11 +21,17 @@ void MessageInbox::deliver_messages() {
     });
   }
   preloader_.run_steps();
-  for (Entry& entry : entries_) {
-    if (ConnectionOwner* owner = connections_.find_owner(entry.connection))
-      owner->handle_message(entry.connection, std::move(entry.message));
-  }
+  for (Entry& entry : entries_) deliver_message(entry.connection, std::move(entry.message));
   entries_.clear();
+  connections_.forget_closed_connections();
+}
+
+void MessageInbox::deliver_message(ConnectionId connection, Message&& message) {
+  if (ConnectionOwner* owner = connections_.find_owner(connection)) {
+    owner->handle_message(connection, std::move(message));
+  } else if (!connections_.was_closed(connection)) {
+    handle_hello_(connection, std::move(message));
+  }
 }
 
 }  // namespace rwal

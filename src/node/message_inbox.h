@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "node/connection_table.h"
 
 namespace rwal {
@@ -7,14 +9,17 @@ namespace rwal {
 /// Collects messages of the commit path within a round, so that the cache misses of their replicas overlap.
 class MessageInbox {
  public:
-  explicit MessageInbox(const ConnectionTable& connections) : connections_(connections) {}
+  /// Receives the message of a connection without an owner.
+  using HelloHandler = std::function<void(ConnectionId, Message&&)>;
 
-  /// `connection` must have an owner. Any message that is not on the commit path is delivered at once, after
-  /// the collected ones.
-  void add_message(ConnectionId connection, Message&& message);
+  MessageInbox(ConnectionTable& connections, HelloHandler handle_hello)
+      : connections_(connections), handle_hello_(std::move(handle_hello)) {}
+
+  /// A message that is not on the commit path is delivered at once, after the collected ones. So is any
+  /// message without `may_wait`.
+  void add_message(ConnectionId connection, Message&& message, bool may_wait);
   /// Keeps their order. Drops those whose connection has been closed since `add_message`.
   void deliver_messages();
-  [[nodiscard]] bool empty() const { return entries_.empty(); }
 
  private:
   struct Entry {
@@ -24,7 +29,10 @@ class MessageInbox {
     Message message;
   };
 
-  const ConnectionTable& connections_;
+  void deliver_message(ConnectionId connection, Message&& message);
+
+  ConnectionTable& connections_;
+  const HelloHandler handle_hello_;
   std::vector<Entry> entries_;
   Preloader preloader_;
 };

@@ -56,11 +56,10 @@ bool Node::handle_durable_progress(ReplicaId id, uint64_t command_count, const D
 }
 
 void Node::handle_message(ConnectionId connection, Message&& message) {
-  ConnectionOwner* owner = connections_.find_owner(connection);
-  if (owner != nullptr && (replicas_.needs_preloading() || !inbox_.empty()))
-    return inbox_.add_message(connection, std::move(message));
-  if (owner != nullptr) return owner->handle_message(connection, std::move(message));
-  inbox_.deliver_messages();
+  inbox_.add_message(connection, std::move(message), /*may_wait=*/replicas_.needs_preloading());
+}
+
+void Node::handle_hello(ConnectionId connection, Message&& message) {
   if (const auto* hello = std::get_if<PeerHello>(&message)) launcher_.handle_peer_hello(*hello);
   hello_router_.route_hello(connection, std::move(message));
 }

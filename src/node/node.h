@@ -68,6 +68,8 @@ class Node {
   [[nodiscard]] const Replica& get_initial_replica() const { return initial_replica_.get_replica(); }
 
  private:
+  void handle_hello(ConnectionId connection, Message&& message);
+
   MemoryBudget memory_;
   const ReplicaOptions options_;
   const NodeEnvironment environment_;
@@ -76,7 +78,7 @@ class Node {
   std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   CertificateState certificates_;
   ConnectionTable connections_{environment_.network};
-  MessageInbox inbox_{connections_};
+  MessageInbox inbox_{connections_, std::bind_front(&Node::handle_hello, this)};
   MetadataBatcher metadata_{now_, environment_.records, std::bind_front(&Node::wake_replica, this)};
   NodeHealth health_{options_, now_};
   ReplicaTable replicas_{now_, connections_, environment_, health_};

@@ -6,7 +6,23 @@
 #include "protocol/message_schema.h"
 
 namespace rwal {
+
+RWAL_DEFINE_LAYOUT(SpaceReport, free_bytes, writable_bytes, oldest_segment_end, requested_trim,
+                   is_file_system_full, extra_free_bytes, catch_up_bytes, min_checkpoint_lsn,
+                   excess_catch_up_bytes, log_budget);
+RWAL_DEFINE_LAYOUT(StreamAck, stream_id, epoch, durable_end, barrier, space, echoed_time);
+
 namespace {
+
+/// A `StreamAck` on a channel has this type number and a fixed layout, which takes a tenth of the
+/// instructions.
+constexpr uint32_t kFixedAckTypeNumber = 180;
+
+template <typename Type>
+constexpr bool kHasCompleteLayout =
+    boost::pfr::tuple_size_v<Type> == std::tuple_size_v<decltype(FixedLayout<Type>::kMembers)>;
+static_assert(kHasCompleteLayout<StreamAck> && kHasCompleteLayout<SpaceReport>,
+              "a new member needs another type number for the fixed layout");
 
 template <typename Type>
 concept HasFixedLayout = requires {
@@ -36,10 +52,10 @@ VersionRange read_version_range(std::string_view preamble) {
   return range;
 }
 
-template <typename Type>
+template <typename Type, bool kIsFixed = HasFixedLayout<Type>>
 Result<void> decode_body(SharedBytes&& bytes, Message& variant) {
   Type& message = variant.emplace<Type>();
-  if constexpr (HasFixedLayout<Type>) {
+  if constexpr (kIsFixed) {
     Decoder decoder(std::move(bytes));
     decoder.read(message);
     RWAL_RETURN_IF_ERROR(decoder.finish());
@@ -60,8 +76,11 @@ constexpr uint32_t kTypeNumber = std::get<TaggedType<Type>>(TaggedTypes<Message>
 /// By type number. An unused one has null.
 constexpr auto kMessageDecoders = std::apply(
     []<typename... Types>(TaggedType<Types>... /*types*/) {
-      std::array<Result<void> (*)(SharedBytes&&, Message&), 1 + std::max({kTypeNumber<Types>...})> decoders{};
+      std::array<Result<void> (*)(SharedBytes&&, Message&),
+                 1 + std::max({kFixedAckTypeNumber, kTypeNumber<Types>...})>
+          decoders{};
       ((decoders[kTypeNumber<Types>] = decode_body<Types>), ...);
+      decoders[kFixedAckTypeNumber] = decode_body<StreamAck, /*kIsFixed=*/true>;
       return decoders;
     },
     TaggedTypes<Message>::kTypes);
@@ -91,6 +110,13 @@ void encode_frame(const Message& message, Encoder& encoder, std::string_view pre
   encoder.get_buffer() += prefix;
   std::visit(
       [&]<typename Type>(const Type& body) {
+        if constexpr (std::is_same_v<Type, StreamAck>) {
+          // Only a channel has a prefix, and no release with channels lacks this encoding.
+          if (!prefix.empty()) {
+            encoder.write(kFixedAckTypeNumber);
+            return encoder.write(body);
+          }
+        }
         encoder.write(kTypeNumber<Type>);
         if constexpr (HasFixedLayout<Type>) {
           encoder.write(body);
@@ -133,8 +159,9 @@ bool is_self_contained_message(std::string_view body) {
   uint32_t type_and_flags = 0;
   if (body.size() < sizeof type_and_flags) return false;
   std::memcpy(&type_and_flags, body.data(), sizeof type_and_flags);
-  return type_and_flags == kTypeNumber<StreamAck> || type_and_flags == kTypeNumber<CommitsConfirmed> ||
-         type_and_flags == kTypeNumber<LogProgress> || type_and_flags == kTypeNumber<GrantReadCredit>;
+  return type_and_flags == kFixedAckTypeNumber || type_and_flags == kTypeNumber<StreamAck> ||
+         type_and_flags == kTypeNumber<CommitsConfirmed> || type_and_flags == kTypeNumber<LogProgress> ||
+         type_and_flags == kTypeNumber<GrantReadCredit>;
 }
 
 bool is_query(const RequestBody& body) {

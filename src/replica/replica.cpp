@@ -334,7 +334,8 @@ void Replica::preload_core(Preloader& preloader) const {
 void Replica::preload_message(Preloader& preloader, ConnectionId connection, const Message& message) const {
   const Components& parts = *components_;
   // The first members of the table decide whether `record_message` does anything.
-  if (holds_any_of<StreamBatches, StreamAck>(message)) Preloader::load_bytes(&parts.peers, 12 * sizeof(void*));
+  if (holds_any_of<StreamBatches, StreamAck>(message))
+    Preloader::load_bytes(&parts.peers, 12 * sizeof(void*));
   if (const auto* stream = std::get_if<StreamBatches>(&message)) {
     const auto batches =
         std::span(stream->batches).first(std::min(stream->batches.size(), kMaxPreloadedBatchCount));

@@ -59,7 +59,7 @@ class Follower {
   bool has_new_message_ = false;   ///< Since the last acknowledgment.
   bool is_sender_waiting_ = true;  ///< The last message had a `send_time`.
   uint64_t writable_bytes_ = 0;    ///< Of the last acknowledgment.
-  uint64_t space_revision_ = 0;  ///< The log's revision at which `space_` was created.
+  uint64_t space_revision_ = 0;    ///< The log's revision at which `space_` was created.
   uint64_t immediate_ack_offset_ = 0;
   std::optional<TimePoint> ack_time_;
   BatchIndex acknowledged_index_;

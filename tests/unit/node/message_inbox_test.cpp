@@ -23,22 +23,27 @@ class MessageInboxTest : public testing::Test, public Network, public Connection
   }
 
   ConnectionTable connections_{*this};
-  MessageInbox inbox_{connections_};
+  MessageInbox inbox_{connections_, [this](ConnectionId connection, Message&& /*message*/) {
+                        hellos_.push_back(connection);
+                      }};
   std::vector<ConnectionId> delivered_;
+  std::vector<ConnectionId> hellos_;
   ConnectionId closing_connection_ = 0;
 };
 
 TEST_F(MessageInboxTest, DeliversControlMessageAtOnceAfterCollectedOnes) {
-  inbox_.add_message(1, StreamBatches{});
+  inbox_.add_message(1, StreamBatches{}, /*may_wait=*/true);
   EXPECT_TRUE(delivered_.empty());
-  inbox_.add_message(2, Fence{});
+  inbox_.add_message(2, Fence{}, /*may_wait=*/true);
   EXPECT_EQ(delivered_, (std::vector<ConnectionId>{1, 2}));
 }
 
 TEST_F(MessageInboxTest, DropsMessagesOfConnectionThatEarlierMessageClosed) {
   closing_connection_ = 1;
-  for (const ConnectionId connection : {1, 1, 2}) inbox_.add_message(connection, StreamAck{});
-  inbox_.add_message(1, Fence{});
+  for (const ConnectionId connection : {1, 1, 2, 3})
+    inbox_.add_message(connection, StreamAck{}, /*may_wait=*/true);
+  inbox_.add_message(1, Fence{}, /*may_wait=*/true);
+  EXPECT_EQ(hellos_, std::vector<ConnectionId>{3});
   EXPECT_EQ(delivered_, (std::vector<ConnectionId>{1, 2}));
 }
 
