@@ -55,6 +55,16 @@ def start_zipf_load(
     return process
 
 
+def start_retained_load(deployment: Deployment, options: MeasurementOptions) -> subprocess.Popen[str]:
+    """Never checkpoints. Returns after 2 GB at the peak rate, which the reported latency omits."""
+    fill_seconds = options.get_seconds(10)
+    load = start_zipf_load(deployment, options, "--checkpoint-interval=0s", "--clients=2",
+                           f"--start-rate={options.scale_value(PEAK_RATE)}",
+                           f"--start-duration={fill_seconds}s", f"--warmup={fill_seconds + 1}s")
+    time.sleep(fill_seconds + 1)
+    return load
+
+
 def start_bulk_load(deployment: Deployment, *arguments: str) -> subprocess.Popen[str]:
     create_logs(deployment, "bulk")
     return deployment.start_command(
@@ -155,14 +165,24 @@ def measure_restart(options: MeasurementOptions, has_load: bool) -> Metrics:
         return metrics
 
 
+def measure_backlog(options: MeasurementOptions) -> Metrics:
+    """A node misses 2 GB that no log releases, and returns with a disk of 300 MB/s."""
+    with start_shared_cluster(options) as deployment:
+        deployment.kill_node("n2")
+        wait_for_logs(deployment, lambda log: log["writable"] and not log["can_fail_over"])
+        load = start_retained_load(deployment, options)
+        start_time = time.monotonic()
+        deployment.start_node("n2", "--set=disk_model.bandwidth=300MB")
+        wait_until_redundant(deployment)
+        metrics: Metrics = {"synchronized": 1000 * (time.monotonic() - start_time),
+                            "resident_mib": [read_peak_resident_mib(deployment, node) for node in NODES]}
+        return summarize_zipf_load(stop_load(load)) | metrics
+
+
 def measure_drain(options: MeasurementOptions) -> Metrics:
     """No log checkpoints. `copy_MB/s` counts only what the drained node held at the start."""
     with start_shared_cluster(options, node_count=6) as deployment:
-        fill_seconds = options.get_seconds(10)
-        load = start_zipf_load(deployment, options, "--checkpoint-interval=0s", "--clients=2",
-                               f"--start-rate={options.scale_value(PEAK_RATE)}",
-                               f"--start-duration={fill_seconds}s", f"--warmup={fill_seconds + 1}s")
-        time.sleep(fill_seconds + 1)
+        load = start_retained_load(deployment, options)
         used_bytes = read_node_metrics(deployment.config_path, "n1")["rwal_node_used_bytes"]
         start_time = time.monotonic()
         deployment.run_command("node", "drain", "--node=n1", "--wait", "--timeout=60s")
@@ -178,5 +198,6 @@ CASES: dict[str, Case] = {
     "volume-held-logs": measure_held_logs,
     "volume-restart": {"idle": partial(measure_restart, has_load=False),
                        "load": partial(measure_restart, has_load=True)},
+    "volume-backlog": measure_backlog,
     "volume-drain": measure_drain,
 }

@@ -20,7 +20,7 @@ struct VolumeOptions {
   uint64_t journal_bytes = 0;
   /// A store with less pending data shares the journal's write. 0 writes all batches to extents, which takes
   /// one write for each store and flush. See journal/volume.md.
-  uint64_t min_direct_bytes = 16 * kKiB;
+  uint64_t min_direct_bytes = 8 * kKiB;
 };
 
 struct StoreCommand {
