@@ -54,6 +54,16 @@ class Preloader {
     if (vector.size() < vector.capacity()) load_bytes(vector.data() + vector.size(), sizeof(Value));
   }
 
+  /// Calls `step(*this)` after all earlier steps, and after `kDepth - 1` generations of those that they
+  /// defer.
+  template <int kDepth, typename Function>
+  void defer_step(Function step) {
+    if constexpr (kDepth == 1) {
+      defer_step(step);
+    } else {
+      defer_step([step](Preloader& next) { next.defer_step<kDepth - 1>(step); });
+    }
+  }
   /// Calls `step(*this)` after all earlier steps.
   template <typename Function>
   void defer_step(Function step) {

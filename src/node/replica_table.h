@@ -46,9 +46,15 @@ class ReplicaTable {
 
   /// Begins the group of events of a started replica, unless it has begun in this round.
   Replica& wake_replica(HostedReplica& hosted) {
+    Replica& replica = wake_commit_path(hosted);
+    replica.begin_events(now_);
+    return replica;
+  }
+  /// Like `wake_replica`, for the events of `Replica::begin_commit_events`.
+  Replica& wake_commit_path(HostedReplica& hosted) {
     if (!std::exchange(hosted.is_ready_, true)) {
       load_.record_event(now_, hosted.load_period_end_);
-      hosted.replica_->begin_events(now_);
+      hosted.replica_->begin_commit_events(now_);
       if (hosted.replica_->is_tick_overdue()) resume_replica(hosted);
       ready_replicas_.push_back(&hosted);
     }
@@ -58,7 +64,7 @@ class ReplicaTable {
   /// leave nothing to do at the end of the round.
   void deliver_progress(HostedReplica& hosted, const auto& deliver) {
     const bool was_ready = hosted.is_ready_;
-    deliver(wake_replica(hosted));
+    deliver(wake_commit_path(hosted));
     // A replica without a next tick needs `finish_group` to schedule one.
     if (was_ready || hosted.tick_time_ == TimePoint::max() || ready_replicas_.back() != &hosted ||
         !hosted.replica_->try_finish_progress())

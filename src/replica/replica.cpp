@@ -97,11 +97,19 @@ struct Replica::Components : ReplicaComponents {
 
   /// Returns true if a service needs ticks at the shortest interval, although the control path may not.
   [[nodiscard]] bool has_timed_service() const {
+    return (may_have_readers() && readers.has_due_keepalives(replicator.is_tail_current())) ||
+           (may_have_other_work() && has_timed_background_work());
+  }
+  [[nodiscard]] bool has_timed_background_work() const {
     const PrimaryServices* services = primary.find_services();
     const StorageState& state = log.get_storage();
-    return readers.has_due_keepalives(replicator.is_tail_current()) || state.has_unprepared_segment ||
-           state.needs_compaction || (services != nullptr && services->engines.needs_ticks());
+    return state.has_unprepared_segment || state.needs_compaction ||
+           (services != nullptr && services->engines.needs_ticks());
   }
+
+  // No event of the commit path adds a reader, a query or background work.
+  [[nodiscard]] bool may_have_readers() const { return has_other_event || had_readers; }
+  [[nodiscard]] bool may_have_other_work() const { return has_other_event || had_other_work; }
 
   /// An event that is not on the commit path.
   void record_control_event() {
@@ -111,7 +119,8 @@ struct Replica::Components : ReplicaComponents {
 
   /// Loads what `LocalLog::append_batch` uses.
   void preload_append(Preloader& preloader) const {
-    Preloader::load_members(membership, scheduler);
+    Preloader::load_objects(membership);
+    Preloader::load_bytes(&scheduler, 18 * sizeof(void*));  // The rest is for reads.
     Preloader::load_objects(static_cast<const ReplicaEnvironment&>(*this));
     disk_queue.preload_state(preloader);
     log.preload_append(preloader);
@@ -126,6 +135,10 @@ struct Replica::Components : ReplicaComponents {
   bool may_send_reports = false;
   TimePoint tick_time;  ///< Of the last tick.
 
+  bool has_other_event = true;  ///< The group is not one of `begin_commit_events`.
+  // At the end of the last group with another event.
+  bool had_readers = false;
+  bool had_other_work = false;  ///< Queries, or `has_timed_background_work`.
   /// After the last whole group, nothing waited for a flush or an acknowledgment but commits and streams.
   bool is_steady = false;
   /// False while the current group has had only commit path events, which are frequent.
@@ -155,19 +168,32 @@ void Replica::start(TimePoint now, const StorageState& storage, std::optional<Ta
   finish_events();
 }
 
-void Replica::begin_events(TimePoint now) { components_->now = now; }
+void Replica::begin_events(TimePoint now) {
+  components_->now = now;
+  components_->has_other_event = true;
+}
+
+void Replica::begin_commit_events(TimePoint now) {
+  components_->now = now;
+  components_->has_other_event = false;
+}
 
 void Replica::finish_events() {
   Components& parts = *components_;
   if (std::exchange(parts.is_control_path_due, false)) {
+    parts.has_other_event = true;
     parts.advance_control_path();
     parts.is_control_path_due = parts.epoch_change.is_candidate();
   }
   parts.replicator.advance_follower();
-  parts.request_router.serve_queries();
+  if (parts.may_have_other_work()) parts.request_router.serve_queries();
   if (Shipper* shipper = parts.replicator.find_shipper())
     parts.primary.advance_commit_path(*shipper, parts.replicator.is_primary());
-  parts.readers.send_batches(parts.replicator.is_tail_current());
+  if (parts.may_have_readers()) parts.readers.send_batches(parts.replicator.is_tail_current());
+  if (parts.has_other_event) {
+    parts.had_readers = parts.readers.get_reader_count() > 0;
+    parts.had_other_work = parts.request_router.has_queries() || parts.has_timed_background_work();
+  }
   parts.is_steady = parts.options.sends_reports && parts.schedule.get_activity() == Activity::kSteady &&
                     get_next_deadline() == TimePoint::max();
 }
@@ -183,6 +209,7 @@ void Replica::set_unix_time_offset(Duration offset) { components_->clock.set_uni
 
 void Replica::handle_tick() {
   Components& parts = *components_;
+  parts.has_other_event = true;
   parts.tick_time = parts.now;
   parts.peers.refresh_node_times();
   if (!parts.options.sends_reports || parts.schedule.is_control_tick_due(parts.log.get_end()))
@@ -324,9 +351,8 @@ void Replica::preload_core(Preloader& preloader) const {
   const Components& parts = *components_;
   const ReplicaOptions& options = parts.options;
   Preloader::load_members(parts.peer_router, parts.is_control_path_due);
-  Preloader::load_objects(parts.now, options.failure_timeout, options.max_commit_bytes,
-                          options.max_cache_bytes, options.node_load, options.max_generation_count,
-                          options.sends_reports);
+  Preloader::load_objects(parts.now, options.failure_timeout, options.max_cache_bytes, options.node_load,
+                          options.max_generation_count, options.sends_reports);
   parts.log.preload_positions();
   parts.replicator.preload_state(preloader);
 }
@@ -335,7 +361,9 @@ void Replica::preload_message(Preloader& preloader, ConnectionId connection, con
   const Components& parts = *components_;
   // The first members of the table decide whether `record_message` does anything.
   if (holds_any_of<StreamBatches, StreamAck>(message))
-    Preloader::load_bytes(&parts.peers, 12 * sizeof(void*));
+    Preloader::load_bytes(&parts.peers, 11 * sizeof(void*));
+  if (const auto* ack = std::get_if<StreamAck>(&message))
+    parts.replicator.preload_ack(preloader, ack->stream_id);
   if (const auto* stream = std::get_if<StreamBatches>(&message)) {
     const auto batches =
         std::span(stream->batches).first(std::min(stream->batches.size(), kMaxPreloadedBatchCount));
@@ -362,23 +390,25 @@ void Replica::preload_message(Preloader& preloader, ConnectionId connection, con
 void Replica::preload_flush_result(Preloader& preloader) const {
   const Components& parts = *components_;
   parts.disk_queue.preload_state(preloader);
-  preloader.defer_step([&parts](Preloader& next) { parts.replicator.preload_acks(next); });
+  parts.log.preload_durable_progress();
+  parts.replicator.preload_flush_result(preloader);
 }
 
 void Replica::preload_group_end(Preloader& preloader) const {
   const Components& parts = *components_;
   Preloader::load_objects(parts.options.random_seed);
-  parts.request_router.get_queue().preload_count();
   parts.primary.preload_services();
-  parts.readers.preload_state(preloader);
+  if (parts.had_readers) parts.readers.preload_state(preloader);
   const Shipper* shipper = parts.replicator.find_shipper();
   const PrimaryServices* services = shipper != nullptr ? parts.primary.find_services() : nullptr;
   if (services == nullptr) return parts.replicator.preload_relay(preloader);
-  Preloader::load_objects(parts.retention, parts.options.network_thread_count, services->engines.instances,
-                          services->engines.discovery);
+  Preloader::load_objects(parts.options.network_thread_count);
   parts.primary.preload_commit_path(preloader, *shipper);
   preloader.defer_step([&parts, services](Preloader& next) {
     if (!services->writers.has_arrivals()) return;
+    Preloader::load_objects(parts.options.max_commit_bytes);
+    Preloader::load_bytes(&parts.retention, 3 * sizeof(void*));
+    parts.log.preload_space();
     parts.clock.preload_state();
     parts.preload_append(next);
   });
@@ -411,9 +441,11 @@ const std::string* Replica::find_peer_address(const std::string& node) const {
 AddressMap Replica::list_monitored_nodes() const { return components_->peers.list_monitored_nodes(); }
 
 TimePoint Replica::get_next_deadline() const {
-  if (components_->readers.has_ready_reader() || components_->request_router.has_ready_query())
-    return components_->now;
-  const PrimaryServices* services = components_->primary.find_services();
+  const Components& parts = *components_;
+  if ((parts.may_have_readers() && parts.readers.has_ready_reader()) ||
+      (parts.may_have_other_work() && parts.request_router.has_ready_query()))
+    return parts.now;
+  const PrimaryServices* services = parts.primary.find_services();
   return services != nullptr ? services->writers.get_refusal_time() : TimePoint::max();
 }
 

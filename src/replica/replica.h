@@ -25,8 +25,11 @@ class Replica {
   void add_problem_source(ProblemSource source);
   void start(TimePoint now, const StorageState& storage, std::optional<TailDamage> tail_damage);
 
-  /// `now` never decreases.
+  /// `now` never decreases. A group may begin repeatedly, with the same `now`.
   void begin_events(TimePoint now);
+  /// Begins a cheaper group. Call `begin_events` too before any event but `SubmitCommits`, `StreamBatches`,
+  /// `StreamAck`, `handle_durable_progress` and `handle_tick`.
+  void begin_commit_events(TimePoint now);
   /// Forms one batch from the commits of the group, ships batches and sends confirmations.
   void finish_events();
   /// Replaces `finish_events` for a group with only `handle_durable_progress` or a `StreamAck`, if that needs

@@ -291,7 +291,9 @@ void LocalLog::update_segment_ends() {
 void LocalLog::save_snapshot_if_due() {
   const bool is_outdated =
       snapshot_applied_index_ < snapshot_due_index_ && state_.end.batch_index >= snapshot_due_index_;
+  if (!is_outdated && snapshot_revision_ == revision_) return;
   const std::optional<ReplayGap>& gap = storage_.replay_gap;
+  if (!gap) snapshot_revision_ = revision_;
   const bool closes_gap =
       gap && gap->end_index != closed_gap_index_ && gap->end_index <= state_.end.batch_index;
   if (!is_outdated && !closes_gap && !is_snapshot_damaged_ &&

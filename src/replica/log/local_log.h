@@ -45,8 +45,16 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   /// Changes with everything but commits and `handle_durable_progress`. Until then, no space is released.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
 
-  /// Loads the positions and the `StorageState`. The other three need that.
-  void preload_positions() const { Preloader::load_prefix(*this, state_.trimmed); }
+  /// The other preloads follow this one.
+  void preload_positions() const { Preloader::load_prefix(*this, state_.end); }
+  void preload_durable_progress() const {
+    Preloader::load_objects(storage_.durable_end, storage_.flush_count);
+  }
+  /// Loads what the admission of commits reads.
+  void preload_space() const {
+    Preloader::load_members(storage_.segment_bytes, storage_.unprepared_bytes);
+    Preloader::load_objects(storage_.is_shared);
+  }
   void preload_append(Preloader& preloader) const;
   /// Loads what `commit_through(batch_index)` uses.
   void preload_commit(Preloader& preloader, BatchIndex batch_index) const;
@@ -120,16 +128,17 @@ class LocalLog final : public RecoveryHandler, private MemoryBudget::Cache {
   uint64_t cache_bytes_ = 0;
 
   BatchIndex snapshot_applied_index_;
-  BatchIndex snapshot_trimmed_index_;
-  BatchIndex snapshot_due_index_;     ///< A snapshot is outdated once the log is committed through here.
-  bool is_snapshot_damaged_ = false;  ///< And no later one was submitted.
+  uint64_t snapshot_revision_ = 0;  ///< At this `revision_`, only `snapshot_due_index_` calls for a snapshot.
+  BatchIndex snapshot_due_index_;   ///< A snapshot is outdated once the log is committed through here.
   /// Until this many more commands complete, the store's durable end may include truncated batches.
   uint64_t commands_until_truncated_ = 0;
-  StorageState storage_;
   LogState state_;
+  StorageState storage_;
 
   // The commit path does not use the remaining members.
-  BatchIndex closed_gap_index_;  ///< The last `ReplayGap::end_index` for which a snapshot was submitted.
+  BatchIndex snapshot_trimmed_index_;
+  bool is_snapshot_damaged_ = false;  ///< And no later one was submitted.
+  BatchIndex closed_gap_index_;       ///< The last `ReplayGap::end_index` for which a snapshot was submitted.
   std::optional<TailDamage> tail_damage_;
   bool was_tail_damaged_ = false;
   BatchIndex recovered_end_index_;               ///< The last batch that recovery found and that remains.

@@ -120,17 +120,17 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
   }
 }
 
-void OutboundStream::preload_state(Preloader& preloader) const {
-  Preloader::load_prefix(*this, ack_);
-  preloader.defer_step([this](Preloader& /*next*/) {
-    if (feed_ == SpareFeed::kDirect) Preloader::load_members(epoch_, cursor_);
-  });
-}
-
 void OutboundStream::preload_batches(Preloader& preloader) const {
-  if (feed_ != SpareFeed::kDirect || (!is_standby_ && is_feed_early())) return;
-  network_.preload_connection(preloader, connection_);
-  log_.preload_batches(preloader, sent_end_.batch_index);
+  if (!ack_) return;
+  if (!is_relay_) Preloader::load_members(ack_->space.free_bytes, ack_->space.writable_bytes);
+  if (feed_ != SpareFeed::kDirect) return;
+  Preloader::load_members(epoch_, send_time_);
+  preloader.defer_step([this](Preloader& next) {
+    if (!is_standby_ && is_feed_early()) return;
+    Preloader::load_members(ack_->space, cursor_);
+    network_.preload_connection(next, connection_);
+    log_.preload_batches(next, sent_end_.batch_index);
+  });
 }
 
 void OutboundStream::send_message(ConnectionId connection, StreamBatches message, bool is_urgent) {

@@ -44,8 +44,14 @@ class OutboundStream {
   /// Returns the longest round trip since the last call, without the time on the follower.
   Duration take_max_delay() { return std::exchange(max_delay_, {}); }
 
-  void preload_state(Preloader& preloader) const;
-  /// Follows `preload_state`, and loads what `send_batches` is likely to send.
+  /// Loads the stream's identity and the follower's durable end. The other two follow it.
+  void preload_state() const {
+    Preloader::load_bytes(this, 12 * sizeof(void*));
+    Preloader::load_presence(ack_);
+  }
+  /// Loads what `handle_ack` uses.
+  void preload_ack() const { Preloader::load_members(ack_, rate_sample_time_); }
+  /// Loads what `send_batches` and the admission of commits use, with the batches that are likely to be sent.
   void preload_batches(Preloader& preloader) const;
 
   /// Returns true if the last `send_batches` was held back by the follower, or if an acknowledgment since
@@ -96,7 +102,6 @@ class OutboundStream {
   const bool is_relay_;
   SpareFeed feed_ = SpareFeed::kDirect;
   std::optional<TimePoint> reseed_time_;
-  std::optional<LogPosition> awaited_trim_;
   std::optional<StreamAck> ack_;
 
   // Sending batches and handling an acknowledgment also use these.
@@ -133,6 +138,7 @@ class OutboundStream {
   const uint64_t initial_offset_ = log_.get_committed_end().offset;
   bool has_parallel_connections_ = false;
   std::vector<ConnectionId> connections_{connection_};  ///< Those that carry batches.
+  std::optional<LogPosition> awaited_trim_;
   BatchIndex sent_trim_index_;
 };
 

@@ -206,10 +206,20 @@ void Replicator::preload_state(Preloader& preloader) const {
   });
 }
 
-void Replicator::preload_acks(Preloader& preloader) const {
-  if (!follower_) return;
-  preloader.defer_step(
-      [this](Preloader& next) { (relay_follower_ ? relay_follower_ : follower_)->preload_ack(next); });
+void Replicator::preload_flush_result(Preloader& preloader) const {
+  preloader.defer_step<2>([this](Preloader& next) {
+    if (follower_) (relay_follower_ ? relay_follower_ : follower_)->preload_ack(next);
+  });
+}
+
+void Replicator::preload_ack(Preloader& preloader, uint64_t stream_id) const {
+  preloader.defer_step<3>([this, stream_id](Preloader& /*next*/) {
+    if (!shipper_ && !relay_) return;
+    const StreamSet& streams = shipper_ ? shipper_->get_stream_set() : relay_->get_stream_set();
+    for (const OutboundStream* stream : streams.list_streams()) {
+      if (stream->get_id() == stream_id) stream->preload_ack();
+    }
+  });
 }
 
 void Replicator::preload_relay(Preloader& preloader) const {

@@ -52,8 +52,8 @@ void StreamSet::update_list() {
 
 void StreamSet::preload_state(Preloader& preloader) const {
   Preloader::load_objects(list_);
-  preloader.defer_step([this](Preloader& next) {
-    for (const OutboundStream* stream : list_) stream->preload_state(next);
+  preloader.defer_step([this](Preloader& /*next*/) {
+    for (const OutboundStream* stream : list_) stream->preload_state();
   });
 }
 

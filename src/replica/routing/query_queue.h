@@ -26,7 +26,6 @@ class QueryQueue {
   /// Returns true if the next group of events should run at once.
   [[nodiscard]] bool has_ready_request() const { return queued_count_ > 0 && !is_blocked_; }
   [[nodiscard]] bool empty() const { return queued_count_ == 0; }
-  void preload_count() const { Preloader::load_objects(queued_count_); }
 
  private:
   std::map<ConnectionId, std::deque<Request>> requests_;

@@ -27,7 +27,7 @@ class RequestRouter {
   void handle_disconnect(ConnectionId connection) { queue_.remove_connection(connection); }
   /// Call once in each group of events, before the commit path advances.
   void serve_queries();
-  [[nodiscard]] const QueryQueue& get_queue() const { return queue_; }
+  [[nodiscard]] bool has_queries() const { return !queue_.empty(); }
   [[nodiscard]] bool has_ready_query() const { return queue_.has_ready_request(); }
 
  private:
