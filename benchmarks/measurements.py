@@ -72,6 +72,16 @@ Measurement = Callable[[MeasurementOptions], Metrics]
 Case = Measurement | Mapping[str, Measurement]
 
 
+def format_metric(value: Metric) -> str:
+    if isinstance(value, (list, tuple)):
+        return ("," if isinstance(value, list) else "/").join(map(format_metric, value))
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_metrics(metrics: Metrics) -> list[str]:
+    return [f"{metric}={format_metric(value)}" for metric, value in metrics.items()]
+
+
 def run_program(*command: str | Path) -> str:
     """Returns the standard output. A failure raises an error that contains the standard error."""
     result = subprocess.run(command, capture_output=True, text=True)

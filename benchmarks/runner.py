@@ -20,7 +20,7 @@ from pathlib import Path
 
 from cases import load_cases
 from deployment import PORT_COUNT
-from measurements import Measurement, MeasurementOptions, Metric, Metrics
+from measurements import Measurement, MeasurementOptions, Metrics, format_metrics
 
 # Leaves room for the additional clusters that a case starts.
 JOB_PORT_COUNT = 5 * PORT_COUNT
@@ -97,12 +97,6 @@ def run_measurements(
         yield from map(run_job, measurements) if job_count == 1 else executor.map(run_job, measurements)
 
 
-def format_metric(value: Metric) -> str:
-    if isinstance(value, (list, tuple)):
-        return ("," if isinstance(value, list) else "/").join(map(format_metric, value))
-    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
-
-
 def main() -> int:
     cases = load_cases()
     arguments = parse_arguments(list(cases))
@@ -117,7 +111,7 @@ def main() -> int:
             print(title, "FAILED", flush=True)
             exit_status = 1
             continue
-        print(title, *(f"{metric}={format_metric(value)}" for metric, value in metrics.items()), flush=True)
+        print(title, *format_metrics(metrics), flush=True)
         results.setdefault(name, {})[label] = metrics
         if arguments.json_output:
             arguments.json_output.write_text(json.dumps(results) + "\n")

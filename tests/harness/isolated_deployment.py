@@ -42,6 +42,7 @@ class IsolatedDeployment(Deployment):
     file_system = "tmpfs"
     disk_size_mib: int | None = None
     nodes: Sequence[str] = NODES
+    addresses = ADDRESSES  # By host.
     client_hosts: Sequence[str] = ("client", "engine")
     log_name = "default"
     waits_for_prewriting = True
@@ -83,7 +84,10 @@ class IsolatedDeployment(Deployment):
         """Runs when the hosts exist, and before the log does."""
 
     def get_address(self, node: str) -> str:
-        return f"{ADDRESSES[node]}:{self.ports.get(node, NODE_PORT)}"
+        return f"{self.addresses[node]}:{self.ports.get(node, NODE_PORT)}"
+
+    def get_rack(self, node: str) -> str:
+        return node
 
     def start_node(self, node: str, *options: str, launcher: Sequence[str] = ()) -> subprocess.Popen[str]:
         launcher = [*build_launcher(node), *launcher]
@@ -114,7 +118,7 @@ class IsolatedDeployment(Deployment):
             assert self.start_process(sys.executable, "-c", SEND_SOCKET_PROGRAM, stdin=sender).wait() == 0
             connection = socket.socket(fileno=socket.recv_fds(receiver, 1, 1)[1][0])
         connection.settimeout(TIMEOUT_SECONDS)
-        connection.connect((ADDRESSES[node], self.ports.get(node, NODE_PORT)))
+        connection.connect((self.addresses[node], self.ports.get(node, NODE_PORT)))
         return connection
 
     def get_data_directory(self, node: str) -> Path:
@@ -126,8 +130,8 @@ class IsolatedDeployment(Deployment):
     @contextmanager
     def drop_packets(self, links: Iterable[tuple[str, str]]) -> Iterator[None]:
         """Each of `links` is a pair of the source host and the destination host. Neither gets an error."""
-        rules = [f"priority {next(RULE_PRIORITIES)} from {ADDRESSES[source]} to {ADDRESSES[destination]}"
-                 for source, destination in links]
+        rules = [f"priority {next(RULE_PRIORITIES)} from {self.addresses[source]} "
+                 f"to {self.addresses[destination]}" for source, destination in links]
         self._run_ip_commands("router", (f"rule add {rule} blackhole" for rule in rules))
         yield
         self._run_ip_commands("router", (f"rule delete {rule} blackhole" for rule in rules))
@@ -141,7 +145,7 @@ class IsolatedDeployment(Deployment):
         self.run_on_host(host, "\n".join(["ip -batch - <<END", *commands, "END"]))
 
     def _format_etcd_url(self, member: str, port: int) -> str:
-        return f"{'https' if self.uses_tls else 'http'}://{ADDRESSES[member]}:{port}"
+        return f"{'https' if self.uses_tls else 'http'}://{self.addresses[member]}:{port}"
 
     def _create_namespaces(self) -> subprocess.Popen[str]:
         # A user namespace cannot mount ext4.
@@ -150,7 +154,7 @@ class IsolatedDeployment(Deployment):
         holder = self.start_process(
             *environment, "unshare", *["--map-root-user"] * has_user_namespace, "--net", "--mount", "sh",
             "-ec", 'mount -t tmpfs tmpfs /run; for host; do ip netns add "$host"; done; echo; exec cat', "sh",
-            "router", *HOSTS, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            "router", *self.addresses, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert holder.stdout and holder.stdout.readline(), "cannot create user, network and mount namespaces"
         self._command_prefix = [
             "nsenter", f"--target={holder.pid}", *["--user", "--preserve-credentials"] * has_user_namespace,
@@ -161,11 +165,11 @@ class IsolatedDeployment(Deployment):
     def _create_hosts(self) -> None:
         self.run_on_host("router", "echo 1 >/proc/sys/net/ipv4/ip_forward")
         for host in (*self.nodes, *self._etcd_members, *self.client_hosts):
-            gateway = ADDRESSES[host].removesuffix("5") + "1"
+            gateway = self.addresses[host].removesuffix("5") + "1"
             self._run_ip_commands("router", [f"link add name {host} up type veth peer name eth0 netns {host}",
                                              f"address add {gateway}/24 dev {host}"])
-            self._run_ip_commands(host, [f"address add {ADDRESSES[host]}/24 dev eth0", "link set eth0 up",
-                                         "link set lo up", f"route add default via {gateway}"])
+            self._run_ip_commands(host, [f"address add {self.addresses[host]}/24 dev eth0", "link set lo up",
+                                         "link set eth0 up", f"route add default via {gateway}"])
         for node in self.nodes:
             self._mount_disk(node)
 
@@ -189,7 +193,7 @@ class IsolatedDeployment(Deployment):
                             f"--name={name}")
 
     def _list_host_options(self, name: str) -> list[str]:
-        return [f"--host={ADDRESSES[name]}"]
+        return [f"--host={self.addresses[name]}"]
 
     def issue_log_certificates(self) -> None:
         for name, role in {"admin": "admin", **dict.fromkeys(self.nodes, "node")}.items():
@@ -208,7 +212,8 @@ class IsolatedDeployment(Deployment):
         if not self.uses_tls or "http://" in self.archive_url + self.source_url:
             lines.append("allow_insecure_network = true")
         for node in self.nodes:
-            lines += [f"[nodes.{node}]", f'rack = "{node}"', f'address = "{self.get_address(node)}"',
+            lines += [f"[nodes.{node}]", f'rack = "{self.get_rack(node)}"',
+                      f'address = "{self.get_address(node)}"',
                       f'data_directory = "{self.data_directory_format.format(node=node)}"']
             if self.uses_tls:
                 lines.append(format_tls_setting("certs", node))

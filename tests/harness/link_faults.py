@@ -6,8 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from deployment import NODES
-from isolated_deployment import ADDRESSES, IsolatedDeployment, build_launcher
+from isolated_deployment import IsolatedDeployment, build_launcher
 
 
 class SlowLinkDeployment(IsolatedDeployment):
@@ -16,7 +15,7 @@ class SlowLinkDeployment(IsolatedDeployment):
         """Delays what `node` sends."""
         process = self.start_process(
             *build_launcher(node), sys.executable, Path(__file__).with_name("delay_packets.py"),
-            ADDRESSES[node], str(seconds), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            self.addresses[node], str(seconds), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert process.stdout and process.stdout.readline(), "cannot create a device with /dev/net/tun"
         yield
         process.communicate()
@@ -25,7 +24,7 @@ class SlowLinkDeployment(IsolatedDeployment):
     @contextmanager
     def lose_packets(self, node: str, percent: int = 3) -> Iterator[None]:
         """Drops packets to and from `node` in the router, so that the sender gets no error."""
-        rules = "".join(f"ip {field} {ADDRESSES[node]} numgen random mod 100 < {percent} drop;"
+        rules = "".join(f"ip {field} {self.addresses[node]} numgen random mod 100 < {percent} drop;"
                         for field in ("saddr", "daddr"))
         chain = f"chain forward {{ type filter hook forward priority 0; {rules} }}"
         self.run_on_host("router", f"nft 'table ip loss_{node} {{ {chain}; }}'")
@@ -48,6 +47,6 @@ class JumboFrameDeployment(SlowLinkDeployment):
 
     def _create_hosts(self) -> None:
         super()._create_hosts()
-        for host in (*NODES, "client"):
+        for host in (*self.nodes, "client"):
             self.run_on_host("router", f"ip link set {host} mtu 60000")
             self.run_on_host(host, "ip link set eth0 mtu 60000")

@@ -1,3 +1,5 @@
+#include <future>
+
 #include "cli/admin_calls.h"
 #include "cli/command.h"
 
@@ -9,7 +11,7 @@ class InjectCommand : public Command {
   void declare_options(OptionList& options) override {
     options.add_example("--config cluster.toml --node n1 --stall 2s");
     connection_.declare_options(options);
-    options.add_option("--node", node_, "Node whose disk model changes")
+    options.add_option("--node", nodes_, "Node whose disk model changes; repeatable")
         .set_value_name("NODE")
         .set_required();
     options.add_option("--flush-delay", fault_.flush_delay, "Minimum duration of each flush");
@@ -27,14 +29,25 @@ class InjectCommand : public Command {
                         "--flush-delay, --bandwidth, --stall, --fail-flush or --power-loss is required");
     }
     RWAL_ASSIGN_OR_RETURN(AdminClient admin, connect_admin_client(connection_));
-    RWAL_ASSIGN_OR_RETURN(const std::string address, find_node_address(admin, node_));
-    RWAL_RETURN_IF_ERROR(admin.call_node(address, fault_, connection_.get_timeout()));
+    std::vector<std::string> addresses;
+    for (const std::string& node : nodes_) {
+      RWAL_ASSIGN_OR_RETURN(addresses.emplace_back(), find_node_address(admin, node));
+    }
+    // Concurrent calls make the disks change at about the same time.
+    std::vector<std::future<Result<ResponseBody>>> responses;
+    responses.reserve(addresses.size());
+    for (const std::string& address : addresses) {
+      responses.push_back(std::async(std::launch::async | std::launch::deferred, [&] {
+        return admin.call_node(address, fault_, connection_.get_timeout());
+      }));
+    }
+    for (auto& response : responses) RWAL_RETURN_IF_ERROR(response.get());
     return ExitStatus::kSuccess;
   }
 
  private:
   ConnectionOptions connection_;
-  std::string node_;
+  std::vector<std::string> nodes_;
   InjectFault fault_;
 };
 
