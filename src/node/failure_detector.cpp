@@ -56,21 +56,22 @@ void FailureDetector::evaluate_peers() {
     if (peer.session_id == 0) continue;
     ++session_count;
     if (now_ >= peer.receive_time + peer.heartbeat.interval + timeout / 2) ++unheard_count;
-    if (check_deadline(peer.get_contact_time() + peer.heartbeat.interval + timeout / 2))
+    const TimePoint due_time = peer.get_contact_time() + peer.heartbeat.interval;
+    if (check_deadline(due_time + timeout / 2) ||
+        (now_ >= due_time + timeout_.get_min_timeout() / 2 && is_suspected_by_peers(node)))
       silent_nodes_.push_back(node);
   }
   // The cause is more likely this node, or one that all nodes share. No pair of nodes would be better.
   if (2 * silent_nodes_.size() > session_count) restart_time_ = now_;
   // Not `silent_nodes_`, because nodes that report their isolation would keep each other isolated.
   is_isolated_ = 2 * unheard_count > session_count;
-  if (!has_traffic()) return;
   for (const std::string& node : silent_nodes_) {
     PeerNode& peer = health_.peers.at(node);
     const TimePoint start_time = std::max(peer.get_contact_time() + peer.heartbeat.interval, restart_time_);
-    if (peer.is_suspected || !check_deadline(start_time + (has_witness(node) ? 1 : 2) * timeout)) continue;
+    if (peer.is_suspected || !check_deadline(start_time + select_timeout(node))) continue;
     observer_.log(Severity::kWarning,
                   "node={} is suspected: silence={:.3f}s exceeds suspicion_timeout={:.3f}s", node,
-                  to_seconds(now_ - peer.get_contact_time()), to_seconds(timeout));
+                  to_seconds(now_ - peer.get_contact_time()), to_seconds(select_timeout(node)));
     peer.is_suspected = true;
     suspicion_times_[node] = now_;
   }
@@ -95,12 +96,35 @@ void FailureDetector::evaluate_disk() {
   disk.declare_stall();
 }
 
-bool FailureDetector::has_witness(const std::string& node) const {
-  return std::ranges::any_of(health_.peers, [&](const auto& entry) {
+Duration FailureDetector::select_timeout(const std::string& node) const {
+  // This node's own timeout is long after its start or its pause, and every failover needs two survivors.
+  if (is_suspected_by_peers(node)) return timeout_.get_min_timeout();
+  const bool has_witness = std::ranges::any_of(health_.peers, [&](const auto& entry) {
     const auto& [name, peer] = entry;
     return peer.session_id != 0 && std::ranges::count(silent_nodes_, name) == 0 &&
            std::ranges::count(peer.heartbeat.silent_nodes, node) > 0;
   });
+  // The suspect may have received a commit that no other node knows of.
+  const Duration idle_timeout = has_traffic() ? Duration{} : options_.failure_timeout / 2;
+  return std::max(timeout_.get_timeout(), idle_timeout) * (has_witness ? 2 : 3) / 2;
+}
+
+bool FailureDetector::is_suspected_by_peers(const std::string& node) const {
+  size_t connected_count = 0;
+  size_t suspecting_count = 0;
+  for (const auto& [name, peer] : health_.peers) {
+    if (name == node || !peer.is_connected()) continue;
+    ++connected_count;
+    suspecting_count += std::ranges::count(peer.heartbeat.suspected_nodes, node);
+  }
+  return suspecting_count > 0 && 2 * suspecting_count >= connected_count;
+}
+
+std::vector<std::string> FailureDetector::list_suspected_nodes() const {
+  std::vector<std::string> nodes;
+  nodes.reserve(suspicion_times_.size());
+  for (const auto& [node, time] : suspicion_times_) nodes.push_back(node);
+  return nodes;
 }
 
 bool FailureDetector::have_peers_flushed_since(TimePoint time) const {

@@ -21,7 +21,7 @@ class FailureDetector {
   /// Updates `PeerNode::is_suspected`, the stall of the disk, and the values below.
   void evaluate();
 
-  /// Returns true if this node has recently stored commits. Otherwise an early failover would gain nothing.
+  /// Returns true if this node has recently stored commits. Otherwise an early failover gains little.
   [[nodiscard]] bool has_traffic() const;
   /// Returns true while any event can end a suspicion.
   [[nodiscard]] bool has_suspect() const { return !suspicion_times_.empty(); }
@@ -29,8 +29,10 @@ class FailureDetector {
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   /// The silence after which a node with a second witness is suspected, beyond its heartbeat interval.
   [[nodiscard]] Duration get_timeout() const { return timeout_.get_timeout(); }
+  [[nodiscard]] Duration get_min_timeout() const { return timeout_.get_min_timeout(); }
   /// See `NodeHeartbeat`.
   [[nodiscard]] const std::vector<std::string>& get_silent_nodes() const { return silent_nodes_; }
+  [[nodiscard]] std::vector<std::string> list_suspected_nodes() const;
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
   [[nodiscard]] bool is_flush_late() const { return is_flush_late_; }
 
@@ -38,8 +40,10 @@ class FailureDetector {
   void clear_suspicions();
   void evaluate_peers();
   void evaluate_disk();
-  /// Returns true if a node that is not silent itself reports that `node` is.
-  [[nodiscard]] bool has_witness(const std::string& node) const;
+  /// Returns the silence after which `node` is suspected. It is longer without a second witness.
+  [[nodiscard]] Duration select_timeout(const std::string& node) const;
+  /// Returns true if at least half of the other connected peers suspect `node`.
+  [[nodiscard]] bool is_suspected_by_peers(const std::string& node) const;
   /// Returns true if at least half of the connected peers have completed a flush since `time`.
   [[nodiscard]] bool have_peers_flushed_since(TimePoint time) const;
   /// Returns true if `time` has passed. Otherwise it limits `deadline_`.

@@ -96,7 +96,10 @@ void HealthMonitor::handle_heartbeat(ConnectionId connection, const PeerHello& h
   heartbeat.interval = std::clamp(heartbeat.interval, Duration{}, options_.failure_timeout);
   peer.heartbeat = std::move(heartbeat);
   peer.heartbeat_time = peer.receive_time = now_;
-  peer.isolation_time = peer.heartbeat.is_isolated ? std::min(peer.isolation_time, now_) : TimePoint::max();
+  // The sender has already waited for this long.
+  const TimePoint isolation_time = now_ - peer.heartbeat.interval - detector_.get_min_timeout() / 2;
+  peer.isolation_time =
+      peer.heartbeat.is_isolated ? std::min(peer.isolation_time, isolation_time) : TimePoint::max();
   if (!peer.heartbeat.transit) {
     peer.session_id = 0;
     peer.is_suspected = false;
@@ -134,8 +137,8 @@ void HealthMonitor::handle_certificate_state() {
 }
 
 void HealthMonitor::advance() {
-  if (now_ < deadline_ && now_ < tick_time_ && !has_event_ && !detector_.has_suspect() && !was_stalled_ &&
-      (had_traffic_ || !detector_.has_traffic()))
+  if (now_ < deadline_ && now_ < tick_time_ && !has_event_ && !detector_.has_suspect() &&
+      !disk_condition_.is_stalled && (had_traffic_ || !detector_.has_traffic()))
     return;
   const Duration delay = tick_count_ > 0 ? std::max(Duration{}, now_ - deadline_) : Duration{};
   detector_.record_timer_delay(delay);
@@ -151,11 +154,13 @@ void HealthMonitor::advance() {
   had_traffic_ = detector_.has_traffic();
   if (now_ >= heartbeat_time_ || sent_heartbeat_.disk.is_stalled != health_.disk.is_stalled() ||
       (detector_.is_flush_late() && !sent_heartbeat_.is_flush_late) ||
-      !std::ranges::includes(sent_heartbeat_.silent_nodes, detector_.get_silent_nodes()))
+      !std::ranges::includes(sent_heartbeat_.silent_nodes, detector_.get_silent_nodes()) ||
+      sent_heartbeat_.suspected_nodes != detector_.list_suspected_nodes())
     send_heartbeats();
   wake_affected_replicas();
   has_event_ = false;
   deadline_ = std::min({tick_time_, heartbeat_time_, expiry_time, detector_.get_deadline()});
+  health_.disk.restart_timer(deadline_);
 }
 
 void HealthMonitor::handle_tick(Duration pause) {
@@ -309,6 +314,7 @@ void HealthMonitor::send_heartbeats() {
                      .completion_age = now_ - health_.disk.get_completion_time(),
                      .is_flush_late = detector_.is_flush_late(),
                      .silent_nodes = detector_.get_silent_nodes(),
+                     .suspected_nodes = detector_.list_suspected_nodes(),
                      .is_isolated = detector_.is_isolated(),
                      .is_shutting_down = is_shutting_down_,
                      .catalog_generation = catalog_tracker_.get_highest_generation(),
@@ -325,12 +331,12 @@ void HealthMonitor::send_heartbeats() {
 }
 
 void HealthMonitor::wake_affected_replicas() {
-  if (const bool is_stalled = health_.disk.is_stalled();
-      std::exchange(was_stalled_, is_stalled) != is_stalled)
+  if (const DiskCondition disk(health_.disk.get_health()); std::exchange(disk_condition_, disk) != disk)
     wake_replicas({});
   for (auto& [node, link] : links_) {
-    const PeerNode& peer = health_.peers.at(node);
-    const Condition condition{peer.session_id, peer.is_suspected, peer.heartbeat.disk.is_stalled};
+    PeerNode& peer = health_.peers.at(node);
+    if (peer.is_suspected || peer.heartbeat.disk.is_stalled) peer.fault_time = now_;
+    const Condition condition{peer.session_id, peer.is_suspected, DiskCondition(peer.heartbeat.disk)};
     if (std::exchange(link.condition, condition) != condition) wake_replicas(node);
   }
 }

@@ -25,11 +25,22 @@ class HealthMonitor final : public NodeService {
   [[nodiscard]] TimePoint get_next_deadline() const override { return deadline_; }
 
  private:
+  struct DiskCondition {
+    DiskCondition() = default;
+    explicit DiskCondition(const DiskHealth& disk)
+        : is_stalled(disk.is_stalled), has_recurring_stall(disk.recurring_stall > Duration{}) {}
+
+    bool is_stalled = false;
+    bool has_recurring_stall = false;
+
+    friend bool operator==(const DiskCondition&, const DiskCondition&) = default;
+  };
+
   /// What the replicas react to.
   struct Condition {
     uint64_t session_id = 0;
     bool is_suspected = false;
-    bool is_stalled = false;
+    DiskCondition disk;
 
     friend bool operator==(const Condition&, const Condition&) = default;
   };
@@ -90,7 +101,7 @@ class HealthMonitor final : public NodeService {
   OverloadDetector overload_;
   bool has_event_ = false;           ///< Since the last evaluation.
   bool had_traffic_ = false;         ///< At the last evaluation.
-  bool was_stalled_ = false;         ///< When the replicas were last woken.
+  DiskCondition disk_condition_;     ///< When the replicas were last woken.
   bool is_network_due_ = false;      ///< The next heartbeat carries `NodeHealth::network`.
   bool is_probe_requested_ = false;  ///< By a node whose flush is late.
 };

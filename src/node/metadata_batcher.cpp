@@ -13,6 +13,8 @@ constexpr Duration kWriteProbeInterval = std::chrono::seconds(3);
 constexpr Duration kSlowPollDuration = std::chrono::milliseconds(500);
 /// An election or a silent endpoint delays one poll.
 constexpr uint64_t kMinSlowPollCount = 2;
+/// Most of a larger request's time is spent on JSON, for which each lane has its own thread here and in etcd.
+constexpr size_t kMinSplitOperationCount = 16;
 
 bool are_replies_equal(const Result<MetadataReply>& left, const Result<MetadataReply>& right) {
   if (!left || !right) return !left && !right && left.error().code == right.error().code;
@@ -93,7 +95,18 @@ std::unique_ptr<MetadataPort> MetadataBatcher::open_port(ReplicaId replica, cons
 }
 
 void MetadataBatcher::dispatch_requests() {
-  for (size_t lane = 0; lane < kRecordCheckLane && !queued_requests_.empty(); ++lane) {
+  if (!queued_requests_.empty()) dispatch_epoch_requests();
+  if (!is_check_lane_idle() || ports_.empty()) return;
+  if (now_ >= poll_time_) return start_poll();
+  // Only a write probe clears an error: a read also succeeds while etcd refuses writes.
+  if (!queued_checks_.empty() && !poll_error_)
+    send_batch(kRecordCheckLane, list_ports(queued_checks_), kMaxRecordOperationCount);
+}
+
+void MetadataBatcher::dispatch_epoch_requests() {
+  size_t idle_count = std::ranges::count_if(std::span(lanes_).first(kRecordCheckLane),
+                                            [](const auto& lane) { return lane.empty(); });
+  for (size_t lane = 0; lane < kRecordCheckLane; ++lane) {
     if (!lanes_[lane].empty()) continue;
     std::vector<Port*> queue = list_ports(queued_requests_);
     if (holds_catalog_swaps_)
@@ -103,21 +116,19 @@ void MetadataBatcher::dispatch_requests() {
     std::ranges::stable_sort(queue, std::greater(), [](const Port* port) {
       return std::pair(port->swap.has_value(), port->priority);
     });
-    send_batch(lane, queue);
+    send_batch(
+        lane, queue,
+        std::clamp((queue.size() - 1) / idle_count-- + 1, kMinSplitOperationCount, kMaxRecordOperationCount));
   }
-  if (!is_check_lane_idle() || ports_.empty()) return;
-  if (now_ >= poll_time_) return start_poll();
-  // Only a write probe clears an error: a read also succeeds while etcd refuses writes.
-  if (!queued_checks_.empty() && !poll_error_) send_batch(kRecordCheckLane, list_ports(queued_checks_));
 }
 
-void MetadataBatcher::send_batch(size_t lane, const std::vector<Port*>& queue) {
+void MetadataBatcher::send_batch(size_t lane, const std::vector<Port*>& queue, size_t max_count) {
   std::vector<RecordOperation> operations;
   // etcd refuses a transaction that writes a key twice. A replica of a deleted log can have its successor's
   // key.
   std::set<std::string_view> record_names;
   for (Port* port : queue) {
-    if (operations.size() == kMaxRecordOperationCount) break;
+    if (operations.size() == max_count) break;
     if (!record_names.insert(port->record_name).second) continue;
     Recipient& recipient = lanes_[lane].emplace_back(Recipient{port->replica});
     RecordOperation& operation = operations.emplace_back(RecordOperation{port->record_name});

@@ -40,8 +40,10 @@ class MetadataBatcher {
     uint64_t check_id = 0;
   };
 
-  /// Sends the operations of the first ports of `queue`.
-  void send_batch(size_t lane, const std::vector<Port*>& queue);
+  /// Divides `queued_requests_` among the idle lanes.
+  void dispatch_epoch_requests();
+  /// Sends the operations of the first `max_count` ports of `queue`.
+  void send_batch(size_t lane, const std::vector<Port*>& queue, size_t max_count);
   void start_poll();
   void deliver_check_result(Port& port, const Result<MetadataReply>& reply);
   [[nodiscard]] std::vector<Port*> list_ports(const std::set<ReplicaId>& replicas) const;

@@ -16,7 +16,7 @@ inline constexpr ReplicaId kInitialReplicaId = 1;
 
 /// A lane runs one request to etcd at a time. Epoch changes use the lanes below this one, so a background
 /// check never delays them.
-inline constexpr size_t kRecordCheckLane = 2;
+inline constexpr size_t kRecordCheckLane = 4;
 inline constexpr size_t kRecordLaneCount = kRecordCheckLane + 1;
 
 /// The epoch records of all logs. Each request ends within a timeout.

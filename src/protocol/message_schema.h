@@ -110,7 +110,7 @@ RWAL_DEFINE_FIELDS(SocketHello, (1, role), (2, purpose), (3, is_from_node), (4, 
 RWAL_DEFINE_FIELDS(NodeHeartbeat, (1, send_time), (2, unix_time), (3, interval), (4, transit), (5, disk),
                    (6, completion_age), (7, is_flush_late), (8, silent_nodes), (9, network),
                    (10, is_shutting_down), (11, catalog_generation), (12, padding), (13, is_isolated),
-                   (340, stored_generation));
+                   (340, stored_generation), (360, suspected_nodes));
 RWAL_DEFINE_FIELDS(LogProgress, (1, log));
 RWAL_DEFINE_FIELDS(Fence, (1, epoch));
 RWAL_DEFINE_FIELDS(Fenced, (1, epoch), (2, sender), (3, log));

@@ -85,8 +85,9 @@ struct NodeHeartbeat {
   bool is_flush_late = false;  ///< Asks the receiver to show that its own disk works.
   /// The connected peers that have been silent for half of the sender's suspicion timeout.
   std::vector<std::string> silent_nodes;
-  bool is_isolated = false;              ///< The sender receives nothing from most of its peers.
-  std::optional<NetworkHealth> network;  ///< Only in some heartbeats.
+  std::vector<std::string> suspected_nodes;  ///< Those of them that the sender suspects.
+  bool is_isolated = false;                  ///< The sender receives nothing from most of its peers.
+  std::optional<NetworkHealth> network;      ///< Only in some heartbeats.
   bool is_shutting_down = false;
   uint64_t catalog_generation = 0;  ///< A hint that etcd has a newer catalog.
   uint64_t stored_generation = 0;   ///< See `CatalogTracker::get_stored_generation`.

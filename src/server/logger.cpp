@@ -13,6 +13,20 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxQueuedLines = 1024;
 
+/// Sleeps after the last queued line. A burst of lines then wakes this thread once, and not for each line.
+class CoalescingSink final : public spdlog::sinks::stdout_sink_base<spdlog::details::console_mutex> {
+ public:
+  explicit CoalescingSink(spdlog::details::thread_pool& pool) : stdout_sink_base(stderr), pool_(pool) {}
+
+  void log(const spdlog::details::log_msg& message) override {
+    stdout_sink_base::log(message);
+    if (pool_.queue_size() == 0) std::this_thread::sleep_for(1ms);
+  }
+
+ private:
+  spdlog::details::thread_pool& pool_;
+};
+
 }  // namespace
 
 std::string escape_log_text(std::string_view text) {
@@ -29,7 +43,7 @@ std::string escape_log_text(std::string_view text) {
 
 Logger::Logger(const std::string& node)
     : thread_pool_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLines, 1)),
-      logger_(std::make_shared<spdlog::async_logger>(node, std::make_shared<spdlog::sinks::stderr_sink_mt>(),
+      logger_(std::make_shared<spdlog::async_logger>(node, std::make_shared<CoalescingSink>(*thread_pool_),
                                                      thread_pool_,
                                                      spdlog::async_overflow_policy::overrun_oldest)) {
   logger_->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);

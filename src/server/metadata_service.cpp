@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "archive/format/archive_marker.h"
 #include "archive/format/supersession_mark.h"
 
@@ -22,6 +24,9 @@ MetadataService::MetadataService(EtcdStore etcd, ObjectStore* archive, NodeDrive
   const EtcdStore& first_store = lanes_.emplace_back(std::move(etcd), "rwal-metadata").etcd;
   while (lanes_.size() < kRecordCheckLane)
     lanes_.emplace_back(first_store.open_log(first_store.get_record_name()), "rwal-metadata");
+  // A failover then waits for no TLS handshake.
+  for (Lane& lane : lanes_ | std::views::drop(1))
+    lane.thread.submit_task([&lane] { std::ignore = lane.etcd.read_record(); });
   lanes_.emplace_back(first_store.open_for_checks(), "rwal-etcd-check");
 }
 

@@ -69,9 +69,10 @@ void Diagnosis::check_disk(NodePair members, const NodeView& member) {
   if (std::ranges::any_of(view_.get_nodes(), [&](const NodeView* other) {
         return !members.contains(*other) && has_slower_disk(member, *other);
       })) {
+    const bool has_stalls = disk.recurring_stall > disk.flush_latency;
     add_member_symptom(
-        SymptomKind::kSlowDisk, node,
-        disk.recurring_stall > disk.flush_latency ? "has a disk that stalls repeatedly" : "has a slow disk",
+        has_stalls ? SymptomKind::kRecurringStalls : SymptomKind::kSlowDisk, node,
+        has_stalls ? "has a disk that stalls repeatedly" : "has a slow disk",
         select_pair(view_, options_, {nullptr, MemberRequirement::kHealthy, [&](NodePair pair) {
                                         return !pair.contains(member) && is_pair_slower(members, pair) &&
                                                view_.are_connected(*pair.primary, *pair.standby);
@@ -226,7 +227,8 @@ void Diagnosis::check_succession(Duration run_time) {
   const bool may_primary_work =
       (primary != nullptr && view_.is_continuous(*primary) && primary->state.fence_epoch < active->epoch) ||
       std::ranges::any_of(view_.get_nodes(), [&](const NodeView* node) {
-        return node->state.has_leader && node->state.fence_epoch >= self.state.fence_epoch;
+        return node->state.has_leader && node->state.fence_epoch >= self.state.fence_epoch &&
+               (!active || std::ranges::count(node->silent_nodes, active->primary.node) == 0);
       });
   const Duration delay =
       ((position - candidates.begin()) * (count_timeouts(self) > 0 ? 2 : 1) + (may_primary_work ? 2 : 0)) *

@@ -41,9 +41,17 @@ void DiskMonitor::record_flush_duration(FlushGroup group, Duration duration) {
   const Duration sample = std::min(duration, kMaxLatencySample);
   const double weight = -std::expm1(-to_seconds(now_ - completion_time_) / to_seconds(kAveragingTime));
   update_moving_average(flush_latency_, sample, weight);
-  if (const Duration delay = duration - get_flush(group).get_transfer_time();
+  // A pause of the whole process also lengthens its flush.
+  const Duration pause = std::max(now_ - std::min(now_, timer_deadline_),
+                                  last_pause_.end_time > now_ - duration ? last_pause_.duration : Duration{});
+  if (const Duration delay = duration - pause - get_flush(group).get_transfer_time();
       delay >= options_.failure_timeout / 10)
     record_stall(delay);
+}
+
+void DiskMonitor::restart_timer(TimePoint deadline) {
+  const Duration delay = now_ - std::min(now_, std::exchange(timer_deadline_, deadline));
+  if (delay >= options_.failure_timeout / 50) last_pause_ = {now_, delay};
 }
 
 void DiskMonitor::record_stall(Duration duration) {

@@ -24,6 +24,8 @@ class DiskMonitor {
   void record_completions(FlushGroup group, uint64_t command_count, uint64_t byte_count);
   /// The commands of a destroyed replica, whose completion will not be reported.
   void discard_commands(FlushGroup group, uint64_t command_count, uint64_t byte_count);
+  /// The node runs again by `deadline`, unless its process is paused.
+  void restart_timer(TimePoint deadline);
   /// The oldest pending flush counts as stalled from now until it completes.
   void declare_stall();
 
@@ -78,6 +80,8 @@ class DiskMonitor {
   SuspicionTimeout stall_timeout_{now_, options_.failure_timeout};
   std::vector<Stall> recent_stalls_;  ///< The oldest first.
   Stall recurring_stall_;
+  TimePoint timer_deadline_ = TimePoint::max();
+  Stall last_pause_;  ///< Of the process.
 };
 
 }  // namespace rwal

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 /// Most peaks of load end within this time, and the next pair would probably be saturated too.
 constexpr Duration kSaturatedLinkDelay = std::chrono::seconds(30);
+/// A node gets no role back for this long after a suspicion or a stall. Recurring stalls are evident by then.
+constexpr Duration kRecoveryDuration = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -207,8 +209,12 @@ Result<NodePair> FailoverPolicy::find_preferred_pair(const ClusterView& view) co
                                           return candidate.standby->member.node == options_.nodes.at(1).node;
                                         }});
   }
+  const auto may_fail_again = [&](const NodeView& node) {
+    return !members->contains(node) && node.fault_time && now_ - *node.fault_time < kRecoveryDuration;
+  };
   // The policy must not undo the change.
-  if (!pair || !view.are_connected(*primary, *pair->standby) || !can_change_epoch(*primary) ||
+  if (!pair || may_fail_again(*primary) || may_fail_again(*pair->standby) ||
+      !view.are_connected(*primary, *pair->standby) || !can_change_epoch(*primary) ||
       is_pair_slower(*pair, *members) || has_longer_pauses(*primary, *members->standby) ||
       has_longer_pauses(*pair->standby, *members->primary)) {
     return make_error(ErrorCode::kUnavailable,

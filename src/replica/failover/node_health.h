@@ -18,9 +18,10 @@ struct PeerNode {
   /// Nonzero while heartbeats arrive in both directions within `failure_timeout`, and never used again after
   /// an interruption. What a replica has received in an earlier session may be outdated.
   uint64_t session_id = 0;
-  bool is_suspected = false;  ///< It has been silent for longer than the derived timeout.
-  TimePoint receive_time;     ///< Of its last message to this node or to any replica.
-  /// The arrival of the first of its consecutive heartbeats with `is_isolated`, or the maximum.
+  bool is_suspected = false;            ///< It has been silent for longer than the derived timeout.
+  TimePoint receive_time;               ///< Of its last message to this node or to any replica.
+  std::optional<TimePoint> fault_time;  ///< When it was last suspected, or had a stalled disk.
+  /// Since when it has received nothing, according to its heartbeats with `is_isolated`, or the maximum.
   TimePoint isolation_time = TimePoint::max();
   LinkEstimator link;
   ConnectionId stream_connection = 0;  ///< One that carries batches to it, for the counters of its socket.
@@ -44,11 +45,17 @@ struct NodeHealth {
     return peer != peers.end() ? &peer->second : nullptr;
   }
 
-  /// Returns true for the first message of each round, and for some of the others. Finding the sender of each
-  /// took 4% of a busy node's time.
+  /// Returns true for a few thousand messages per second. Finding the sender of each took 4% of a busy node's
+  /// time.
   bool select_message_sample(TimePoint now) {
     constexpr uint64_t kSampleInterval = 7;
-    return std::exchange(sample_time, now) != now || ++message_count % kSampleInterval == 0;
+    constexpr Duration kMinSamplePeriod = std::chrono::microseconds(400);
+    // The first message of a round would often have the same sender.
+    if (now < sample_time + kMinSamplePeriod ||
+        (now < sample_time + 2 * kMinSamplePeriod && ++message_count % kSampleInterval != 0))
+      return false;
+    sample_time = now;
+    return true;
   }
 
   TimePoint sample_time;

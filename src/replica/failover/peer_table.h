@@ -19,6 +19,8 @@ struct NodeView {
   Member member;
   std::string rack;
   Heartbeat state;
+  std::vector<std::string> silent_nodes{};  ///< See `NodeHeartbeat`. They are known before its next report.
+  std::optional<TimePoint> fault_time{};    ///< See `PeerNode`.
 
   [[nodiscard]] LinkHealth get_link(const std::string& node) const;
   /// Returns true if the heartbeats of `node` arrive.

@@ -60,6 +60,8 @@ void PeerTable::follow_session(Peer& peer) {
 
 void PeerTable::apply_node_health(Peer& peer) {
   const PeerNode* node = find_peer_node(peer);
+  peer.fault_time = node != nullptr ? node->fault_time : std::nullopt;
+  peer.silent_nodes = node != nullptr ? node->heartbeat.silent_nodes : std::vector<std::string>{};
   if (!options_.sends_reports) {
     peer.is_suspected = node != nullptr && node->is_suspected;
   } else {

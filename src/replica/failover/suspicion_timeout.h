@@ -27,7 +27,7 @@ class SuspicionTimeout {
 
   const TimePoint& now_;
   const Duration failure_timeout_;
-  Duration peak_delay_ = failure_timeout_ / 2;
+  Duration peak_delay_ = failure_timeout_ / kDelayMultiple;
   TimePoint update_time_ = TimePoint::max();
   unsigned false_alarm_count_ = 0;
   TimePoint false_alarm_time_;  ///< Of the last change of `false_alarm_count_`.

@@ -23,6 +23,9 @@ SymptomRule get_symptom_rule(SymptomKind kind, const ReplicaOptions& options) {
       return {stall_delay + timeout, timeout, 32};
     case SymptomKind::kNoAcknowledgment:
       return {0s, 4 * timeout, 8, 4, 3s + 4 * timeout};
+    case SymptomKind::kRecurringStalls:
+      // The stalls already span time. The delay lets the reports of other disks arrive.
+      return {timeout, kSlowMemberDelay, 1024};
     case SymptomKind::kSlowDisk:
       return {kSlowMemberDelay, kSlowMemberDelay, 1024};
     case SymptomKind::kRecurringPauses:
@@ -30,7 +33,7 @@ SymptomRule get_symptom_rule(SymptomKind kind, const ReplicaOptions& options) {
     case SymptomKind::kSlowLink:
       // Congestion everywhere looks the same. The second change follows soon, because the first may have
       // replaced the wrong member. Any four changes span more than 10 minutes.
-      return {kLinkDelay, kLinkDelay, 2000, 20, 10min};
+      return {kLinkDelay, kLinkDelay, 2000, 20, 10min, /*counts_from_change=*/true};
     default:
       return {};
   }

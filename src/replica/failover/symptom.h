@@ -21,6 +21,7 @@ enum class SymptomKind : uint8_t {
   kNoSpaceWithoutHandover,
   kFenced,
   kNoAcknowledgment,
+  kRecurringStalls,
   kSlowDisk,
   kRecurringPauses,
   kSlowLink,
@@ -41,6 +42,8 @@ struct SymptomRule {
   /// The factor returns to 1 after this long without the symptom. The default covers the reconnection of the
   /// clients, whose load may be the cause.
   Duration reset_delay = std::chrono::seconds(3);
+  /// The backoff counts from the last such change, and not from the onset of the symptom.
+  bool counts_from_change = false;
 };
 
 SymptomRule get_symptom_rule(SymptomKind kind, const ReplicaOptions& options);

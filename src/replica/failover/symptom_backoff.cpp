@@ -49,7 +49,10 @@ void SymptomBackoff::update_state(SymptomKind kind, bool has_pair_changed,
     is_replaced |= has_left && entry.second.had_remedy;
     return has_left;
   });
-  if (is_replaced) state.factor = std::min(rule.backoff_growth * state.factor, rule.max_factor);
+  if (is_replaced) {
+    state.factor = std::min(rule.backoff_growth * state.factor, rule.max_factor);
+    state.change_time = now_;
+  }
   for (auto& [node, occurrence] : state.occurrences) {
     occurrence.is_current &= std::ranges::any_of(symptoms, [&, &name = node](const Symptom& symptom) {
       return symptom.kind == kind && symptom.node == name;
@@ -69,8 +72,9 @@ bool SymptomBackoff::is_due(const Symptom& symptom) const {
   const State& state = get_state(symptom.kind);
   const SymptomRule rule = get_symptom_rule(symptom.kind, options_);
   const Occurrence& occurrence = state.occurrences.at(symptom.node);
+  const TimePoint start_time = rule.counts_from_change ? state.change_time : occurrence.onset_time;
   return occurrence.remedy_time && now_ - *occurrence.remedy_time >= rule.delay + symptom.extra_delay &&
-         now_ - occurrence.onset_time >= rule.delay + (state.factor - 1) * rule.backoff_step;
+         now_ - start_time >= rule.delay + (state.factor - 1) * rule.backoff_step;
 }
 
 Duration SymptomBackoff::get_duration(SymptomKind kind, const std::string& node) const {

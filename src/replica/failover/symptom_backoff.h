@@ -37,6 +37,7 @@ class SymptomBackoff {
 
   struct State {
     int factor = 1;
+    TimePoint change_time;  ///< When `factor` last grew.
     TimePoint last_time;
     std::map<std::string, Occurrence> occurrences;  ///< By `Symptom::node`. The current and the recent ones.
   };

@@ -6,9 +6,15 @@ namespace {
 /// The first host fails. It is a member of a third of the logs.
 class ManyLogFailoverTest : public ManyLogFixture {
  protected:
-  ManyLogFailoverTest() {
+  ManyLogFailoverTest() : ManyLogFixture(create_scenario_with_controller(), /*writer_offset=*/2ms) {
     // The suspicion timeouts reach their minimum.
-    world_.scheduler.run_for(2s);
+    world_.scheduler.run_for(1s);
+  }
+
+  static Scenario create_scenario_with_controller() {
+    Scenario scenario = create_scenario();
+    scenario.replacement_delay = 600s;
+    return scenario;
   }
 
   /// Expects that `change_count` logs change their epoch once, and that no commit takes `max_latency`.
@@ -76,7 +82,7 @@ TEST_F(ManyLogFailoverTest, NodeWhoseOutputIsLost) {
 
 TEST_F(ManyLogFailoverTest, NodeWhoseInputIsLost) {
   block_links(/*blocks_output=*/false, /*blocks_input=*/true);
-  expect_failover(100ms);
+  expect_failover(70ms);
 }
 
 TEST_F(ManyLogFailoverTest, NodesThatLoseOnlyEachOther) {
@@ -87,7 +93,7 @@ TEST_F(ManyLogFailoverTest, NodesThatLoseOnlyEachOther) {
   ASSERT_GT(shared_count, 0);
   world_.network.block_link(host_.get_index(), other.get_index(), 5s);
   world_.network.block_link(other.get_index(), host_.get_index(), 5s);
-  expect_failover(100ms, shared_count);
+  expect_failover(85ms, shared_count);
 }
 
 TEST_F(ManyLogFailoverTest, FrozenNodeSoonAfterTheRestartOfAnother) {
@@ -120,7 +126,8 @@ TEST_F(ManyLogFailoverTest, RestartOfEveryNodeInTurn) {
   for (NodeHost& host : cluster_->hosts) {
     const size_t process_count = host.get_process_count();
     host.request_shutdown(50ms);
-    cluster_->wait_until("the node has not restarted", [&] { return host.get_process_count() > process_count; });
+    cluster_->wait_until("the node has not restarted",
+                         [&] { return host.get_process_count() > process_count; });
     wait_until_synchronized();
   }
   EXPECT_LT(take_max_latency(), 25ms);
@@ -164,14 +171,23 @@ TEST_F(ManyLogFailoverTest, PausesOf30MillisecondsChangeNoEpoch) {
 
 TEST_F(ManyLogFailoverTest, LogsLeaveADiskWithShortStallsWithinThreeSeconds) {
   const size_t role_count = count_roles(host_);
-  // The stalls end before the timeout that this pause causes.
+  // Each pause lengthens the stall timeout beyond the stall that follows.
   for (int second = 0; second < 6; ++second) {
     host_.pause_process(25ms);
     world_.scheduler.run_for(30ms);
     host_.get_disk().stall_for(50ms);
-    take_max_latency();
     world_.scheduler.run_for(970ms);
     EXPECT_EQ(count_roles(host_), second < 2 ? role_count : 0) << "second=" << second;
+  }
+  EXPECT_EQ(get_change_count(), role_count);
+}
+
+TEST_F(ManyLogFailoverTest, DiskWithRecurringStallsDoesNotGetItsRolesBack) {
+  const size_t role_count = count_roles(host_);
+  world_.scheduler.run_for(5s);
+  for (int second = 0; second < 6; ++second) {
+    host_.get_disk().stall_for(100ms);
+    world_.scheduler.run_for(1s);
   }
   EXPECT_EQ(get_change_count(), role_count);
 }
@@ -182,7 +198,8 @@ TEST_F(ManyLogFailoverTest, SlowDiskGetsItsRolesBackOnlyAfterItHasRecovered) {
   world_.scheduler.run_for(15s);
   EXPECT_EQ(get_change_count(), role_count);
   host_.get_disk().set_flush_latency(world_.scenario.flush_latency);
-  cluster_->wait_until("the node lacks its roles", [&] { return count_roles(host_) > role_count / 2; }, 60s);
+  cluster_->wait_until(
+      "the node lacks its roles", [&] { return count_roles(host_) > role_count / 2; }, 60s);
 }
 
 }  // namespace

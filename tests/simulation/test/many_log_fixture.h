@@ -12,7 +12,9 @@ class ManyLogFixture : public testing::Test {
  protected:
   static constexpr size_t kNodeCount = 6;
 
-  ManyLogFixture() {
+  /// The commits of consecutive writers are `writer_offset` apart.
+  explicit ManyLogFixture(const Scenario& scenario = create_scenario(), Duration writer_offset = {})
+      : world_(1, HealthyCluster::create_trace_sink(), scenario) {
     prepare_world(world_);
     cluster_.emplace(world_);
     const std::map<std::string, std::string>& racks = world_.scenario.racks;
@@ -24,8 +26,10 @@ class ManyLogFixture : public testing::Test {
         }
       }
     }
-    for (SimulatedLog* log : logs_)
+    for (SimulatedLog* log : logs_) {
       writers_.emplace_back(world_, /*interval=*/100ms, /*record_bytes=*/100, log);
+      if (writer_offset > Duration{}) world_.scheduler.run_for(writer_offset);
+    }
     world_.scheduler.run_for(5s);
     take_max_latency();
   }
@@ -57,7 +61,8 @@ class ManyLogFixture : public testing::Test {
 
   /// Returns the number of logs of which `host` is a member.
   size_t count_roles(const NodeHost& host) const {
-    return count_logs([&](const ActiveEpoch& active) { return active.find_member(host.get_node()) != nullptr; });
+    return count_logs(
+        [&](const ActiveEpoch& active) { return active.find_member(host.get_node()) != nullptr; });
   }
 
   uint64_t get_change_count() { return world_.counters["catalog_log.epoch_changed"]; }
@@ -66,7 +71,7 @@ class ManyLogFixture : public testing::Test {
     return world_.scenario.racks.at(host.get_node());
   }
 
-  World world_{1, HealthyCluster::create_trace_sink(), create_scenario()};
+  World world_;
   std::optional<Cluster> cluster_;
   std::vector<SimulatedLog*> logs_;
   std::deque<SteadyWriter> writers_;

@@ -34,6 +34,15 @@ TEST_P(EarlyFailoverTest, ReplacesFrozenMember) {
   EXPECT_EQ(simulation_.count_epoch_changes(), 1);
 }
 
+TEST_P(EarlyFailoverTest, ReplacesFrozenMemberOfIdleCluster) {
+  simulation_.writer.set_enabled(false);
+  simulation_.world.scheduler.run_for(2s);
+  host_.pause_process(5s);
+  simulation_.writer.set_enabled(true);
+  EXPECT_LT(simulation_.measure_max_latency(), 200ms);
+  EXPECT_EQ(simulation_.count_epoch_changes(), 1);
+}
+
 TEST_P(EarlyFailoverTest, ReplacesMemberWhoseOutputIsLost) {
   for (const NodeHost& other : simulation_.cluster.hosts)
     simulation_.world.network.block_link(host_.get_index(), other.get_index(), 5s);
@@ -112,11 +121,11 @@ TEST(FalseSuspicionTest, StreamsShowThatNodesRunWithoutTheirHeartbeats) {
   EXPECT_EQ(simulation.count_epoch_changes(), 0);
 }
 
-TEST(FalseSuspicionTest, NodeWithoutCommitsWaitsForFailureTimeout) {
+TEST(FalseSuspicionTest, NodeWithoutCommitsWaitsForHalfOfFailureTimeout) {
   CalibratedCluster simulation;
   simulation.writer.set_enabled(false);
   simulation.world.scheduler.run_for(2s);
-  simulation.get_host(Role::kPrimary).pause_process(180ms);
+  simulation.get_host(Role::kPrimary).pause_process(120ms);
   simulation.world.scheduler.run_for(1s);
   EXPECT_EQ(simulation.count_epoch_changes(), 0);
 }

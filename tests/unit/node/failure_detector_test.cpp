@@ -66,7 +66,30 @@ TEST_F(FailureDetectorTest, SuspectsAfterMinimumTimeoutWithWitness) {
   EXPECT_THAT(detector_.get_silent_nodes(), testing::ElementsAre("n2"));
 }
 
-TEST_F(FailureDetectorTest, WaitsTwiceAsLongWithoutWitness) { EXPECT_EQ(measure_detection(), 82ms); }
+TEST_F(FailureDetectorTest, WaitsHalfAsLongAgainWithoutWitness) { EXPECT_EQ(measure_detection(), 64ms); }
+
+TEST_F(FailureDetectorTest, UsesMinimumTimeoutOnceHalfOfThePeersSuspectTheNode) {
+  detector_.record_timer_delay(1s);
+  run_for(100ms, {});
+  run_for(100ms, {"n2"});
+  EXPECT_FALSE(health_.peers["n2"].is_suspected);
+  health_.peers["n3"].heartbeat.suspected_nodes = {"n2", "n4"};
+  EXPECT_EQ(measure_detection(), 1ms);
+  EXPECT_THAT(detector_.list_suspected_nodes(), testing::ElementsAre("n2"));
+}
+
+TEST_F(FailureDetectorTest, PauseOfTheProcessIsNoStallOfTheDisk) {
+  for (int count = 0; count < 6; ++count) {
+    health_.disk.restart_timer(now_ + 10ms);
+    health_.disk.record_submission(FlushGroup::kVolume, 0, /*has_commits=*/true);
+    now_ += 100ms;
+    if (count % 2 == 0) health_.disk.restart_timer(now_ + 10ms);
+    health_.disk.record_flush_duration(FlushGroup::kVolume, 100ms);
+    health_.disk.record_completions(FlushGroup::kVolume, 1, 0);
+    run_for(100ms, {});
+  }
+  EXPECT_EQ(health_.disk.get_health().recurring_stall, 0ms);
+}
 
 TEST_F(FailureDetectorTest, TimeoutIsMultipleOfLongestRecentDelay) {
   detector_.record_heartbeat_delay(30ms);

@@ -83,17 +83,27 @@ class MetadataBatcherTest : public testing::Test, public RecordStorePort {
 };
 
 TEST_F(MetadataBatcherTest, SendsTheSwapsOfTheBusiestLogsFirst) {
-  start_replicas(300);
+  start_replicas(600);
   for (auto& [id, entry] : entries_) {
     entry.port->set_priority(id);
-    id == 300 ? entry.port->read_record(9) : entry.port->swap_record(9, {});
+    id == 600 ? entry.port->read_record(9) : entry.port->swap_record(9, {});
   }
   batcher_.dispatch_requests();
   ASSERT_EQ(operations_[0].size(), kMaxRecordOperationCount);
-  EXPECT_EQ(operations_[0].front().record_name, "log-299");
-  EXPECT_EQ(operations_[1].front().record_name, "log-172");
+  EXPECT_EQ(operations_[0].front().record_name, "log-599");
+  EXPECT_EQ(operations_[1].front().record_name, "log-472");
   EXPECT_TRUE(operations_[kRecordCheckLane].empty());
-  EXPECT_EQ(answer_operations(), 300);
+  EXPECT_EQ(answer_operations(), 600);
+}
+
+TEST_F(MetadataBatcherTest, DividesTheSwapsOfAFailoverAmongTheIdleLanes) {
+  start_replicas(80);
+  for (ReplicaId id = 1; id <= 16; ++id) entries_.at(id).port->swap_record(9, {});
+  batcher_.dispatch_requests();
+  for (ReplicaId id = 17; id <= 80; ++id) entries_.at(id).port->swap_record(9, {});
+  batcher_.dispatch_requests();
+  using testing::SizeIs;
+  EXPECT_THAT(operations_, testing::ElementsAre(SizeIs(16), SizeIs(22), SizeIs(21), SizeIs(21), SizeIs(0)));
 }
 
 TEST_F(MetadataBatcherTest, NewReplicaOfALogStartsOnlyFromAReadThatBeganAfterItsCreation) {

@@ -155,7 +155,7 @@ TEST_F(FailoverPolicyTest, PrimaryWithoutSpaceThatStillAcceptsCommitsIsNotReplac
 }
 
 TEST_F(FailoverPolicyTest, StandbyWithRecurringStallsIsReplaced) {
-  EXPECT_EQ(run_until_replaced({.is_responsive = true, .recurring_stall = 150ms}), 1s);
+  EXPECT_EQ(run_until_replaced({.is_responsive = true, .recurring_stall = 150ms}), 250ms);
 }
 
 TEST_F(FailoverPolicyTest, RestoresThePreferredPairOnlyAfterItsDiskHasRecovered) {

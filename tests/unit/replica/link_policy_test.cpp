@@ -25,7 +25,7 @@ TEST(SymptomBackoffTest, AllowsAtMostThreeChangesForSlowLinksInAnyTenMinutes) {
       std::swap(active.primary, active.standbys[0]);
       change_times.push_back(now);
     }
-    ASSERT_GE(change_times.size(), period > 1100s ? 4 : 1);
+    ASSERT_GE(change_times.size(), 4);
     for (size_t index = 3; index < change_times.size(); ++index)
       ASSERT_GT(change_times[index] - change_times[index - 3], 10min);
   }
