@@ -9,8 +9,6 @@ namespace {
 
 /// Each node learns of a new log within a second.
 constexpr Duration kPlacedPairTimeout = std::chrono::seconds(3);
-/// An acknowledgment can wait behind the backlog of an overloaded member, which another pair would have too.
-constexpr int kOverloadDelayFactor = 16;
 constexpr std::string_view kStalledDescription = "has a stalled disk";
 
 /// The logs that share a link leave it one after another, so that the rest stay once it is fast enough.
@@ -163,7 +161,9 @@ void Diagnosis::add_placement_step(NodePair target, std::string_view description
 }
 
 void Diagnosis::add_missing_acknowledgment() {
-  if (const std::optional<NodePair> members = view_.find_members()) {
+  // An acknowledgment can wait behind the backlog of an overloaded member, which another pair would have too.
+  if (const std::optional<NodePair> members = view_.find_members();
+      members && !(options_.shares_connections && members->is_congested())) {
     symptoms_.push_back(
         {SymptomKind::kNoAcknowledgment, members->standby->member.node,
          fmt::format("no standby acknowledges batch_index={}",

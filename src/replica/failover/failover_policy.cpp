@@ -213,9 +213,10 @@ Result<NodePair> FailoverPolicy::find_preferred_pair(const ClusterView& view) co
     return !members->contains(node) && node.fault_time && now_ - *node.fault_time < kRecoveryDuration;
   };
   // The policy must not undo the change.
-  if (!pair || may_fail_again(*primary) || may_fail_again(*pair->standby) ||
-      !view.are_connected(*primary, *pair->standby) || !can_change_epoch(*primary) ||
-      is_pair_slower(*pair, *members) || has_longer_pauses(*primary, *members->standby) ||
+  if (!pair || members->is_congested() || pair->is_congested() || may_fail_again(*primary) ||
+      may_fail_again(*pair->standby) || !view.are_connected(*primary, *pair->standby) ||
+      !can_change_epoch(*primary) || is_pair_slower(*pair, *members) ||
+      has_longer_pauses(*primary, *members->standby) ||
       has_longer_pauses(*pair->standby, *members->primary)) {
     return make_error(ErrorCode::kUnavailable,
                       "the preferred pair of node={} is not healthy, or is slower than the members",

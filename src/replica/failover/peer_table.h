@@ -14,6 +14,9 @@
 
 namespace rwal {
 
+/// A timeout is this many times longer while a node is overloaded.
+inline constexpr int kOverloadDelayFactor = 16;
+
 /// A node's identity and latest heartbeat.
 struct NodeView {
   Member member;
@@ -131,6 +134,9 @@ class PeerTable {
   [[nodiscard]] Duration get_suspicion_timeout() const {
     return node_health_ != nullptr ? node_health_->suspicion_timeout : options_.failure_timeout;
   }
+  /// Returns true if the messages to or from `peer` may wait behind those of other logs for longer than a
+  /// timeout, because one of the two nodes is overloaded. Repeating them would only add to that load.
+  [[nodiscard]] bool is_congested(const Peer& peer, ConnectionPurpose purpose) const;
   /// Returns the peers with whose nodes this node should exchange heartbeats.
   [[nodiscard]] AddressMap list_monitored_nodes() const;
   /// Returns true if the node has a session with the process of each peer whose heartbeats arrive.

@@ -139,6 +139,17 @@ void PeerTable::publish_report(Heartbeat report, bool includes_progress) {
   }
 }
 
+bool PeerTable::is_congested(const Peer& peer, ConnectionPurpose purpose) const {
+  if (!options_.shares_connections || node_health_ == nullptr) return false;
+  const NetworkHealth& network = node_health_->network;
+  if (!network.is_overloaded && !peer.state.network.is_overloaded) return false;
+  if (purpose == ConnectionPurpose::kSpareStream) return true;
+  // Commits wait for a failed socket, so this needs late acknowledgments, which show that it works.
+  const auto link = network.links.find(peer.member.node);
+  return (link != network.links.end() && has_long_queue(link->second)) ||
+         has_long_queue(peer.get_link(options_.node));
+}
+
 bool PeerTable::has_all_sessions() const {
   return std::ranges::all_of(peers_, [&](const auto& entry) {
     const PeerNode* node = find_peer_node(entry.second);

@@ -15,6 +15,7 @@ struct NodePair {
   [[nodiscard]] bool is_overloaded() const {
     return primary->state.network.is_overloaded || standby->state.network.is_overloaded;
   }
+  [[nodiscard]] bool is_congested() const { return is_overloaded() && has_long_queue(get_link()); }
   friend bool operator==(const NodePair&, const NodePair&) = default;
 };
 
@@ -44,8 +45,8 @@ bool is_link_congested(NodePair pair);
 bool has_longer_pauses(const NodeView& node, const NodeView& other);
 
 /// Returns the part of `elapsed` that does not count toward the timeout of a stream to `node`, because its
-/// disk may be the cause of the delay.
-Duration compute_disk_allowance(const NodeView& node, Duration elapsed);
+/// disk or a congestion may be the cause of the delay.
+Duration compute_stream_allowance(const NodeView& node, bool is_congested, Duration elapsed);
 /// Returns true if batches queue on the links from `primary` to both `standby` and `spare`.
 bool is_primary_link_full(const NodeView& primary, const NodeView& standby, const NodeView& spare);
 /// Returns true if the link from `standby` to `spare` is much slower than both links of `primary`, and those

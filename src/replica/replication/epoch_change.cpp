@@ -308,7 +308,11 @@ bool EpochChange::is_catch_up_avoidable(const Member& alternative) const {
 }
 
 bool EpochChange::is_overdue() const {
-  return now_ - attempt_->progress_time > 2 * timeout_multiplier_ * options_.failure_timeout;
+  const Peer* standby = peers_.find_connected_peer(attempt_->plan.standby.node);
+  const bool is_congested = standby != nullptr && peers_.is_congested(*standby, ConnectionPurpose::kStream);
+  return now_ - attempt_->progress_time >
+         2 * std::max(timeout_multiplier_, is_congested ? kOverloadDelayFactor : 1) *
+             options_.failure_timeout;
 }
 
 bool EpochChange::is_in_own_rack(const Member& standby) const {
