@@ -33,7 +33,7 @@ std::string_view describe_retirement(const NodeView& node) {
 }
 
 ClusterView::ClusterView(NodeView self, const PeerTable& peers, const LogState& state)
-    : self_(std::move(self)), state_(state), nodes_{&self_} {
+    : self_(std::move(self)), state_(state), node_health_(peers.find_node_health()), nodes_{&self_} {
   for (const auto& [node, peer] : peers.get_peers()) {
     if (peer.is_connected) nodes_.push_back(&peer);
     is_complete_ &= peer.is_connected;

@@ -35,6 +35,11 @@ class ClusterView {
   [[nodiscard]] const std::vector<const NodeView*>& get_nodes() const { return nodes_; }
   [[nodiscard]] const NodeView* find_node(const std::string& node) const;
   [[nodiscard]] bool is_complete() const { return is_complete_; }
+  /// See `NodeHealth::congestion_time`.
+  [[nodiscard]] std::optional<TimePoint> find_congestion_time() const {
+    return node_health_ != nullptr ? node_health_->congestion_time : std::nullopt;
+  }
+  void record_congestion(TimePoint now) const { node_health_->congestion_time = now; }
 
   /// Returns false for a node that is stopped, removed or shutting down.
   [[nodiscard]] bool can_serve(const NodeView& node) const;
@@ -55,6 +60,7 @@ class ClusterView {
  private:
   const NodeView self_;
   const LogState& state_;
+  NodeHealth* const node_health_;
   std::vector<const NodeView*> nodes_;
   bool is_complete_ = true;
 };

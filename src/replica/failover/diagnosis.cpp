@@ -163,7 +163,7 @@ void Diagnosis::add_placement_step(NodePair target, std::string_view description
 void Diagnosis::add_missing_acknowledgment() {
   // An acknowledgment can wait behind the backlog of an overloaded member, which another pair would have too.
   if (const std::optional<NodePair> members = view_.find_members();
-      members && !(options_.shares_connections && members->is_congested())) {
+      members && !members->standby->is_congested) {
     symptoms_.push_back(
         {SymptomKind::kNoAcknowledgment, members->standby->member.node,
          fmt::format("no standby acknowledges batch_index={}",

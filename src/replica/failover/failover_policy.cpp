@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 /// Most peaks of load end within this time, and the next pair would probably be saturated too.
 constexpr Duration kSaturatedLinkDelay = std::chrono::seconds(30);
-/// A node gets no role back for this long after a suspicion or a stall. Recurring stalls are evident by then.
+/// No role returns for this long after a suspicion, a stall or a congestion. Recurring stalls are evident by
+/// then.
 constexpr Duration kRecoveryDuration = std::chrono::seconds(5);
 
 }  // namespace
@@ -117,6 +118,8 @@ void FailoverPolicy::update_acknowledgment_time(const ClusterView& view) {
       !waits_for_standby)
     wait_time_.reset();
   if (waits_for_standby && !wait_time_) wait_time_ = now_;
+  if (wait_time_ && now_ - *wait_time_ >= options_.failure_timeout && members->standby->is_congested)
+    view.record_congestion(now_);
 }
 
 void FailoverPolicy::record_trial(NodePair members, std::span<const Symptom> symptoms) {
@@ -209,11 +212,14 @@ Result<NodePair> FailoverPolicy::find_preferred_pair(const ClusterView& view) co
                                           return candidate.standby->member.node == options_.nodes.at(1).node;
                                         }});
   }
+  const auto is_recent = [&](std::optional<TimePoint> time) {
+    return time && now_ - *time < kRecoveryDuration;
+  };
   const auto may_fail_again = [&](const NodeView& node) {
-    return !members->contains(node) && node.fault_time && now_ - *node.fault_time < kRecoveryDuration;
+    return !members->contains(node) && is_recent(node.fault_time);
   };
   // The policy must not undo the change.
-  if (!pair || members->is_congested() || pair->is_congested() || may_fail_again(*primary) ||
+  if (!pair || is_recent(view.find_congestion_time()) || may_fail_again(*primary) ||
       may_fail_again(*pair->standby) || !view.are_connected(*primary, *pair->standby) ||
       !can_change_epoch(*primary) || is_pair_slower(*pair, *members) ||
       has_longer_pauses(*primary, *members->standby) ||

@@ -4,11 +4,6 @@
 
 namespace rwal {
 
-/// Returns true if batches have recently waited on `link` for much longer than a flush or a busy round.
-inline bool has_long_queue(const LinkHealth& link) {
-  return link.peak_stream_delay > link.round_trip + std::chrono::milliseconds(50);
-}
-
 /// The recent delays and the packet loss of the link to one node.
 class LinkEstimator {
  public:

@@ -23,6 +23,7 @@ struct PeerNode {
   std::optional<TimePoint> fault_time;  ///< When it was last suspected, or had a stalled disk.
   /// Since when it has received nothing, according to its heartbeats with `is_isolated`, or the maximum.
   TimePoint isolation_time = TimePoint::max();
+  TimePoint ack_time;  ///< Of its last sampled acknowledgment as a standby.
   LinkEstimator link;
   ConnectionId stream_connection = 0;  ///< One that carries batches to it, for the counters of its socket.
 
@@ -62,6 +63,8 @@ struct NodeHealth {
   uint64_t message_count = 0;
   uint64_t incarnation = 0;      ///< Of this process. Zero without a `HealthMonitor`.
   Duration suspicion_timeout{};  ///< See `FailureDetector::get_timeout`.
+  /// When a commit of any log last waited for `failure_timeout` behind an overloaded node.
+  std::optional<TimePoint> congestion_time;
   DiskMonitor disk;
   NetworkHealth network;
   std::map<std::string, PeerNode> peers;

@@ -24,6 +24,7 @@ struct NodeView {
   Heartbeat state;
   std::vector<std::string> silent_nodes{};  ///< See `NodeHeartbeat`. They are known before its next report.
   std::optional<TimePoint> fault_time{};    ///< See `PeerNode`.
+  bool is_congested = false;                ///< See `PeerTable::is_congested`. For the stream of a standby.
 
   [[nodiscard]] LinkHealth get_link(const std::string& node) const;
   /// Returns true if the heartbeats of `node` arrive.
@@ -137,6 +138,7 @@ class PeerTable {
   /// Returns true if the messages to or from `peer` may wait behind those of other logs for longer than a
   /// timeout, because one of the two nodes is overloaded. Repeating them would only add to that load.
   [[nodiscard]] bool is_congested(const Peer& peer, ConnectionPurpose purpose) const;
+  [[nodiscard]] NodeHealth* find_node_health() const { return node_health_; }
   /// Returns the peers with whose nodes this node should exchange heartbeats.
   [[nodiscard]] AddressMap list_monitored_nodes() const;
   /// Returns true if the node has a session with the process of each peer whose heartbeats arrive.

@@ -69,6 +69,7 @@ void PeerTable::apply_node_health(Peer& peer) {
     if (node != nullptr && peer.heartbeat_connection != 0 && peer.session_id != 0)
       copy_node_state(*node, peer);
   }
+  peer.is_congested = is_congested(peer, ConnectionPurpose::kStream);
   peer.is_connected = peer.is_reachable() && peer.receives_from(options_.node);
 }
 
@@ -101,6 +102,7 @@ void PeerTable::record_message(ConnectionId connection, const Message& message) 
     // The delay of a spare's stream includes the queue of its catch-up.
     if (const auto* ack = std::get_if<StreamAck>(&message);
         ack != nullptr && ack->echoed_time && connection == peer.stream_connection) {
+      node->ack_time = now_;
       node->link.record_stream_delay(now_.time_since_epoch() - *ack->echoed_time);
       if (node->stream_connection == 0) node->stream_connection = connection;
     }
@@ -144,10 +146,10 @@ bool PeerTable::is_congested(const Peer& peer, ConnectionPurpose purpose) const 
   const NetworkHealth& network = node_health_->network;
   if (!network.is_overloaded && !peer.state.network.is_overloaded) return false;
   if (purpose == ConnectionPurpose::kSpareStream) return true;
-  // Commits wait for a failed socket, so this needs late acknowledgments, which show that it works.
-  const auto link = network.links.find(peer.member.node);
-  return (link != network.links.end() && has_long_queue(link->second)) ||
-         has_long_queue(peer.get_link(options_.node));
+  // Commits wait for a failed socket, so this needs the acknowledgments of other logs, which show that it
+  // works.
+  const PeerNode* node = find_peer_node(peer);
+  return node != nullptr && now_ - node->ack_time < 2 * options_.failure_timeout;
 }
 
 bool PeerTable::has_all_sessions() const {

@@ -15,7 +15,6 @@ struct NodePair {
   [[nodiscard]] bool is_overloaded() const {
     return primary->state.network.is_overloaded || standby->state.network.is_overloaded;
   }
-  [[nodiscard]] bool is_congested() const { return is_overloaded() && has_long_queue(get_link()); }
   friend bool operator==(const NodePair&, const NodePair&) = default;
 };
 
