@@ -127,7 +127,8 @@ class FailoverCluster:
             assert line, f"`rwal bench` has ended before its load: {previous_line}"
             busiest_log = line.partition("busiest_log=")[2].strip()
         if not self.load.log_count:
-            deployment.wait_for_commits(1)
+            initial_lsn = deployment.get_status()["commit_lsn"]
+            deployment.wait_for_status(lambda status: status["commit_lsn"] > initial_lsn or bench.poll())
         run = LoadRun(busiest_log, time.time())
         yield run
         bench.terminate()

@@ -53,7 +53,8 @@ class FailureDetector {
   const TimePoint& now_;
   ReplicaObserver& observer_;
   NodeHealth& health_;
-  SuspicionTimeout timeout_{now_, options_.failure_timeout};
+  /// The minimum tolerates a first pause of 30 ms, which no earlier delay has predicted.
+  SuspicionTimeout timeout_{now_, options_.failure_timeout / 7, options_.failure_timeout};
   /// The end of the last pause of this node, or of most other nodes. Every wait starts again from it.
   TimePoint restart_time_;
   TimePoint deadline_ = TimePoint::max();

@@ -235,10 +235,12 @@ void HealthMonitor::update_peer_list() {
 }
 
 void HealthMonitor::measure_links(size_t interval_count) {
-  if (is_network_due_) {
-    health_.network.scheduling_delay = ticks_.get_scheduling_delay();
-    health_.network.is_overloaded = overload_.record_busy_time(now_, context_.environment.take_busy_time());
+  // Many epoch changes also overload a node that has no commits.
+  if (is_network_due_ || tick_count_ % kTicksPerNetworkReport == 1) {
+    const bool is_overloaded = overload_.record_busy_time(now_, context_.environment.take_busy_time());
+    is_network_due_ |= std::exchange(health_.network.is_overloaded, is_overloaded) != is_overloaded;
   }
+  if (is_network_due_) health_.network.scheduling_delay = ticks_.get_scheduling_delay();
   for (auto& [node, peer] : health_.peers) {
     const Link& link = links_.at(node);
     std::map<ConnectionId, SegmentCounts> totals;

@@ -35,6 +35,7 @@ struct Replica::Components : ReplicaComponents {
     if (replicator.is_primary()) {
       Sequencer& sequencer = primary.find_services()->sequencer;
       sequencer.set_pair_latency(policy.get_base_latency());
+      sequencer.set_backlog_rate(policy.get_backlog_rate());
       archiver.request_recycling_check(sequencer.find_requested_trim().batch_index);
       // A refused record is selected again.
       if (const auto record = archiver.get_coordinator().select_record(sequencer.get_tail_state()))

@@ -77,7 +77,8 @@ class DiskMonitor {
   uint64_t batch_count_ = 0;
   /// An average weighted by time, so that a single stall is forgotten within a second.
   Duration flush_latency_{};
-  SuspicionTimeout stall_timeout_{now_, options_.failure_timeout};
+  /// The minimum is about the duration of an epoch change, which a shorter wait could not save.
+  SuspicionTimeout stall_timeout_{now_, options_.failure_timeout / 12, options_.failure_timeout};
   std::vector<Stall> recent_stalls_;  ///< The oldest first.
   Stall recurring_stall_;
   TimePoint timer_deadline_ = TimePoint::max();

@@ -9,6 +9,8 @@ namespace rwal {
 namespace {
 
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
+/// A queue that outlasts an epoch change by this much is an overload.
+constexpr Duration kBacklogDuration = std::chrono::seconds(1);
 /// Most peaks of load end within this time, and the next pair would probably be saturated too.
 constexpr Duration kSaturatedLinkDelay = std::chrono::seconds(30);
 /// No role returns for this long after a suspicion, a stall or a congestion. Recurring stalls are evident by
@@ -26,6 +28,10 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   if (now_ >= switchover_deadline_ || (role != Role::kPrimary && role != Role::kCandidate)) {
     switchover_target_.clear();
     restores_preferred_pair_ = false;
+  }
+  if (const Epoch epoch = membership_.get_active_epoch(); std::exchange(active_epoch_, epoch) != epoch) {
+    backlog_rate_ = throughput_.get_rate();
+    backlog_end_time_ = now_ + kBacklogDuration;
   }
   throughput_.record_log_end(self.state.log.end.offset);
   const std::optional<NodePair> members = view.find_members();

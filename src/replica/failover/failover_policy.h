@@ -44,6 +44,8 @@ class FailoverPolicy {
   }
   /// Returns the latency that the members' flushes and their round trip cause without any queue.
   [[nodiscard]] Duration get_base_latency() const { return base_latency_; }
+  /// Returns the log's rate before the last epoch change while its backlog may remain, and otherwise zero.
+  [[nodiscard]] double get_backlog_rate() const { return now_ < backlog_end_time_ ? backlog_rate_ : 0; }
   /// Reports the symptoms of members that no other part does.
   void add_problems(std::vector<Problem>& problems) const;
   /// Returns true if no time can change the decision, so that it needs no tick.
@@ -75,6 +77,9 @@ class FailoverPolicy {
   std::optional<Handover> handover_;
   bool has_remedy_ = false;
   Duration base_latency_{};
+  Epoch active_epoch_;
+  double backlog_rate_ = 0;
+  TimePoint backlog_end_time_;
 
   std::optional<TimePoint> start_time_;
   uint64_t timeout_count_ = 0;

@@ -73,9 +73,7 @@ SpareFeed FeedPolicy::select_feed(const ClusterView& view, const NodeView& stand
   };
   Spare& spare = spares_[name];
   const BatchIndex index = get_committed_index(node);
-  spare.progress_time +=
-      compute_stream_allowance(node, options_.shares_connections && NodePair{&standby, &node}.is_overloaded(),
-                               now_ - std::exchange(spare.evaluation_time, now_));
+  spare.progress_time += compute_stream_allowance(node, now_ - std::exchange(spare.evaluation_time, now_));
   if (std::exchange(spare.committed_index, index) != index || index >= get_committed_index(standby) ||
       !had_feed(SpareFeed::kRelayed)) {
     spare.progress_time = now_;

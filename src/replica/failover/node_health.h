@@ -23,7 +23,6 @@ struct PeerNode {
   std::optional<TimePoint> fault_time;  ///< When it was last suspected, or had a stalled disk.
   /// Since when it has received nothing, according to its heartbeats with `is_isolated`, or the maximum.
   TimePoint isolation_time = TimePoint::max();
-  TimePoint ack_time;  ///< Of its last sampled acknowledgment as a standby.
   LinkEstimator link;
   ConnectionId stream_connection = 0;  ///< One that carries batches to it, for the counters of its socket.
 

@@ -24,7 +24,9 @@ struct NodeView {
   Heartbeat state;
   std::vector<std::string> silent_nodes{};  ///< See `NodeHeartbeat`. They are known before its next report.
   std::optional<TimePoint> fault_time{};    ///< See `PeerNode`.
-  bool is_congested = false;                ///< See `PeerTable::is_congested`. For the stream of a standby.
+  /// One of the two nodes is overloaded, and their socket works. Messages may then wait behind those of other
+  /// logs for longer than a timeout, and repeating them would only add to the load.
+  bool is_congested = false;
 
   [[nodiscard]] LinkHealth get_link(const std::string& node) const;
   /// Returns true if the heartbeats of `node` arrive.
@@ -135,9 +137,6 @@ class PeerTable {
   [[nodiscard]] Duration get_suspicion_timeout() const {
     return node_health_ != nullptr ? node_health_->suspicion_timeout : options_.failure_timeout;
   }
-  /// Returns true if the messages to or from `peer` may wait behind those of other logs for longer than a
-  /// timeout, because one of the two nodes is overloaded. Repeating them would only add to that load.
-  [[nodiscard]] bool is_congested(const Peer& peer, ConnectionPurpose purpose) const;
   [[nodiscard]] NodeHealth* find_node_health() const { return node_health_; }
   /// Returns the peers with whose nodes this node should exchange heartbeats.
   [[nodiscard]] AddressMap list_monitored_nodes() const;
@@ -160,6 +159,7 @@ class PeerTable {
   void detect_silence(Peer& peer, Duration pause);
   /// Recomputes `is_connected`, and the part of the peer's state that its node sends.
   void apply_node_health(Peer& peer);
+  [[nodiscard]] bool is_congested(const Peer& peer) const;
   void copy_node_state(const PeerNode& node, Peer& peer) const;
   /// Has no effect if the node has an address or is removed.
   void add_unlisted_peer(const NodeAddress& node);

@@ -5,6 +5,9 @@
 namespace rwal {
 namespace {
 
+/// A socket whose peer does not read has only the acknowledgments of TCP's window probes, which are rare.
+constexpr Duration kMaxAcknowledgmentAge = std::chrono::seconds(2);
+
 void copy_node_times(const PeerNode& node, Peer& peer) {
   peer.heartbeat_time = node.heartbeat_time;
   peer.monotonic_offset = node.monotonic_offset;
@@ -69,7 +72,7 @@ void PeerTable::apply_node_health(Peer& peer) {
     if (node != nullptr && peer.heartbeat_connection != 0 && peer.session_id != 0)
       copy_node_state(*node, peer);
   }
-  peer.is_congested = is_congested(peer, ConnectionPurpose::kStream);
+  peer.is_congested = is_congested(peer);
   peer.is_connected = peer.is_reachable() && peer.receives_from(options_.node);
 }
 
@@ -102,7 +105,6 @@ void PeerTable::record_message(ConnectionId connection, const Message& message) 
     // The delay of a spare's stream includes the queue of its catch-up.
     if (const auto* ack = std::get_if<StreamAck>(&message);
         ack != nullptr && ack->echoed_time && connection == peer.stream_connection) {
-      node->ack_time = now_;
       node->link.record_stream_delay(now_.time_since_epoch() - *ack->echoed_time);
       if (node->stream_connection == 0) node->stream_connection = connection;
     }
@@ -141,15 +143,10 @@ void PeerTable::publish_report(Heartbeat report, bool includes_progress) {
   }
 }
 
-bool PeerTable::is_congested(const Peer& peer, ConnectionPurpose purpose) const {
-  if (!options_.shares_connections || node_health_ == nullptr) return false;
-  const NetworkHealth& network = node_health_->network;
-  if (!network.is_overloaded && !peer.state.network.is_overloaded) return false;
-  if (purpose == ConnectionPurpose::kSpareStream) return true;
-  // Commits wait for a failed socket, so this needs the acknowledgments of other logs, which show that it
-  // works.
-  const PeerNode* node = find_peer_node(peer);
-  return node != nullptr && now_ - node->ack_time < 2 * options_.failure_timeout;
+bool PeerTable::is_congested(const Peer& peer) const {
+  return options_.shares_connections && node_health_ != nullptr &&
+         (node_health_->network.is_overloaded || peer.state.network.is_overloaded) &&
+         network_.is_host_responsive(peer.stream_connection, kMaxAcknowledgmentAge);
 }
 
 bool PeerTable::has_all_sessions() const {

@@ -123,9 +123,9 @@ bool has_longer_pauses(const NodeView& node, const NodeView& other) {
              std::max(kMinPause, kSlowRatio * other.state.network.scheduling_delay);
 }
 
-Duration compute_stream_allowance(const NodeView& node, bool is_congested, Duration elapsed) {
+Duration compute_stream_allowance(const NodeView& node, Duration elapsed) {
   if (node.state.disk.is_stalled) return elapsed;
-  if (is_congested) return elapsed - elapsed / kOverloadDelayFactor;
+  if (node.is_congested) return elapsed - elapsed / kOverloadDelayFactor;
   return node.state.disk.is_responsive ? Duration{} : elapsed / 2;
 }
 

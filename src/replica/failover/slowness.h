@@ -45,7 +45,7 @@ bool has_longer_pauses(const NodeView& node, const NodeView& other);
 
 /// Returns the part of `elapsed` that does not count toward the timeout of a stream to `node`, because its
 /// disk or a congestion may be the cause of the delay.
-Duration compute_stream_allowance(const NodeView& node, bool is_congested, Duration elapsed);
+Duration compute_stream_allowance(const NodeView& node, Duration elapsed);
 /// Returns true if batches queue on the links from `primary` to both `standby` and `spare`.
 bool is_primary_link_full(const NodeView& primary, const NodeView& standby, const NodeView& spare);
 /// Returns true if the link from `standby` to `spare` is much slower than both links of `primary`, and those

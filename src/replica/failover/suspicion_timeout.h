@@ -8,8 +8,8 @@ namespace rwal {
 /// It starts at `failure_timeout`, because nothing has been measured yet. See journal/derived-suspicion.md.
 class SuspicionTimeout {
  public:
-  SuspicionTimeout(const TimePoint& now, Duration failure_timeout)
-      : now_(now), failure_timeout_(failure_timeout) {}
+  SuspicionTimeout(const TimePoint& now, Duration min_timeout, Duration failure_timeout)
+      : now_(now), min_timeout_(min_timeout), failure_timeout_(failure_timeout) {}
 
   /// Applies the decay since the last call. Call it periodically.
   void update_timeout();
@@ -19,13 +19,13 @@ class SuspicionTimeout {
 
   /// From `get_min_timeout` to `failure_timeout`.
   [[nodiscard]] Duration get_timeout() const;
-  /// About the duration of an epoch change, which a shorter wait could not save.
-  [[nodiscard]] Duration get_min_timeout() const { return failure_timeout_ / 7; }
+  [[nodiscard]] Duration get_min_timeout() const { return min_timeout_; }
 
  private:
   static constexpr int kDelayMultiple = 3;
 
   const TimePoint& now_;
+  const Duration min_timeout_;
   const Duration failure_timeout_;
   Duration peak_delay_ = failure_timeout_ / kDelayMultiple;
   TimePoint update_time_ = TimePoint::max();

@@ -18,6 +18,8 @@ class ThroughputMonitor {
   /// pair seems faster.
   void record_members(NodePair members, bool is_trial_due);
 
+  /// In bytes per second.
+  [[nodiscard]] double get_rate() const { return rate_; }
   /// Returns true if the log's own bytes fill the link of `members`, which carries about as much as before.
   [[nodiscard]] bool is_link_saturated(NodePair members) const;
   /// Returns the pair before the last trial, if it carried much more than its successor does.

@@ -309,7 +309,7 @@ bool EpochChange::is_catch_up_avoidable(const Member& alternative) const {
 
 bool EpochChange::is_overdue() const {
   const Peer* standby = peers_.find_connected_peer(attempt_->plan.standby.node);
-  const bool is_congested = standby != nullptr && peers_.is_congested(*standby, ConnectionPurpose::kStream);
+  const bool is_congested = standby != nullptr && standby->is_congested;
   return now_ - attempt_->progress_time >
          2 * std::max(timeout_multiplier_, is_congested ? kOverloadDelayFactor : 1) *
              options_.failure_timeout;

@@ -28,10 +28,7 @@ void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(con
       }
       unsigned& timeout_count = timeout_counts_[node];
       if (stream->second.has_delivered_batch()) timeout_count = 0;
-      const bool is_congested = peers_.is_congested(
-          peer, stream->second.get_connection() == peer.stream_connection ? ConnectionPurpose::kStream
-                                                                          : ConnectionPurpose::kSpareStream);
-      stream->second.extend_timeout(std::max(pause, compute_stream_allowance(peer, is_congested, elapsed)));
+      stream->second.extend_timeout(std::max(pause, compute_stream_allowance(peer, elapsed)));
       if (!stream->second.check_timeout(timeout_count)) continue;
       // A stream that never started was not slow, but broken.
       if (stream->second.get_ack() && !stream->second.has_delivered_batch()) ++timeout_count;

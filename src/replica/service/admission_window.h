@@ -36,7 +36,14 @@ class AdmissionWindow {
   /// `latency` is what the members' flushes and their round trip take. The window may cover that much.
   void set_pair_latency(Duration latency) { max_base_latency_ = kMaxUnexplainedLatency + latency; }
 
-  [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
+  /// `bytes_per_second` is the log's rate before a recent epoch change, and otherwise zero. The delays after
+  /// a change are those of the change and of other logs, so a smaller window would only lengthen the backlog.
+  void set_backlog_rate(double bytes_per_second) {
+    backlog_bytes_ =
+        std::min(static_cast<uint64_t>(bytes_per_second * to_seconds(kBacklogQueueTime)), max_bytes_);
+  }
+
+  [[nodiscard]] uint64_t get_bytes() const { return std::max(bytes_, backlog_bytes_); }
 
   /// Returns zero until a queue has drained too slowly, because smaller ones do not show the bandwidth.
   [[nodiscard]] Duration estimate_drain_time(uint64_t byte_count) const {
@@ -47,6 +54,7 @@ class AdmissionWindow {
 
  private:
   static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(20);
+  static constexpr Duration kBacklogQueueTime = std::chrono::milliseconds(60);
   /// A longer drain of the smallest window shows a lack of bandwidth, unless the pair's latency explains it.
   static constexpr Duration kMaxUnexplainedLatency = std::chrono::milliseconds(100);
   static constexpr Duration kMinLatency = std::chrono::microseconds(1);
@@ -58,6 +66,7 @@ class AdmissionWindow {
   const uint64_t max_bytes_;
   const uint64_t min_bytes_;
   uint64_t bytes_;
+  uint64_t backlog_bytes_ = 0;
   /// The latency without queueing. A disk or network with a long latency needs a larger window.
   Duration base_latency_{};
   Duration max_base_latency_ = kMaxUnexplainedLatency;

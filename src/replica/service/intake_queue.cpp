@@ -49,6 +49,18 @@ QueuedCommits IntakeQueue::pop() {
   return queued;
 }
 
+QueuedCommits IntakeQueue::pop_earliest() {
+  const SessionId session = get_earliest_session();
+  ClientBacklog& client = clients_.at(session.client);
+  WriterBacklog& writer = client.writers.at(session.writer);
+  QueuedCommits queued = std::move(writer.queue.front());
+  writer.queue.pop_front();
+  release_run(client, writer, queued);
+  if (writer.bytes == 0) client.schedule.stop_waiting(session.writer);
+  if (client.bytes == 0) schedule_.stop_waiting(session.client);
+  return queued;
+}
+
 std::list<QueuedCommits> IntakeQueue::take_commits(SessionId session) {
   const auto entry = clients_.find(session.client);
   if (entry == clients_.end() || !entry->second.writers.contains(session.writer)) return {};

@@ -38,6 +38,8 @@ class IntakeQueue {
   void push(QueuedCommits queued);
   /// The queue must not be empty.
   QueuedCommits pop();
+  /// Like `pop`, but serves the writer with the earliest deadline, whatever its share.
+  QueuedCommits pop_earliest();
   /// Removes and returns the commits of `session`, in order. Its past use of its share still counts.
   std::list<QueuedCommits> take_commits(SessionId session);
   void remove_session(SessionId session);

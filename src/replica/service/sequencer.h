@@ -78,6 +78,13 @@ class Sequencer {
     return window_.estimate_drain_time(log_.get_uncommitted_bytes() + builder_.size());
   }
   void set_pair_latency(Duration latency) { window_.set_pair_latency(latency); }
+  /// See `AdmissionWindow::set_backlog_rate`.
+  void set_backlog_rate(double bytes_per_second) {
+    is_draining_backlog_ = bytes_per_second > 0;
+    // A flush of the initial log has no bound, so the oldest commits would wait for the whole window.
+    if (options_.shares_connections) window_.set_backlog_rate(bytes_per_second);
+  }
+  [[nodiscard]] bool is_draining_backlog() const { return is_draining_backlog_; }
   [[nodiscard]] uint64_t get_window_bytes() const { return window_.get_bytes(); }
 
  private:
@@ -123,6 +130,7 @@ class Sequencer {
   bool has_time_reset_ = false;  ///< In `builder_`.
   TimePoint arrival_time_;       ///< Of the oldest entry in `builder_`.
   AdmissionWindow window_;
+  bool is_draining_backlog_ = false;
   PoolUsage node_usage_;  ///< The uncommitted bytes.
   CompactQueue<UncommittedBatch> uncommitted_;
   /// When the disks began to work on `uncommitted_`. A batch's own latency would overstate their rate,

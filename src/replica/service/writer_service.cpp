@@ -169,6 +169,9 @@ void WriterService::sequence_commits() {
   }
   arrivals_.erase(arrivals_.begin(), arrival);
   queue_arrivals();
+  // With equal shares, the backlog of the busiest writer would wait for that of all others.
+  while (!intake_.empty() && byte_count < max_bytes && sequencer_.is_draining_backlog())
+    byte_count += sequence_run(intake_.pop_earliest());
   while (!intake_.empty() && byte_count < (intake_.has_light_writer() ? max_light_bytes : max_bytes))
     byte_count += sequence_run(intake_.pop());
 }
@@ -419,7 +422,9 @@ void WriterService::refuse_commits(const std::list<QueuedCommits>& refused, cons
 uint64_t WriterService::get_writer_window_bytes(ConnectionId connection) {
   // Together the waiting writers may send a few admission windows, which keeps the intake queue short.
   const uint64_t total_bytes = std::min(4 * sequencer_.get_window_bytes(), options_.max_intake_bytes / 2);
-  const Session* session = intake_.empty() ? nullptr : sessions_.find_by_connection(connection);
+  const Session* session = intake_.empty() || sequencer_.is_draining_backlog()
+                               ? nullptr
+                               : sessions_.find_by_connection(connection);
   return std::max(kMinWriterWindowBytes, session == nullptr
                                              ? total_bytes
                                              : intake_.compute_writer_share(session->id.client, total_bytes));

@@ -27,6 +27,7 @@ class OverloadClient final : public ClientProcess {
     get_world().scheduler.run_for(duration);
     is_offering_ = false;
   }
+  Duration take_max_latency() { return std::exchange(max_latency_, {}); }
   double get_outcome_count(OutcomeKind kind) { return outcome_counts_[kind]; }
 
  private:
@@ -43,16 +44,18 @@ class OverloadClient final : public ClientProcess {
     const std::string key_record = encode_commit_key(key);
     // The rest of kOverloadCommitBytes is for headers.
     const std::string filler(758 - key_record.size(), 'x');
-    sessions_[index].get_buffer().submit_commit(std::array<Record, 2>{key_record, filler}, world.get_time(),
-                                                world.get_time() + timeout_, /*may_block=*/false,
-                                                [this, key](const Outcome& outcome) {
-                                                  get_world().history.record_outcome(key, outcome);
-                                                  ++outcome_counts_[outcome.kind];
-                                                });
+    sessions_[index].get_buffer().submit_commit(
+        std::array<Record, 2>{key_record, filler}, world.get_time(), world.get_time() + timeout_,
+        /*may_block=*/false, [this, key, submit_time = world.get_time()](const Outcome& outcome) {
+          max_latency_ = std::max(max_latency_, get_world().get_time() - submit_time);
+          get_world().history.record_outcome(key, outcome);
+          ++outcome_counts_[outcome.kind];
+        });
   }
 
   const Duration timeout_;
   bool is_offering_ = false;
+  Duration max_latency_{};
   std::map<OutcomeKind, double> outcome_counts_;
   std::vector<uint32_t> writer_indexes_;
   std::deque<WriterChannel> channels_;
@@ -89,6 +92,27 @@ TEST_P(OverloadTest, ConfirmsMostOfTheDiskBandwidthWithFewUnknownOutcomes) {
 
 INSTANTIATE_TEST_SUITE_P(Timeouts, OverloadTest,
                          testing::Values(std::pair(20, 1), std::pair(20, 64), std::pair(50, 1)));
+
+class FailoverBacklogTest : public testing::TestWithParam<Role> {};
+
+TEST_P(FailoverBacklogTest, OldestCommitsGoFirst) {
+  Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, /*log_budget=*/256 * kMiB);
+  scenario.node_options.max_cache_bytes = ReplicaOptions().max_cache_bytes;
+  HealthyCluster simulation(1, scenario, /*commit_interval=*/1s);
+  // The load takes over half of that, so the backlog lasts longer than the epoch change.
+  for (NodeHost& host : simulation.cluster.hosts) host.get_disk().set_bandwidth(240'000'000);
+  OverloadClient client(simulation.world, /*timeout=*/3s, /*connection_count=*/2);
+  simulation.world.scheduler.run_for(6s);
+  client.offer_load(400ms);
+  client.take_max_latency();
+  simulation.get_host(GetParam()).pause_process(5s);
+  client.offer_load(300ms);
+  simulation.world.scheduler.run_for(200ms);
+  EXPECT_EQ(client.get_outcome_count(OutcomeKind::kRefused), 0);
+  EXPECT_LT(client.take_max_latency(), 1ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, FailoverBacklogTest, testing::Values(Role::kPrimary, Role::kStandby));
 
 }  // namespace
 }  // namespace rwal::simulation

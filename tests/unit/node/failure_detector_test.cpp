@@ -125,10 +125,10 @@ TEST_F(FailureDetectorTest, SuspectsNoNodeWhileMostAreSilent) {
   EXPECT_GE(measure_detection(), 35ms);
 }
 
-TEST_F(FailureDetectorTest, DeclaresStallAfterMinimumTimeout) { EXPECT_EQ(measure_stall_detection(0), 36ms); }
+TEST_F(FailureDetectorTest, DeclaresStallAfterMinimumTimeout) { EXPECT_EQ(measure_stall_detection(0), 21ms); }
 
 TEST_F(FailureDetectorTest, StallTimeoutGrowsWithSizeOfFlush) {
-  EXPECT_EQ(measure_stall_detection(10'000'000), 76ms);
+  EXPECT_EQ(measure_stall_detection(10'000'000), 61ms);
 }
 
 TEST_F(FailureDetectorTest, DeclaresNoEarlyStallWhileOtherDisksAreLate) {
