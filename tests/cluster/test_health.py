@@ -33,6 +33,16 @@ def test_suspicion_timeout_is_within_its_bounds(deployment):
     assert all(0.035 < node["suspicion_timeout_seconds"] <= 0.25 for node in deployment.get_status()["nodes"])
 
 
+def test_failover_is_not_fast_with_a_long_suspicion_timeout(deployment):
+    deployment.start_cluster("--set=failure_timeout=700ms")
+    assert deployment.get_status()["fast_failover"] is False
+
+
+def test_failover_is_fast_with_a_short_suspicion_timeout(deployment):
+    deployment.start_cluster("--set=failure_timeout=90ms")
+    deployment.wait_for_status(lambda status: status["fast_failover"])
+
+
 def test_node_with_other_settings_is_named(deployment):
     deployment.start_cluster()
     spare = deployment.wait_until_synchronized()["spare"]

@@ -29,6 +29,14 @@ def test_gap_that_outlasts_the_trial_is_infinite():
     assert metrics["gap"] == metrics["slowest"] == metrics["recovery"] == math.inf
 
 
+def test_failover_case_reports_the_phases_of_many_logs():
+    output = subprocess.check_output(
+        [SOURCE_DIRECTORY / "benchmarks/run", "failover-platform-kill", "--scale=0.004", "--trials=1",
+         "--set=log_budget=256MiB", "--set=node_budget=512MiB"], text=True)
+    assert output.startswith("failover-platform-kill slowest=")
+    assert " activated=" in output
+
+
 @pytest.mark.parametrize("options", [(), ("--tls", "--writers=8", "--connections=2")])
 def test_runner_prints_one_line_per_scenario(options):
     output = subprocess.check_output(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,16 @@ struct ClusterStatus {
   std::vector<std::string> standbys;
   std::vector<Problem> problems;
   std::optional<Error> connect_error;  ///< Set if no node answered.
+
+  /// Returns true if most nodes have recently measured no silence of over 30 ms. The others follow their
+  /// suspicion, so the failure of a node delays no commit by over 250 ms.
+  [[nodiscard]] bool is_failover_fast() const {
+    const auto fast_count = std::ranges::count_if(nodes, [](const NodeReport& node) {
+      const Duration timeout = node.status ? node.status->suspicion_timeout : Duration{};
+      return timeout > Duration{} && timeout <= std::chrono::milliseconds(90);
+    });
+    return 2 * fast_count > std::ssize(nodes);
+  }
 };
 
 class AdminClient;

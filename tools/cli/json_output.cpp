@@ -93,6 +93,7 @@ std::string format_status_json(const ClusterStatus& cluster) {
                       {"first_lsn", log.first_lsn.value},
                       {"writable", log.is_writable},
                       {"can_fail_over", log.can_fail_over},
+                      {"fast_failover", cluster.is_failover_fast()},
                       {"nodes", nodes},
                       {"problems", problems},
                       {"log_id", fmt::format("{:016x}", log.log_id)},

@@ -33,6 +33,7 @@ std::string format_summary(const ClusterStatus& cluster) {
                            {"standbys", format_names(cluster.standbys)},
                            {"writable", format_boolean(log.is_writable)},
                            {"can_fail_over", format_boolean(log.can_fail_over)},
+                           {"fast_failover", format_boolean(cluster.is_failover_fast())},
                            {"first_lsn", fmt::to_string(log.first_lsn)},
                            {"commit_lsn", fmt::to_string(log.commit_lsn)},
                            {"space", space}};

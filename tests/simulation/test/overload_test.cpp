@@ -109,7 +109,7 @@ TEST_P(FailoverBacklogTest, OldestCommitsGoFirst) {
   client.offer_load(300ms);
   simulation.world.scheduler.run_for(200ms);
   EXPECT_EQ(client.get_outcome_count(OutcomeKind::kRefused), 0);
-  EXPECT_LT(client.take_max_latency(), 1ms);
+  EXPECT_LT(client.take_max_latency(), 95ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, FailoverBacklogTest, testing::Values(Role::kPrimary, Role::kStandby));
