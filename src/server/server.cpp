@@ -232,8 +232,10 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node,
                       "nodes.{}.tls is required unless allow_insecure_network is set", node.name);
   }
   block_signals();
-  // The cache, and for a dedicated node the backlog of a failover. See journal/failover-gap.md.
-  prefault_heap((config.node_budget == 0 ? 3 : 1) * get_cache_bytes(config));
+  // The cache, and for a dedicated or large node the backlog of a failover. The kernel also frees huge pages
+  // faster, which precedes closing the sockets of a crashed process. See journal/failover-gap.md.
+  prefault_heap((config.node_budget == 0 || config.node_budget >= 2 * kGiB ? 3 : 1) *
+                get_cache_bytes(config));
   Logger logger(node.name);
   RWAL_ASSIGN_OR_RETURN(CertificateMonitor certificates, CertificateMonitor::open(config, node));
   RWAL_ASSIGN_OR_RETURN(const uint64_t max_connections, reserve_client_descriptors(config, node, logger));

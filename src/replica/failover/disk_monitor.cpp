@@ -37,9 +37,11 @@ void DiskMonitor::record_submission(FlushGroup group, uint64_t byte_count, bool 
 
 void DiskMonitor::record_flush_duration(FlushGroup group, Duration duration) {
   // Each replica with commands in a flush reports it.
-  if (now_ == completion_time_) return;
+  if (now_ == get_flush(group).completion_time) return;
   const Duration sample = std::min(duration, kMaxLatencySample);
-  const double weight = -std::expm1(-to_seconds(now_ - completion_time_) / to_seconds(kAveragingTime));
+  // A short flush of the other group can end just before a long one.
+  const double weight =
+      -std::expm1(-to_seconds(std::max(now_ - completion_time_, duration)) / to_seconds(kAveragingTime));
   update_moving_average(flush_latency_, sample, weight);
   // A pause of the whole process also lengthens its flush.
   const Duration pause = std::max(now_ - std::min(now_, timer_deadline_),
@@ -73,7 +75,7 @@ void DiskMonitor::record_completions(FlushGroup group, uint64_t command_count, u
   if (std::exchange(flush.is_stall_declared, false) && elapsed < options_.failure_timeout)
     stall_timeout_.record_false_alarm();
   discard_commands(group, command_count, byte_count);
-  flush.start_time = completion_time_ = now_;
+  flush.start_time = flush.completion_time = completion_time_ = now_;
   flush.start_bytes = flush.pending_bytes;
 }
 

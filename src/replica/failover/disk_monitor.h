@@ -53,7 +53,8 @@ class DiskMonitor {
     uint64_t pending_count = 0;
     uint64_t pending_bytes = 0;
     TimePoint start_time;
-    uint64_t start_bytes = 0;  ///< `pending_bytes` at `start_time`. Later commands wait for the next flush.
+    TimePoint completion_time;  ///< Of the previous flush.
+    uint64_t start_bytes = 0;   ///< `pending_bytes` at `start_time`. Later commands wait for the next flush.
     bool is_stall_declared = false;
 
     [[nodiscard]] Duration get_transfer_time() const;

@@ -131,6 +131,17 @@ TEST_F(FailureDetectorTest, StallTimeoutGrowsWithSizeOfFlush) {
   EXPECT_EQ(measure_stall_detection(10'000'000), 61ms);
 }
 
+TEST_F(FailureDetectorTest, ShortFlushOfOneGroupDoesNotHideTheStallOfTheOther) {
+  now_ += 300ms;
+  for (const auto& [group, duration] :
+       {std::pair(FlushGroup::kInitialLog, 1ms), std::pair(FlushGroup::kVolume, 300ms)}) {
+    health_.disk.record_submission(group, 0, /*has_commits=*/true);
+    health_.disk.record_flush_duration(group, duration);
+    health_.disk.record_completions(group, 1, 0);
+  }
+  EXPECT_FALSE(health_.disk.is_responsive());
+}
+
 TEST_F(FailureDetectorTest, DeclaresNoEarlyStallWhileOtherDisksAreLate) {
   for (const char* node : {"n2", "n3"}) health_.peers[node].heartbeat.is_flush_late = true;
   EXPECT_EQ(measure_stall_detection(0), options_.failure_timeout);
