@@ -101,6 +101,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Commit latency beside the archive](archive-latency.md)
 - [S3 retries](s3-retries.md)
 - [Proofs that do not trust the store](proofs.md)
+- [The archive of many logs](many-log-archive.md)
 - [Guards of the expiry](guarded-expiry.md)
 - [Commit times and restore points](commit-times.md)
 - [Times from a majority of clocks, and searches across runs](majority-time.md)

@@ -39,6 +39,9 @@ Each restore listed and read all markers about ten times, which is ten million r
 each log a view without the others. A snapshot of the listing would miss a concurrent restore at another site, so the listings stay live, and concurrent
 callers share them. Probes are shared in the same way. The settings object has the log's name, so a lost marker blocks only its own log.
 
+With one etcd transaction for each log, 1,000 logs on 12 nodes took 100 s on a busy machine, because every node reads and stores the catalog after each change.
+The 32 concurrent restores now share their transactions, which took 26 s (`benchmarks/run platform-restore`, one run each).
+
 Settings are written after the change of the catalog, by the nodes with a replica. Writing them before it, as markers are, would refuse a higher budget
 during an outage of the archive, when it is most needed.
 

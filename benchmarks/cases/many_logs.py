@@ -1,5 +1,6 @@
 """Many logs on shared nodes, with TLS and reference disks. `--scale` also scales the number of logs."""
 
+from collections.abc import Sequence
 from functools import partial
 
 from deployment import JsonObject
@@ -23,10 +24,10 @@ def summarize_platform(report: JsonObject) -> Metrics:
 
 def measure_logs(options: MeasurementOptions, log_count: int = 1000, node_count: int = 12,
                  rate: int = ZIPF_RATE, hot_log_rate: int = HOT_LOG_RATE, seconds: int = TOURNAMENT_SECONDS,
-                 signal: str | None = None) -> Metrics:
+                 signal: str | None = None, settings: Sequence[str] = ()) -> Metrics:
     arguments = ["--tls", f"--nodes={node_count}", "--racks=3", f"--logs={options.scale_value(log_count)}",
                  "--set=node_budget=4GB", f"--hot-log-rate={options.scale_value(hot_log_rate)}",
-                 "--clients=4"]
+                 "--clients=4", *(f"--set={setting}" for setting in settings)]
     if signal:
         arguments += [f"--signal={signal}", f"--signal-after={options.get_seconds(seconds) / 2}"]
     return measure_rwal(options, "reference", rate, seconds, arguments, summarize_platform)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/archive_scrubber.h"
 #include "node/cluster_service.h"
 #include "node/health_monitor.h"
 #include "node/hello_router.h"
@@ -93,9 +94,10 @@ class Node {
   ClusterService cluster_service_{context_,    cluster_options_, catalog_tracker_,
                                   summarizer_, placement_,       stopped_stores_};
   HealthMonitor health_monitor_{context_, catalog_tracker_};
+  ArchiveScrubber archive_scrubber_{context_};
   /// Each service is a member above this line, and an element here.
-  const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_, &placement_, &remover_,
-                                            &stopped_stores_};
+  const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_, &placement_,
+                                            &remover_,        &stopped_stores_,  &archive_scrubber_};
   HelloRouter hello_router_{context_, services_};
   HostedReplica& initial_replica_;
 };

@@ -313,6 +313,11 @@ void Replica::handle_archive_mark_result(const Result<std::optional<Supersession
   components_->record_control_event();
 }
 
+void Replica::request_archive_check() {
+  components_->archiver.request_store_check();
+  components_->record_control_event();
+}
+
 void Replica::handle_archive_result(uint64_t job_id, const ArchiveJobResult& result) {
   components_->archiver.handle_job_result(job_id, result);
   components_->record_control_event();

@@ -64,6 +64,8 @@ class Replica {
   void handle_record_change();
   void handle_record_check_result(const Result<MetadataReply>& reply);
   void handle_archive_mark_result(const Result<std::optional<Supersession>>& mark);
+  /// Checks that the archive still has the log's history, even if the log is idle.
+  void request_archive_check();
   void handle_archive_result(uint64_t job_id, const ArchiveJobResult& result);
   /// See `FailoverPolicy::restore_preferred_pair`.
   Result<void> restore_preferred_pair();

@@ -34,21 +34,33 @@ class ArchiveService::LogArchive final : public ArchivePort {
 
   void submit_job(uint64_t job_id, ArchiveJob job) override {
     const auto transferred_bytes = transferred_bytes_[job_id] = std::make_shared<std::atomic<uint64_t>>();
-    ArchiveJobRunner runner{*service_.store_, log_id_, nullptr, {.object_bytes = object_bytes_}};
-    if (std::holds_alternative<UploadJob>(job))
-      runner.read_local_batches = std::bind_front(&ReadAhead::read_batches, select_read_ahead());
-    workers_.jobs.submit_task(
-        [=, this, &driver = service_.driver_, replica = replica_, job = std::move(job)] {
-          const Duration initial_wait_time = read_core_wait_time();
-          ArchiveJobResult result =
-              runner.run_job(job, [&](uint64_t byte_count) { *transferred_bytes = byte_count; });
-          if (auto* object = std::get_if<Result<PreparedObject>>(&result); object != nullptr && *object)
-            (*object)->core_wait_time = read_core_wait_time() - initial_wait_time;
-          driver.post_event(replica, [=, this](Replica& receiver) {
-            transferred_bytes_.erase(job_id);
-            receiver.handle_archive_result(job_id, result);
-          });
-        });
+    ArchiveJobRunner runner{
+        *service_.store_, log_id_, nullptr, {.object_bytes = object_bytes_}, &workers_.checks};
+    const auto* upload = std::get_if<UploadJob>(&job);
+    const uint64_t upload_bytes =
+        upload != nullptr ? std::min(upload->end.offset - upload->start.offset, object_bytes_) : 0;
+    if (upload != nullptr) runner.read_local_batches = select_batch_source(upload_bytes);
+    const auto run_job = [=, this, &driver = service_.driver_, replica = replica_,
+                          job = std::make_shared<const ArchiveJob>(std::move(job))](
+                             const UploadBudget::Reservation& reservation) {
+      const Duration initial_wait_time = upload_bytes > 0 ? read_core_wait_time() : Duration{};
+      ArchiveJobResult result =
+          runner.run_job(*job, [&](uint64_t byte_count) { *transferred_bytes = byte_count; });
+      if (auto* object = std::get_if<Result<PreparedObject>>(&result); object != nullptr && *object) {
+        (*object)->core_wait_time = read_core_wait_time() - initial_wait_time;
+        std::shared_ptr<ObjectContent>& content = (*object)->content;
+        content = {content.get(), [content, reservation](ObjectContent*) {}};
+      }
+      driver.post_event(replica, [=, this](Replica& receiver) {
+        transferred_bytes_.erase(job_id);
+        receiver.handle_archive_result(job_id, result);
+      });
+    };
+    const auto start_job = [run_job, &jobs = workers_.jobs](UploadBudget::Reservation reservation) {
+      jobs.submit_task(std::bind_front(run_job, std::move(reservation)));
+    };
+    if (upload_bytes == 0 || replica_ == kInitialReplicaId) return start_job(nullptr);
+    service_.upload_budget_->reserve_bytes(upload_bytes, start_job);
   }
 
   [[nodiscard]] uint64_t get_transferred_bytes(uint64_t job_id) const override {
@@ -81,12 +93,16 @@ class ArchiveService::LogArchive final : public ArchivePort {
   }
 
  private:
-  /// It has a thread and two reads, so that of a catalog log ends with its job.
-  std::shared_ptr<ReadAhead> select_read_ahead() {
-    if (read_ahead_) return read_ahead_;
-    auto read_ahead = std::make_shared<ReadAhead>(std::bind_front(service_.read_store_, replica_));
-    if (replica_ == kInitialReplicaId) read_ahead_ = read_ahead;
-    return read_ahead;
+  /// A `ReadAhead` has a thread and two reads, so that of a catalog log ends with its job.
+  BatchSource select_batch_source(uint64_t upload_bytes) {
+    if (replica_ == kInitialReplicaId) {
+      if (!read_ahead_)
+        read_ahead_ = std::make_shared<ReadAhead>(std::bind_front(service_.read_store_, replica_));
+      return std::bind_front(&ReadAhead::read_batches, read_ahead_);
+    }
+    BatchSource source = std::bind_front(&ArchiveService::read_volume, &service_, replica_);
+    if (upload_bytes < object_bytes_) return source;
+    return std::bind_front(&ReadAhead::read_batches, std::make_shared<ReadAhead>(std::move(source)));
   }
 
   std::shared_ptr<LogReaders> select_readers() {
@@ -116,6 +132,15 @@ std::unique_ptr<ArchivePort> ArchiveService::open_port(ReplicaId replica, const 
   if (!is_initial && !shared_workers_) shared_workers_.emplace(kMaxSharedThreadCount);
   return std::make_unique<LogArchive>(*this, is_initial ? initial_workers_ : *shared_workers_, replica,
                                       options);
+}
+
+Result<std::vector<Batch>> ArchiveService::read_volume(ReplicaId replica, ReadRequest request) {
+  // The replica selects its size from its own load, but the flushes of all logs wait for each I/O. A log that
+  // is a whole object behind needs more than one small I/O for each flush.
+  request.max_io_bytes =
+      std::min(request.max_io_bytes, (request.max_bytes < kMaxIoBytes ? 1 : 2) * kMinIoBytes);
+  const std::lock_guard lock(volume_mutex_);
+  return read_store_(replica, request);
 }
 
 void ArchiveService::retain_readers(const std::shared_ptr<LogReaders>& readers) {

@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import threading
+import time
 
 import pytest
 from deployment import ETCD_PORT_OFFSET, NODES, TIMEOUT_SECONDS, Deployment, format_commit_line, wait_until
@@ -297,6 +298,19 @@ def test_rebuild_is_refused_while_supersession_mark_is_unreadable(deployment, fi
     assert not run_etcdctl(deployment, "get", f"/rwal/logs/{key}")
     assert "rebuilt the record" in deployment.run_command(*rebuild, "--set=allow_start_without_archive=true")
     assert run_etcdctl(deployment, "get", f"/rwal/logs/{key}")
+
+
+def test_idle_log_uploads_a_lost_object_again(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--logs=1")
+    append_to_log(deployment, "log-1", "first")
+    wait_until_archived(deployment, "log-1", 1)
+    directory = deployment.directory / "archive" / list_logs(deployment)["log-1"]["log_id"]
+    # The check that follows an upload has ended by then. No request wakes the log afterwards.
+    time.sleep(7)
+    for name in "data", "index":
+        shutil.rmtree(directory / name)
+    archive = "read", f"--archive={file_url}", "--log=log-1"
+    wait_until(lambda: "first" in deployment.run_command(*archive, expected_status=None), 0.25)
 
 
 @contextlib.contextmanager

@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include <algorithm>
+
 #include "archive/store/part_reader.h"
 #include "base/bytes.h"
 
@@ -36,14 +38,14 @@ std::string compress_parts(ObjectParts parts) {
 
 bool is_compressible(ObjectParts parts) {
   constexpr size_t kSliceCount = 4;
-  constexpr size_t kSliceBytes = 8 * kKiB;
   const uint64_t size = get_total_size(parts);
-  std::string sample(kSliceCount * kSliceBytes, '\0');
+  const size_t slice_bytes = std::clamp<uint64_t>(size / 128, 2 * kKiB, 8 * kKiB);
+  std::string sample(kSliceCount * slice_bytes, '\0');
   size_t sample_size = 0;
   PartReader reader(parts);
   for (size_t index = 0; index < kSliceCount; ++index) {
     reader.skip_to(index * size / kSliceCount);
-    sample_size += reader.copy_bytes(std::span(sample).subspan(sample_size, kSliceBytes));
+    sample_size += reader.copy_bytes(std::span(sample).subspan(sample_size, slice_bytes));
   }
   sample.resize(sample_size);
   return compress_bytes(sample).size() <= sample_size - sample_size / 10;

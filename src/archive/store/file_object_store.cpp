@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 
@@ -57,6 +58,12 @@ Result<std::vector<std::string>> list_directory(const path& directory) {
   return names;
 }
 
+/// For a helper thread of `TimedCallRunner`, which runs one transfer at a time.
+std::span<char> get_transfer_buffer() {
+  thread_local std::string buffer(kTransferStepBytes, '\0');
+  return buffer;
+}
+
 /// Fills a buffer with the next bytes of an object, and returns their number.
 using ByteSource = std::function<Result<size_t>(std::span<char>)>;
 
@@ -65,7 +72,7 @@ using ByteSource = std::function<Result<size_t>(std::span<char>)>;
 Result<void> write_file(const File& file, const path& file_path, const ByteSource& source) {
   constexpr uint64_t kWritebackBytes = kMiB;
   if (!file) return make_file_error("write", file_path);
-  std::string buffer(kTransferStepBytes, '\0');
+  const std::span<char> buffer = get_transfer_buffer();
   for (uint64_t offset = 0;;) {
     RWAL_ASSIGN_OR_RETURN(const size_t size, source(buffer));
     if (size == 0) break;
@@ -97,7 +104,8 @@ void remove_abandoned_files(const path& new_path) {
 }
 
 /// Fails with kAlreadyExists if `key` exists.
-Result<void> publish_file(const path& root, const std::string& key, const ByteSource& source) {
+Result<void> publish_file(const path& root, const std::string& key, const ByteSource& source,
+                          bool removes_abandoned_files) {
   path directory = root;
   for (const path& name : path(key).parent_path()) {
     if (mkdir((directory / name).c_str(), S_IRWXU) != 0 && errno != EEXIST) {
@@ -110,7 +118,7 @@ Result<void> publish_file(const path& root, const std::string& key, const ByteSo
   std::string temporary_path = root / fmt::format("{}XXXXXX", kTemporaryPrefix);
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
   if (descriptor < 0) return make_file_error("create a file in", root);
-  remove_abandoned_files(temporary_path);
+  if (removes_abandoned_files) remove_abandoned_files(temporary_path);
   Result<void> result = write_file(File(fdopen(descriptor, "w")), temporary_path, source);
   // link never replaces its target and, unlike RENAME_NOREPLACE, works on NFS.
   const path file_path = root / key;
@@ -135,7 +143,7 @@ Result<void> stream_file(const path& file_path, uint64_t offset, uint64_t size, 
     return make_read_error("open", file_path);
   // A verification must read the store, not pages that this machine has cached.
   if (size == UINT64_MAX) posix_fadvise(fileno(file.get()), 0, 0, POSIX_FADV_DONTNEED);
-  std::string buffer(std::min<uint64_t>(kTransferStepBytes, size), '\0');
+  const std::span<char> buffer = get_transfer_buffer();
   while (const size_t count =
              std::fread(buffer.data(), 1, std::min<uint64_t>(buffer.size(), size), file.get())) {
     RWAL_RETURN_IF_ERROR(sink({buffer.data(), count}));
@@ -190,17 +198,19 @@ class FileObjectStore : public ObjectStore {
   Result<void> put_object_parts(const std::string& key, ObjectParts parts,
                                 const ProgressHandler& report_progress) override {
     PartReader reader(parts);
-    Result<void> result = calls_.run_call([&, root = root_, key](TimedCall& call) {
-      return publish_file(root, key, [&](std::span<char> buffer) -> Result<size_t> {
-        size_t size = 0;
-        RWAL_RETURN_IF_ERROR(call.access_caller([&] {
-          report_progress(reader.get_offset());
-          size = reader.copy_bytes(buffer);
-          return Result<void>();
-        }));
-        return size;
-      });
-    });
+    Result<void> result =
+        calls_.run_call([&, root = root_, key, is_cleanup_due = take_cleanup_turn()](TimedCall& call) {
+          const ByteSource source = [&](std::span<char> buffer) -> Result<size_t> {
+            size_t size = 0;
+            RWAL_RETURN_IF_ERROR(call.access_caller([&] {
+              report_progress(reader.get_offset());
+              size = reader.copy_bytes(buffer);
+              return Result<void>();
+            }));
+            return size;
+          };
+          return publish_file(root, key, source, is_cleanup_due);
+        });
     if (result || result.error().code != ErrorCode::kAlreadyExists) return result;
     RWAL_RETURN_IF_ERROR(compare_existing_object(key, parts, report_progress));
     return calls_.run_call(
@@ -250,6 +260,13 @@ class FileObjectStore : public ObjectStore {
   [[nodiscard]] bool can_be_unmounted() const override { return true; }
 
  private:
+  /// The root has a directory for each log, so not every upload lists it.
+  bool take_cleanup_turn() {
+    const TimePoint now = TimePoint::clock::now();
+    TimePoint due_time = cleanup_time_;
+    return now >= due_time && cleanup_time_.compare_exchange_strong(due_time, now + std::chrono::minutes(1));
+  }
+
   /// Passes the output of `produce` to `sink`, unless it times out.
   Result<void> run_producer(std::function<Result<void>(const ByteSink&)> produce, const ByteSink& sink) {
     return calls_.run_call([produce = std::move(produce), &sink](TimedCall& call) {
@@ -259,6 +276,7 @@ class FileObjectStore : public ObjectStore {
 
   const path root_;
   TimedCallRunner calls_;
+  std::atomic<TimePoint> cleanup_time_{TimePoint{}};
 };
 
 }  // namespace

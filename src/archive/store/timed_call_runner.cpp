@@ -1,10 +1,59 @@
 #include "archive/store/timed_call_runner.h"
 
 #include <system_error>
+#include <utility>
 
 #include "platform/thread.h"
 
 namespace rwal {
+namespace {
+
+/// Inherits the name and the urgency of its creator. It ends after its destruction, once its task has
+/// returned.
+class HelperThread {
+ public:
+  HelperThread() : thread_([state = state_] { run_tasks(*state); }) {}
+  HelperThread(const HelperThread&) = delete;
+  HelperThread& operator=(const HelperThread&) = delete;
+  ~HelperThread() {
+    start_task(nullptr);
+    is_blocked_ ? thread_.detach() : thread_.join();
+  }
+
+  /// An empty `task` ends the thread.
+  void start_task(std::function<void()> task) {
+    {
+      const std::scoped_lock lock(state_->mutex);
+      state_->task = std::move(task);
+    }
+    state_->condition.notify_one();
+  }
+  void record_timeout() { is_blocked_ = true; }
+
+ private:
+  struct State {
+    std::mutex mutex;
+    std::condition_variable condition;
+    std::optional<std::function<void()>> task;
+  };
+
+  static void run_tasks(State& state) {
+    for (;;) {
+      std::unique_lock lock(state.mutex);
+      state.condition.wait(lock, [&] { return state.task.has_value(); });
+      const std::function<void()> task = *std::exchange(state.task, std::nullopt);
+      lock.unlock();
+      if (!task) return;
+      task();
+    }
+  }
+
+  const std::shared_ptr<State> state_ = std::make_shared<State>();
+  bool is_blocked_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
 
 Result<void> TimedCall::access_caller(const std::function<Result<void>()>& function) {
   const std::scoped_lock lock(mutex_);
@@ -23,14 +72,14 @@ Result<void> TimedCallRunner::run_call(Function function) {
     if (!call->result_) call->result_ = std::move(result);
     call->condition_.notify_one();
   };
-  std::thread thread;
+  thread_local std::optional<HelperThread> helper;
   try {
-    // The thread inherits the name and the urgency of its creator.
-    thread = std::thread(run_function);
+    if (!helper) helper.emplace();
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::kUnavailable, "cannot start a thread for path={:?}: {}", mount_path_,
                       error.what());
   }
+  helper->start_task(run_function);
   std::unique_lock call_lock(call->mutex_);
   // Counting waits, unlike a deadline, tolerates a pause of the whole process.
   constexpr int kWaitsPerTimeout = 10;
@@ -40,7 +89,10 @@ Result<void> TimedCallRunner::run_call(Function function) {
   const bool has_returned = call->result_.has_value();
   if (!has_returned) call->result_ = make_timeout_error();
   call_lock.unlock();
-  has_returned ? thread.join() : thread.detach();
+  if (!has_returned) {
+    helper->record_timeout();
+    helper.reset();
+  }
   const std::scoped_lock lock(mutex_);
   if (has_returned) {
     probe_time_.reset();

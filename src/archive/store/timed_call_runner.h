@@ -28,8 +28,8 @@ class TimedCall {
   std::optional<Result<void>> result_;
 };
 
-/// Runs each call on a new thread, because nothing interrupts a system call on a mount that hangs.
-/// Thread-safe.
+/// Runs each call on a helper thread, because nothing interrupts a system call on a mount that hangs. Each
+/// calling thread keeps its helper until a call times out. Thread-safe.
 class TimedCallRunner {
  public:
   using Function = std::function<Result<void>(TimedCall&)>;

@@ -33,10 +33,13 @@ ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job,
             return digest_legacy_history(reader, options.max_object_count * options.object_bytes);
           },
           [&](const HistoryCopyJob& copy) {
-            return copy_inherited_history(store, log_id, copy, uses_threads);
+            return copy_inherited_history(store, log_id, copy, /*uses_threads=*/check_workers != nullptr);
           },
           [&](const RecyclingCheckJob& check) {
-            return check_recorded_objects(live_store, log_id, check, uses_threads, report_progress);
+            WorkerPool own_thread("rwal-archive", /*max_thread_count=*/0);
+            return check_recorded_objects(live_store, log_id, check,
+                                          check_workers != nullptr ? *check_workers : own_thread,
+                                          report_progress);
           },
       },
       job);

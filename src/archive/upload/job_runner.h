@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/upload/archive_upload.h"
+#include "platform/worker_pool.h"
 
 namespace rwal {
 
@@ -10,7 +11,8 @@ struct ArchiveJobRunner {
   LogId log_id;
   BatchSource read_local_batches;
   UploadOptions options;
-  bool uses_threads = true;  ///< A job may start threads of its own.
+  /// Downloads for a `RecyclingCheckJob`. It runs no job itself. If it is null, no job uses another thread.
+  WorkerPool* check_workers = nullptr;
 
   [[nodiscard]] ArchiveJobResult run_job(const ArchiveJob& job, const ProgressHandler& report_progress) const;
 };

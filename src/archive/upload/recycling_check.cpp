@@ -6,7 +6,6 @@
 
 #include "archive/read/object_stream.h"
 #include "archive/upload/batch_probe.h"
-#include "platform/worker_pool.h"
 
 namespace rwal {
 namespace {
@@ -24,7 +23,7 @@ class RecordedRangeChecker {
       : store_(store), log_id_(log_id), job_(job), report_progress_(report_progress) {}
 
   /// Verifies each object that ends within the range.
-  Result<void> download_objects(bool uses_threads) {
+  Result<void> download_objects(WorkerPool& workers) {
     std::vector<ObjectName> names;
     RWAL_RETURN_IF_ERROR(
         visit_objects(store_, log_id_, job_.start.batch_index + 1, [&](const ObjectName& name) {
@@ -32,19 +31,19 @@ class RecordedRangeChecker {
           names.push_back(name);
           return true;
         }));
-    WorkerPool workers("rwal-archive", uses_threads ? select_thread_count(names.size()) : 0,
-                       Urgency::kBackground);
-    std::vector<std::future<Result<PresentObject>>> downloads;
-    downloads.reserve(names.size());
-    for (const ObjectName& name : names)
-      downloads.push_back(workers.submit_call([this, &name] { return download_object(name); }));
-    for (auto& download : downloads) {
-      const Result<PresentObject> object = download.get();
-      if (is_damage(object)) continue;
-      RWAL_RETURN_IF_ERROR(object);
-      objects_.emplace(object->name.last_batch_index, *object);
+    const size_t max_download_count = select_download_count(names.size());
+    std::deque<std::future<Result<PresentObject>>> downloads;
+    Result<void> status;
+    // The downloads refer to this object, so each must end also after an error.
+    for (auto name = names.begin(); !downloads.empty() || (status && name != names.end());) {
+      for (; status && name != names.end() && downloads.size() < max_download_count; ++name)
+        downloads.push_back(workers.submit_call([this, name] { return download_object(*name); }));
+      const Result<PresentObject> object = downloads.front().get();
+      downloads.pop_front();
+      if (object) objects_.emplace(object->name.last_batch_index, *object);
+      if (status && !object && !is_damage(object)) status = make_error(object.error());
     }
-    return {};
+    return status;
   }
 
   /// Follows the recorded chain backward, so that an object of another branch cannot replace a lost one.
@@ -70,7 +69,7 @@ class RecordedRangeChecker {
 
  private:
   /// A download holds one chunk in memory, so more small objects fit.
-  [[nodiscard]] size_t select_thread_count(size_t object_count) const {
+  [[nodiscard]] size_t select_download_count(size_t object_count) const {
     constexpr size_t kSmallObjectFactor = 4;
     constexpr uint64_t kSmallObjectBytes = 512 * kKiB;
     const bool are_objects_small =
@@ -79,9 +78,8 @@ class RecordedRangeChecker {
   }
 
   Result<PresentObject> download_object(const ObjectName& name) {
-    const auto ignore_chunk = [](const Chunk&) {};
     uint64_t reported_bytes = 0;
-    const auto object = stream_chunks(store_, name, ignore_chunk, [&](uint64_t byte_count) {
+    const auto object = verify_object_checksums(store_, name, [&](uint64_t byte_count) {
       report_progress_(downloaded_bytes_ += byte_count - std::exchange(reported_bytes, byte_count));
     });
     RWAL_RETURN_IF_ERROR(ignore_cold_storage(object));
@@ -108,9 +106,9 @@ class RecordedRangeChecker {
 }  // namespace
 
 Result<RecyclingCheck> check_recorded_objects(ObjectStore& store, LogId log_id, const RecyclingCheckJob& job,
-                                              bool uses_threads, const ProgressHandler& report_progress) {
+                                              WorkerPool& workers, const ProgressHandler& report_progress) {
   RecordedRangeChecker checker(store, log_id, job, report_progress);
-  RWAL_RETURN_IF_ERROR(checker.download_objects(uses_threads));
+  RWAL_RETURN_IF_ERROR(checker.download_objects(workers));
   return checker.follow_chain();
 }
 

@@ -126,31 +126,67 @@ Result<void> RunningCluster::place_log(CatalogLog& log, const std::string& node)
 }
 
 Result<void> RunningCluster::change_catalog(const Change& change) {
-  const std::lock_guard lock(mutex_);
-  for (const TimePoint deadline = TimePoint::clock::now() + kClusterChangeTimeout;
-       TimePoint::clock::now() < deadline;) {
-    RWAL_RETURN_IF_ERROR(store_.refresh_catalog());
-    const std::shared_ptr<const Catalog> current = store_.get_catalog();
-    if (current->generation < initial_catalog_->generation)
-      return make_error(ErrorCode::kLogMismatch, "etcd has lost changes; run `rwal etcd rebuild`");
-    Catalog target = *current;
-    std::vector<RecordReplacement> records;
-    RWAL_RETURN_IF_ERROR(change(target, records));
-    if (target == *current) return {};
-    for (const auto& [record_name, record, expected_revision] : records) {
-      if (!expected_revision) continue;
-      const Result<MetadataReply> stored = store_.read_records({record_name}).front();
-      if (!stored && stored.error().code != ErrorCode::kNotFound) return make_error(stored.error());
-      if ((stored ? stored->revision : 0) == *expected_revision) continue;
-      return make_error(ErrorCode::kAlreadyExists,
-                        "a node or another command has changed the record {}; repeat this command",
-                        record_name);
-    }
-    RWAL_RETURN_IF_ERROR(store_.swap_catalog(target, records));
-    if (store_.get_catalog()->logs == target.logs) return {};
+  PendingChange pending{change};
+  {
+    const std::lock_guard lock(mutex_);
+    pending_changes_.push_back(&pending);
   }
-  return make_error(ErrorCode::kUnavailable, "the catalog kept changing for {}s; repeat this command",
-                    to_seconds(kClusterChangeTimeout));
+  transactions_.run_query([this] {
+    apply_pending_changes();
+    return true;
+  });
+  return pending.result.value();
+}
+
+void RunningCluster::apply_pending_changes() {
+  std::unique_lock lock(mutex_);
+  const std::vector<PendingChange*> changes = std::exchange(pending_changes_, {});
+  lock.unlock();
+  const TimePoint deadline = TimePoint::clock::now() + kClusterChangeTimeout;
+  Result<bool> is_applied = changes.empty();
+  while (is_applied && !*is_applied) {
+    is_applied =
+        TimePoint::clock::now() < deadline
+            ? try_changes(changes)
+            : make_error({ErrorCode::kUnavailable, "the catalog keeps changing; repeat this command"});
+  }
+  for (PendingChange* pending : changes) {
+    if (!pending->result) pending->result = is_applied ? Result<void>() : make_error(is_applied.error());
+  }
+}
+
+Result<bool> RunningCluster::try_changes(const std::vector<PendingChange*>& changes) {
+  RWAL_RETURN_IF_ERROR(store_.refresh_catalog());
+  const std::shared_ptr<const Catalog> current = store_.get_catalog();
+  if (current->generation < initial_catalog_->generation)
+    return make_error(ErrorCode::kLogMismatch, "etcd has lost changes; run `rwal etcd rebuild`");
+  Catalog target = *current;
+  std::vector<RecordReplacement> records;
+  std::vector<PendingChange*> record_owners;
+  for (PendingChange* pending : changes) {
+    if (pending->result) continue;
+    if (const Result<void> result = pending->change(target, records); !result) pending->result = result;
+    record_owners.resize(records.size(), pending);
+  }
+  if (target == *current) return true;
+  std::vector<std::string> record_names;
+  std::ranges::transform(records, std::back_inserter(record_names), &RecordReplacement::record_name);
+  const RecordResults replies = records.empty() ? RecordResults{} : store_.read_records(record_names);
+  for (size_t index = 0; index < records.size(); ++index) {
+    const Result<MetadataReply>& reply = replies[index];
+    const bool is_read = reply || reply.error().code == ErrorCode::kNotFound;
+    if (!records[index].expected_revision ||
+        (is_read && (reply ? reply->revision : 0) == records[index].expected_revision))
+      continue;
+    record_owners[index]->result =
+        is_read ? make_error(ErrorCode::kAlreadyExists,
+                             "a node or another command has changed the record {}; repeat this command",
+                             record_names[index])
+                : make_error(reply.error());
+    return false;
+  }
+  RWAL_RETURN_IF_ERROR(store_.swap_catalog(target, records));
+  return store_.get_catalog()->logs == target.logs;
 }
 
 void RunningCluster::notify_nodes(const CatalogLog& log) {
@@ -167,8 +203,9 @@ Result<void> replace_catalog_log(RunningCluster& cluster, const CatalogLog* prev
                                     std::vector<RecordReplacement>& records) -> Result<void> {
     // A swap can succeed although etcd reports a failed comparison, if the transport has repeated it.
     if (catalog.find_log(log.log_name, log.log_id) != nullptr) return {};
-    const auto [entry, is_new] = catalog.logs.try_emplace(log.log_name);
-    const CatalogLog stored = std::exchange(entry->second, log);
+    const auto entry = catalog.logs.find(log.log_name);
+    const bool is_new = entry == catalog.logs.end();
+    const CatalogLog stored = is_new ? CatalogLog{} : entry->second;
     if (is_new != (previous == nullptr) ||
         (!is_new && (stored.log_id != previous->log_id || !stored.is_stopped())) ||
         catalog.tombstones.contains(log.log_id)) {
@@ -177,8 +214,8 @@ Result<void> replace_catalog_log(RunningCluster& cluster, const CatalogLog* prev
                         log.log_name);
     }
     records.push_back({format_record_name(catalog.cluster_name, log.log_name), record, current.revision});
+    CatalogLog& next = catalog.logs[log.log_name] = log;
     if (is_new) return {};
-    CatalogLog& next = entry->second;
     next.settings = stored.settings;
     next.settings_version = stored.settings_version;
     next.superseded_logs = stored.superseded_logs;

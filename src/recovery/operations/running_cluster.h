@@ -10,7 +10,8 @@ namespace rwal {
 /// The nodes and the catalog of a cluster, for the commands that replace its catalog logs. Thread-safe.
 class RunningCluster {
  public:
-  /// Changes a catalog, and lists the records that change with it. May run several times.
+  /// Changes a catalog, and lists the records that change with it. May run several times. If it fails, it
+  /// must leave both unchanged.
   using Change = std::function<Result<void>(Catalog&, std::vector<RecordReplacement>&)>;
 
   /// Waits at most `timeout` for a node. Fails if etcd's catalog is older than that of a node. Gives a
@@ -40,13 +41,22 @@ class RunningCluster {
 
   /// Sets `log.replicas`. It keeps the reachable ones, and includes `node` unless that is empty.
   Result<void> place_log(CatalogLog& log, const std::string& node);
-  /// Applies `change` atomically.
+  /// Applies `change` atomically. Concurrent calls share a transaction, because each makes every node read
+  /// and store the catalog.
   Result<void> change_catalog(const Change& change);
   /// Has the nodes of `log` read the catalog now.
   void notify_nodes(const CatalogLog& log);
 
  private:
+  struct PendingChange {
+    const Change& change;
+    std::optional<Result<void>> result;
+  };
+
   Result<void> load_catalog(bool creates_catalog);
+  void apply_pending_changes();
+  /// Sets the result of each change that fails by itself. Returns false if the attempt must be repeated.
+  Result<bool> try_changes(const std::vector<PendingChange*>& changes);
 
   const ClusterConfig& config_;
   AdminCluster admin_;
@@ -54,8 +64,10 @@ class RunningCluster {
   const EtcdStore etcd_;
   std::shared_ptr<const Catalog> initial_catalog_;
   PlacementLimits limits_;
-  std::mutex mutex_;  ///< Guards the members below it.
-  CatalogStore store_;
+  SharedQuery<bool> transactions_;
+  CatalogStore store_;  ///< Only for `transactions_`.
+  std::mutex mutex_;    ///< Guards the members below it.
+  std::vector<PendingChange*> pending_changes_;
   std::optional<ReplicaPlacer> placer_;
 };
 

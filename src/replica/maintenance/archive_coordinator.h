@@ -44,6 +44,10 @@ class ArchiveCoordinator {
   [[nodiscard]] std::optional<BatchIndex> find_missing_index() const {
     return count_stores(log_.get_state()).missing_index;
   }
+  /// Returns true if some node cannot use its store.
+  [[nodiscard]] bool has_unusable_store() const {
+    return std::ranges::any_of(list_reports(), &ArchiveReport::is_store_unusable);
+  }
   /// Returns true if `assign_roles` can change with time alone.
   [[nodiscard]] bool has_penalized_node() const {
     return std::ranges::any_of(excluded_until_, [this](const auto& entry) { return now_ < entry.second; });

@@ -66,7 +66,8 @@ void Archiver::advance(Role role, const Peer* primary) {
   if (is_state_current && can_submit<StoreCheckJob>()) {
     const auto reported_index = coordinator_.find_missing_index();
     if (auto job =
-            monitor_.plan_check(reported_index ? reported_index : recycling_checks_.find_missing_index()))
+            monitor_.plan_check(reported_index ? reported_index : recycling_checks_.find_missing_index(),
+                                find_pipeline_error().has_value() || coordinator_.has_unusable_store()))
       submit_job(*job);
   }
 }
@@ -190,10 +191,14 @@ void Archiver::handle_success(const StoreCheck& check) {
 
 void Archiver::handle_success(const LegacyDigestRecord& record) { report_.legacy_digest = record; }
 
-void Archiver::add_problems(std::vector<Problem>& problems) const {
+std::optional<Error> Archiver::find_pipeline_error() const {
   std::optional<Error> error = uploads_.find_error();
   if (!error) error = verifications_.find_error();
-  if (!error) error = recycling_checks_.find_error(log_.get_state().trimmed.batch_index);
+  return error ? error : recycling_checks_.find_error(log_.get_state().trimmed.batch_index);
+}
+
+void Archiver::add_problems(std::vector<Problem>& problems) const {
+  std::optional<Error> error = find_pipeline_error();
   for (const ArchiveTask& task : tasks_) {
     if (!error) error = task.error;
   }

@@ -28,6 +28,7 @@ class Archiver {
   void advance(Role role, const Peer* primary);
   /// On the primary: some node needs a trim through batch `index`.
   void request_recycling_check(BatchIndex index);
+  void request_store_check() { monitor_.request_full_check(); }
   void handle_job_result(uint64_t job_id, const ArchiveJobResult& result);
 
   /// Returns true if everything is archived and checked, and no job runs or waits for its retry.
@@ -53,6 +54,7 @@ class Archiver {
   void handle_success(const StoreCheck& check);
   void handle_success(const LegacyDigestRecord& record);
   void handle_success(const HistoryCopyProgress& progress) { copy_planner_.record_progress(progress); }
+  [[nodiscard]] std::optional<Error> find_pipeline_error() const;
   void add_problems(std::vector<Problem>& problems) const;
 
   const ReplicaOptions& options_;

@@ -5,6 +5,8 @@ namespace {
 
 // A search takes dozens of requests, which a cloud store bills.
 constexpr int kIntervalsPerFullCheck = 12;
+/// For a catalog log that keeps uploading without a fault.
+constexpr int kIntervalsPerBusyCheck = 12;
 
 std::string format_lost_ranges(const StoreCheck& check) {
   constexpr size_t kMaxListedRangeCount = 100;
@@ -26,10 +28,10 @@ std::string format_lost_ranges(const StoreCheck& check) {
 
 }  // namespace
 
-std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> suspect_index) {
+std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> suspect_index,
+                                                      bool has_failure) {
   const LogState& state = log_.get_state();
-  if ((now_ < check_time_ || (options_.shares_connections && is_idle())) && suspect_index == suspect_index_)
-    return std::nullopt;
+  if (!is_check_due(has_failure) && suspect_index == suspect_index_) return std::nullopt;
   suspect_index_ = suspect_index;
   checked_index_.reset();
   planned_index_ = state.archived.batch_index;
@@ -43,23 +45,48 @@ std::optional<StoreCheckJob> StoreMonitor::plan_check(std::optional<BatchIndex> 
                        state.history};
 }
 
+bool StoreMonitor::is_check_due(bool has_failure) const {
+  if (now_ < check_time_) return false;
+  if (!options_.shares_connections || !checked_index_ || has_failure || !has_found_no_fault()) return true;
+  if (is_idle()) return false;
+  // Each verification of an upload also reads the end of the archive.
+  const LogState& state = log_.get_state();
+  return state.archived.lsn >= state.end.lsn || now_ >= busy_check_time_;
+}
+
 void StoreMonitor::record_success(const StoreCheck& check) {
   last_check_ = check;
   checked_index_ = planned_index_;
   has_scanned_history_ |= !check.missing_live_index && check.loss_scan.scanned_lsn == Lsn{};
-  if (is_full_check_) full_check_time_ = now_ + kIntervalsPerFullCheck * options_.archive_interval;
+  // The node requests the full checks of its catalog logs in turn.
+  if (is_full_check_) {
+    full_check_time_ = options_.shares_connections
+                           ? TimePoint::max()
+                           : now_ + kIntervalsPerFullCheck * options_.archive_interval;
+  }
+  const Duration busy_interval = kIntervalsPerBusyCheck * options_.archive_interval;
+  const Duration phase(options_.random_seed % static_cast<uint64_t>(busy_interval.count()));
+  busy_check_time_ = now_ + busy_interval - (now_.time_since_epoch() + phase) % busy_interval;
   check_time_ = now_ + options_.archive_interval;
 }
 
 void StoreMonitor::restart_checks() {
   last_check_.missing_live_index.reset();
+  request_full_check();
+}
+
+void StoreMonitor::request_full_check() {
   check_time_ = full_check_time_ = now_;
   checked_index_.reset();
 }
 
 bool StoreMonitor::is_idle() const {
-  return checked_index_ == log_.get_state().archived.batch_index && has_scanned_history_ && !suspect_index_ &&
-         !last_check_.missing_live_index && last_check_.lost_lsn == Lsn{};
+  return checked_index_ == log_.get_state().archived.batch_index && has_found_no_fault();
+}
+
+bool StoreMonitor::has_found_no_fault() const {
+  return has_scanned_history_ && !suspect_index_ && !last_check_.missing_live_index &&
+         last_check_.lost_lsn == Lsn{};
 }
 
 void StoreMonitor::add_problems(std::vector<Problem>& problems) const {

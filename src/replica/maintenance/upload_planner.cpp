@@ -56,9 +56,17 @@ void UploadPlanner::record_success(const PreparedObject& object) {
   } else if (written_bytes + written_bytes / 4 > object_bytes) {
     io_bytes_ *= 2;
   }
-  partial_upload_time_ = now_ + options_.archive_interval;
+  partial_upload_time_ = get_next_upload_time();
   uploads_since_snapshot_ = pending_snapshot_position_ ? 0 : uploads_since_snapshot_ + 1;
   snapshot_position_ = pending_snapshot_position_.value_or(snapshot_position_);
+}
+
+TimePoint UploadPlanner::get_next_upload_time() const {
+  const Duration interval = options_.archive_interval;
+  if (!options_.shares_connections) return now_ + interval;
+  // Logs that start together must not upload together. Each has its own phase.
+  const Duration phase(options_.random_seed % static_cast<uint64_t>(interval.count()));
+  return now_ + interval - (now_.time_since_epoch() + phase) % interval;
 }
 
 bool UploadPlanner::is_upload_due(const LogPosition& start, const LogPosition& end) {
@@ -68,7 +76,7 @@ bool UploadPlanner::is_upload_due(const LogPosition& start, const LogPosition& e
                                                           snapshot_position_.batch_index) > start.batch_index;
   if (end.batch_index <= start.batch_index ||
       (!has_change && estimate_remaining_space(log_.get_storage().segment_bytes, start, end) > 0)) {
-    partial_upload_time_ = now_ + options_.archive_interval;
+    partial_upload_time_ = get_next_upload_time();
     return false;
   }
   // A full log is worse than slow commits.

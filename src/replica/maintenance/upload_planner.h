@@ -21,6 +21,8 @@ class UploadPlanner {
   void skip_interval() { partial_upload_time_ = now_; }
 
  private:
+  /// Returns when an object that is not full is due. That is within `archive_interval`.
+  [[nodiscard]] TimePoint get_next_upload_time() const;
   [[nodiscard]] bool is_upload_due(const LogPosition& start, const LogPosition& end);
   void add_snapshot_if_due(UploadJob& job, bool requires_snapshot);
   void add_cached_batches(UploadJob& job) const;

@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kUnmarkedReadInterval = 10s;
+/// A node has hundreds of catalog logs, and a running one only reports a mark.
+constexpr Duration kCatalogMarkReadInterval = 5min;
 constexpr Duration kMarkedReadInterval = 1s;
 /// A starting node that has not read the mark within this time reports that.
 constexpr Duration kFirstMarkTimeout = 2s;
@@ -101,7 +103,10 @@ void RecordMonitor::handle_archive_mark_result(const Result<std::optional<Supers
     first_mark_error_ = mark ? std::nullopt : std::optional(mark.error());
   }
   if (archive_mark_ && has_unconfirmed_supersession_) check_record();
-  mark_read_time_ = now_ + (is_idle() ? kUnmarkedReadInterval : kMarkedReadInterval);
+  const Duration catalog_interval =
+      kCatalogMarkReadInterval - Duration(options_.random_seed % (kCatalogMarkReadInterval.count() / 2));
+  const Duration unmarked_interval = options_.shares_connections ? catalog_interval : kUnmarkedReadInterval;
+  mark_read_time_ = now_ + (is_idle() ? unmarked_interval : kMarkedReadInterval);
 }
 
 bool RecordMonitor::is_archive_mark_unknown() const {

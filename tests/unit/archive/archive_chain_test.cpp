@@ -30,9 +30,8 @@ class ArchiveChainTest : public ArchiveTest {
   std::optional<BatchIndex> find_missing_index(size_t trimmed_count, size_t archived_count) {
     const RecyclingCheckJob job{
         {get_point(archived_count)}, get_position(log_, trimmed_count), get_point(archived_count)};
-    const auto index = check_recorded_objects(store_, log_id_, job, /*uses_threads=*/true, ignore_progress)
-                           .value()
-                           .missing_index;
+    const auto index =
+        check_recorded_objects(store_, log_id_, job, workers_, ignore_progress).value().missing_index;
     EXPECT_EQ(run_check(trimmed_count, archived_count, index).missing_live_index, index);
     return index;
   }
@@ -182,8 +181,8 @@ TEST_F(ArchiveChainTest, CheckRequestsEachIntactObjectOnce) {
   upload_range(0, 300);
   const size_t object_count = list_names().size();
   store_.request_count = 0;
-  ASSERT_TRUE(check_recorded_objects(store_, log_id_, {{get_point(300)}, {}, get_point(300)},
-                                     /*uses_threads=*/false, ignore_progress));
+  ASSERT_TRUE(check_recorded_objects(store_, log_id_, {{get_point(300)}, {}, get_point(300)}, own_thread_,
+                                     ignore_progress));
   EXPECT_LE(store_.request_count, object_count + 2);
 }
 

@@ -12,6 +12,7 @@
 #include "archive/upload/archive_upload.h"
 #include "archive/upload/upload_verification.h"
 #include "format/commit.h"
+#include "platform/worker_pool.h"
 #include "replica/log/time_runs.h"
 #include "support/error_code.h"
 #include "support/sample_batches.h"
@@ -95,6 +96,8 @@ class InstrumentedStore : public MemoryObjectStore {
 
 class ArchiveTest : public testing::Test {
  protected:
+  WorkerPool own_thread_{"test", /*max_thread_count=*/0};
+  WorkerPool workers_{"test", /*max_thread_count=*/8};
   void SetUp() override { ASSERT_TRUE(write_archive_marker(store_, {kLogId})); }
 
   Result<LogPosition> upload_prefix(size_t start_count, size_t end_count) {

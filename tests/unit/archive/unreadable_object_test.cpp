@@ -28,8 +28,8 @@ class FailingDiskStore final : public ForwardingStore {
 class UnreadableObjectTest : public ArchiveTest {
  protected:
   Result<RecyclingCheck> check_objects() {
-    return check_recorded_objects(live_store_, kLogId, {{get_point(100)}, {}, get_point(100)},
-                                  /*uses_threads=*/false, ignore_progress);
+    return check_recorded_objects(live_store_, kLogId, {{get_point(100)}, {}, get_point(100)}, own_thread_,
+                                  ignore_progress);
   }
 
   FailingDiskStore failing_store_{store_};
@@ -77,8 +77,7 @@ TEST_F(UnreadableObjectTest, IsMissingForARecoveredLogWhichContinuesToUpload) {
   fork_history(100);
   const RecyclingCheckJob check{{get_point(100)}, {}, get_point(100)};
   UnreadableObjectStore recovered_store(failing_store_, log_id_);
-  const auto result =
-      check_recorded_objects(recovered_store, log_id_, check, /*uses_threads=*/false, ignore_progress);
+  const auto result = check_recorded_objects(recovered_store, log_id_, check, own_thread_, ignore_progress);
   ASSERT_TRUE(result);
   EXPECT_EQ(result->missing_index, name.last_batch_index);
   const UploadJob upload{

@@ -1,0 +1,46 @@
+# The archive of many logs
+
+## Problem
+
+The archive was built for one log, and each replica ran its own copy of it. With 250 logs on three nodes at 87,500 commits/s, which is a quarter of the
+platform load, a `file://` archive on tmpfs raised p99 from 12 to 528 ms (8 cores of a shared machine, 16 s, one run each).
+
+A profile by half seconds showed the cause. All logs had started together, so all uploaded together every 5 s. Up to 32 threads on each node then read the
+volume at once, each in I/Os of up to 4 MiB, and a flush waits for every I/O in front of it. The flush threads ran a fifth as often in those half seconds.
+
+## Changes
+
+They were made together, and were not measured one by one.
+
+| Cost | Change |
+|---|---|
+| All uploads start together | Each replica has its own phase within the 5 s. |
+| Concurrent, large reads of the volume | One read at a time for the node, in I/Os of 256 KiB, or 512 KiB for a log that is behind |
+| A thread for each call to a `file://` store, for each upload's read-ahead, and for each download of a check | Each calling thread keeps its helper. Small uploads have no read-ahead. The checks share one pool. |
+| Each upload listed the store's root, which has a directory for each log | Once a minute |
+| Three checks of the store for each object, a search of dozens of requests every minute, and a read of the mark every 10 s, for each replica | A log that uploads without a fault checks once a minute, and reads its mark every few minutes. The node does the searches in turn. |
+| 12 objects of 16 MiB in memory for each log after an outage | 256 MiB for the node |
+| A third SHA-256 of each byte before recycling | That check verifies the CRCs of each chunk and batch. |
+| An EVP context for each of two digests of a batch | The low-level SHA-256 functions |
+
+The same case then had a p99 of 14 ms, against 8 ms without an archive. That was on a later commit, with `node_budget=4GB`. The archive's threads use 0.6 cores for 67 MB/s:
+39% kernel (context switches and tmpfs), 20% SHA-256, 11% parsing, 9% zstd and 6% CRCs.
+
+## Why both downloads stay
+
+The first download proves that a second node can read what the log is about to record. The second shows that the object still exists when the last other copy
+goes. Either alone would drop a promise. The second needs no digest: the first has tied the object's digest to its bytes, and the chain of batch checksums must end at
+the position in the header. Somebody who forges CRCs could equally replace the object a moment after the check, and only a token detects that.
+
+Checking only the chunks' CRCs would be cheaper still. It would accept an object that was damaged in the uploader's memory, rejected, and stored again under another key, if the intact one is lost.
+
+## Idle logs
+
+An idle catalog log never checked its archive again. The manual promises a periodic check, and a lost object of live commits is only uploaded again if a check finds it, so
+that broke a promise. A timer for each log would break the rule that an idle log costs nothing. The node now wakes one replica every 5 s for a full check. With 250 replicas,
+each is checked every 21 minutes, on each of its three nodes.
+
+## Space
+
+With `node_budget=1GB`, the same load is refused with `log_full`, before and after these changes. An archived log holds about 5 s of commits that a checkpoint would have released,
+which was 190 MB here, and that volume had no room for them beside the initial log's files.
