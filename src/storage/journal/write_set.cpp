@@ -17,6 +17,7 @@ void WriteSet::add_parts(std::span<const FileRange> ranges, std::span<const std:
   for (const auto [offset, size] : ranges) {
     if (writes_.empty() || offset != end_offset_) writes_.push_back({offset});
     std::vector<std::string_view>& output = writes_.back().parts;
+    if (output.empty()) output.reserve(parts.size() + 2);
     for (uint64_t missing_bytes = size; missing_bytes > 0;) {
       for (; part.empty() && !parts.empty(); parts = parts.subspan(1)) part = parts.front();
       if (part.empty()) part = get_zeros(missing_bytes);

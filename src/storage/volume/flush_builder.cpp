@@ -9,8 +9,11 @@ namespace {
 
 /// The store number, the type and the size of the batch.
 constexpr size_t kBatchRecordHeaderBytes = 13;
-/// The processor prefetches the rest of a longer copy by itself.
-constexpr size_t kMaxPreloadedBytes = kKiB;
+
+void preload_batch(const Batch& batch) {
+  // The processor prefetches the rest of a longer copy by itself.
+  Preloader::load_bytes(batch.get_bytes().data(), std::min<size_t>(batch.size(), kKiB));
+}
 
 }  // namespace
 
@@ -19,20 +22,23 @@ void FlushBuilder::add_record(StoreNumber store, VolumeChange change) {
   encoder_.write(records_.back());
 }
 
-void FlushBuilder::add_batch(StoreNumber number, StoreState& store, const Batch& batch) {
+void FlushBuilder::add_batch(StoreNumber number, StoreState& store, Batch& batch) {
   batches_.push_back({number, &store, &batch});
   batch_record_bytes_ += kBatchRecordHeaderBytes + batch.size();
 }
 
-void FlushBuilder::write_runs(StoreNumber number, const StoreState& store,
-                              std::span<const Batch* const> batches, bool closes_chunk) {
+void FlushBuilder::write_runs(StoreNumber number, const StoreState& store, std::span<Batch* const> batches,
+                              bool closes_chunk) {
   std::optional<StreamChunk> chunk;
   if (!store.chunks.empty() && !store.is_last_chunk_truncated && !closes_chunk) chunk = store.chunks.back();
-  std::string_view journaled_bytes = store.journaled_bytes;
+  std::span<const Batch> journaled = store.journaled_batches;
+  for (const Batch& batch : journaled) preload_batch(batch);
   LogPosition end = store.end;
-  for (uint64_t offset = store.end_offset; !journaled_bytes.empty() || !batches.empty();) {
-    std::vector<std::string_view> parts{{}, std::exchange(journaled_bytes, {})};
-    uint64_t payload_bytes = parts.back().size();
+  for (uint64_t offset = store.end_offset; !journaled.empty() || !batches.empty();) {
+    std::vector<std::string_view> parts(1);
+    parts.reserve(1 + journaled.size() + batches.size());
+    for (const Batch& batch : std::exchange(journaled, {})) parts.push_back(batch.get_bytes().view());
+    uint64_t payload_bytes = get_total_size(parts);
     for (; !batches.empty() && payload_bytes < layout_.get_chunk_bytes(); batches = batches.subspan(1)) {
       parts.push_back(batches.front()->get_bytes().view());
       payload_bytes += parts.back().size();
@@ -75,8 +81,7 @@ void FlushBuilder::finish_entry(Journal& journal, std::optional<PreviousEntry>& 
 /// Has the result of the `Encoder`, without its copy of each batch's reference.
 void FlushBuilder::append_batch_records(std::string& entry) const {
   constexpr uint8_t kType = boost::mp11::mp_find<VolumeChange, JournalBatch>::value;
-  for (const auto& [number, store, batch] : batches_)
-    Preloader::load_bytes(batch->get_bytes().data(), std::min(batch->size(), kMaxPreloadedBytes));
+  for (const auto& [number, store, batch] : batches_) preload_batch(*batch);
   for (const auto& [number, store, batch] : batches_) {
     const auto size = static_cast<uint32_t>(batch->size());
     std::array<char, kBatchRecordHeaderBytes> header{};
@@ -93,12 +98,9 @@ std::vector<ExtentNumber> FlushBuilder::apply_records(VolumeTable& table) const 
     if (!std::holds_alternative<AddExtent>(record.change))
       table.apply_record(layout_, record, flush_number_, released);
   }
-  for (const auto& [number, store, batch] : batches_) {
-    const std::string& bytes = store->journaled_bytes;
-    Preloader::load_bytes(bytes.data() + bytes.size(),
-                          std::min({batch->size(), bytes.capacity() - bytes.size(), kMaxPreloadedBytes}));
-  }
-  for (const auto& [number, store, batch] : batches_) store->append_journaled_batch(*batch, flush_number_);
+  for (const auto& [number, store, batch] : batches_) Preloader::load_next_element(store->journaled_batches);
+  for (const auto& [number, store, batch] : batches_)
+    store->append_journaled_batch(std::move(*batch), flush_number_);
   return released;
 }
 

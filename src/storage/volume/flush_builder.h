@@ -5,8 +5,7 @@
 
 namespace rwal {
 
-/// Collects the records and the writes of one flush. It refers to the batches, and to the journaled bytes of
-/// the stores, until `apply_records`.
+/// Collects the records and the writes of one flush. It refers to the batches until `apply_records`.
 class FlushBuilder {
  public:
   FlushBuilder(const VolumeLayout& layout, uint64_t flush_number)
@@ -15,10 +14,11 @@ class FlushBuilder {
   void reserve_batches(size_t count) { batches_.reserve(count); }
   void add_record(StoreNumber store, VolumeChange change);
   /// Adds a `JournalBatch`. These follow all other records, so the store must get no later record.
-  void add_batch(StoreNumber number, StoreState& store, const Batch& batch);
+  /// `apply_records` moves `batch` into the store.
+  void add_batch(StoreNumber number, StoreState& store, Batch& batch);
   /// Writes the journaled batches of `store`, then `batches`, to its extents, which must have room. With
   /// `closes_chunk`, they do not continue the last chunk. At most once for each store.
-  void write_runs(StoreNumber number, const StoreState& store, std::span<const Batch* const> batches,
+  void write_runs(StoreNumber number, const StoreState& store, std::span<Batch* const> batches,
                   bool closes_chunk);
   /// Returns an upper bound on the room that `write_runs` needs for `payload_bytes`, with the journaled ones.
   [[nodiscard]] uint64_t estimate_run_space(uint64_t payload_bytes) const;
@@ -38,7 +38,7 @@ class FlushBuilder {
   struct AddedBatch {
     StoreNumber number = 0;
     StoreState* store = nullptr;
-    const Batch* batch = nullptr;
+    Batch* batch = nullptr;
   };
 
   void append_batch_records(std::string& entry) const;

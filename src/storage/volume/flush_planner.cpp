@@ -156,7 +156,7 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
       select_direct_write(store, turn.batch_bytes)) {
     builder_.write_runs(session.number, store, batches_, session.is_last_chunk_damaged());
   } else {
-    for (const Batch* batch : batches_) builder_.add_batch(session.number, store, *batch);
+    for (Batch* batch : batches_) builder_.add_batch(session.number, store, *batch);
     write_back_share_ += turn.batch_bytes * write_back_ratio_;
   }
   if (turn.snapshot != nullptr) add_snapshot(session.number, *turn.snapshot);
@@ -173,10 +173,9 @@ bool Volume::FlushPlanner::select_direct_write(const StoreState& store, uint64_t
   // A direct write includes the write-back. After a pause every store is large, and cannot wait for all
   // those.
   if (batch_bytes >= std::min(write_back_bytes, max_record_bytes_ / 2) ||
-      (is_large && store.journaled_bytes.size() <= batch_bytes / 2))
+      (is_large && store.journaled_bytes <= batch_bytes / 2))
     return true;
-  return (is_large || holds_journal(store) ||
-          store.journaled_bytes.size() + batch_bytes >= write_back_bytes) &&
+  return (is_large || holds_journal(store) || store.journaled_bytes + batch_bytes >= write_back_bytes) &&
          charge_write_back(store);
 }
 
@@ -186,8 +185,8 @@ Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& s
   batches_.clear();
   LogPosition end = store.end;
   uint64_t snapshot_count = 0;  // Of extents.
-  for (const StorageCommand& command : session.commands) {
-    const auto* append = std::get_if<AppendBatch>(&command);
+  for (StorageCommand& command : session.commands) {
+    auto* append = std::get_if<AppendBatch>(&command);
     const auto* save = std::get_if<SaveSnapshot>(&command);
     const auto* truncation = std::get_if<TruncateLog>(&command);
     turn.discards_tail = session.unrecovered_tail && !std::holds_alternative<ProbeDisk>(command);
@@ -232,9 +231,8 @@ bool Volume::FlushPlanner::has_space_for(const StoreSession& session, uint64_t b
 
 uint64_t Volume::FlushPlanner::count_missing_extents(const StoreState& store, uint64_t batch_bytes) const {
   if (batch_bytes == 0) return 0;
-  return layout_.count_extents(
-      subtract_saturating(builder_.estimate_run_space(store.journaled_bytes.size() + batch_bytes),
-                          store.get_unwritten_bytes(layout_)));
+  return layout_.count_extents(subtract_saturating(
+      builder_.estimate_run_space(store.journaled_bytes + batch_bytes), store.get_unwritten_bytes(layout_)));
 }
 
 void Volume::FlushPlanner::add_extents(StoreSession& session, uint64_t count) {
@@ -273,13 +271,12 @@ void Volume::FlushPlanner::add_write_backs() {
 
 bool Volume::FlushPlanner::holds_journal(const StoreState& store) const {
   const JournalPosition* start = volume_.checkpoint_writer_.find_journal_start();
-  return start != nullptr && !store.journaled_bytes.empty() &&
-         store.journaled_flush_number < start->flush_number;
+  return start != nullptr && store.journaled_bytes > 0 && store.journaled_flush_number < start->flush_number;
 }
 
 bool Volume::FlushPlanner::charge_write_back(const StoreState& store) {
   if (write_back_bytes_ >= write_back_share_) return false;
-  write_back_bytes_ += store.journaled_bytes.size() + kWriteCostBytes;
+  write_back_bytes_ += store.journaled_bytes + kWriteCostBytes;
   return true;
 }
 

@@ -70,7 +70,7 @@ class Volume::FlushPlanner {
   bool has_work_ = false;
   size_t change_count_ = 0;
   std::vector<Turn> turns_;
-  std::vector<const Batch*> batches_;
+  std::vector<Batch*> batches_;
   std::vector<std::pair<StoreSession*, uint64_t>> repaired_chunks_;  ///< With their offsets.
 };
 

@@ -203,7 +203,7 @@ uint64_t SpaceManager::get_pool_bytes() const {
 }
 
 uint64_t SpaceManager::get_granted_bytes(const SpaceAccount& account, const StoreState& store) const {
-  return store.get_unwritten_bytes(layout_) - store.journaled_bytes.size() +
+  return store.get_unwritten_bytes(layout_) - store.journaled_bytes +
          account.granted_count * layout_.extent_bytes;
 }
 

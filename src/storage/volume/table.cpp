@@ -32,7 +32,8 @@ class StoreEditor {
     store_.is_last_chunk_truncated = false;
     store_.end_offset += change.byte_count;
     store_.end = store_.written_end = change.end;
-    store_.journaled_bytes.clear();
+    store_.journaled_batches.clear();
+    store_.journaled_bytes = 0;
   }
 
   void apply(const TruncateStore& change) {
@@ -107,12 +108,13 @@ class StoreEditor {
 
 }  // namespace
 
-void StoreState::append_journaled_batch(const Batch& batch, uint64_t flush_number) {
+void StoreState::append_journaled_batch(Batch batch, uint64_t flush_number) {
   // A checkpoint omits the batches that were only in the journal. A later run holds them, and this one.
   if (!batch.is_successor_of(end)) return;
-  if (journaled_bytes.empty()) journaled_flush_number = flush_number;
-  journaled_bytes += batch.get_bytes().view();
+  if (journaled_bytes == 0) journaled_flush_number = flush_number;
+  journaled_bytes += batch.size();
   end = batch.get_end();
+  journaled_batches.push_back(std::move(batch));
   tail_damage.reset();
 }
 
@@ -141,8 +143,8 @@ void VolumeTable::apply_record(const VolumeLayout& layout, const VolumeRecord& r
 
 void VolumeTable::shrink_buffers() {
   for (auto& [number, store] : stores) {
-    if (store.journaled_bytes.size() < store.journaled_bytes.capacity() / 16)
-      store.journaled_bytes.shrink_to_fit();
+    if (store.journaled_batches.size() < store.journaled_batches.capacity() / 16)
+      store.journaled_batches.shrink_to_fit();
   }
 }
 

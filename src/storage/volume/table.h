@@ -28,12 +28,13 @@ struct StoreState {
   // A checkpoint omits the remaining members.
 
   LogPosition end;
-  std::string journaled_bytes;  ///< The batches after `written_end`. The extents always have room for them.
+  std::vector<Batch> journaled_batches;  ///< After `written_end`. The extents always have room for them.
+  uint64_t journaled_bytes = 0;
   uint64_t journaled_flush_number = 0;  ///< Of the first of them.
   uint64_t version = 0;  ///< Increases when chunks are removed or overwritten, or the snapshot changes.
 
   /// Applies a `JournalBatch`.
-  void append_journaled_batch(const Batch& batch, uint64_t flush_number);
+  void append_journaled_batch(Batch batch, uint64_t flush_number);
 
   [[nodiscard]] LogPosition get_trimmed() const { return snapshot ? snapshot->trimmed : LogPosition{}; }
   [[nodiscard]] LogPosition get_applied() const { return snapshot ? snapshot->applied : LogPosition{}; }
@@ -49,9 +50,7 @@ struct StoreState {
   [[nodiscard]] uint64_t get_start_offset() const {
     return chunks.empty() ? end_offset : chunks.front().offset;
   }
-  [[nodiscard]] uint64_t get_used_bytes() const {
-    return end_offset - get_start_offset() + journaled_bytes.size();
-  }
+  [[nodiscard]] uint64_t get_used_bytes() const { return end_offset - get_start_offset() + journaled_bytes; }
   /// Returns the room after `end_offset` in the store's extents.
   [[nodiscard]] uint64_t get_unwritten_bytes(const VolumeLayout& layout) const {
     return first_offset + extents.size() * layout.extent_bytes - end_offset;

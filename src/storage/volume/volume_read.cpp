@@ -19,15 +19,6 @@ Result<std::vector<Batch>> select_requested_batches(std::vector<Batch> batches, 
   return batches;
 }
 
-Result<std::vector<Batch>> parse_journaled_batches(std::string bytes, const ReadRequest& request) {
-  const uint64_t buffer_bytes = bytes.size();
-  std::vector<Batch> batches;
-  for (SharedBytes remaining(std::move(bytes)); !remaining.empty();) {
-    RWAL_ASSIGN_OR_RETURN(batches.emplace_back(), Batch::consume(remaining));
-  }
-  return select_requested_batches(std::move(batches), request, buffer_bytes);
-}
-
 /// Returns the chunk that holds `request.start`, and those after it that are within the request's limits.
 std::vector<ChunkBounds> select_chunks(const VolumeLayout& layout, const StoreSession& session,
                                        const ReadRequest& request) {
@@ -63,9 +54,9 @@ Result<std::vector<Batch>> Volume::read_batches(StoreHandle handle, const ReadRe
                         trimmed.batch_index + 1);
     }
     if (!is_within(request.start, store.written_end)) {
-      std::string bytes = store.journaled_bytes;
+      std::vector<Batch> batches = store.journaled_batches;
       lock.unlock();
-      return parse_journaled_batches(std::move(bytes), request);
+      return select_requested_batches(std::move(batches), request, /*buffer_bytes=*/0);
     }
     bool is_outdated = false;
     Result<std::vector<Batch>> batches = read_chunks(lock, handle, request, is_outdated);
