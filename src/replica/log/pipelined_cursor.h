@@ -13,8 +13,10 @@ class PipelinedCursor {
   PipelinedCursor(const LocalLog& log, BatchLoader& loader, const LogPosition& position)
       : log_(log), loader_(loader), position_(position), range_start_(position) {}
 
-  /// Like `BatchCursor::peek_batch`. `priority` applies to the reads that this call starts.
-  Result<const Batch*> peek_batch(const LogPosition& limit, ReadPriority priority);
+  /// Like `BatchCursor::peek_batch`. `priority` applies to the reads that this call starts. With a
+  /// small `window_bytes`, which the consumer may have in flight, it reads less ahead.
+  Result<const Batch*> peek_batch(const LogPosition& limit, ReadPriority priority,
+                                  uint64_t window_bytes = UINT64_MAX);
   /// Moves past `batch`, which `peek_batch` returned.
   Batch take_batch(const Batch& batch);
 
@@ -25,14 +27,14 @@ class PipelinedCursor {
     LogPosition end;  ///< Only `batch_index` is set.
   };
 
-  void start_ranges(const LogPosition& limit, ReadPriority priority);
+  void start_ranges(const LogPosition& limit, ReadPriority priority, uint64_t window_bytes);
 
   const LocalLog& log_;
   BatchLoader& loader_;
   LogPosition position_;
   LogPosition range_start_;  ///< Of the first of `ranges_`.
   std::deque<Range> ranges_;
-  uint64_t batches_per_range_ = 0;  ///< Zero before the first read.
+  uint64_t mean_batch_bytes_ = 0;  ///< Zero before the first read.
 };
 
 }  // namespace rwal

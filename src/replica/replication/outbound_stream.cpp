@@ -283,7 +283,9 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool n
       std::min(sent_end_.offset + std::clamp(bytes_per_tick_, kMinMessageBytes, kTransferBytes),
                ack_->durable_end.offset + std::min(window_bytes, granted_bytes));
   while (sent_end_.offset < end_offset && now_ >= read_retry_time_) {
-    const auto batch = cursor_->peek_batch(is_standby_ ? log_.get_end() : log_.get_committed_end(), priority);
+    const auto batch = cursor_->peek_batch(
+        is_standby_ ? log_.get_end() : log_.get_committed_end(), priority,
+        options_.shares_connections ? std::min(window_bytes, granted_bytes) : kWindowBytes);
     if (!batch && batch.error().code == ErrorCode::kTrimmed && !is_relay_) {
       schedule_reseed();
     } else if (!batch) {

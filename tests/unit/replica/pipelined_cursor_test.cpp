@@ -43,6 +43,12 @@ class PipelinedCursorTest : public testing::Test, public NullEnvironment {
   PipelinedCursor cursor_{node_.log, loader_, LogPosition{}};
 };
 
+TEST_F(PipelinedCursorTest, ReadsLittleAheadOfASmallWindow) {
+  ASSERT_TRUE(cursor_.peek_batch(node_.log.get_end(), ReadPriority::kCatchUp, kTransferBytes));
+  ASSERT_EQ(reads_.size(), 1);
+  EXPECT_LE(reads_.begin()->second.max_bytes, 2 * kMiB);
+}
+
 TEST_F(PipelinedCursorTest, ReturnsEachBatchInOrderWhenReadsCompleteInReverse) {
   for (size_t index = 0; index < batches_.size();) {
     const auto batch = cursor_.peek_batch(node_.log.get_end(), ReadPriority::kCommitPath);
