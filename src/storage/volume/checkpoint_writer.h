@@ -25,6 +25,8 @@ class CheckpointWriter {
     return next_ ? &next_->journal_start : nullptr;
   }
 
+  /// Returns the size of both copies of the table, or 0 once they are durable.
+  [[nodiscard]] uint64_t get_table_bytes() const { return get_mirrored_bytes(table_.size()); }
   /// Writes up to `max_bytes` of the table. `is_table_written` counts them after `complete_flush`.
   void write_table_part(uint64_t max_bytes, WriteSet& writes);
   [[nodiscard]] bool is_table_written() const { return next_ && table_.empty(); }

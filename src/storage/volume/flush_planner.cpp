@@ -45,11 +45,16 @@ bool Volume::FlushPlanner::plan_flush() {
   });
   if (!has_work_) return false;
 
+  const uint64_t entry_offset = volume_.journal_.get_end().offset;
   builder_.finish_entry(volume_.journal_, volume_.entry_summary_);
   add_repairs();
   if (checkpoint_writer.is_table_written() && write_backs.empty())
     checkpoint_writer.write_next_superblock(flush_number_ - 1, builder_.get_writes());
-  checkpoint_writer.write_table_part(std::max(max_bytes_ / 32, kBlockBytes), builder_.get_writes());
+  // Even a large table is complete before the journal has grown by a quarter.
+  const uint64_t due_bytes = checkpoint_writer.get_table_bytes() *
+                             (volume_.journal_.get_end().offset - entry_offset) / (layout_.journal_bytes / 4);
+  checkpoint_writer.write_table_part(std::max(max_bytes_ / 32, round_up_to_block(due_bytes + 1)),
+                                     builder_.get_writes());
   return true;
 }
 
@@ -215,7 +220,7 @@ Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& s
       turn.snapshot = &save->snapshot;
     }
     turn.truncation = truncation;
-    turn.urgent_count += is_urgent_command(command) ? 1 : 0;
+    turn.urgent_count += static_cast<uint64_t>(is_urgent_command(command));
     ++turn.command_count;
     if (is_exclusive) break;
   }

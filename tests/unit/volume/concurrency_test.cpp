@@ -10,6 +10,15 @@
 namespace rwal {
 namespace {
 
+/// Includes the stores with a whole state, which must have no damage.
+std::vector<StoreAdvance> list_advances(FlushResult result) {
+  for (const StoreProgress& progress : result.stores) {
+    EXPECT_FALSE(progress.state.damaged_range || progress.state.needs_snapshot);
+    result.advances.push_back({progress.handle, progress.command_count, {progress.state.durable_end}});
+  }
+  return std::move(result.advances);
+}
+
 TEST(VolumeConcurrencyTest, ReadsAndTheScrubReportNoDamageWhileExtentsAreReused) {
   constexpr StoreHandle kStoreCount = 3;
   const TemporaryDirectory directory;
@@ -58,15 +67,9 @@ TEST(VolumeConcurrencyTest, ReadsAndTheScrubReportNoDamageWhileExtentsAreReused)
     }
     volume->submit_commands(commands);
     for (size_t pending_count = commands.size(); pending_count > 0;) {
-      const FlushResult result = volume->flush().value();
-      for (const StoreAdvance& advance : result.advances) {
+      for (const StoreAdvance& advance : list_advances(volume->flush().value())) {
         durable_indexes[advance.handle] = advance.progress.durable_end.batch_index.value;
         pending_count -= advance.command_count;
-      }
-      for (const StoreProgress& progress : result.stores) {
-        ASSERT_FALSE(progress.state.damaged_range || progress.state.needs_snapshot);
-        durable_indexes[progress.handle] = progress.state.durable_end.batch_index.value;
-        pending_count -= progress.command_count;
       }
     }
   }
