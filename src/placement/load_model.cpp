@@ -16,6 +16,8 @@ constexpr Duration kSlowLatencyMargin = std::chrono::microseconds(1500);
 constexpr size_t kMinSampleCount = 3;
 /// With less work than this multiple of the mean, a slow node has a fault, which the failover policy handles.
 constexpr double kCongestedWorkFactor = 1.1;
+/// About 1,000 batches per second. Less load slows no working node.
+constexpr double kMinCongestedWork = 16e6;
 /// Three consecutive rounds. A shorter burst moves nothing.
 constexpr Duration kRoleCongestionTime = std::chrono::milliseconds(1500);
 /// The latencies need this long to show the effect of a step.
@@ -131,7 +133,7 @@ void LoadModel::update_congestion(const Catalog& catalog, const std::map<LogId, 
   for (const auto& [node, node_work] : work) mean_work += node_work / static_cast<double>(work.size());
   for (auto& [node, history] : nodes_) {
     update_start_time(history.congestion_time, node_latencies[node] > max_latency, now);
-    history.is_busy = work[node] > kCongestedWorkFactor * mean_work;
+    history.is_busy = work[node] > std::max(kCongestedWorkFactor * mean_work, kMinCongestedWork);
   }
 }
 

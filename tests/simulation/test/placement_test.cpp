@@ -11,8 +11,8 @@ TEST(SimulatedPlacementTest, RolesLeaveBusyNodeOnlyOnceItsLogsAreSlow) {
   std::deque<SteadyWriter> writers;
   for (size_t index = 0; index < 12; ++index) {
     const auto get_node = [&](size_t offset) { return fmt::format("n{}", (index + offset) % 6 + 1); };
-    SimulatedLog& log = create_catalog_log(world, {get_node(0), get_node(1), get_node(2)}, 2 * kMiB);
-    writers.emplace_back(world, /*interval=*/index == 0 ? 10ms : 40ms, /*record_bytes=*/100, &log);
+    SimulatedLog& log = create_catalog_log(world, {get_node(0), get_node(1), get_node(2)}, 8 * kMiB);
+    writers.emplace_back(world, /*interval=*/index == 0 ? 800us : 40ms, /*record_bytes=*/20, &log);
   }
   const uint64_t generation = world.catalog->generation;
   world.scheduler.run_for(11s);
