@@ -14,6 +14,16 @@ size_t count_racks(const auto& nodes) {
   return racks.size();
 }
 
+/// Returns true if the racks of primary, standby and spare are a rotation of their sorted order. Batches
+/// between two nodes then flow in one direction, which halves the busy sockets (journal/paced-rounds.md).
+bool follows_rack_cycle(const auto& order) {
+  size_t ascent_count = 0;
+  for (size_t index = 0; index < order.size(); ++index)
+    ascent_count += order[index]->rack < order[(index + 1) % order.size()]->rack ? 1 : 0;
+  return order.size() == kReplicaCount && ascent_count == kReplicaCount - 1 &&
+         count_racks(order) == kReplicaCount;
+}
+
 /// A difference of up to a tenth is not worth a copy.
 bool has_clearly_more_replicas(const auto& node, const auto& other) {
   return node.replica_count > other.replica_count + 1 + node.replica_count / 10;
@@ -124,7 +134,8 @@ ReplicaPlacer::NodeList ReplicaPlacer::assign_roles(NodeList nodes, const std::s
     uint64_t role_count = 0;
     for (size_t role = 0; role < order.size(); ++role) role_count += order[role]->role_counts.at(role);
     return std::tuple(order[0]->rack == order[1]->rack, !order[0]->is_reachable || !order[1]->is_reachable,
-                      order[0]->rack != primary_rack, role_count);
+                      order[0]->rack != primary_rack, primary_rack.empty() && !follows_rack_cycle(order),
+                      role_count);
   };
   std::ranges::sort(nodes, {}, &NodeLoad::name);
   NodeList best = nodes;

@@ -31,6 +31,17 @@ TEST(ReplicaPlacerTest, BalancesRolesOverThreeRacksWithFourPartners) {
                 AllOf(SizeIs(12), Each(Pair(testing::_, AllOf(Ge(82), Le(85))))));
 }
 
+TEST(ReplicaPlacerTest, BatchesBetweenTwoNodesFlowInOneDirection) {
+  Catalog catalog = create_test_catalog(12, 3);
+  ASSERT_TRUE(add_logs(catalog, create_test_logs(1000), {}));
+  std::map<std::string, std::set<std::string>> receivers;
+  for (const auto& [name, log] : catalog.logs) {
+    receivers[log.replicas.at(0)].insert(log.replicas.at(1));
+    receivers[log.replicas.at(1)].insert(log.replicas.at(2));
+  }
+  EXPECT_THAT(receivers, AllOf(SizeIs(12), Each(Pair(testing::_, SizeIs(2)))));
+}
+
 TEST(ReplicaPlacerTest, PlacesLogsOneByOneAsInOneRequest) {
   Catalog together = create_test_catalog(9, 3);
   Catalog separately = together;
