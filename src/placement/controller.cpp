@@ -132,6 +132,7 @@ class MovePlanner {
     if (is_unavailable(log)) return;
     ++target_move_counts_[log.move->target];
     ++source_move_counts_[log.move->source];
+    if (placer_.get_heavy_rate(log) > 0) ++heavy_move_counts_[log.move->target];
     has_urgent_move_ |= is_urgent(log.move->reason);
   }
 
@@ -139,7 +140,9 @@ class MovePlanner {
   bool start_move(CatalogLog& log, const std::string& source, const std::optional<std::string>& target,
                   MoveReason reason) {
     if (!target) return false;
-    if (!is_unavailable(log) && (target_move_counts_[*target] >= kMaxMovesPerTarget ||
+    const bool lacks_heavy_slot =
+        placer_.get_heavy_rate(log) > 0 && heavy_move_counts_[*target] >= kMaxHeavyMovesPerTarget;
+    if (!is_unavailable(log) && (lacks_heavy_slot || target_move_counts_[*target] >= kMaxMovesPerTarget ||
                                  source_move_counts_[source] >= kMaxMovesPerSource)) {
       has_urgent_move_ |= is_urgent(reason);
       return false;
@@ -158,6 +161,7 @@ class MovePlanner {
   std::vector<CatalogLog*> logs_;  ///< Those that had no move.
   std::map<std::string, size_t> target_move_counts_;
   std::map<std::string, size_t> source_move_counts_;
+  std::map<std::string, size_t> heavy_move_counts_;  ///< By target.
   bool has_urgent_move_ = false;
 };
 

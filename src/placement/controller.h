@@ -9,8 +9,10 @@
 namespace rwal {
 
 /// The limits on the moves of logs that can still commit.
-inline constexpr size_t kMaxMovesPerTarget = 8;
-inline constexpr size_t kMaxMovesPerSource = 32;
+inline constexpr size_t kMaxMovesPerTarget = 16;
+/// Of those. Each takes seconds, and two already use the share of the disk that a catch-up gets.
+inline constexpr size_t kMaxHeavyMovesPerTarget = 2;
+inline constexpr size_t kMaxMovesPerSource = 48;
 
 /// What the controller's node has observed.
 struct ControllerInput {

@@ -8,6 +8,10 @@ namespace rwal {
 namespace {
 
 constexpr Duration kAveragingTime = std::chrono::seconds(3);
+/// The planners see no smaller change of a rate, so noise cannot take it over one of their thresholds.
+constexpr double kRateTolerance = 0.15;
+/// After a larger change, they see the average for this long.
+constexpr Duration kRateSettlingTime = 4 * kAveragingTime;
 /// A new primary needs two reports for a sample, and that of an idle log sends none.
 constexpr Duration kSampleTimeout = std::chrono::seconds(5);
 /// A node is slow if three quarters of its logs exceed both margins above those of the median node.
@@ -22,7 +26,7 @@ constexpr double kMinCongestedWork = 16e6;
 constexpr Duration kRoleCongestionTime = std::chrono::milliseconds(1500);
 /// The latencies need this long to show the effect of a step.
 constexpr Duration kRoleStepInterval = std::chrono::seconds(2);
-constexpr Duration kReplicaCongestionTime = std::chrono::seconds(15);
+constexpr Duration kReplicaCongestionTime = std::chrono::seconds(8);
 constexpr Duration kJoinBalancingTime = std::chrono::seconds(20);
 constexpr double kUnevenTrafficFactor = 1.3;
 constexpr Duration kUnevenTrafficTime = std::chrono::minutes(5);
@@ -76,8 +80,13 @@ void LoadModel::record_reports(const Catalog& catalog, const std::map<std::strin
     const auto history = logs_.find(log_id);
     if (history == logs_.end()) continue;
     history->second.sample_time = now;
-    LogLoad& load = load_.logs.try_emplace(log_id, sample.load).first->second;
-    load.bytes_per_second = std::lerp(load.bytes_per_second, sample.load.bytes_per_second, weight);
+    const auto [entry, is_new] = load_.logs.try_emplace(log_id, sample.load);
+    LogLoad& load = entry->second;
+    double& average = history->second.bytes_per_second;
+    average = is_new ? load.bytes_per_second : std::lerp(average, sample.load.bytes_per_second, weight);
+    if (is_new || std::abs(average - load.bytes_per_second) > kRateTolerance * average)
+      history->second.rate_change_time = now;
+    if (is_within(history->second.rate_change_time, now, kRateSettlingTime)) load.bytes_per_second = average;
     load.batches_per_second = std::lerp(load.batches_per_second, sample.load.batches_per_second, weight);
   }
   update_congestion(catalog, samples, now);

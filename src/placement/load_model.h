@@ -30,6 +30,8 @@ class LoadModel {
     std::map<std::string, TimePoint> move_times;  ///< When each node has gained or lost a replica.
     std::optional<TimePoint> role_time;
     std::optional<TimePoint> sample_time;
+    std::optional<TimePoint> rate_change_time;
+    double bytes_per_second = 0;  ///< A moving average.
   };
   struct Sample {
     LogLoad load;

@@ -12,7 +12,9 @@ TEST(SimulatedPlacementTest, RolesLeaveBusyNodeOnlyOnceItsLogsAreSlow) {
   for (size_t index = 0; index < 12; ++index) {
     const auto get_node = [&](size_t offset) { return fmt::format("n{}", (index + offset) % 6 + 1); };
     SimulatedLog& log = create_catalog_log(world, {get_node(0), get_node(1), get_node(2)}, 8 * kMiB);
-    writers.emplace_back(world, /*interval=*/index == 0 ? 800us : 40ms, /*record_bytes=*/20, &log);
+    writers.emplace_back(world,
+                         /*interval=*/index == 0 ? 1ms : (index % 6 == 0 || index % 6 == 5 ? 4ms : 40ms),
+                         /*record_bytes=*/20, &log);
   }
   const uint64_t generation = world.catalog->generation;
   world.scheduler.run_for(11s);

@@ -124,15 +124,14 @@ TEST_F(LoadBalancingTest, HealthyClusterKeepsItsPairs) {
     EXPECT_EQ(log.replicas[0], original.logs.at(name).replicas[0]);
     EXPECT_EQ(log.replicas[1], original.logs.at(name).replicas[1]);
   }
-  // The noise can take a rate that was just below a threshold over it.
-  EXPECT_LE(run_for(2min), 2);
+  EXPECT_EQ(run_for(2min), 0);
 }
 
 TEST_F(LoadBalancingTest, NewNodesGetTheirShareOfTraffic) {
   create_cluster(9);
   catalog_.nodes = create_test_catalog(12, 3).nodes;
   EXPECT_LT(run_for(30s), 400);
-  EXPECT_LT(compute_imbalance(), 1.15);
+  EXPECT_LT(compute_imbalance(), 1.25);
   EXPECT_EQ(run_for(30s), 0);
 }
 
@@ -144,7 +143,7 @@ TEST_F(LoadBalancingTest, HotLogStaysWhenNodesJoin) {
   catalog_.nodes = create_test_catalog(12, 3).nodes;
   run_for(60s);
   EXPECT_EQ(catalog_.logs["log-1"].replicas, hot_nodes);
-  EXPECT_LT(compute_imbalance(hot_nodes), 1.15);
+  EXPECT_LT(compute_imbalance(hot_nodes), 1.25);
 }
 
 TEST_F(LoadBalancingTest, RolesLeaveCongestedNodesAndDoNotReturn) {
@@ -154,7 +153,7 @@ TEST_F(LoadBalancingTest, RolesLeaveCongestedNodesAndDoNotReturn) {
   rates_["log-1"] += 250'000;
   EXPECT_EQ(run_for(2s), 0);
   EXPECT_THAT(run_for(2s), testing::AllOf(testing::Gt(0), testing::Le(3 * kMaxRoleChangesPerNode)));
-  run_for(8s);
+  run_for(4s);
   const double max_work = max_work_;
   limit_work(1);
   EXPECT_LE(std::exchange(max_work_, max_work), max_work);
@@ -171,11 +170,11 @@ TEST_F(LoadBalancingTest, ReplicasFollowIfCongestionLasts) {
   limit_work(1.05);
   rates_["log-1"] += 700'000;
   const double imbalance = compute_imbalance();
-  run_for(14s);
+  run_for(7s);
   EXPECT_EQ(compute_imbalance(), imbalance);
   run_for(30s);
   EXPECT_LT(compute_imbalance(), imbalance);
-  EXPECT_LE(run_for(1min), 2);
+  EXPECT_EQ(run_for(1min), 0);
 }
 
 TEST_F(LoadBalancingTest, ShortBurstsMoveNothing) {
