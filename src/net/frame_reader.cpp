@@ -26,7 +26,7 @@ std::span<char> FrameReader::select_buffer(std::span<char> scratch) const {
 Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& input,
                                                               size_t max_frame_bytes) {
   if (!has_preamble()) RWAL_RETURN_IF_ERROR(consume_preamble(input));
-  if (!body_) {
+  if (body_.empty()) {
     if (!has_preamble() || !fill_header(input, kFrameHeaderBytes)) return std::nullopt;
     body_size_ = decode_uint32(header_);
     header_.clear();
@@ -36,11 +36,12 @@ Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& 
                         max_frame_bytes);
     }
     try {
-      body_ = std::make_shared_for_overwrite<char[]>(body_size_);  // NOLINT(*-avoid-c-arrays)
+      auto [body, buffer] = SharedBytes::allocate_buffer(body_size_);
+      body_ = std::move(body);
+      missing_ = {buffer, body_size_};
     } catch (const std::bad_alloc&) {
       return make_error({ErrorCode::kOverloaded, "out of memory"});  // Too short to need an allocation.
     }
-    missing_ = {body_.get(), body_size_};
     if (input.size() < body_size_) start_time_ = TimePoint::clock::now();
   }
   const size_t size = std::min(input.size(), missing_.size());
@@ -48,12 +49,11 @@ Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& 
   input.remove_prefix(size);
   missing_ = missing_.subspan(size);
   if (!missing_.empty()) return std::nullopt;
-  const std::string_view body(body_.get(), body_size_);
-  return SharedBytes(std::exchange(body_, nullptr), body);
+  return std::exchange(body_, {});
 }
 
 std::string_view FrameReader::peek_body(std::string_view input, size_t max_frame_bytes) const {
-  if (!has_preamble() || body_ || !header_.empty() || input.size() < kFrameHeaderBytes) return {};
+  if (!has_preamble() || !body_.empty() || !header_.empty() || input.size() < kFrameHeaderBytes) return {};
   const size_t size = decode_uint32(input);
   if (size > std::min(max_frame_bytes, input.size() - kFrameHeaderBytes)) return {};
   return input.substr(kFrameHeaderBytes, size);

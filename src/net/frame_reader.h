@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -24,7 +23,7 @@ class FrameReader {
   /// then skip the frame instead of calling `consume_frame`. Otherwise the result is empty.
   [[nodiscard]] std::string_view peek_body(std::string_view input, size_t max_frame_bytes) const;
   /// Returns the size of the allocation for the incomplete frame, or 0.
-  [[nodiscard]] size_t get_partial_frame_bytes() const { return body_ ? body_size_ : 0; }
+  [[nodiscard]] size_t get_partial_frame_bytes() const { return body_.size(); }
   /// These two describe the incomplete frame.
   [[nodiscard]] size_t get_received_bytes() const { return body_size_ - missing_.size(); }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
@@ -39,7 +38,7 @@ class FrameReader {
 
   uint16_t protocol_version_ = 0;
   std::string header_;
-  std::shared_ptr<char[]> body_;  // NOLINT(*-avoid-c-arrays): the only uninitialized standard buffer.
+  SharedBytes body_;  ///< Empty between frames.
   size_t body_size_ = 0;
   TimePoint start_time_;
   std::span<char> missing_;  ///< The suffix of `body_` that has not arrived.
