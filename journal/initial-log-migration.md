@@ -1,6 +1,6 @@
 # Moving the initial log into the volume
 
-This is a design. Nothing of it is built.
+The migration is a design, and is not built. Until it is, the two stores [share the node's budget](#until-then).
 
 ## Problem
 
@@ -48,3 +48,18 @@ The replica does not run in between, so it acknowledges nothing, and it starts w
 - `node_budget` must include the initial log. Its default of 1.5 times `log_budget` allows that for one log only.
 - One log must be as fast in the volume. It has one more write in each flush, 14 µs on the reference disk, and does not poll for its completion on a real disk.
 - Tests: power loss at each I/O of the steps, the directory's size at each of them, and the fixtures of all releases.
+
+## Until then
+
+The migration runs only at a start, so a node needs rules for both stores anyway. It would also change what `rwal recover` reads for the one log of every upgraded cluster. It was therefore postponed.
+
+The stores share no file but the identity, and each has its own recovery. What they shared unsafely was space: a node could take `node_budget` and `log_budget` together.
+
+| Option | Problem |
+|---|---|
+| A fixed share for the initial log | An eighth would make the only log of an upgraded cluster full. Its whole budget would leave the volume nothing when both are 4 GB. |
+| A quota that fails writes with `ENOSPC` | Both stores report a full file system, and their roles move. The initial log's released commits take the others' space. |
+| **Each grows into what the other leaves** (`NodeSpace`) | Neither shrinks, so the first to need space keeps it. |
+
+The volume always gets a quarter, and the initial log trims released commits beyond an eighth. This applies only if `node_budget` is set and the node has a volume.
+By default the initial log prewrites its whole budget, and a shared default would leave another log less than half of its own. Files that were already larger stay.

@@ -25,7 +25,7 @@ Released commits count as used until a trim, so lazy trimming by small logs woul
 write a trim record and a snapshot at once, every few seconds. Instead a log trims when it exceeds a threshold that halves with each 4% of the volume that is used. Logs cross it one
 after another. By calculation, a single log keeps about a third of the volume, and 250 logs settle at about 60%.
 
-The threshold also falls while the file would have to grow fast. That lowered the worst p99 during the first 30 s from 2.73 to 2.44 ms ([measurements](volume.md)).
+The threshold also falls while the file would have to grow, so that [trims replace growth](volume-flushes.md#growth).
 
 ## Grants
 

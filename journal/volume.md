@@ -26,8 +26,12 @@ each other write. That costs one block and one write, 14 µs on the reference di
 The store shares `Batch`, the commands and `StorageState` with `LogStore`. Its "segments" are only a view of its chunks, 16 to 32 for a log of any size, so
 the replica's rules for trims and snapshots work unchanged.
 
-The price: one damaged journal entry ends *all* logs of that node before it, because nothing shows which logs it concerned. They catch up from
-their primaries. If the other member of a log has tail damage at the same restart, that log waits for an operator. A checkpoint each minute bounds the exposure.
+The price was that one damaged journal entry ended *all* logs of that node before it, because nothing showed which logs it concerned. Each entry now repeats the
+records of its predecessor, without the batches, and lists the stores that had some. A list alone would not do: the lost records may have released extents that other stores use since.
+With the records the table is exact, and a later write-back even restores the lost batches. It costs 8 bytes for each small batch. The model in `spec/` does not include it; a test damages random entries.
+
+Two consecutive damaged entries still end all logs. They catch up from their primaries. If the other member of a log has tail damage at the same restart, that log waits for an operator.
+A checkpoint each minute bounds the exposure.
 
 ## Extents alone against extents with the journal
 
@@ -63,7 +67,7 @@ The switch stays because the tests and the simulator use it to reach more direct
 
 A commit also needs a second disk, the network and the CPU, so the node first used 1 MiB. On real nodes that throttled the hot log of the platform load
 ([measurements](handler-cost.md#the-hot-log)). It now uses 2 MiB, or more if four times its flush latency at 1000 MB/s is more.
-The earlier bound of 1.5 MiB was better for 1,000 logs on one node: 3.0 ms against 4.2. Write-backs get a sixteenth of the bound, and must then catch up in bursts.
+The earlier bound of 1.5 MiB was better for 1,000 logs on one node: 3.0 ms against 4.2. [Later changes](volume-flushes.md) limit each log's share of the bound.
 
 Two attempts on the way failed. Lowering the bound alone let the journal fill, which gave 44 ms for 1,000 logs; the share of write-backs now grows as the journal fills.
 Subtracting the file's growth from the whole bound left a hot log 165 MB/s beside 2,500 others, and 151 ms; large logs now always get half of it.
@@ -105,6 +109,8 @@ Sixteen faults were seeded in the code, at least one for each rule. The tests fo
 ended before the table was written. The test of a deletion counted logs by `log_id`, which hid a store that came back.
 The concurrent test never had a read overlap the reuse of its extent, so another now forces that. All three faults are found now.
 The random commands did not find the immediate reuse of an extent.
+
+`tests/cluster/test_shared_volume.py` cuts the power of three real nodes at once. It failed without the sync, and without the check of the last flush.
 
 ## Not tried
 
