@@ -11,8 +11,12 @@ constexpr uint64_t kMaxControlFrameBytes = 32 * kKiB;
 constexpr uint64_t kMaxHeldBytes = 128 * kKiB;
 /// What a closing channel may still send from its queue, such as the reason for a rejection.
 constexpr uint64_t kMaxFinalBytes = 16 * kKiB;
-/// About a third of what one thread encrypts and sends, so that a burst does not wait for that thread.
-constexpr double kBytesPerSecondPerBulkSocket = 300e6;
+/// About half of what one thread encrypts and sends. More sockets make a batch wait for the slowest thread.
+constexpr double kBytesPerSecondPerBulkSocket = 500e6;
+/// Networks assign a connection to a path by a hash, so two connections often share one.
+constexpr size_t kWindowLimitedSocketCount = 4;
+/// The sockets of a burst stay in use for the next one.
+constexpr Duration kPeakRateLifetime = 1s;
 constexpr Duration kRateInterval = 5ms;
 /// A shorter turn would add system calls at both ends.
 constexpr uint64_t kBulkTurnBytes = 32 * kKiB;
@@ -127,9 +131,35 @@ bool ChannelGroup::measure_frame(Channel& channel, TrafficMeter& meter, uint64_t
   if (now - rate_start_time_ >= kRateInterval) {
     const double rate = static_cast<double>(std::exchange(rate_bytes_, 0)) /
                         to_seconds(now - std::exchange(rate_start_time_, now));
-    required_bulk_count_ = 1 + static_cast<size_t>(rate / kBytesPerSecondPerBulkSocket);
+    update_required_count(now, rate);
   }
   return true;
+}
+
+void ChannelGroup::update_required_count(TimePoint now, double bytes_per_second) {
+  const bool is_limited = is_window_limited(bytes_per_second, sockets_.get_min_round_trip(get_main_socket()));
+  const size_t count = std::max(1 + static_cast<size_t>(bytes_per_second / kBytesPerSecondPerBulkSocket),
+                                is_limited ? kWindowLimitedSocketCount : 0);
+  if (count < required_bulk_count_ && now - peak_time_ < kPeakRateLifetime) return;
+  required_bulk_count_ = count;
+  is_window_limited_ = is_limited;
+  peak_time_ = now;
+}
+
+void ChannelGroup::start_bulk_turn() {
+  const size_t count = std::clamp<size_t>(required_bulk_count_, 1, ready_bulk_count_);
+  const size_t next_index = bulk_index_ = (bulk_index_ + 1) % count;
+  bulk_turn_bytes_ = 0;
+  // With equal turns, the slowest path would set the rate of all.
+  uint64_t min_bytes = UINT64_MAX;
+  for (size_t offset = 0; is_window_limited_ && offset < count && min_bytes > 0; ++offset) {
+    const size_t index = (next_index + offset) % count;
+    if (const uint64_t bytes = sockets_.get_unacknowledged_bytes(members_[1 + index].socket);
+        bytes < min_bytes) {
+      min_bytes = bytes;
+      bulk_index_ = index;
+    }
+  }
 }
 
 FairQueue& ChannelGroup::select_queue(const Channel& channel, bool is_heavy) {
@@ -139,10 +169,7 @@ FairQueue& ChannelGroup::select_queue(const Channel& channel, bool is_heavy) {
 ConnectionId ChannelGroup::select_socket(const FairQueue& queue) {
   if (&queue == &main_queue_) return sockets_.has_output_space(get_main_socket()) ? get_main_socket() : 0;
   // The required sockets take turns. The others serve only while those are full.
-  if (bulk_turn_bytes_ >= kBulkTurnBytes) {
-    bulk_turn_bytes_ = 0;
-    bulk_index_ = (bulk_index_ + 1) % std::clamp<size_t>(required_bulk_count_, 1, ready_bulk_count_);
-  }
+  if (bulk_turn_bytes_ >= kBulkTurnBytes) start_bulk_turn();
   for (size_t offset = 0; offset < ready_bulk_count_; ++offset) {
     const ConnectionId socket = members_[1 + (bulk_index_ + offset) % ready_bulk_count_].socket;
     if (sockets_.has_output_space(socket)) return socket;

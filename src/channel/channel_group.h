@@ -89,6 +89,8 @@ class ChannelGroup {
   [[nodiscard]] bool is_control_frame(uint64_t byte_count) const;
   /// Returns true if the direction of `meter` is heavy.
   bool measure_frame(Channel& channel, TrafficMeter& meter, uint64_t byte_count);
+  void update_required_count(TimePoint now, double bytes_per_second);
+  void start_bulk_turn();
   [[nodiscard]] FairQueue& select_queue(const Channel& channel, bool is_heavy);
   /// Returns zero if the sockets that serve `queue` have no output space.
   [[nodiscard]] ConnectionId select_socket(const FairQueue& queue);
@@ -112,6 +114,8 @@ class ChannelGroup {
 
   size_t ready_bulk_count_ = 0;
   size_t required_bulk_count_ = 0;  ///< For the recent rate of the heavy channels.
+  TimePoint peak_time_;             ///< When that rate last required as many.
+  bool is_window_limited_ = false;
   bool has_bulk_socket_failed_ = false;
   size_t bulk_index_ = 0;
   uint64_t bulk_turn_bytes_ = 0;  ///< Sent since `bulk_index_` changed.

@@ -4,6 +4,13 @@
 
 namespace rwal {
 
+/// Returns true if TCP needs so large a window for `bytes_per_second` that losses, or a network's limit for
+/// each connection, may bound the rate. See journal/saturated-links.md.
+inline bool is_window_limited(double bytes_per_second, Duration min_round_trip) {
+  return min_round_trip >= std::chrono::microseconds(500) &&
+         bytes_per_second * to_seconds(min_round_trip) >= 48 * kKiB;
+}
+
 /// What `ChannelMultiplexer` needs from its environment. Each connection of this network is a socket.
 class SocketNetwork : public Network {
  public:
@@ -11,6 +18,8 @@ class SocketNetwork : public Network {
   virtual void send_frames(ConnectionId socket, Encoder& frames, SendPriority priority) = 0;
   /// Returns true if only a part of the last frame on `socket` has arrived.
   [[nodiscard]] virtual bool is_receiving_frame(ConnectionId socket) = 0;
+  /// Returns zero if it is unknown.
+  [[nodiscard]] virtual Duration get_min_round_trip(ConnectionId /*socket*/) { return {}; }
   /// Identifies the certificate that a new socket would present.
   [[nodiscard]] virtual std::string get_certificate_serial() = 0;
 

@@ -12,6 +12,8 @@ namespace rwal {
 namespace {
 
 constexpr uint64_t kWakeupKey = 0;
+/// Covers the intervals between the messages of a heavy log.
+constexpr Duration kAutomaticPollDuration = std::chrono::microseconds(300);
 
 /// A sample counts for at most twice the mean, so that one preemption has little effect.
 void update_mean(Duration& mean, Duration sample) {
@@ -45,8 +47,9 @@ EventLoop::EventLoop(Duration poll_duration)
     : epoll_(check_descriptor(epoll_create1(EPOLL_CLOEXEC))),
       task_epoll_(check_descriptor(epoll_create1(EPOLL_CLOEXEC))),
       wakeup_event_(check_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
-      may_poll_(poll_duration > Duration{}),
-      poll_policy_(poll_duration) {
+      has_poll_duration_(poll_duration > Duration{}),
+      may_poll_(has_poll_duration_),
+      poll_policy_(has_poll_duration_ ? poll_duration : kAutomaticPollDuration) {
   // Each write is an edge, so the counter is never read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kWakeupKey}};
   for (const int epoll : {epoll_.get(), task_epoll_.get()}) {

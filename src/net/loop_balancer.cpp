@@ -15,8 +15,12 @@ constexpr double kLoadPerCore = 1250e6;
 /// The sockets return once the handler would be less busy than this with them.
 constexpr double kMaxReturnUtilization = 0.9;
 constexpr Duration kAveragingTime = std::chrono::milliseconds(32);
-/// A lighter socket stays with the handler, so that its messages need no hand-off.
-constexpr double kMinSocketLoad = 32e6;
+constexpr double kMinPollingLoad = 150e6;
+/// A burst has this multiple of the mean load, and more than the handler can take beside its other work.
+constexpr double kMinBurstFactor = 2;
+constexpr double kMinBurstLoad = 500e6;
+/// Moving sockets takes about as long as a burst, so they stay away for the next one.
+constexpr Duration kHoldTime = std::chrono::seconds(1);
 /// About a third of a core. Fuller loops need fewer wake-ups, and emptier ones drain a burst sooner.
 constexpr double kTargetLoopLoad = 350e6;
 
@@ -45,12 +49,22 @@ bool LoopBalancer::record_interval(const HandlerLoad& handler) {
       std::lerp(long_round_share_, handler.long_round_share,
                 handler.long_round_share > long_round_share_ ? std::min(weight, 1.0 / 8) : weight);
   demand_ = std::lerp(demand_, handler.utilization + handler.offloaded_load / kLoadPerCore, weight);
+  const bool is_burst = handler.heavy_load >= std::max(kMinBurstLoad, kMinBurstFactor * heavy_load_);
   load_ = std::lerp(load_, handler.load, weight);
+  heavy_load_ = std::lerp(heavy_load_, handler.heavy_load, weight);
+  const auto update_hold = [&](Duration& remaining_time, bool is_renewed) {
+    remaining_time = is_renewed ? kHoldTime : std::max(remaining_time - handler.duration, Duration{});
+    if (!handler.may_poll) remaining_time = {};
+  };
+  update_hold(remaining_polling_time_, heavy_load_ >= kMinPollingLoad);
+  // Without polling, the hand-offs between the bursts would cost more than the bursts gain.
+  update_hold(remaining_burst_time_, is_burst && is_polling());
   const bool has_load = load_ >= kMinOffloadLoad;
   const bool needs_relief = has_load && (long_round_share_ >= kMinLongRoundShare ||
                                          (is_offloading_ && demand_ >= kMaxReturnUtilization));
   const bool was_offloading = is_offloading_;
-  is_offloading_ = first_background_index_ > 1 && (handler.is_saturated || needs_relief);
+  is_offloading_ = first_background_index_ > 1 &&
+                   (handler.is_saturated || needs_relief || remaining_burst_time_ > Duration{});
   return is_offloading_ && !was_offloading;
 }
 

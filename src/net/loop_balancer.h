@@ -14,6 +14,8 @@ class LoopBalancer {
  public:
   /// A message then waits longer for the handler than for two hand-offs between threads.
   static constexpr Duration kLongRoundDuration = std::chrono::microseconds(250);
+  /// A lighter socket stays with the handler, so that its messages need no hand-off.
+  static constexpr double kMinSocketLoad = 32e6;
 
   struct SocketLoad {
     ConnectionId id = 0;
@@ -32,6 +34,8 @@ class LoopBalancer {
     double load = 0;              ///< Of the sockets whose home is the handler, wherever they are.
     double offloaded_load = 0;    ///< The part of `load` on socket loops.
     bool is_saturated = false;
+    double heavy_load = 0;  ///< The part of `load` on sockets with at least kMinSocketLoad.
+    bool may_poll = false;
   };
 
   LoopBalancer(size_t socket_loop_count, size_t background_loop_count)
@@ -41,13 +45,18 @@ class LoopBalancer {
   /// Decides whether the socket loops relieve the handler. Returns true if that starts now.
   bool record_interval(const HandlerLoad& handler);
   [[nodiscard]] bool is_offloading() const { return is_offloading_; }
+  /// Returns true while the handler and the socket loops should poll before they block.
+  [[nodiscard]] bool is_polling() const { return remaining_polling_time_ > Duration{}; }
 
   /// Changes the `loop_index` of the sockets that should move. `loop_loads` also counts other sockets.
   void place_sockets(std::span<SocketLoad> sockets, std::vector<double> loop_loads) const;
 
  private:
   bool is_offloading_ = false;
+  Duration remaining_polling_time_{};
+  Duration remaining_burst_time_{};
   // Moving averages.
+  double heavy_load_ = 0;
   double long_round_share_ = 0;
   double load_ = 0;
   double demand_ = 0;  ///< The utilization that the handler would have with all its sockets.

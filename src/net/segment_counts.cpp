@@ -37,6 +37,11 @@ uint64_t read_send_queue_bytes(int descriptor) {
   return byte_count;
 }
 
+Duration read_min_round_trip(int descriptor) {
+  const uint32_t microseconds = read_tcp_info(descriptor).tcpi_min_rtt;
+  return std::chrono::microseconds(microseconds == UINT32_MAX ? 0 : microseconds);
+}
+
 bool is_retransmitting(int descriptor) { return read_tcp_info(descriptor).tcpi_retransmits > 0; }
 
 Duration SendProgress::measure_idle_time(int descriptor) {

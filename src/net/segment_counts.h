@@ -8,6 +8,8 @@ namespace rwal {
 SegmentCounts read_segment_counts(int descriptor);
 /// Returns the unsent and unacknowledged bytes of the TCP socket `descriptor`, or zero if it is not one.
 uint64_t read_send_queue_bytes(int descriptor);
+/// Returns the lowest recent round trip of the TCP socket `descriptor`, or zero if it is unknown.
+Duration read_min_round_trip(int descriptor);
 /// Returns true if the retransmission timer of the TCP socket `descriptor` has expired since its last
 /// acknowledgment.
 bool is_retransmitting(int descriptor);

@@ -160,6 +160,11 @@ SegmentCounts SocketRouter::get_segment_counts(ConnectionId id) {
   return route == routes_.end() ? SegmentCounts{} : read_segment_counts(route->second.gauge->descriptor);
 }
 
+Duration SocketRouter::get_min_round_trip(ConnectionId id) {
+  const Route* route = find_route(id);
+  return route == nullptr ? Duration{} : read_min_round_trip(route->gauge->descriptor);
+}
+
 Duration SocketRouter::get_idle_time(ConnectionId id) {
   const auto route = routes_.find(id);
   if (route == routes_.end()) return Duration::max();
@@ -292,7 +297,7 @@ void SocketRouter::run_handler() {
     group_.clear();
     next_event_index_ = 0;
   }
-  if (loops_.size() > 1) balance_loops(now);
+  balance_loops(now);
   route_output();
 }
 
@@ -429,7 +434,7 @@ void SocketRouter::assign_socket(const std::shared_ptr<Socket>& socket, const Me
   route = {home_index, loop_index, purpose, is_client, std::nullopt, socket->gauge};
   if (socket_hello != nullptr) {
     route.role = socket_hello->role;
-  } else if (is_outgoing && loops_.size() > 1) {
+  } else if (is_outgoing) {
     route.destination = std::make_unique<std::pair<std::string, HelloSummary>>(
         socket->connection.get_remote_address(), hello);
     route.light_time = get_time();

@@ -63,6 +63,7 @@ class SocketRouter final : public SocketNetwork {
   bool is_host_responsive(ConnectionId id, Duration duration) override;
   void set_preferred_sources(const std::vector<std::string>& addresses) override;
   bool is_receiving_frame(ConnectionId id) override;
+  Duration get_min_round_trip(ConnectionId id) override;
   std::string get_certificate_serial() override;
   ConnectionId allocate_id() override;
   uint64_t generate_token() override;
@@ -151,6 +152,7 @@ class SocketRouter final : public SocketNetwork {
   void track_socket(ConnectionId id, Route& route);
   void balance_loops(TimePoint now);
   void place_sockets(TimePoint now, std::vector<double> loop_loads);
+  [[nodiscard]] bool needs_bulk_sockets(ConnectionId id, const Route& route);
   void move_socket(ConnectionId id, size_t target_index);
   /// `socket` is null if its loop had closed it.
   void finish_transfer(ConnectionId id, const std::shared_ptr<Socket>& socket);

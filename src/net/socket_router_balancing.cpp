@@ -74,12 +74,14 @@ void SocketRouter::balance_loops(TimePoint now) {
       .utilization = utilization,
       .long_round_share =
           utilization * to_seconds(std::exchange(long_round_time_, {})) / to_seconds(busy_time),
-      .is_saturated = is_saturated};
+      .is_saturated = is_saturated,
+      .may_poll = options_.has_spare_cores && !is_pacing_ && !is_background_thread()};
   std::erase_if(tracked_ids_, [&](ConnectionId id) {
     Route* route = find_route(id);
     if (route == nullptr) return true;
     const double sample = update_load(route->load, route->interval_bytes);
     if (route->home_index == 0) handler.load += sample;
+    if (route->home_index == 0 && sample >= LoopBalancer::kMinSocketLoad) handler.heavy_load += sample;
     if (route->home_index == 0 && route->loop_index != 0) handler.offloaded_load += sample;
     route->is_tracked = sample > 0 || (route->home_index == 0 && route->loop_index != 0);
     return !route->is_tracked;
@@ -96,6 +98,9 @@ void SocketRouter::balance_loops(TimePoint now) {
     }
   }
   place_sockets(now, std::move(loop_loads));
+  for (const LoopSlot& slot : std::span(loops_).first(1 + options_.socket_loop_count)) {
+    if (slot.loop) slot.loop->thread.set_polling(balancer_.is_polling());
+  }
 }
 
 void SocketRouter::place_sockets(TimePoint now, std::vector<double> loop_loads) {
@@ -106,8 +111,7 @@ void SocketRouter::place_sockets(TimePoint now, std::vector<double> loop_loads) 
     if (!route.is_established || transfers_.contains(id)) continue;
     sockets.push_back({id, route.home_index, route.loop_index, route.load,
                        route.is_client && !route.role && route.purpose == ConnectionPurpose::kCommits});
-    const double factor = route.purpose == ConnectionPurpose::kStream ? kStreamConversionFactor : 1;
-    if (route.load < factor * options_.min_bulk_connection_load) route.light_time = now;
+    if (route.destination && !needs_bulk_sockets(id, route)) route.light_time = now;
     if (route.destination && now - route.light_time >= kMinConversionDuration &&
         route.gauge->protocol_version >= kChannelProtocolVersion)
       busy_ids.push_back(id);
@@ -120,6 +124,16 @@ void SocketRouter::place_sockets(TimePoint now, std::vector<double> loop_loads) 
     const auto destination = std::move(route.destination);
     callbacks_.on_busy_connection(id, destination->first, destination->second);
   }
+}
+
+bool SocketRouter::needs_bulk_sockets(ConnectionId id, const Route& route) {
+  const bool is_stream = route.purpose == ConnectionPurpose::kStream;
+  const bool is_busy =
+      route.load >= (is_stream ? kStreamConversionFactor : 1) * options_.min_bulk_connection_load;
+  if (!is_busy && route.load < LoopBalancer::kMinSocketLoad) return false;
+  if (!is_window_limited(route.load, get_min_round_trip(id))) return is_busy;
+  // Such a stream opens further connections by itself, which nodes of release 0.4 accept too.
+  return !is_stream && route.purpose != ConnectionPurpose::kSpareStream;
 }
 
 void SocketRouter::move_socket(ConnectionId id, size_t target_index) {

@@ -333,6 +333,8 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
     return 0;
   }
   has_unread_input_ |= connection.has_filled_read_buffer();
+  if (!was_connecting && !was_unidentified && socket.purpose != ConnectionPurpose::kControl)
+    payload_time_ = now_;
   if (*byte_count > 0) socket.gauge->read_time.store(now_, std::memory_order_relaxed);
   socket.gauge->protocol_version.store(connection.get_frame_reader().get_protocol_version(),
                                        std::memory_order_relaxed);

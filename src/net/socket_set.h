@@ -144,6 +144,7 @@ class SocketSet {
   const ClientLimits limits_;
   const Callbacks callbacks_;
   TimePoint now_;
+  TimePoint payload_time_;  ///< Of the last read from an established socket that is not for control messages.
 
   std::unordered_map<ConnectionId, std::shared_ptr<Socket>> sockets_;
   std::set<ConnectionId> unidentified_ids_;

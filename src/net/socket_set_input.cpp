@@ -126,7 +126,8 @@ InputBacklog SocketSet::get_input_backlog() const {
 
 void SocketSet::read_peer_sockets() {
   for (auto id = peer_ids_.begin(); id != peer_ids_.end();) {
-    if (Socket& socket = *find_socket(*id++); !socket.dialer) read_socket(socket, kMaxRoundBytes);
+    if (Socket& socket = *find_socket(*id++); !socket.dialer && !socket.is_offloaded)
+      read_socket(socket, kMaxRoundBytes);
   }
 }
 

@@ -5,8 +5,12 @@
 namespace rwal {
 
 bool SocketSet::offload_handshake_step(Socket& socket) {
-  // A few handshakes are not worth a thread. Thousands would occupy the loop for seconds.
-  if (!socket.is_connect_limited || !connect_limiter_.has_waiting_connections()) return false;
+  // A step takes milliseconds. It is worth a thread only if the loop has other work, or many more steps.
+  constexpr Duration kBusyTime = std::chrono::milliseconds(100);
+  const bool has_many_steps = socket.is_connect_limited && connect_limiter_.has_waiting_connections();
+  if (!options_.certificates || socket.connection.get_kind() != ConnectionKind::kOutgoing ||
+      (!has_many_steps && now_ - payload_time_ >= kBusyTime))
+    return false;
   loop_.remove_descriptor(socket.descriptor);
   socket.is_offloaded = true;
   socket.gauge->is_handshake_pending = true;

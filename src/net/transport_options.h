@@ -28,6 +28,8 @@ inline Urgency select_loop_urgency(bool is_background, Duration poll_duration) {
   return poll_duration > Duration{} ? Urgency::kDefault : Urgency::kHigh;
 }
 
+inline constexpr unsigned kMinCoreCountForPolling = 16;
+
 struct TransportOptions {
   /// Event loops for the writers' connections beyond the first `handler_connection_count`, and for the heavy
   /// sockets of a busy handler. Unless that count is zero, they start on demand.
@@ -40,7 +42,8 @@ struct TransportOptions {
   double min_bulk_connection_load = 400e6;
   /// Event loops that accept connections and serve readers. They never poll.
   size_t background_loop_count = 0;
-  /// Threads for the TLS handshakes of accepted connections, and of many outgoing ones. They start on demand.
+  /// Threads for the TLS handshakes of accepted connections, and of the outgoing ones of a busy loop. They
+  /// start on demand.
   size_t handshake_thread_count = std::max(get_core_count() / 2, 1U);
 
   /// The transport reloads these files on demand.
@@ -53,6 +56,9 @@ struct TransportOptions {
   Duration connect_timeout = std::chrono::seconds(10);
   /// How long a busy loop polls before it blocks.
   Duration poll_duration{};
+  /// Lets the handler and the socket loops poll while one log has a heavy load. That takes up to a core for
+  /// each, and saves 40 to 150 us for each hand-off.
+  bool has_spare_cores = get_core_count() >= kMinCoreCountForPolling;
   ClientLimits client_limits;
   /// Its `log_warning` is replaced by the one below.
   ChannelOptions channels{};

@@ -74,6 +74,7 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Cer
       .background_loop_count = std::clamp(get_core_count() / 4, 1U, 8U),
       .certificates = certificates.get_node_certificates(),
       .poll_duration = config.poll_duration,
+      .has_spare_cores = is_automatic && get_core_count() >= kMinCoreCountForPolling,
       .client_limits = {.max_connections = max_connections + 2 * kOperatorConnectionCount},
       .log_warning = std::bind_front(&Logger::log_rate_limited_warning, &logger)};
   // A spare's batch and its acknowledgment each wait for a feed, which must not look like a stall.

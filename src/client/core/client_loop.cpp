@@ -42,6 +42,12 @@ TimePoint ClientLoop::get_next_deadline() const {
   return std::min(coalescer_.get_deadline(scheduler_.get_time()), scheduler_.get_next_deadline());
 }
 
+TimePoint ClientLoop::reserve_connect_time(TimePoint now) {
+  // Thousands of connections must not take minutes.
+  const bool has_long_queue = connect_time_ > now + std::chrono::seconds(1);
+  return connect_time_ = std::max(now, connect_time_ + std::chrono::milliseconds(has_long_queue ? 4 : 25));
+}
+
 ClientHello ClientLoop::create_cluster_hello(ConnectionPurpose purpose) const {
   ClientHello hello = hello_;
   hello.purpose = purpose;

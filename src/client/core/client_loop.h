@@ -50,6 +50,9 @@ class ClientLoop {
   [[nodiscard]] LogLocator& get_locator() { return locator_; }
   /// Returns a `SubmitCommits` without runs, which the logs share for its capacity.
   [[nodiscard]] Message& get_commit_frame() { return commit_frame_; }
+  /// Returns when a connection that nothing waits for may start. Its TLS handshake takes milliseconds of CPU
+  /// time at both ends, so many at once would delay commits.
+  TimePoint reserve_connect_time(TimePoint now);
   uint64_t generate_random() { return random_(); }
 
   /// Returns the hello of a connection for no log, with `is_cluster_scope`.
@@ -78,6 +81,7 @@ class ClientLoop {
   OutcomeDispatcher outcomes_;
   Message commit_frame_ = SubmitCommits{};
   std::mt19937_64 random_;
+  TimePoint connect_time_;
   boost::unordered_flat_map<ConnectionId, ConnectionHandler*> handlers_;
   /// For each address, a lower bound on the node's monotonic clock minus the client's.
   std::map<std::string, Duration> clock_offsets_;

@@ -29,6 +29,7 @@ void StandbyConnection::hand_over(const NodeAddress& primary, Session& session) 
 
 void StandbyConnection::postpone_connection() {
   connect_time_ = get_time() + apply_jitter(kStandbyConnectDelay, loop_.generate_random());
+  has_reserved_time_ = false;
 }
 
 bool StandbyConnection::is_useful(const std::string& address) const {
@@ -43,6 +44,8 @@ TimePoint StandbyConnection::advance() {
     postpone_connection();
   }
   if (is_connected() || primary_address_.empty()) return kNoDeadline;
+  if (get_time() >= connect_time_ && !std::exchange(has_reserved_time_, true))
+    connect_time_ = loop_.reserve_connect_time(get_time());
   if (get_time() < connect_time_) return connect_time_;
   for (const auto& [address, report] : get_watcher().get_reports()) {
     if (!is_useful(address) || report->role != Role::kStandby) continue;

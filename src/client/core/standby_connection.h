@@ -26,6 +26,7 @@ class StandbyConnection final : public Session {
 
   std::string primary_address_;
   TimePoint connect_time_;
+  bool has_reserved_time_ = false;  ///< `connect_time_` is from `ClientLoop::reserve_connect_time`.
 };
 
 }  // namespace rwal

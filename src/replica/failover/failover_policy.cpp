@@ -35,8 +35,8 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   }
   throughput_.record_log_end(self.state.log.end.offset);
   const std::optional<NodePair> members = view.find_members();
-  const bool is_link_saturated = members && throughput_.is_link_saturated(*members);
-  feed_policy_.evaluate(view, is_link_saturated);
+  const LinkLoad link_load = members ? throughput_.classify_link_load(*members) : LinkLoad::kLight;
+  feed_policy_.evaluate(view, link_load);
   update_acknowledgment_time(view);
   // After a timeout the delay starts again, so that the other candidate can go first.
   const uint64_t timeout_count = count_timeouts(self);
@@ -44,7 +44,7 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
 
   std::vector<Symptom> symptoms = list_symptoms(view);
   for (Symptom& symptom : symptoms) {
-    if (is_link_saturated && symptom.kind == SymptomKind::kSlowLink)
+    if (link_load == LinkLoad::kSaturated && symptom.kind == SymptomKind::kSlowLink)
       symptom.extra_delay += kSaturatedLinkDelay;
   }
   if (members) record_trial(*members, symptoms);

@@ -31,8 +31,8 @@ void FeedPolicy::Backoff::start_period(TimePoint now) {
   end_time = now + duration;
 }
 
-void FeedPolicy::evaluate(const ClusterView& view, bool is_link_saturated) {
-  is_link_saturated_ = is_link_saturated;
+void FeedPolicy::evaluate(const ClusterView& view, LinkLoad link_load) {
+  link_load_ = link_load;
   const Heartbeat& state = view.get_self().state;
   if (std::exchange(epoch_, state.fence_epoch) != state.fence_epoch) {
     spares_.clear();
@@ -108,14 +108,15 @@ std::string_view FeedPolicy::find_relay_fault(const NodeView& primary, const Nod
   const Spare& spare = spares_.at(node.member.node);
   if (now_ - spare.progress_time >= options_.failure_timeout + 2 * options_.get_report_interval())
     return "has stalled";
-  if (is_link_saturated_) return "";
+  if (link_load_ == LinkLoad::kSaturated) return "";
   const bool is_falling_behind =
       !node.state.is_synchronized && primary.get_link(node.member.node).is_falling_behind;
   // Only a stream from the primary can show which member has the slow link.
   if (is_falling_behind && get_link_delay(primary, standby) > options_.failure_timeout / 2)
     return "falls behind";
   // The delay of a catch-up is that of its own queue, and the delay after a partition that of the partition.
-  const bool is_delay_meaningful = is_falling_behind || now_ - spare.disturbance_time > kSettlingTime;
+  const bool is_delay_meaningful =
+      is_falling_behind || (link_load_ == LinkLoad::kLight && now_ - spare.disturbance_time > kSettlingTime);
   return is_delay_meaningful && is_relay_slow(primary, standby, node) ? "is slow" : "";
 }
 

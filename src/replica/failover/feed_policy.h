@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "replica/failover/cluster_view.h"
+#include "replica/failover/throughput_monitor.h"
 
 namespace rwal {
 
@@ -22,8 +22,7 @@ class FeedPolicy {
   FeedPolicy(const ReplicaOptions& options, const TimePoint& now, ReplicaObserver& observer)
       : options_(options), now_(now), observer_(observer) {}
 
-  /// `is_link_saturated` means that the link to the standby has no bandwidth for a second copy.
-  void evaluate(const ClusterView& view, bool is_link_saturated);
+  void evaluate(const ClusterView& view, LinkLoad link_load);
 
   /// A node without an entry has `kDirect`.
   [[nodiscard]] const SpareFeeds& get_feeds() const { return feeds_; }
@@ -63,7 +62,7 @@ class FeedPolicy {
   std::map<std::string, Spare> spares_;
   SpareFeeds feeds_;
   std::optional<TimePoint> shed_time_;
-  bool is_link_saturated_ = false;
+  LinkLoad link_load_ = LinkLoad::kLight;
 };
 
 }  // namespace rwal

@@ -13,6 +13,11 @@ constexpr double kUsualRateFallSeconds = 30;
 constexpr double kMinUsualRateShare = 2.0 / 3;
 /// A log with a shorter queue does not fill a link by itself.
 constexpr double kMinOwnQueueBytes = 256 * kKiB;
+constexpr double kMinLargeWindowBytes = 64 * kKiB;
+/// The start of such a load overflows the queues of a link.
+constexpr double kMinRiseFactor = 1.5;
+/// A link that carries less is faulty, whatever the load.
+constexpr double kMinSaturatedRate = 8e6;
 
 /// The clients reconnect during this time, so the measurement of a trial starts after it.
 constexpr Duration kTrialSettlingTime = std::chrono::milliseconds(500);
@@ -70,12 +75,19 @@ void ThroughputMonitor::evaluate_trial(Trial& trial) const {
                      rate < kMaxFailedRateShare * trial.previous_rate;
 }
 
-bool ThroughputMonitor::is_link_saturated(NodePair members) const {
+LinkLoad ThroughputMonitor::classify_link_load(NodePair members) const {
   const LinkHealth link = members.get_link();
+  const bool is_heavy = rate_ * to_seconds(link.round_trip) >= kMinLargeWindowBytes;
   const Duration queue_time = link.stream_delay - link.round_trip;
+  const bool has_own_queue =
+      queue_time > link.round_trip / 2 && rate_ * to_seconds(queue_time) >= kMinOwnQueueBytes;
+  // TCP finds the capacity by losses. It could not keep a large window if they were frequent.
   const bool loses_packets = get_link_delay(*members.primary, *members.standby) > link.stream_delay;
-  return !loses_packets && queue_time > link.round_trip / 2 && rate_ >= kMinUsualRateShare * usual_rate_ &&
-         rate_ * to_seconds(queue_time) >= kMinOwnQueueBytes;
+  const bool is_rising = rate_ >= kMinRiseFactor * usual_rate_;
+  if (rate_ >= std::max(kMinSaturatedRate, kMinUsualRateShare * usual_rate_) &&
+      (loses_packets ? is_heavy || is_rising : has_own_queue))
+    return LinkLoad::kSaturated;
+  return is_heavy ? LinkLoad::kHeavy : LinkLoad::kLight;
 }
 
 std::optional<NodePair> ThroughputMonitor::find_faster_previous_pair(const ClusterView& view) const {

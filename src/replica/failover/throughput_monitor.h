@@ -7,6 +7,13 @@
 
 namespace rwal {
 
+/// What the log itself does to the link between its members.
+enum class LinkLoad : uint8_t {
+  kLight,
+  kHeavy,      ///< It needs a large TCP window, so the link probably has no bandwidth for a second copy.
+  kSaturated,  ///< It fills the link, which carries about as much as before.
+};
+
 /// Judges a pair by the rate at which the log grows. A delay cannot do that: each link has a queue at its
 /// capacity, and so would the idle link that it is compared with. See journal/saturated-links.md.
 class ThroughputMonitor {
@@ -20,8 +27,7 @@ class ThroughputMonitor {
 
   /// In bytes per second.
   [[nodiscard]] double get_rate() const { return rate_; }
-  /// Returns true if the log's own bytes fill the link of `members`, which carries about as much as before.
-  [[nodiscard]] bool is_link_saturated(NodePair members) const;
+  [[nodiscard]] LinkLoad classify_link_load(NodePair members) const;
   /// Returns the pair before the last trial, if it carried much more than its successor does.
   [[nodiscard]] std::optional<NodePair> find_faster_previous_pair(const ClusterView& view) const;
 

@@ -33,6 +33,7 @@ class MemorySockets final : public SocketNetwork {
   }
   [[nodiscard]] uint64_t get_query_count() const { return query_count_; }
   void set_certificate_serial(std::string serial) { certificate_serial_ = std::move(serial); }
+  void set_min_round_trip(Duration round_trip) { min_round_trip_ = round_trip; }
   void set_identity(std::optional<Identity> identity) { identity_ = std::move(identity); }
 
   /// Delivers the first frame in transit on `id`. Returns false if there is none.
@@ -93,6 +94,10 @@ class MemorySockets final : public SocketNetwork {
     ++query_count_;
     return is_open(id) ? now_ - sockets_[id].read_time : Duration::max();
   }
+  uint64_t get_unacknowledged_bytes(ConnectionId id) override {
+    return is_open(id) ? sockets_[id].byte_count : 0;
+  }
+  Duration get_min_round_trip(ConnectionId /*id*/) override { return min_round_trip_; }
   bool is_receiving_frame(ConnectionId /*id*/) override { return false; }
   std::string get_certificate_serial() override { return certificate_serial_; }
   ConnectionId allocate_id() override {
@@ -118,6 +123,7 @@ class MemorySockets final : public SocketNetwork {
   std::optional<Identity> identity_;
   std::string certificate_serial_;
   uint64_t query_count_ = 0;
+  Duration min_round_trip_{};
 };
 
 }  // namespace rwal

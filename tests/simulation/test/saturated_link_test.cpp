@@ -42,6 +42,17 @@ TEST_F(SaturatedLinkTest, ReplacesAMemberWhoseLinkHasLostMostOfItsBandwidth) {
   EXPECT_EQ(count_epoch_changes(2s), 1);
 }
 
+TEST_F(SaturatedLinkTest, KeepsASlowRelayThatKeepsUpBesideALargeWindow) {
+  set_link_fault(primary_, standby_, {.delay = 3ms});
+  set_link_fault(primary_, spare_, {.delay = 3ms});
+  set_link_fault(standby_, spare_, {.delay = 3ms});
+  simulation_.world.scheduler.run_for(1s);
+  set_link_fault(standby_, spare_, {.delay = 25ms});
+  simulation_.world.counters["feed.direct"] = 0;
+  EXPECT_EQ(count_epoch_changes(3s), 0);
+  EXPECT_EQ(simulation_.world.counters["feed.direct"], 0);
+}
+
 TEST_F(SaturatedLinkTest, ReturnsToThePreviousPairIfItsSuccessorCarriesLess) {
   // No node measures the client's link to the next primary.
   simulation_.world.network.set_link_fault(simulation_.writer.get_host_index(), standby_.get_index(),

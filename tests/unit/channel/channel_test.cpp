@@ -64,9 +64,9 @@ class ChannelTest : public testing::Test {
     return ends;
   }
 
-  /// Sends 1 GB/s for 50 ms.
-  void send_heavy_traffic(ChannelMultiplexer& sender, ConnectionId id) {
-    for (int count = 0; count < 200; ++count, now_ += 250us) {
+  /// The default `interval` gives 1.7 GB/s.
+  void send_heavy_traffic(ChannelMultiplexer& sender, ConnectionId id, Duration interval = 150us) {
+    for (int count = 0; count < 200; ++count, now_ += interval) {
       sender.send(id, make_message(0, 250'000));
       deliver_frames();
       ASSERT_EQ(server_->take_events().size() + client_.take_events().size(), 1);
@@ -282,6 +282,25 @@ TEST_F(ChannelTest, MovesHeavyChannelOffMainSocketInEitherDirection) {
     server_->take_events();
     client_.take_events();
   }
+}
+
+TEST_F(ChannelTest, SpreadsReaderOverSeveralSocketsOnlyOnLongPath) {
+  const Ends ends = open_channel(ConnectionPurpose::kReads);
+  send_heavy_traffic(get_server(), ends.server, /*interval=*/4ms);
+  EXPECT_EQ(list_open_sockets().size(), 2);
+  client_.set_min_round_trip(2ms);
+  server_->set_min_round_trip(2ms);
+  send_heavy_traffic(get_server(), ends.server, /*interval=*/4ms);
+  const std::vector<ConnectionId> sockets = list_open_sockets();
+  ASSERT_EQ(sockets.size(), 5);
+
+  // A socket on a slow path gets no further frame.
+  dead_sockets_.insert(sockets[1]);
+  for (int count = 0; count < 12; ++count) {
+    get_server().send(ends.server, make_message(0, 40'000));
+    deliver_frames();
+  }
+  EXPECT_EQ(server_->get_sockets()[sockets[1]].frames.size(), 1);
 }
 
 TEST_F(ChannelTest, KeepsOrderWhateverSocketDeliversFirst) {

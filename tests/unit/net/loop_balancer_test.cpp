@@ -51,6 +51,28 @@ TEST_F(LoopBalancerTest, ReturnsSocketsOnceHandlerCouldServeThem) {
   EXPECT_FALSE(record_load({.utilization = 0.3, .load = 400e6, .offloaded_load = 400e6}));
 }
 
+TEST_F(LoopBalancerTest, PollsOnlyForHeavySocketsAndWithSpareCores) {
+  record_load({.load = 400e6, .may_poll = true});
+  EXPECT_FALSE(balancer_.is_polling());
+  record_load({.load = 400e6, .heavy_load = 400e6});
+  EXPECT_FALSE(balancer_.is_polling());
+  record_load({.load = 400e6, .heavy_load = 400e6, .may_poll = true});
+  EXPECT_TRUE(balancer_.is_polling());
+  balancer_.record_interval({.duration = 2s, .may_poll = true});
+  EXPECT_FALSE(balancer_.is_polling());
+}
+
+TEST_F(LoopBalancerTest, KeepsSocketsAwayBetweenBurstsOnlyWhilePolling) {
+  for (const bool may_poll : {false, true}) {
+    const LoopBalancer::HandlerLoad steady{.load = 400e6, .heavy_load = 400e6, .may_poll = may_poll};
+    ASSERT_FALSE(record_load(steady));
+    balancer_.record_interval({.duration = 4ms, .load = 1500e6, .heavy_load = 1500e6, .may_poll = may_poll});
+    EXPECT_EQ(record_load(steady), may_poll);
+    for (int count = 0; count < 10; ++count) record_load(steady);
+    EXPECT_FALSE(balancer_.is_offloading());
+  }
+}
+
 TEST_F(LoopBalancerTest, NeverOffloadsWithoutSocketLoop) {
   EXPECT_FALSE(LoopBalancer(0, 1).record_interval({4ms, 1, 1, 900e6, 0, /*is_saturated=*/true}));
 }

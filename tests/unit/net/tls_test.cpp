@@ -8,6 +8,7 @@
 #include "net/connect_limiter.h"
 #include "pki/certificate_store.h"
 #include "pki/certificates.h"
+#include "support/wait_until.h"
 #include "unit/net/test_endpoint.h"
 
 namespace rwal {
@@ -196,6 +197,34 @@ TEST_F(TlsTest, EstablishesMoreConnectionsThanTheLimit) {
   for (size_t count = 0; count < kConnectionCount; ++count)
     indexes.insert(server.take_message<ClientHello>().client_index);
   EXPECT_EQ(indexes.size(), kConnectionCount);
+}
+
+size_t count_handshake_threads() {
+  return std::ranges::count_if(fs::directory_iterator("/proc/self/task"),
+                               [](const fs::directory_entry& thread) {
+                                 std::string name;
+                                 std::ifstream(thread.path() / "comm") >> name;
+                                 return name == "rwal-handshake";
+                               });
+}
+
+TEST_F(TlsTest, OnlyABusyLoopLeavesOutgoingHandshakesToAnotherThread) {
+  TestEndpoint server({.handshake_thread_count = 1, .tls = issue("node", "n1")});
+  TestEndpoint client({.handshake_thread_count = 1, .tls = issue("write")});
+  const ClientHello hello{.purpose = ConnectionPurpose::kCommits};
+  client.connect_and_send(server, hello);
+  const ConnectionId accepted = server.take_event().connection;
+  EXPECT_EQ(count_handshake_threads(), 1);
+  // A loop counts as busy only briefly, so a slow machine needs several attempts.
+  EXPECT_TRUE(wait_until([&] {
+    for (int count = 0; count < 2; ++count) {
+      server.run_task([&] { server.get_transport().send(accepted, CommitsConfirmed{}); });
+      client.take_message<CommitsConfirmed>();
+    }
+    client.connect_and_send(server, hello);
+    server.take_message<ClientHello>();
+    return count_handshake_threads() == 2;
+  }));
 }
 
 TEST_F(TlsTest, NodeRejectsInvalidClientCertificates) {
