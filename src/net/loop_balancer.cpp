@@ -15,6 +15,8 @@ constexpr double kLoadPerCore = 1250e6;
 /// The sockets return once the handler would be less busy than this with them.
 constexpr double kMaxReturnUtilization = 0.9;
 constexpr Duration kAveragingTime = std::chrono::milliseconds(32);
+/// The heavy load from which a handler with many logs needs relief. See journal/paced-rounds.md.
+constexpr double kMinPacedOffloadLoad = 120e6;
 constexpr double kMinPollingLoad = 150e6;
 /// A burst has this multiple of the mean load, and more than the handler can take beside its other work.
 constexpr double kMinBurstFactor = 2;
@@ -60,8 +62,15 @@ bool LoopBalancer::record_interval(const HandlerLoad& handler) {
   // Without polling, the hand-offs between the bursts would cost more than the bursts gain.
   update_hold(remaining_burst_time_, is_burst && is_polling());
   const bool has_load = load_ >= kMinOffloadLoad;
-  const bool needs_relief = has_load && (long_round_share_ >= kMinLongRoundShare ||
-                                         (is_offloading_ && demand_ >= kMaxReturnUtilization));
+  const bool has_long_rounds = long_round_share_ >= kMinLongRoundShare;
+  // The utilization of a paced handler does not show whether it could take the sockets back.
+  const bool has_heavy_log = heavy_load_ >= kMinPacedOffloadLoad && (has_long_rounds || is_offloading_);
+  remaining_paced_time_ = has_heavy_log ? kHoldTime : remaining_paced_time_ - handler.duration;
+  is_paced_ = handler.is_paced;
+  if (!is_paced_ || remaining_paced_time_ < Duration{}) remaining_paced_time_ = {};
+  const bool needs_relief =
+      is_paced_ ? remaining_paced_time_ > Duration{}
+                : has_load && (has_long_rounds || (is_offloading_ && demand_ >= kMaxReturnUtilization));
   const bool was_offloading = is_offloading_;
   is_offloading_ = first_background_index_ > 1 &&
                    (handler.is_saturated || needs_relief || remaining_burst_time_ > Duration{});
@@ -72,7 +81,10 @@ void LoopBalancer::place_sockets(std::span<SocketLoad> sockets, std::vector<doub
   std::ranges::sort(sockets, std::greater(), &SocketLoad::load);
   for (SocketLoad& socket : sockets) {
     const size_t index = socket.loop_index;
-    if (socket.home_index == 0 && !is_offloading_) {
+    // A shared socket can be heavy for a moment, and then carries the commits of light logs again.
+    const bool has_become_light =
+        is_paced_ && !socket.is_dedicated_to_writers && socket.load < kMinSocketLoad / 2;
+    if (socket.home_index == 0 && (!is_offloading_ || has_become_light)) {
       move_load(socket, 0, loop_loads);
     } else if (index == 0) {
       if (socket.is_dedicated_to_writers || socket.load >= kMinSocketLoad)

@@ -36,6 +36,7 @@ class LoopBalancer {
     bool is_saturated = false;
     double heavy_load = 0;  ///< The part of `load` on sockets with at least kMinSocketLoad.
     bool may_poll = false;
+    bool is_paced = false;  ///< The handler serves many logs.
   };
 
   LoopBalancer(size_t socket_loop_count, size_t background_loop_count)
@@ -53,6 +54,8 @@ class LoopBalancer {
 
  private:
   bool is_offloading_ = false;
+  bool is_paced_ = false;
+  Duration remaining_paced_time_{};
   Duration remaining_polling_time_{};
   Duration remaining_burst_time_{};
   // Moving averages.

@@ -56,11 +56,11 @@ void SocketRouter::balance_loops(TimePoint now) {
   if (duration < (is_urgent ? kBalancingInterval / 16 : kBalancingInterval)) return;
   interval_start_time_ = now;
   const double seconds = to_seconds(duration);
-  // An average reacts too late to a rise.
-  const auto update_load = [seconds](double& load, uint64_t& byte_count) {
+  // An average reacts too late to a rise. With many logs, most rises are the bursts of light ones.
+  const auto update_load = [this, seconds](double& load, uint64_t& byte_count) {
     const double sample = static_cast<double>(std::exchange(byte_count, 0)) / seconds;
     const double weight = std::min(1.0, seconds / to_seconds(kBalancingInterval) / 8);
-    load = sample > 2 * load ? sample : load + weight * (sample - load);
+    load = sample > 2 * load && !is_pacing_ ? sample : load + weight * (sample - load);
     return sample;
   };
 
@@ -75,7 +75,8 @@ void SocketRouter::balance_loops(TimePoint now) {
       .long_round_share =
           utilization * to_seconds(std::exchange(long_round_time_, {})) / to_seconds(busy_time),
       .is_saturated = is_saturated,
-      .may_poll = options_.has_spare_cores && !is_pacing_ && !is_background_thread()};
+      .may_poll = options_.has_spare_cores && !is_pacing_ && !is_background_thread(),
+      .is_paced = is_pacing_};
   std::erase_if(tracked_ids_, [&](ConnectionId id) {
     Route* route = find_route(id);
     if (route == nullptr) return true;

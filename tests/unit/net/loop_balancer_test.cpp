@@ -73,6 +73,21 @@ TEST_F(LoopBalancerTest, KeepsSocketsAwayBetweenBurstsOnlyWhilePolling) {
   }
 }
 
+TEST_F(LoopBalancerTest, PacedHandlerOffloadsOnlyHeavyLogAndDoesNotTakeItBack) {
+  EXPECT_FALSE(record_load(
+      {.utilization = 0.8, .long_round_share = 0.8, .load = 150e6, .heavy_load = 80e6, .is_paced = true}));
+  ASSERT_TRUE(record_load(
+      {.utilization = 0.9, .long_round_share = 0.9, .load = 270e6, .heavy_load = 200e6, .is_paced = true}));
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_TRUE(record_load(
+        {.utilization = 0.5, .load = 270e6, .offloaded_load = 200e6, .heavy_load = 200e6, .is_paced = true}));
+  }
+  sockets_ = {{.load = 200e6}, {.loop_index = 1, .load = 20e6}, {.loop_index = 1, .load = 10e6}};
+  EXPECT_THAT(place_sockets(), ElementsAre(1, 1, 0));
+  for (int count = 0; count < 12; ++count) record_load({.utilization = 0.5, .load = 70e6, .is_paced = true});
+  EXPECT_FALSE(balancer_.is_offloading());
+}
+
 TEST_F(LoopBalancerTest, NeverOffloadsWithoutSocketLoop) {
   EXPECT_FALSE(LoopBalancer(0, 1).record_interval({4ms, 1, 1, 900e6, 0, /*is_saturated=*/true}));
 }
