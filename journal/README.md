@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The catalog, placement and moves](catalog.md)
 - [Channels on shared sockets](channels.md)
 - [Fewer and cheaper messages for many logs](cheap-messages.md)
+- [Paced rounds and the cost of sockets](paced-rounds.md)
 - [One client runtime for many logs](cluster-client.md)
 - [Standing leases](standing-leases.md)
 - [One memory budget for a node](memory-budget.md)
