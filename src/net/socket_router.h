@@ -150,6 +150,10 @@ class SocketRouter final : public SocketNetwork {
 
   void record_frames(ConnectionId id, Route& route, uint64_t byte_count);
   void track_socket(ConnectionId id, Route& route);
+  /// Updates the average `load` with the `byte_count` of `duration`, and resets that. Returns the sample.
+  double update_load(double& load, uint64_t& byte_count, Duration duration) const;
+  /// Adds the loads of the tracked sockets to `handler`.
+  void measure_sockets(LoopBalancer::HandlerLoad& handler);
   void balance_loops(TimePoint now);
   void place_sockets(TimePoint now, std::vector<double> loop_loads);
   [[nodiscard]] bool needs_bulk_sockets(ConnectionId id, const Route& route);

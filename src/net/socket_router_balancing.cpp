@@ -45,6 +45,27 @@ void SocketRouter::track_socket(ConnectionId id, Route& route) {
     tracked_ids_.push_back(id);
 }
 
+double SocketRouter::update_load(double& load, uint64_t& byte_count, Duration duration) const {
+  const double sample = static_cast<double>(std::exchange(byte_count, 0)) / to_seconds(duration);
+  const double weight = std::min(1.0, to_seconds(duration) / to_seconds(kBalancingInterval) / 8);
+  // An average reacts too late to a rise. With many logs, most rises are the bursts of light ones.
+  load = sample > 2 * load && !is_pacing_ ? sample : load + weight * (sample - load);
+  return sample;
+}
+
+void SocketRouter::measure_sockets(LoopBalancer::HandlerLoad& handler) {
+  std::erase_if(tracked_ids_, [&](ConnectionId id) {
+    Route* route = find_route(id);
+    if (route == nullptr) return true;
+    const double sample = update_load(route->load, route->interval_bytes, handler.duration);
+    if (route->home_index == 0) handler.load += sample;
+    if (route->home_index == 0 && sample >= LoopBalancer::kMinSocketLoad) handler.heavy_load += sample;
+    if (route->home_index == 0 && route->loop_index != 0) handler.offloaded_load += sample;
+    route->is_tracked = sample > 0 || (route->home_index == 0 && route->loop_index != 0);
+    return !route->is_tracked;
+  });
+}
+
 void SocketRouter::balance_loops(TimePoint now) {
   uint64_t input_bytes = 0;
   for (size_t index = 0; index <= options_.socket_loop_count; ++index)
@@ -56,14 +77,6 @@ void SocketRouter::balance_loops(TimePoint now) {
   if (duration < (is_urgent ? kBalancingInterval / 16 : kBalancingInterval)) return;
   interval_start_time_ = now;
   const double seconds = to_seconds(duration);
-  // An average reacts too late to a rise. With many logs, most rises are the bursts of light ones.
-  const auto update_load = [this, seconds](double& load, uint64_t& byte_count) {
-    const double sample = static_cast<double>(std::exchange(byte_count, 0)) / seconds;
-    const double weight = std::min(1.0, seconds / to_seconds(kBalancingInterval) / 8);
-    load = sample > 2 * load && !is_pacing_ ? sample : load + weight * (sample - load);
-    return sample;
-  };
-
   // A wait for a core is no load, and more threads would only lengthen it.
   const Duration cpu_time = read_thread_cpu_time();
   const Duration busy_time = std::max(std::exchange(busy_time_, {}), Duration(1));
@@ -77,20 +90,11 @@ void SocketRouter::balance_loops(TimePoint now) {
       .is_saturated = is_saturated,
       .may_poll = options_.has_spare_cores && !is_pacing_ && !is_background_thread(),
       .is_paced = is_pacing_};
-  std::erase_if(tracked_ids_, [&](ConnectionId id) {
-    Route* route = find_route(id);
-    if (route == nullptr) return true;
-    const double sample = update_load(route->load, route->interval_bytes);
-    if (route->home_index == 0) handler.load += sample;
-    if (route->home_index == 0 && sample >= LoopBalancer::kMinSocketLoad) handler.heavy_load += sample;
-    if (route->home_index == 0 && route->loop_index != 0) handler.offloaded_load += sample;
-    route->is_tracked = sample > 0 || (route->home_index == 0 && route->loop_index != 0);
-    return !route->is_tracked;
-  });
+  measure_sockets(handler);
   std::vector<double> loop_loads;
   loop_loads.reserve(loops_.size());
   for (LoopSlot& slot : loops_) {
-    update_load(slot.load, slot.interval_bytes);
+    update_load(slot.load, slot.interval_bytes, duration);
     loop_loads.push_back(slot.load);
   }
   if (balancer_.record_interval(handler)) {
