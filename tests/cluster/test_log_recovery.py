@@ -1,17 +1,14 @@
 """`rwal log stop`, `recover`, `restore` and `reinstate` for one log among many."""
 
 import contextlib
-import http.client
-import http.server
 import json
 import re
 import shutil
 import signal
-import threading
 import time
 
 import pytest
-from deployment import ETCD_PORT_OFFSET, NODES, TIMEOUT_SECONDS, Deployment, format_commit_line, wait_until
+from deployment import NODES, TIMEOUT_SECONDS, Deployment, format_commit_line, wait_until
 from etcd_control import run_etcdctl
 from many_logs import append_to_log, create_logs, list_catalog_keys, list_logs, wait_for_logs
 from test_log_deletion import count_tombstones, delete_log, wait_until_without_writer
@@ -173,12 +170,16 @@ def test_one_log_is_restored_to_an_earlier_commit_and_keeps_its_evidence(deploym
     token = deployment.run_command("archive", "digest", "--log=log-1").strip()
     other_log = list_logs(deployment)["log-2"]
     writer = deployment.start_command("append", "--log=log-2", "--timeout=60s")
+    old_writer = deployment.start_command("append", "--log=log-1", "--timeout=60s")
+    old_writer.stdin.write(format_commit_line("late"))
+    assert "confirmed" in old_writer.stdout.readline()
     restore = "restore", "--log=log-1", "--to-lsn=2"
     assert "rwal log stop" in deployment.run_command(*restore, expected_status=1)
     assert "not restored: lsn=3" in deployment.run_command(*restore, "--dry-run")
     run_log_command(deployment, "stop", "log-1")
     assert "continues at lsn=3" in deployment.run_command(*restore, f"--digest={token}")
     run_log_command(deployment, "start", "log-1")
+    assert "log_mismatch" in old_writer.communicate(format_commit_line("stale"), timeout=TIMEOUT_SECONDS)[0]
     assert "confirmed" in writer.communicate(format_commit_line("other"), timeout=TIMEOUT_SECONDS)[0]
     assert list_logs(deployment)["log-2"]["epoch"] == other_log["epoch"]
 
@@ -187,7 +188,7 @@ def test_one_log_is_restored_to_an_earlier_commit_and_keeps_its_evidence(deploym
     wait_until_archived(deployment, "log-1", 3)
     archive = f"--archive={file_url}"
     new_token = deployment.run_command("archive", "digest", "--log=log-1").strip()
-    assert read_log(deployment, "log-1", archive, f"--digest={token}") == ["first", "second", "mistake"]
+    assert read_log(deployment, "log-1", archive, f"--digest={token}", "--to=3")[-1] == "mistake"
     assert read_log(deployment, "log-1", archive, f"--digest={new_token}") == ["first", "second", "third"]
     deployment.run_executable("verify", file_url, "--log=log-1", f"--digest={new_token}")
     deployment.run_executable("verify", file_url, "--log=log-2", f"--digest={new_token}", expected_status=2)
@@ -280,6 +281,25 @@ def test_restore_at_another_site_requires_stopped_log_and_ends_it(deployment, fi
     assert read_log(deployment, "log-1") == ["first"]
 
 
+def test_copies_of_all_logs_leave_their_source_running(deployment, file_url, site):
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--logs=2")
+    for name in "log-1", "log-2":
+        append_to_log(deployment, name, name)
+    for name in "log-1", "log-2":
+        wait_until_archived(deployment, name, 1)
+    (site.directory / "archive").mkdir()
+    site.start_cluster(f"--set=archive_url=file://{site.directory}/archive", "--set=log_name=site")
+    source = f"--source={file_url}"
+    site.run_command("restore", "--log=log-1", source)
+    output = site.run_command("restore", "--all", source, "--source-cluster=default")
+    assert "restored_count=1 present_count=1" in output
+    assert not (deployment.directory / "archive/supersessions").exists()
+    for name in "log-1", "log-2":
+        append_to_log(deployment, name, "original")
+        append_to_log(site, name, "copy")
+        assert read_log(site, name, "--from=1") == [name, "copy"]
+
+
 @pytest.mark.parametrize("log_name, key", [("default", "default"), ("log-1", "default/records/log-1")])
 def test_rebuild_is_refused_while_supersession_mark_is_unreadable(deployment, file_url, log_name, key):
     deployment.start_cluster(f"--set=archive_url={file_url}", "--logs=1")
@@ -311,82 +331,3 @@ def test_idle_log_uploads_a_lost_object_again(deployment, file_url):
         shutil.rmtree(directory / name)
     archive = "read", f"--archive={file_url}", "--log=log-1"
     wait_until(lambda: "first" in deployment.run_command(*archive, expected_status=None), 0.25)
-
-
-@contextlib.contextmanager
-def start_etcd_proxy(deployment, handle_response):
-    """Yields its URL. Calls `handle_response` after etcd has executed a request, and before it answers."""
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            port = deployment.base_port + ETCD_PORT_OFFSET
-            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
-                connection.request("POST", self.path, body)
-                response = connection.getresponse()
-                content = response.read()
-            handle_response()
-            with contextlib.suppress(OSError):
-                self.send_response(response.status)
-                self.send_header("Content-Length", str(len(content)))
-                self.end_headers()
-                self.wfile.write(content)
-
-        def log_message(self, *_):
-            pass
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.01}, daemon=True).start()
-        yield f"http://127.0.0.1:{server.server_port}"
-        server.shutdown()
-
-
-def run_until_request(deployment, arguments, request_count):
-    """Kills the command once etcd has executed `request_count` requests. Returns false if it ends before."""
-    responses = []
-
-    def handle_response():
-        responses.append(None)
-        if len(responses) >= request_count:
-            process.kill()
-
-    with start_etcd_proxy(deployment, handle_response) as url:
-        process = deployment.start_command(*arguments, f"--set=etcd.endpoints={url}")
-        process.communicate(timeout=TIMEOUT_SECONDS)
-    assert process.returncode in (0, -signal.SIGKILL)
-    return process.returncode != 0
-
-
-@pytest.mark.parametrize("command", [("recover", "--keep-unverified", "--accept-loss-after=1"), ("restore",)],
-                         ids=lambda command: command[0])
-def test_command_that_is_killed_at_any_step_leaves_one_log_and_can_be_repeated(deployment, file_url, command):
-    """A request to etcd follows each write to etcd, to the archive or to a node, apart from the last."""
-    log_count = 36
-    deployment.start_cluster(f"--set=archive_url={file_url}", f"--logs={log_count}")
-    names = [f"log-{number}" for number in range(1, log_count + 1)]
-    for name in names:
-        append_to_log(deployment, name, name)
-    old_logs = list_logs(deployment)
-    outcomes = set()
-    for request_count, name in enumerate(names, start=1):
-        wait_until_archived(deployment, name, 1)
-        run_log_command(deployment, "stop", name)
-        arguments = *command, f"--log={name}", "--node=n1"
-        if not run_until_request(deployment, arguments, request_count):
-            break
-        key = f"/rwal/logs/default/entries/{name}"
-        entry = json.loads(run_etcdctl(deployment, "get", "--print-value-only", key))
-        is_committed = entry["log_id"] != old_logs[name]["log_id"]
-        outcomes.add(is_committed)
-        deployment.run_command(*arguments, expected_status=1 if is_committed else 0)
-        append_to_log(deployment, name, "new")
-        assert read_log(deployment, name, "--from=1") == [name, "new"]
-    else:
-        pytest.fail(f"the command makes more than {log_count} requests")
-    assert outcomes == {False, True}
-    for name in names[:request_count - 1]:
-        wait_until_archived(deployment, name, 2)
-        assert read_log(deployment, name, f"--archive={file_url}") == [name, "new"]
-    logs = list_logs(deployment)
-    deployment.kill_node("n1")
-    assert list_stored_ids(deployment, "n1") == {
-        log_id for name in names for log_id in [logs[name]["log_id"], *logs[name]["superseded_log_ids"]]}

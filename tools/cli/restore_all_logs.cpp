@@ -13,10 +13,11 @@ constexpr Duration kFirstNodeTimeout = std::chrono::minutes(10);
 constexpr Duration kLastNodeTimeout = std::chrono::seconds(30);
 
 void wait_for_configured_nodes(const ClusterConfig& config) {
+  std::vector<NodeAddress> nodes;
+  nodes.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) nodes.push_back({node.name, node.address});
   TimePoint deadline = TimePoint::clock::now() + kFirstNodeTimeout;
   for (; TimePoint::clock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
-    std::vector<NodeAddress> nodes;
-    for (const NodeConfig& node : config.nodes) nodes.push_back({node.name, node.address});
     const std::vector<NodeProbe> probes = probe_nodes(nodes, config.client_tls, config.deny_list_file);
     const auto has_started = [](const NodeProbe& probe) { return probe.status.has_value(); };
     if (std::ranges::all_of(probes, has_started)) return;
