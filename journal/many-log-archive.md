@@ -38,7 +38,12 @@ Checking only the chunks' CRCs would be cheaper still. It would accept an object
 
 An idle catalog log never checked its archive again. The manual promises a periodic check, and a lost object of live commits is only uploaded again if a check finds it, so
 that broke a promise. A timer for each log would break the rule that an idle log costs nothing. The node now wakes one replica every 5 s for a full check. With 250 replicas,
-each is checked every 21 minutes, on each of its three nodes.
+each is checked every 21 minutes, on each of its three nodes. A cycle lasts at least 30 s. The first version used `archive_interval`, which is short in the simulator,
+and seed 74 then never had all replicas idle.
+
+## Not measured
+
+The full platform load with an archive (`benchmarks/run platform-archive`) has not been run. From the quarter load, the archive needs about 3 cores more.
 
 ## Space
 

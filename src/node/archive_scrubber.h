@@ -16,13 +16,14 @@ class ArchiveScrubber final : public NodeService {
 
   void handle_catalog() override {
     if (context_.environment.archive != nullptr)
-      check_time_ = std::min(check_time_, context_.now + context_.options.archive_interval);
+      check_time_ = std::min(check_time_, context_.now + kMinCheckInterval);
   }
 
   void advance() override {
     if (context_.now < check_time_) return;
-    check_time_ = context_.now + context_.options.archive_interval;
     const auto& replicas = context_.replicas.get_replicas();
+    const int64_t catalog_replica_count = std::max<int64_t>(std::ssize(replicas) - 1, 1);
+    check_time_ = context_.now + std::max(kMinCheckInterval, kMinCycleDuration / catalog_replica_count);
     auto next = replicas.upper_bound(last_id_);
     if (next == replicas.end()) next = replicas.upper_bound(kInitialReplicaId);
     if (next == replicas.end()) return;
@@ -33,6 +34,10 @@ class ArchiveScrubber final : public NodeService {
   [[nodiscard]] TimePoint get_next_deadline() const override { return check_time_; }
 
  private:
+  static constexpr Duration kMinCheckInterval = std::chrono::seconds(5);
+  /// A check keeps its replica awake for about a second, so a few logs must not be checked all the time.
+  static constexpr Duration kMinCycleDuration = std::chrono::seconds(30);
+
   const NodeContext& context_;
   TimePoint check_time_ = TimePoint::max();
   ReplicaId last_id_ = kInitialReplicaId;

@@ -170,16 +170,15 @@ def test_one_log_is_restored_to_an_earlier_commit_and_keeps_its_evidence(deploym
     token = deployment.run_command("archive", "digest", "--log=log-1").strip()
     other_log = list_logs(deployment)["log-2"]
     writer = deployment.start_command("append", "--log=log-2", "--timeout=60s")
-    old_writer = deployment.start_command("append", "--log=log-1", "--timeout=60s")
-    old_writer.stdin.write(format_commit_line("late"))
-    assert "confirmed" in old_writer.stdout.readline()
+    old_reader = deployment.start_command("read", "--log=log-1", "--from=3", "--follow")
+    assert "mistake" in old_reader.stdout.readline()
     restore = "restore", "--log=log-1", "--to-lsn=2"
     assert "rwal log stop" in deployment.run_command(*restore, expected_status=1)
     assert "not restored: lsn=3" in deployment.run_command(*restore, "--dry-run")
     run_log_command(deployment, "stop", "log-1")
     assert "continues at lsn=3" in deployment.run_command(*restore, f"--digest={token}")
     run_log_command(deployment, "start", "log-1")
-    assert "log_mismatch" in old_writer.communicate(format_commit_line("stale"), timeout=TIMEOUT_SECONDS)[0]
+    assert old_reader.communicate(timeout=TIMEOUT_SECONDS)[0] == "" and old_reader.returncode == 1
     assert "confirmed" in writer.communicate(format_commit_line("other"), timeout=TIMEOUT_SECONDS)[0]
     assert list_logs(deployment)["log-2"]["epoch"] == other_log["epoch"]
 
@@ -188,7 +187,7 @@ def test_one_log_is_restored_to_an_earlier_commit_and_keeps_its_evidence(deploym
     wait_until_archived(deployment, "log-1", 3)
     archive = f"--archive={file_url}"
     new_token = deployment.run_command("archive", "digest", "--log=log-1").strip()
-    assert read_log(deployment, "log-1", archive, f"--digest={token}", "--to=3")[-1] == "mistake"
+    assert read_log(deployment, "log-1", archive, f"--digest={token}") == ["first", "second", "mistake"]
     assert read_log(deployment, "log-1", archive, f"--digest={new_token}") == ["first", "second", "third"]
     deployment.run_executable("verify", file_url, "--log=log-1", f"--digest={new_token}")
     deployment.run_executable("verify", file_url, "--log=log-2", f"--digest={new_token}", expected_status=2)
