@@ -65,6 +65,7 @@ def test_stop_outlasts_restart_and_leaves_other_logs_running(deployment):
                                     input_text=format_commit_line("refused"))
     assert '"confirmed"' not in output
     assert "(stopped)" in run_log_command(deployment, "list")
+    assert "rwal log start" in deployment.run_command("cluster", "status", "--timeout=30s")
     assert "is stopped" in deployment.run_command("etcd", "rebuild")
     run_log_command(deployment, "start", "log-1")
     assert read_log(deployment, "log-1") == ["first", "second"]

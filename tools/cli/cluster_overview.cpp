@@ -66,7 +66,11 @@ void add_log_load(const SurveyedLog& log, const NodeIndex& nodes) {
 
 void add_log_problems(const SurveyedLog& log, std::vector<ProblemGroup>& groups) {
   const std::string& log_name = log.location.log_name;
-  if (log.primary.empty()) {
+  if (!log.location.stopped_nodes.empty()) {
+    add_to_problem_group({"`rwal log stop` has stopped replicas",
+                          "run `rwal log start`, or recover or restore the log", "log_stopped"},
+                         "", log_name, groups);
+  } else if (log.primary.empty()) {
     add_to_problem_group(
         {"no primary has answered", "get etcd and two of the log's nodes running", "no_primary"}, "",
         log_name, groups);
