@@ -6,17 +6,22 @@ Each task starts when a node retains about 1.5 GB. The latencies cover the task,
 """
 
 import json
+import os
 import signal
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 from statistics import mean, median
 
 from cases.many_logs import HOT_LOG_RATE, ZIPF_RATE
 from deployment import Deployment, JsonObject, wait_until
-from many_logs import add_node, append_to_log, create_logs, get_cluster_status, list_logs, replace_etcd_member
+from etcd_control import run_etcdctl
+from many_logs import (add_node, append_to_log, create_logs, get_cluster_status, list_catalog_keys, list_logs,
+                       replace_etcd_member)
 from measurements import (REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics, start_reference_cluster,
                           summarize_load)
 from timeline import get_latency_ms
@@ -219,6 +224,28 @@ def measure_task(options: MeasurementOptions, task: Callable[[LoadedCluster], Me
         "epoch_changes": report["epoch_change_count"]}
 
 
+def measure_log_churn(options: MeasurementOptions) -> Metrics:
+    """Creates and deletes 100,000 logs on three idle nodes. Each list has the first and the last round."""
+    def run_round() -> tuple[float, float, float]:
+        create_logs(deployment, *names)
+        logs = list_logs(deployment)
+        list(executor.map(lambda name: deployment.run_command(
+            "log", "delete", name, f"--log-id={logs[name]['log_id']}", "--timeout=60s"), names))
+        process_directory = Path(f"/proc/{deployment.get_pid('n1')}")
+        page_count = int((process_directory / "statm").read_text().split()[1])
+        return (page_count * os.sysconf("SC_PAGE_SIZE") / 2**20, len(os.listdir(process_directory / "fd")),
+                len(list_catalog_keys(deployment)))
+
+    names = [f"log-{index}" for index in range(100)]
+    with (start_reference_cluster(options, cluster_options=["--set=node_budget=2GB"]) as deployment,
+          ThreadPoolExecutor(4) as executor):
+        rounds = [run_round() for _ in range(options.scale_value(1000))]
+        etcd_status = json.loads(run_etcdctl(deployment, "endpoint", "status", "--write-out=json"))
+    return {"etcd_mib": etcd_status[0]["Status"]["dbSize"] / 2**20,
+            **{name: [first, last] for name, first, last
+               in zip(("resident_mib", "descriptors", "etcd_keys"), rounds[0], rounds[-1])}}
+
+
 TASKS = {
     "create": partial(measure_task, task=create_more_logs, retains_commits=False),
     "add": partial(measure_task, task=add_three_nodes, node_count=9),
@@ -234,5 +261,6 @@ CASES: dict[str, Case] = {
     **{f"cluster-{name}": partial(measure, hot_log_rate=0) for name, measure in TASKS.items()},
     **{f"cluster-{name}-tournament": partial(measure, hot_log_rate=HOT_LOG_RATE)
        for name, measure in TASKS.items()},
+    "log-churn": measure_log_churn,
     "cluster-hot-log": partial(measure_task, task=start_tournament, hot_log_rate=0, retains_commits=False),
 }

@@ -30,7 +30,8 @@ void ReplicaLauncher::apply_catalog() {
       const std::pair move(log.log_id, log.move->target);
       const auto known = move_generations.find(move);
       const uint64_t generation = known != move_generations.end() ? known->second : catalog.generation;
-      if ((move_generations_[move] = generation) > replicated_generation_) continue;
+      move_generations_[move] = generation;
+      if (generation > replicated_generation_) continue;
     }
     if (const auto replica = replicas_.find(log.log_id); replica != replicas_.end()) {
       update_replica(replica->second, log, have_nodes_changed);

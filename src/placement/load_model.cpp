@@ -51,6 +51,15 @@ Duration select_quantile(std::vector<Duration> values, size_t divisor) {
   return *value;
 }
 
+/// Returns the nodes that only one of the lists has.
+std::vector<std::string> list_changed_nodes(std::vector<std::string> before, std::vector<std::string> after) {
+  std::ranges::sort(before);
+  std::ranges::sort(after);
+  std::vector<std::string> nodes;
+  std::ranges::set_symmetric_difference(before, after, std::back_inserter(nodes));
+  return nodes;
+}
+
 /// Returns true if an active node has far fewer replicas than another of its rack.
 bool has_nearly_empty_node(const Catalog& catalog) {
   std::map<std::string_view, size_t> replica_counts;
@@ -181,12 +190,8 @@ void LoadModel::record_catalog(const Catalog& catalog, TimePoint now) {
         entry != previous.end() ? std::move(entry->second) : LogHistory{replicas};
     if (history.replicas != replicas) {
       if (std::ranges::is_permutation(history.replicas, replicas)) history.role_time = role_time_ = now;
-      for (const auto* nodes : {&history.replicas, &replicas}) {
-        for (const std::string& node : *nodes) {
-          if (std::ranges::count(history.replicas, node) != std::ranges::count(replicas, node))
-            history.move_times[node] = now;
-        }
-      }
+      for (const std::string& node : list_changed_nodes(history.replicas, replicas))
+        history.move_times[node] = now;
       history.replicas = std::move(replicas);
     }
     if (log.move && log.move->reason == MoveReason::kBalance) join_time_ = now;

@@ -37,7 +37,9 @@ Result<void> change_catalog(World& world, const CatalogChange& change) {
   if (*catalog == *world.catalog) return {};
   ++catalog->generation;
   for (SimulatedLog& log : world.logs) {
-    if (!log.is_catalog_log() || log.entry == catalog->logs.at(log.entry.log_name)) continue;
+    log.is_deleted = log.is_catalog_log() && !catalog->logs.contains(log.entry.log_name);
+    if (!log.is_catalog_log() || log.is_deleted || log.entry == catalog->logs.at(log.entry.log_name))
+      continue;
     log.entry = catalog->logs.at(log.entry.log_name);
     world.trace("the catalog places {} on {}", log.entry.log_name, fmt::join(log.entry.replicas, ","));
   }

@@ -17,6 +17,7 @@ void require_catalog_log_convergence(Cluster& cluster) {
     });
   }
   for (const SimulatedLog& log : cluster.world.logs) {
+    if (log.is_deleted) continue;
     cluster.wait_until("convergence: a replica stays unsynchronized in " + log.entry.log_name, [&] {
       return std::ranges::all_of(log.entry.replicas, [&](const std::string& node) {
         const NodeStatus status = cluster.get_host(node).get_status(log);

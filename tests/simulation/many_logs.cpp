@@ -101,11 +101,13 @@ void require_finished_moves(Cluster& cluster) {
   // A spare with a slow disk never catches up under load.
   for (LogClients& clients : cluster.catalog_clients) clients.writer.set_load_enabled(false);
   cluster.wait_until("moves: a replica does not arrive, or remains on its source", [&] {
-    return std::ranges::all_of(cluster.world.logs, [&](const SimulatedLog& log) {
-      return !log.entry.move && std::ranges::all_of(cluster.hosts, [&](const NodeHost& host) {
-        return log.has_replica(host.get_node()) == (host.get_status(log).log_id != LogId{});
-      });
-    });
+    return cluster.world.catalog->tombstones.empty() &&
+           std::ranges::all_of(cluster.world.logs, [&](const SimulatedLog& log) {
+             return (log.is_deleted || !log.entry.move) &&
+                    std::ranges::all_of(cluster.hosts, [&](const NodeHost& host) {
+                      return log.has_replica(host.get_node()) == (host.get_status(log).log_id != LogId{});
+                    });
+           });
   });
 }
 
@@ -115,9 +117,22 @@ void run_move_phases(World& world) {
   Cluster cluster(world);
   for (uint64_t count = world.random.draw_integer(2, 4); count > 0; --count) add_log(cluster);
   FaultInjector injector(cluster);
+  const SimulatedLog* temporary_log = nullptr;
   for (uint64_t count = world.random.draw_integer(4, 12); count > 0; --count) {
     world.scheduler.run_for(world.random.draw_duration(20ms, 1500ms));
     toggle_random_drain(cluster);
+    // One log without clients at a time is created, may move, and is deleted.
+    if (count % 2 == 0) continue;
+    if (const SimulatedLog* log = std::exchange(temporary_log, nullptr)) {
+      require(change_catalog(world,
+                             [&](Catalog& catalog) {
+                               return delete_log(catalog, log->entry.log_name, log->entry.log_id);
+                             })
+                  .has_value(),
+              "log_name={} cannot be deleted", log->entry.log_name);
+    } else {
+      temporary_log = &create_catalog_log(world, draw_replicas(world), 2 * kMiB);
+    }
   }
   injector.heal();
   require_progress(cluster);

@@ -131,7 +131,7 @@ void VolumeDriver::delete_store(LogId log_id, NodeProperties properties, Complet
   SimulatedLog& log =
       *std::ranges::find(world_.logs, log_id, [](const SimulatedLog& other) { return other.entry.log_id; });
   const std::optional<ActiveEpoch>& active = world_.etcd.get_record(log.record_name).active;
-  require(active && active->find_member(name_) == nullptr,
+  require(log.is_deleted || (active && active->find_member(name_) == nullptr),
           "removal: node={} deletes its replica of log_name={}, which the active epoch needs", name_,
           log.entry.log_name);
   log.checker.record_deletion(name_);

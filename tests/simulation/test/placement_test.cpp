@@ -40,6 +40,20 @@ TEST(SimulatedPlacementTest, RolesLeaveBusyNodeOnlyOnceItsLogsAreSlow) {
   }
 }
 
+TEST(SimulatedPlacementTest, RestartsWithinReplacementDelayMoveNothing) {
+  CatalogCluster simulation(/*node_count=*/6, /*replacement_delay=*/3s);
+  World& world = simulation.world;
+  simulation.create_log({"n1", "n2", "n3"});
+  simulation.create_log({"n4", "n5", "n6"});
+  const uint64_t generation = world.catalog->generation;
+  for (NodeHost& host : simulation.cluster->hosts) {
+    host.cut_power(2500ms);
+    // Each restart meets the periodic tasks in another phase.
+    world.scheduler.run_for(4170ms);
+  }
+  EXPECT_EQ(world.catalog->generation, generation);
+}
+
 TEST(SimulatedPlacementTest, SourceDeletesReplicaAfterAbandonedReservation) {
   CatalogCluster simulation(/*node_count=*/4, /*replacement_delay=*/3600s);
   World& world = simulation.world;

@@ -125,6 +125,31 @@ TEST_F(ControllerTest, RestoresRedundancyBeforeDrainingAndBalancing) {
   EXPECT_NEAR(count_replicas("n10"), 150, 10);
 }
 
+TEST_F(ControllerTest, EmptyNodeTakesNoMoreThanItsShareDuringDrainAndLoss) {
+  create_logs(10, 600);
+  ASSERT_TRUE(add_node(catalog_, "n11", "r0", "host:11"));
+  ASSERT_TRUE(set_node_state(catalog_, "n4", NodeState::kDraining, {}));
+  plan();
+  finish_moves();
+  lose_node("n7");
+  EXPECT_THAT(plan(), testing::Each(ReplicaMove{"n7", "n11", MoveReason::kReplacement}));
+  converge();
+  for (const char* node : {"n1", "n10", "n11"}) EXPECT_NEAR(count_replicas(node), 200, 1) << node;
+}
+
+TEST_F(ControllerTest, LightLogsMoveBesideFewHeavyOnes) {
+  create_logs(4, 100);
+  ClusterLoad load;
+  for (uint64_t number = 1; number <= 20; ++number) load.logs[LogId{number}].bytes_per_second = 5e6;
+  ASSERT_TRUE(set_node_state(catalog_, "n1", NodeState::kDraining, {}));
+  plan_moves(catalog_, input_, load);
+  std::map<bool, size_t> move_counts;
+  for (const auto& [name, log] : catalog_.logs)
+    move_counts[load.logs.contains(log.log_id)] += log.move ? 1 : 0;
+  EXPECT_EQ(move_counts[true], kMaxHeavyMovesPerTarget);
+  EXPECT_EQ(move_counts[false], kMaxMovesPerTarget - kMaxHeavyMovesPerTarget);
+}
+
 TEST_F(ControllerTest, UnavailableLogsDoNotHoldUpOthers) {
   create_logs(6, 200);
   lose_node("n1");

@@ -101,7 +101,7 @@ class LoadBalancingTest : public testing::Test {
       max_work_ = std::max(max_work_, factor * work);
   }
 
-  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp,bugprone-random-generator-seed)
+  std::mt19937_64 random_{1};
   Catalog catalog_;
   LoadModel model_;
   TimePoint now_{1000s};
