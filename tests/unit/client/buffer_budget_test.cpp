@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
+#include "client/core/commit_chunk.h"
+
 #include <array>
 #include <future>
 
@@ -50,6 +54,18 @@ TEST(BufferBudgetTest, RejectsCommitLargerThanBudget) {
   const auto result = BufferBudget(kKiB).acquire_bytes(share, kKiB + 1, TimePoint::max());
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kTooLarge);
+}
+
+TEST(BufferBudgetTest, DefaultHoldsThePlatformLoadThroughAFailover) {
+  // One client has 250,000 commits/s on one log and 350,000/s on 100 others, and nothing is confirmed.
+  const auto pool = std::make_shared<BufferPool>(ClientOptions{}.max_buffered_bytes);
+  std::deque<BufferBudget> logs;
+  std::deque<BufferBudget::Share> shares(101);
+  for (size_t index = 0; index < shares.size(); ++index) logs.emplace_back(pool).add_writer();
+  for (size_t count = 0; count < 600'000 / 4; ++count) {
+    const size_t index = count % 12 < 5 ? 100 : count % 100;
+    ASSERT_TRUE(logs[index].acquire_bytes(shares[index], get_buffered_size(780), TimePoint{})) << count;
+  }
 }
 
 }  // namespace
