@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 /// With many logs, a wake-up for each message would cost more than checking its commits.
-constexpr Duration kMinRoundInterval = std::chrono::microseconds(500);
+constexpr Duration kMinRoundInterval = std::chrono::milliseconds(2);
 constexpr uint64_t kStripeCommitCount = 65'536;
 
 }  // namespace
