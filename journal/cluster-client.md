@@ -28,7 +28,7 @@ The writer, reader, lease and request sessions are unchanged, because a channel 
 - **A query is hedged, a change of the catalog is not.** A copy of `CreateLogs` that waits in a paused node could create a log again after its
   deletion. So a query first finds a node that answers, and the change goes only there.
 - **A log holds at most as much of the buffer as is free.** The rule for each writer alone let the 64 writers of a stalled log take 99.8% of it.
-- **The send interval grows by 30 µs for each busy socket**, to 360 µs with 12 nodes. It is also at least a sixteenth of the median log's latency, so that
+- **The send interval grows by 40 µs for each busy socket**, to 480 µs with 12 nodes. It began with 30 µs. It is also at least a sixteenth of the median log's latency, so that
   overloaded nodes get fewer and larger messages. The rule of 0.4, a mean over all confirmations, would let one overloaded log delay all others by up to 2 ms. The median rule itself is not measured yet: compare `--coalescing-interval 1ms` with the default.
 
 ## Failover
@@ -68,10 +68,65 @@ Sending from the generator's thread costs 0.35 cores more than leaving it to the
 With one log, each of the four generators submits an arrival after 0.05 ms at the median while 1,200,000/s are offered, and the nodes confirm
 930,000 to 1,030,000/s. The client is not that limit.
 
+## The client under the whole platform load
+
+Single runs of 6 s on an otherwise idle 32-core machine, with temporary counters in the client. Each of the four clients has 150,000 commits/s.
+
+**First series: the nodes were overloaded** (p50 18-34 ms), so the send interval followed their latency. Each client thread waited for a core about as long as it ran,
+with only 24 cores busy. Times are medians in ms.
+
+| Network threads | Who starts a send | Interval | Arrival to submission | Submission to socket | Cores of the clients |
+|---|---|---|---|---|---|
+| 1 | The generator sends | 1.33 | 0.91 | 1.73 | 5.1 |
+| 1 | A timer | 1.86 | 0.21 | 2.88 | 5.1 |
+| 2 | The generator wakes them | 1.56 | 1.12 | 1.32 | 5.5 |
+| 2 | A timer | 1.13 | 0.13 | 1.17 | 6.2 |
+| 1 | The generator sends, with a fixed interval | 0.95 | 0.64 | 0.88 | 5.4 |
+| 1 | A timer, with that interval | 0.88 | 0.13 | 1.32 | 5.8 |
+| 2 | A timer, with that interval | 0.83 | 0.12 | 0.86 | 6.5 |
+
+Sending from the caller adds no parallelism, because it holds the loop's lock: for 0.5-0.7 ms with 12 sockets, during which no confirmation is read. It also moves the state
+of every writer between two cores. With more than four busy sockets, `send_commits` now leaves the work to the network thread.
+
+**Second series: faster nodes** (p50 5.3-5.8 ms), one network thread that the generator wakes, and an interval of 40 µs for each socket.
+
+| Phase, ms | Half | 90% | 99% |
+|---|---|---|---|
+| Arrival to submission | 0.39 | | 1.1 |
+| Submission to socket | 0.52 | 1.0 | 2.05 |
+| The round that a confirmation finds running | 0.36 | 0.72 | 1.65 |
+
+| Thread of one client | Cores |
+|---|---|
+| Network thread of the writers | 0.79, over half of it in the kernel |
+| Generator | 0.22 |
+| Network thread of the readers | 0.2, and 0.4 with the hot log |
+| Verifier | 0.08, and 0.17 with the hot log |
+
+| Change | Gain |
+|---|---|
+| Prefetching of sessions, one frame and no `std::deque` for the channels, no observer in a writer's round, and no sends by the caller | 1.44, 1.52 to 1.32, 1.23 cores for one client on a busy machine. Not measured one by one. |
+| The verifier wakes every 2 ms instead of 0.5 | About 0.02 cores for each client |
+| `RoundPacer` on the client's thread | None: 5.77 against 5.71 cores. Not kept. |
+| No socket loops in the client | None. Not kept. |
+| An interval of 1 ms for 100 equally busy logs on three nodes | None in the nodes' CPU time. Their disks set that latency. |
+
+A second network thread used to double the sockets, because logs took the threads in turn. Logs with the same primary now share a thread, and the benchmark
+uses one thread for each 125,000 commits/s. With many sockets its generator submits three times in each interval, so that a timer's send finds the recent arrivals.
+
+## After a failover
+
+Six nodes, 250 logs and 82,500 commits/s on 8 cores of a busy machine. The hot log's primary was frozen, and in a second run killed. Nothing was refused. Times are in ms.
+
+| Phase | Hot log | Median of 41 logs |
+|---|---|---|
+| Activation to the channel on the new primary | 2.0, 1.9 | 4.3, 2.4 |
+| Opening the writers, which is one commit | 7.2, 7.1 | 6.1, 8.4 |
+| To the first confirmation | 7.0, 4.4 | 9.7, 8.9 |
+
+An idle writer moves only with its next commit. Commits cannot follow the open at once, because only its answer says which of them the log already has.
+
 ## What stands in the way
 
-- These runs precede the 5 ms feed of readers, which removes most wake-ups of the readers' threads. Measure again before changing anything.
-- A writer's thread wakes for each confirmation, up to 24,000 times per second with 12 nodes. Reading the sockets at most every 100 µs would need
-  support in `EventLoop`, and add about 50 µs of latency.
-- An open lease is not free. Leases with one timeout renew in the same round and the same write, but each still sends a message eight times per timeout,
-  and its primary needs ticks for `LeaseClock`. One renewal for a socket needs that clock in `Node`, and a message for an engine that has stalled.
+- A write to a socket costs about 18 µs on loopback, with the receiver's network stack and wake-up. Each client makes 20,000 per second, and as many reads.
+- 1,000 idle logs took 0.31 cores on 12 nodes without any client, mostly for heartbeats, and 0.41 with four clients. The probes of the readers' sockets, every 100 ms, are most of that difference.

@@ -222,7 +222,7 @@ class Client {
   /// It sends the submitted commits from the calling thread, which saves a hand-off to a network thread. It
   /// respects `coalescing_interval`, does not wait, and calls no callback. A commit that is submitted soon
   /// after one call, and is followed by no other, waits for up to nine such intervals. The call does nothing
-  /// in a client with more than four connections for writers.
+  /// in a client with more than four connections for writers, or one that is sending to more than four nodes.
   void send_commits();
 
   /// Returns the branch of every lsn that this client returns. It never changes: after a fork, the client's

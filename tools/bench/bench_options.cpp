@@ -22,6 +22,8 @@ constexpr Duration kMinTimelineInterval = std::chrono::milliseconds(10);
 constexpr double kRatePerThread = 300'000;
 /// A send costs about 10 us, so one thread would delay the commits of many connections.
 constexpr uint64_t kConnectionsPerNetworkThread = 10;
+/// A network thread that sends 150,000 commits/s to twelve nodes is 80% busy.
+constexpr double kManyLogRatePerThread = 125'000;
 constexpr double kChurnRatePerThread = 50;
 /// Each generator also has a network thread, and half of the cores are left to local nodes.
 constexpr uint64_t kCoresPerThread = 4;
@@ -51,8 +53,11 @@ uint64_t select_thread_count(const BenchOptions& options, uint64_t core_count) {
 
 Result<void> validate_log_options(const BenchOptions& options) {
   if (options.log_count == 0) {
-    if (options.hot_log_rate == 0 && options.client_count == 1 && options.part_count == 1) return {};
-    return make_error(ErrorCode::kInvalidArgument, "--hot-log-rate, --clients and --parts require --logs");
+    if (options.hot_log_rate == 0 && options.client_count == 1 && options.part_count == 1 &&
+        options.network_thread_count == 0)
+      return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--hot-log-rate, --clients, --parts and --network-threads require --logs");
   }
   if (options.connection_count != kDefaultConnectionCount || options.light_writer_share > 0 ||
       options.churn_rate > 0) {
@@ -97,6 +102,7 @@ Result<void> validate_bench_options(const BenchOptions& options) {
     RWAL_RETURN_IF_ERROR(
         check_range("--writers", options.writer_count, options.connection_count, kMaxConnectionCount));
   RWAL_RETURN_IF_ERROR(check_range("--threads", options.thread_count, 0, kMaxThreadCount));
+  RWAL_RETURN_IF_ERROR(check_range("--network-threads", options.network_thread_count, 0, kMaxThreadCount));
   RWAL_RETURN_IF_ERROR(check_range("--readers", options.reader_count, 0, kMaxThreadCount));
   RWAL_RETURN_IF_ERROR(check_range("--closed-loop", options.outstanding_count, 0, kMaxOutstandingCount));
   RWAL_RETURN_IF_ERROR(check_range("--light-writer-share", options.light_writer_share, 0, 0.5));
@@ -131,6 +137,16 @@ uint64_t select_threads_per_client(const BenchOptions& options, uint64_t core_co
       core_count / kCoresPerThread / options.client_count);
   return options.outstanding_count == 0 ? count
                                         : std::min(count, options.outstanding_count / options.client_count);
+}
+
+uint64_t select_network_thread_count(const BenchOptions& options, uint64_t core_count) {
+  if (options.network_thread_count != 0) return options.network_thread_count;
+  const uint64_t generator_count = select_threads_per_client(options, core_count);
+  if (options.log_count == 1) return generator_count;
+  const double rate_per_thread =
+      kManyLogRatePerThread * static_cast<double>(options.client_count * options.part_count);
+  return std::max(generator_count, derive_thread_count(options, rate_per_thread,
+                                                       core_count / kCoresPerThread / options.client_count));
 }
 
 std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t core_count) {

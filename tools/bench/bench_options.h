@@ -24,6 +24,7 @@ struct BenchOptions {
   uint64_t connection_count = kDefaultConnectionCount;
   uint64_t writer_count = 0;       ///< Of each log. Zero selects the default.
   uint64_t thread_count = 0;       ///< Zero derives it from the rate and the cores.
+  uint64_t network_thread_count = 0;  ///< For the writers of each client of `--logs`. Likewise.
   uint64_t reader_count = 0;       ///< Likewise.
   uint64_t outstanding_count = 0;  ///< If not zero, the load is a closed loop.
   bool is_round_robin = false;     ///< The writers take turns, instead of having Zipf weights.
@@ -43,6 +44,8 @@ Result<void> validate_bench_options(const BenchOptions& options);
 uint64_t select_reader_count(const BenchOptions& options, uint64_t core_count, double share = 1);
 /// Returns the number of generators in each client of `--logs`.
 uint64_t select_threads_per_client(const BenchOptions& options, uint64_t core_count);
+/// Returns the number of network threads for the writers of each client of `--logs`.
+uint64_t select_network_thread_count(const BenchOptions& options, uint64_t core_count);
 
 enum class GeneratorRole : uint8_t {
   kMain,

@@ -8,6 +8,7 @@ namespace rwal {
 namespace {
 
 constexpr Duration kOutcomePollInterval = std::chrono::microseconds(25);
+constexpr Duration kMaxBurstInterval = std::chrono::microseconds(200);
 
 }  // namespace
 
@@ -78,10 +79,14 @@ void LoadGenerator::run_open_loop() {
 }
 
 Duration LoadGenerator::send_commits(Duration burst_time) {
-  // A cluster's interval counts from the send. An earlier one would be left to its network thread.
-  const Duration next_time =
-      target_.cluster ? clock_.get_time() + target_.cluster->get_send_interval() - burst_interval_ / 2
-                      : burst_time + burst_interval_;
+  Duration next_time = burst_time + burst_interval_;
+  if (target_.cluster) {
+    // A cluster's interval counts from the send. An earlier one would be left to its network thread. That
+    // thread makes all sends to many nodes, and should find the recent arrivals whenever it does.
+    const Duration interval = target_.cluster->get_send_interval();
+    next_time = interval > kMaxBurstInterval ? burst_time + std::max(interval / 3, burst_interval_)
+                                             : clock_.get_time() + interval - burst_interval_ / 2;
+  }
   target_.logs.begin()->second.send_commits();
   return next_time;
 }

@@ -66,9 +66,10 @@ std::vector<LogPlan> plan_logs(const BenchOptions& options) {
 std::vector<GeneratorPlan> plan_log_generators(const BenchOptions& options, const std::vector<LogPlan>& logs,
                                                uint64_t core_count) {
   const size_t threads_per_client = select_threads_per_client(options, core_count);
-  std::vector<GeneratorPlan> plans(options.client_count * threads_per_client,
-                                   {.profile = add_hot_rate(options.profile, options.hot_log_rate),
-                                    .network_thread_count = threads_per_client});
+  std::vector<GeneratorPlan> plans(
+      options.client_count * threads_per_client,
+      {.profile = add_hot_rate(options.profile, options.hot_log_rate),
+       .network_thread_count = select_network_thread_count(options, core_count)});
   for (size_t index = 0; index < plans.size(); ++index)
     plans[index].client_index = index / threads_per_client;
   const uint64_t writer_count = options.writer_count != 0 ? options.writer_count : kDefaultLogWriterCount;

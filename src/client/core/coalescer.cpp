@@ -46,8 +46,12 @@ bool Coalescer::end_burst(TimePoint now) {
   if (!is_active_) return false;
   // Bursts at the rate of `min_interval` come as often slightly early as slightly late.
   if (now + options_.min_interval / 2 >= dispatch_time_.load()) return true;
-  if (is_postponed_.exchange(false)) options_.wake_owner();
+  cancel_postponement();
   return false;
+}
+
+void Coalescer::cancel_postponement() {
+  if (is_postponed_ && is_postponed_.exchange(false)) options_.wake_owner();
 }
 
 void Coalescer::cancel_dispatch(Source& source) {

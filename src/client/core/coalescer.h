@@ -38,6 +38,9 @@ class Coalescer {
   /// Thread-safe. Reports the end of a burst of submissions. Returns true if the caller should have the owner
   /// call `dispatch_for_caller`. Otherwise the commits pass at the end of the current interval.
   bool end_burst(TimePoint now);
+  /// Thread-safe. Makes the owner dispatch at the end of the current interval, also after
+  /// `dispatch_for_caller`.
+  void cancel_postponement();
   void cancel_dispatch(Source& source);
   void dispatch_if_due(TimePoint now);
   /// Also postpones the owner's own dispatch, which the next burst will probably make unnecessary.

@@ -92,13 +92,15 @@ void ClientThread::run_task(const std::function<void(ClientLoop&)>& task) {
 }
 
 void ClientThread::send_commits() noexcept {
-  if (!can_caller_send_ || !loop_->get_coalescer().end_burst(TimePoint::clock::now())) return;
+  if (!can_caller_send_) return;
+  Coalescer& coalescer = loop_->get_coalescer();
+  if (std::cmp_greater(coalescer.get_busy_socket_count(), kMaxCallerConnectionCount))
+    return coalescer.cancel_postponement();
+  if (!coalescer.end_burst(TimePoint::clock::now())) return;
   const CancellationBlocker cancellation_blocker;
   const SignalBlocker signal_blocker;  // A reconnection can start a thread, also after the task returns.
   thread_local const ThreadExitDetector kExitDetector;
-  const bool has_many_sockets =
-      std::cmp_greater(loop_->get_coalescer().get_busy_socket_count(), kMaxCallerConnectionCount);
-  if (has_many_sockets || is_network_thread || is_thread_exiting || !transport_->try_run_task([this] {
+  if (is_network_thread || is_thread_exiting || !transport_->try_run_task([this] {
         loop_->send_submissions(TimePoint::clock::now());
         request_wakeup();
       })) {
