@@ -22,12 +22,12 @@ struct BenchOptions {
   uint64_t part_number = 1;       ///< Of this process, from 1.
   double start_unix_seconds = 0;  ///< The load does not start before this time.
   uint64_t connection_count = kDefaultConnectionCount;
-  uint64_t writer_count = 0;       ///< Of each log. Zero selects the default.
-  uint64_t thread_count = 0;       ///< Zero derives it from the rate and the cores.
+  uint64_t writer_count = 0;          ///< Of each log. Zero selects the default.
+  uint64_t thread_count = 0;          ///< Zero derives it from the rate and the cores.
   uint64_t network_thread_count = 0;  ///< For the writers of each client of `--logs`. Likewise.
-  uint64_t reader_count = 0;       ///< Likewise.
-  uint64_t outstanding_count = 0;  ///< If not zero, the load is a closed loop.
-  bool is_round_robin = false;     ///< The writers take turns, instead of having Zipf weights.
+  uint64_t reader_count = 0;          ///< Likewise.
+  uint64_t outstanding_count = 0;     ///< If not zero, the load is a closed loop.
+  bool is_round_robin = false;        ///< The writers take turns, instead of having Zipf weights.
   double light_writer_share = 0;
   double churn_rate = 0;
   Duration checkpoint_interval = std::chrono::seconds(2);  ///< Zero holds the checkpoint.

@@ -2,12 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
+#include <future>
 
 #include "client/core/commit_chunk.h"
-
-#include <array>
-#include <future>
 
 namespace rwal {
 namespace {
