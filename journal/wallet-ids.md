@@ -22,3 +22,6 @@ reads the file safely. After it has written, or after damage to the set, every i
 
 **Changed tests.** The unit tests and the script variant that required a refusal of stray ids are gone, because no unused id is refused.
 `IdWindowTest` now fails at any such refusal.
+
+**A racy test.** `test_audit_checks_payouts_whose_receipts_have_expired` exceeded the window by 500 pages, all in its last group of requests. The wallet counts confirmed requests only at every 128th
+pending one, so on a busy machine none of them had been counted, and the retry got its original receipt, which is a right answer. The test now exceeds the window by one more group, and checks every balance.

@@ -38,11 +38,14 @@ def test_reused_and_distant_ids_affect_no_other_transaction(server):
 
 
 def test_audit_checks_payouts_whose_receipts_have_expired(deployment, server):
+    # The wallet counts a confirmed payout only at a later request, so the last group may expire nothing.
+    group_size = 1024
     payouts = [(TRANSACTION, 7, 1 + page * IDS_PER_PAGE, PAYOUT, 1)
-               for page in range(WINDOW_PAGE_COUNT + 500)]
+               for page in range(WINDOW_PAGE_COUNT + group_size + 500)]
     address = server.wait_for_state("active")
-    for start in range(0, len(payouts), 1024):
-        send_requests(address, *payouts[start:start + 1024])
+    for start in range(0, len(payouts), group_size):
+        group = payouts[start:start + group_size]
+        assert send_requests(address, *group) == list(range(start + 1, start + 1 + len(group)))
     assert send_requests(address, payouts[0])[0][0] == EXPIRED
     server.stop_process()
     server.start_process()
