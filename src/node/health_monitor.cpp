@@ -136,7 +136,15 @@ void HealthMonitor::handle_certificate_state() {
   }
 }
 
+void HealthMonitor::handle_shutdown_request() {
+  if (std::exchange(is_shutting_down_, true)) return;
+  for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
+    if (hosted->is_started()) handovers_.add_replica(id);
+  }
+}
+
 void HealthMonitor::advance() {
+  wake_paced_replicas();
   if (now_ < deadline_ && now_ < tick_time_ && !has_event_ && !detector_.has_suspect() &&
       !disk_condition_.is_stalled && (had_traffic_ || !detector_.has_traffic()))
     return;
@@ -339,14 +347,33 @@ void HealthMonitor::wake_affected_replicas() {
     PeerNode& peer = health_.peers.at(node);
     if (peer.is_suspected || peer.heartbeat.disk.is_stalled) peer.fault_time = now_;
     const Condition condition{peer.session_id, peer.is_suspected, DiskCondition(peer.heartbeat.disk)};
-    if (std::exchange(link.condition, condition) != condition) wake_replicas(node);
+    const Condition previous = std::exchange(link.condition, condition);
+    // A replica whose commits wait for the returning node has frequent ticks anyway.
+    if (previous != condition) wake_replicas(node, /*is_urgent=*/previous.session_id != 0);
   }
 }
 
-void HealthMonitor::wake_replicas(const std::string& node) {
+void HealthMonitor::wake_replicas(const std::string& node, bool is_urgent) {
   for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
-    if (hosted->is_started() && (node.empty() || hosted->get_replica().find_peer_address(node) != nullptr))
+    if (!hosted->is_started() || (!node.empty() && hosted->get_replica().find_peer_address(node) == nullptr))
+      continue;
+    if (is_urgent || id == kInitialReplicaId) {
       context_.replicas.request_tick(*hosted).handle_health_change();
+    } else {
+      reconnections_.add_replica(id);
+    }
+  }
+}
+
+void HealthMonitor::wake_paced_replicas() {
+  ReplicaTable& replicas = context_.replicas;
+  for (const ReplicaId id : reconnections_.take_due_replicas()) {
+    if (HostedReplica* hosted = replicas.find_replica(id))
+      replicas.request_tick(*hosted).handle_health_change();
+  }
+  for (const ReplicaId id : handovers_.take_due_replicas()) {
+    if (HostedReplica* hosted = replicas.find_replica(id))
+      replicas.wake_replica(*hosted).handle_shutdown_request();
   }
 }
 

@@ -4,6 +4,7 @@
 #include "node/failure_detector.h"
 #include "node/node_service.h"
 #include "node/overload_detector.h"
+#include "node/replica_pacer.h"
 #include "replica/failover/heartbeat_path.h"
 #include "replica/failover/reconnect_backoff.h"
 
@@ -20,9 +21,12 @@ class HealthMonitor final : public NodeService {
   void handle_disconnect(ConnectionId connection) override;
   void handle_catalog() override { tick_time_ = std::min(tick_time_, now_); }
   void handle_certificate_state() override;
-  void handle_shutdown_request() { is_shutting_down_ = true; }
+  /// Passes the request to the started replicas, a few at a time.
+  void handle_shutdown_request();
   void advance() override;
-  [[nodiscard]] TimePoint get_next_deadline() const override { return deadline_; }
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return std::min({deadline_, reconnections_.get_deadline(), handovers_.get_deadline()});
+  }
 
  private:
   struct DiskCondition {
@@ -73,8 +77,9 @@ class HealthMonitor final : public NodeService {
   [[nodiscard]] bool is_busy() const { return batches_per_tick_ >= 1; }
   void send_heartbeats();
   void wake_affected_replicas();
-  /// An empty `node` selects all replicas.
-  void wake_replicas(const std::string& node);
+  /// An empty `node` selects all replicas. Unless `is_urgent`, they wake one after another.
+  void wake_replicas(const std::string& node, bool is_urgent = true);
+  void wake_paced_replicas();
 
   const NodeContext& context_;
   const ReplicaOptions& options_;
@@ -90,6 +95,9 @@ class HealthMonitor final : public NodeService {
   uint64_t last_session_id_ = 0;
   bool is_shutting_down_ = false;
   bool has_started_reports_ = false;  ///< For the initial log.
+
+  ReplicaPacer reconnections_{now_, std::chrono::milliseconds(2)};
+  ReplicaPacer handovers_{now_, std::chrono::milliseconds(4)};
 
   TickMonitor ticks_;
   uint64_t tick_count_ = 0;

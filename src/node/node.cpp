@@ -110,9 +110,6 @@ void Node::handle_certificate_state(CertificateState state) {
 void Node::handle_shutdown_request() {
   launcher_.handle_shutdown_request();
   health_monitor_.handle_shutdown_request();
-  for (const auto& [id, hosted] : replicas_.get_replicas()) {
-    if (hosted->is_started()) replicas_.wake_replica(*hosted).handle_shutdown_request();
-  }
 }
 
 TimePoint Node::get_next_deadline() const {

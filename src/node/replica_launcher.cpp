@@ -67,6 +67,7 @@ void ReplicaLauncher::handle_replicated_generation(uint64_t generation) {
 void ReplicaLauncher::load_volume_contents() {
   const VolumeContents& contents = context_.environment.volume->get_initial_contents();
   for (const CatalogLog& log : contents.logs) stored_ids_.insert(log.log_id);
+  unopened_ids_ = stored_ids_;
   for (const auto& [key, value] : contents.properties) {
     if (!key.starts_with(kRemovedEpochPrefix)) continue;
     if (const Result<LogId> log_id = parse_log_id(key.substr(kRemovedEpochPrefix.size())))
@@ -126,8 +127,16 @@ void ReplicaLauncher::create_replica(const CatalogLog& log) {
   replicas_[log.log_id] = {id, log, options.nodes};
   stored_ids_.insert(log.log_id);
   if (!log.has_replica(context_.options.node)) unlisted_replicas_[log.log_id] = id;
-  HostedReplica& hosted = context_.replicas.add_replica(id, std::move(options), std::move(ports));
-  environment.volume->open_store(id, log, hosted.get_recovery_handler());
+  context_.replicas.add_replica(id, std::move(options), std::move(ports));
+  // Each replica that returns makes its peers connect, report and start streams.
+  if (unopened_ids_.erase(log.log_id) > 0) return reopenings_.add_replica(id);
+  open_store(id);
+}
+
+void ReplicaLauncher::open_store(ReplicaId id) {
+  HostedReplica& hosted = *context_.replicas.find_replica(id);
+  context_.environment.volume->open_store(id, replicas_.at(hosted.get_log_id()).log,
+                                          hosted.get_recovery_handler());
 }
 
 void ReplicaLauncher::update_replica(LaunchedReplica& replica, const CatalogLog& log,
@@ -247,6 +256,7 @@ void ReplicaLauncher::delete_store(const std::string& description, LogId log_id,
 }
 
 void ReplicaLauncher::advance() {
+  for (const ReplicaId id : reopenings_.take_due_replicas()) open_store(id);
   if (context_.now < retry_time_) return;
   retry_time_ = TimePoint::max();
   apply_catalog();

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "node/node_service.h"
+#include "node/replica_pacer.h"
 
 namespace rwal {
 
@@ -47,9 +48,11 @@ class ReplicaLauncher {
     return stored_ids_.contains(log_id) || suspended_ids_.contains(log_id) || find_foreign_address();
   }
 
-  /// Retries the stores that could not be opened.
+  /// Opens the stores that wait for their turn, and retries those that could not be opened.
   void advance();
-  [[nodiscard]] TimePoint get_next_deadline() const { return retry_time_; }
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return std::min(retry_time_, reopenings_.get_deadline());
+  }
   void add_problems(std::vector<Problem>& problems) const;
 
  private:
@@ -66,6 +69,7 @@ class ReplicaLauncher {
   [[nodiscard]] bool is_excluded(const CatalogLog& log) const;
   void delete_store(const std::string& description, LogId log_id, const std::string& removed_epoch);
   void create_replica(const CatalogLog& log);
+  void open_store(ReplicaId id);
   void update_replica(LaunchedReplica& replica, const CatalogLog& log, bool have_nodes_changed);
   void stop_replica(LogId log_id);
   [[nodiscard]] ReplicaOptions create_options(const CatalogLog& log);
@@ -86,6 +90,8 @@ class ReplicaLauncher {
   /// By log and target: the generation at which this node learned of that move.
   std::map<std::pair<LogId, std::string>, uint64_t> move_generations_;
   uint64_t replicated_generation_ = 0;
+  std::set<LogId> unopened_ids_;  ///< Those of `stored_ids_` at the start that have had no replica since.
+  ReplicaPacer reopenings_{context_.now, std::chrono::milliseconds(3)};
   TimePoint retry_time_ = TimePoint::max();
   bool has_volume_contents_ = false;
   bool is_shutting_down_ = false;

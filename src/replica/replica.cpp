@@ -35,7 +35,7 @@ struct Replica::Components : ReplicaComponents {
     if (replicator.is_primary()) {
       Sequencer& sequencer = primary.find_services()->sequencer;
       sequencer.set_pair_latency(policy.get_base_latency());
-      sequencer.set_backlog_rate(policy.get_backlog_rate());
+      sequencer.set_recent_load(policy.get_recent_rate(), policy.is_draining_backlog());
       archiver.request_recycling_check(sequencer.find_requested_trim().batch_index);
       // A refused record is selected again.
       if (const auto record = archiver.get_coordinator().select_record(sequencer.get_tail_state()))

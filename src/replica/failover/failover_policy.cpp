@@ -16,6 +16,10 @@ constexpr Duration kSaturatedLinkDelay = std::chrono::seconds(30);
 /// No role returns for this long after a suspicion, a stall or a congestion. Recurring stalls are evident by
 /// then.
 constexpr Duration kRecoveryDuration = std::chrono::seconds(5);
+/// Loaded links of shared networks queue for this long, and an idle alternative always looks better.
+constexpr Duration kMaxShortQueueDelay = std::chrono::milliseconds(30);
+constexpr Duration kWarmUpDuration = std::chrono::seconds(10);
+constexpr Duration kDoubtfulSymptomDelay = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -24,7 +28,10 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   const Role role = self.state.role;
   can_exit_ = shutdown_deadline_ && (now_ >= *shutdown_deadline_ || !is_handover_pending(view));
   if (role == Role::kStarting) return;
-  if (!start_time_) start_time_ = now_;
+  if (!start_time_) {
+    start_time_ = now_;
+    has_restarted_ = self.state.log.end != LogPosition{};
+  }
   if (now_ >= switchover_deadline_ || (role != Role::kPrimary && role != Role::kCandidate)) {
     switchover_target_.clear();
     restores_preferred_pair_ = false;
@@ -48,6 +55,10 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
       symptom.extra_delay += kSaturatedLinkDelay;
   }
   if (members) record_trial(*members, symptoms);
+  for (Symptom& symptom : symptoms) {
+    if (members && is_symptom_doubtful(symptom.kind, *members))
+      symptom.extra_delay = std::max(symptom.extra_delay, kDoubtfulSymptomDelay);
+  }
   backoff_.record_symptoms(membership_.active, symptoms);
   evaluate_link_change(view);
   plan_.reset();
@@ -97,6 +108,15 @@ std::vector<Symptom> FailoverPolicy::list_symptoms(const ClusterView& view) cons
     diagnosis.check_succession(now_ - start_time_.value());
   }
   return diagnosis.take_symptoms();
+}
+
+bool FailoverPolicy::is_symptom_doubtful(SymptomKind kind, NodePair members) const {
+  // Recovery, catch-ups and the growth of the volume load the disks and links after a restart.
+  const bool is_warming_up = has_restarted_ && now_ - start_time_.value() < kWarmUpDuration;
+  if (kind != SymptomKind::kSlowLink) return kind == SymptomKind::kSlowDisk && is_warming_up;
+  const Duration delay = get_link_delay(*members.primary, *members.standby);
+  // The minimum round trip does not depend on the load.
+  return delay > 2 * members.get_link().round_trip && (is_warming_up || delay < kMaxShortQueueDelay);
 }
 
 void FailoverPolicy::apply_remedy(const ClusterView& view, const Symptom& symptom, NodePair pair) {

@@ -44,8 +44,12 @@ class FailoverPolicy {
   }
   /// Returns the latency that the members' flushes and their round trip cause without any queue.
   [[nodiscard]] Duration get_base_latency() const { return base_latency_; }
-  /// Returns the log's rate before the last epoch change while its backlog may remain, and otherwise zero.
-  [[nodiscard]] double get_backlog_rate() const { return now_ < backlog_end_time_ ? backlog_rate_ : 0; }
+  /// Returns true while commits that have waited for the last epoch change may remain.
+  [[nodiscard]] bool is_draining_backlog() const { return backlog_rate_ > 0 && now_ < backlog_end_time_; }
+  /// In bytes per second. A failure lowers the measured rate, but not the load.
+  [[nodiscard]] double get_recent_rate() const {
+    return std::max(throughput_.get_rate(), is_draining_backlog() ? backlog_rate_ : 0);
+  }
   /// Reports the symptoms of members that no other part does.
   void add_problems(std::vector<Problem>& problems) const;
   /// Returns true if no time can change the decision, so that it needs no tick.
@@ -57,6 +61,8 @@ class FailoverPolicy {
 
  private:
   [[nodiscard]] std::vector<Symptom> list_symptoms(const ClusterView& view) const;
+  /// Returns true if a passing load is as likely a cause as a fault.
+  [[nodiscard]] bool is_symptom_doubtful(SymptomKind kind, NodePair members) const;
   void apply_remedy(const ClusterView& view, const Symptom& symptom, NodePair pair);
   void update_acknowledgment_time(const ClusterView& view);
   /// Reports a symptom that only a trial of another pair can confirm.
@@ -82,6 +88,7 @@ class FailoverPolicy {
   TimePoint backlog_end_time_;
 
   std::optional<TimePoint> start_time_;
+  bool has_restarted_ = false;  ///< The replica had a log at `start_time_`.
   uint64_t timeout_count_ = 0;
   BatchIndex commit_batch_index_;
   /// Since when this primary has waited for its standby to acknowledge the batch after `commit_batch_index_`.

@@ -36,14 +36,14 @@ class AdmissionWindow {
   /// `latency` is what the members' flushes and their round trip take. The window may cover that much.
   void set_pair_latency(Duration latency) { max_base_latency_ = kMaxUnexplainedLatency + latency; }
 
-  /// `bytes_per_second` is the log's rate before a recent epoch change, and otherwise zero. The delays after
-  /// a change are those of the change and of other logs, so a smaller window would only lengthen the backlog.
-  void set_backlog_rate(double bytes_per_second) {
-    backlog_bytes_ =
-        std::min(static_cast<uint64_t>(bytes_per_second * to_seconds(kBacklogQueueTime)), max_bytes_);
+  /// For a log on shared nodes. The window then covers that rate through a delay that other logs cause, such
+  /// as by their epoch changes. A smaller one would not shorten that delay, and would add a backlog to it.
+  void set_recent_rate(double bytes_per_second) {
+    rate_bytes_ =
+        std::min(static_cast<uint64_t>(bytes_per_second * to_seconds(kSharedQueueTime)), max_bytes_);
   }
 
-  [[nodiscard]] uint64_t get_bytes() const { return std::max(bytes_, backlog_bytes_); }
+  [[nodiscard]] uint64_t get_bytes() const { return std::max(bytes_, rate_bytes_); }
 
   /// Returns zero until a queue has drained too slowly, because smaller ones do not show the bandwidth.
   [[nodiscard]] Duration estimate_drain_time(uint64_t byte_count) const {
@@ -54,7 +54,7 @@ class AdmissionWindow {
 
  private:
   static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(20);
-  static constexpr Duration kBacklogQueueTime = std::chrono::milliseconds(60);
+  static constexpr Duration kSharedQueueTime = std::chrono::milliseconds(60);
   /// A longer drain of the smallest window shows a lack of bandwidth, unless the pair's latency explains it.
   static constexpr Duration kMaxUnexplainedLatency = std::chrono::milliseconds(100);
   static constexpr Duration kMinLatency = std::chrono::microseconds(1);
@@ -66,7 +66,7 @@ class AdmissionWindow {
   const uint64_t max_bytes_;
   const uint64_t min_bytes_;
   uint64_t bytes_;
-  uint64_t backlog_bytes_ = 0;
+  uint64_t rate_bytes_ = 0;
   /// The latency without queueing. A disk or network with a long latency needs a larger window.
   Duration base_latency_{};
   Duration max_base_latency_ = kMaxUnexplainedLatency;

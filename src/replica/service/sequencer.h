@@ -78,11 +78,11 @@ class Sequencer {
     return window_.estimate_drain_time(log_.get_uncommitted_bytes() + builder_.size());
   }
   void set_pair_latency(Duration latency) { window_.set_pair_latency(latency); }
-  /// See `AdmissionWindow::set_backlog_rate`.
-  void set_backlog_rate(double bytes_per_second) {
-    is_draining_backlog_ = bytes_per_second > 0;
+  /// `is_draining_backlog` means that the queued commits are those of a recent epoch change.
+  void set_recent_load(double bytes_per_second, bool is_draining_backlog) {
+    is_draining_backlog_ = is_draining_backlog;
     // A flush of the initial log has no bound, so the oldest commits would wait for the whole window.
-    if (options_.shares_connections) window_.set_backlog_rate(bytes_per_second);
+    if (options_.shares_connections) window_.set_recent_rate(bytes_per_second);
   }
   [[nodiscard]] bool is_draining_backlog() const { return is_draining_backlog_; }
   [[nodiscard]] uint64_t get_window_bytes() const { return window_.get_bytes(); }

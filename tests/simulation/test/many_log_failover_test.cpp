@@ -133,6 +133,16 @@ TEST_F(ManyLogFailoverTest, RestartOfEveryNodeInTurn) {
   EXPECT_LT(take_max_latency(), 25ms);
 }
 
+TEST_F(ManyLogFailoverTest, ShutdownHandsOverAFewLogsAtATime) {
+  const size_t role_count = count_roles(host_);
+  host_.request_shutdown(5s);
+  while (count_roles(host_) > 0) {
+    const uint64_t change_count = get_change_count();
+    world_.scheduler.run_for(10ms);
+    ASSERT_LE(get_change_count() - change_count, role_count / 2);
+  }
+}
+
 TEST_F(ManyLogFailoverTest, LossOfARackDuringAnElectionOfEtcd) {
   const size_t role_count = count_logs([&](const ActiveEpoch& active) {
     const std::map<std::string, std::string>& racks = world_.scenario.racks;

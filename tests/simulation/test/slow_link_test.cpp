@@ -82,6 +82,14 @@ TEST(SlowNetworkTest, MemberWithExtraDelayIsReplacedAlthoughAllRoundTripsAreLong
   }
 }
 
+TEST(SlowNetworkTest, ShortQueueChangesNoEpoch) {
+  HealthyCluster simulation(1, /*commit_interval=*/40ms, 3, kRecordBytes, kLogBudget);
+  // Each commit takes 14 ms on this link, and a heartbeat seldom waits.
+  set_link_fault(simulation, simulation.get_host(Role::kStandby), {.bytes_per_second = 500'000});
+  simulation.world.scheduler.run_for(10s);
+  EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
+}
+
 TEST(SlowNetworkTest, StandbyStaysWhileTheSpareHasNotReceivedTheProbe) {
   HealthyCluster simulation(1, kCommitInterval, 3, kRecordBytes, kLogBudget);
   const size_t primary_index = simulation.get_host(Role::kPrimary).get_index();

@@ -161,6 +161,13 @@ TEST(AdmissionWindowTest, CoversTwoFlushesOfAnyMeasuredLength) {
   }
 }
 
+TEST(AdmissionWindowTest, CoversTheRecentRateOfASharedLogThroughADelay) {
+  AdmissionWindow window(4 * kGiB);
+  window.set_recent_rate(200e6);
+  for (int count = 0; count < 3; ++count) window.record_drain(kMiB, milliseconds(50));
+  EXPECT_GE(window.get_bytes(), 10'000'000U);
+}
+
 TEST(AdmissionWindowTest, GrowsForAHighLatencyDisk) {
   for (const int latency_ms : {21, 40})
     EXPECT_GT(saturate_window(milliseconds(latency_ms), 1000e6).second, 300e6);

@@ -158,6 +158,12 @@ TEST_F(FailoverPolicyTest, StandbyWithRecurringStallsIsReplaced) {
   EXPECT_EQ(run_until_replaced({.is_responsive = true, .recurring_stall = 150ms}), 250ms);
 }
 
+TEST_F(FailoverPolicyTest, SlowDiskDoesNotCountJustAfterARestart) {
+  own_log_.end = state_.end;
+  own_log_.commit_batch_index = state_.end.batch_index;
+  EXPECT_EQ(run_until_replaced({.flush_latency = 20ms}), 10s);
+}
+
 TEST_F(FailoverPolicyTest, RestoresThePreferredPairOnlyAfterItsDiskHasRecovered) {
   membership_.active->standbys = {{"n3", 1}};
   own_disk_ = {.is_responsive = true};
