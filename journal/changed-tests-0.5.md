@@ -6,7 +6,7 @@ and no test file was deleted. Renames, added assertions and the change from form
 | Test | Change | Verdict |
 |---|---|---|
 | Scripted simulator scenarios | Their writers did not connect to the standby, unlike production writers. | Restored, see below. |
-| `TrialBackoffTest`, now `SymptomBackoffTest` | It sampled 38 periods of congestion instead of 257. It requires four changes only for periods above 1,100 s, and not for all. | The 257 periods below 30 minutes are restored, and pass. **Weaker** for short periods: the new delay counts from the onset of a congestion, so after a few changes one that recurs within 10 minutes and lasts under 500 s causes no more. |
+| `TrialBackoffTest`, now `SymptomBackoffTest` | It sampled 38 periods of congestion instead of 257. It requires four changes only for periods above 1,100 s, and not for all. | The 257 periods below 30 minutes are restored, and pass. It was weaker for short periods. The delay now counts from the last change, and the test again requires four changes for every period. |
 | `client/python-signal-drops-commit` | The loop with `next(reader)` is gone, and known-43 is no longer open. | **Weaker.** That loop can still drop a commit at a signal. `docs/clients.md` now advises against it. |
 | `ScatteredIdsExpireNoIdOfCounter` | 100,000 ids instead of 200,000. | **Weaker** by design: the window now holds the last 131,073 pages, so enough scattered ids expire the counter's receipts. |
 | `IdWindowTest` | Each id is repeated at once, and not after up to 1,000 others. The window has 64 pages. | **Weaker** for the lifetime of a receipt. Stricter otherwise: no unused id may be refused. |

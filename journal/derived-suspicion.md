@@ -13,10 +13,13 @@ Detection was about 90% of the gap after a frozen node or a stalled disk, becaus
 |---|---|
 | A delay is the time beyond the interval that the previous heartbeat announced. | Idle nodes send every 50 ms and busy ones every 10 ms, and both give samples. |
 | The peak decays with a half-life of 2 s. | A window forgets at once, just when a periodic pause may return. |
-| It starts at `failure_timeout`. | Nothing is known yet, and a start is noisy. |
+| It starts at `failure_timeout`. | Nothing is known yet, and a start is noisy. It is below 125 ms after 2 s. |
 | The minimum is 36 ms. | A first pause of 30 ms on a quiet host has no earlier sample, and must not count. |
+| The minimum for a disk is 21 ms. | The node knows its own pauses, so it need not allow for them. With 36 ms, one log's slowest commit took 71 ms against a bound of 60. |
+| A node follows half of its peers at once. | See below. |
+| Without a witness, it waits 1.5 times as long. | With twice, the loss of one peer took 82 ms to detect, and 111 ms in all. |
 | The lateness of the node's own timers is a sample too. | On a shared host it predicts the others' pauses, and an overloaded node becomes slower to suspect. |
-| Only a node that has stored a commit within 1 s suspects early. | An idle cluster gains nothing. The first commit after a freeze of an idle cluster can therefore wait for `failure_timeout`. |
+| A node without a commit in the last second waits at least half of `failure_timeout`. | It first waited for all of it. But the frozen primary may hold a commit that no other node knows of, which then took over 250 ms. |
 | A suspicion closes no connection. | A false alarm ends with the next message. |
 | A false alarm doubles the half-life. | Doubling the timeout would be forgotten as quickly as the delay itself. |
 
@@ -26,6 +29,10 @@ Detection was about 90% of the gap after a frozen node or a stalled disk, becaus
   the others for a probe, and declares a stall only if half of them have completed a flush since. It waits another half timeout, because such disks do not resume at the same instant.
 - **A node that only sends.** With its input cut, it sees most peers silent and does nothing, while they keep hearing it. In the simulator the slowest commit took 215 ms. It now reports `is_isolated`, which
   the others count as silence, and the test's bound of 100 ms holds. The flag must depend only on real silence, or nodes that have paused together would keep each other isolated.
+- **A survivor with a long timeout.** A failover needs both survivors to suspect the node, so the slower one decides. A node that had restarted or been frozen 2 s earlier still waited
+  for most of `failure_timeout`, and commits took 229 and 251 ms in the simulator. Heartbeats now list the suspected nodes, and both cases take under 70 ms.
+- **A pause is no stall.** Pauses of 25-30 ms lengthened the pending flush, and three of them moved all logs of a node for "a disk that stalls repeatedly". The lateness of the node's timer is now subtracted.
+- **Two flush groups.** After a stall of all disks, a short flush of the initial log could end first and take the weight of the whole stall. That disk then looked healthy, and 12 logs moved.
 
 The constants were chosen from the targets, and not tuned. `tests/simulation/test/suspicion_test.cpp` has each case. With the default settings the slowest commit there is below 70 ms for a frozen member,
 below 60 ms for a stalled disk, and below 100 ms for each kind of partition. Twenty pauses of 30 ms change no epoch, and eight pauses of 80 ms change one.

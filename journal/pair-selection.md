@@ -17,7 +17,7 @@ To tell which member had a slow link, the primary withheld a spare's batches and
 
 The most severe symptom that has a remedy and is due starts the change. Each node keeps the backoff from its own observations, so the heartbeat no longer carries a trial.
 
-It is not shorter. These files and the view have 1,365 lines against 1,148. That includes new features: the placement, the return to the preferred pair, pauses and overload.
+It is not shorter. These files and the view had 1,365 lines against 1,148, and have about 1,650 with the judgment of saturated links. That includes new features: the placement, the return to the preferred pair, pauses and overload.
 One cost function could not replace the table. The existing tests fix a different requirement and delay for a stall, a lack of space and a shutdown, and each had its reason in a bug.
 
 ## Links without a probe
@@ -39,6 +39,28 @@ The logs of a node see one slow link together. Their delays differ by up to 3 s,
 
 The last change has a cost. A node of the platform is usually that busy, so a lack of bandwidth is found only once it has lowered the load. Delay and packet loss are still found.
 A node whose flush thread gets no core still looks like a disk that stalls repeatedly: at a load average of 77, one node lost its 175 roles for that.
+
+## Overload must not change epochs
+
+Six nodes with 3,000 logs on three cores, offered 200,000 commits/s for 15 s. One run each, on a busy machine.
+
+| Timeouts of streams and epoch changes | Epoch changes | Streams reconnected | Confirmed per second |
+|---|---|---|---|
+| Fixed | 485 | 2,829 | 27,000 |
+| 16 times as long while the link's measured delay is over 50 ms | 502 | 1,869 | 22,000 |
+| The same while acknowledgments of other logs arrive | 3,853 | 4,104 | 11,000 |
+| The same while a node is overloaded and TCP acknowledges the socket | 8 | 0 | 45,000 |
+
+A stream that waits behind other logs timed out, and its reconnection sent the batches again. A synchronization timed out, and left its log fenced for another attempt.
+Both guesses in the middle need acknowledgments, and many simultaneous epoch changes delay exactly those. Even the creation of the logs had 1,200 such timeouts.
+TCP's acknowledgments do not depend on the peer's handler, and still show a dead socket. The run left 220,000 outcomes unknown, because the windows of 3,000 logs add up to more than a timeout.
+
+## Slowness that the load explains
+
+On separate machines, a queue of 7.8 ms moved 85 logs 7 s after a restart, and the growth of a volume counted as a slow disk. A queue below 30 ms, and any queue or slow disk in the first 10 s
+after a restart, must now last for 30 s. A longer delay for all symptoms would have kept commits on a link with real loss for that long. This has not run on separate machines yet.
+
+The backoff for links counts from the last change again, as in 0.4. Counted from the onset, a congestion that recurred soon and was short never caused another trial.
 
 ## Faults of 0.4
 

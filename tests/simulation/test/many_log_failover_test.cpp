@@ -181,6 +181,8 @@ TEST_F(ManyLogFailoverTest, PausesOf30MillisecondsChangeNoEpoch) {
 
 TEST_F(ManyLogFailoverTest, LogsLeaveADiskWithShortStallsWithinThreeSeconds) {
   const size_t role_count = count_roles(host_);
+  // A disk without a pending flush shows only the rest of a stall.
+  const SteadyWriter busy_writer(world_, /*interval=*/5ms, /*record_bytes=*/100, logs_.front());
   // Each pause lengthens the stall timeout beyond the stall that follows.
   for (int second = 0; second < 6; ++second) {
     host_.pause_process(25ms);
