@@ -30,6 +30,9 @@ Both sides then use the periodic requests as before. A lease decides only when a
 `TakeoverTest` and `DiscoveryTest` now also run on a catalog log, with the same limits. `StandingLeaseTest` requires that a log with a holder, two watchers
 and a discovery client has no message and no timer.
 
+`benchmarks/run idle-engines` has one active engine on each of 100 logs. In two runs on 8 cores of a busy machine, three nodes took 0.08 and 0.05 cores
+without engines, 0.12 and 0.10 with them, and 0.29 and 0.45 with leases of 300 ms, which do not stand. The profile of the standing case shows only the rounds for the links.
+
 ## What remains
 
 The client's threads still wake: each engine has a lease thread (22 ms) and a checkpoint thread (50 ms), and `follow_log` polls every 5 ms.
