@@ -14,6 +14,7 @@ HostedReplica& ReplicaTable::add_replica(ReplicaId id, ReplicaOptions options, R
       *(replicas_[id] = std::make_unique<HostedReplica>(id, std::move(options), std::move(ports), *this,
                                                         connections_, environment_.observer));
   id_index_[id] = &hosted;
+  load_.set_replica_count(std::ssize(replicas_));
   name_index_[hosted.get_log_name()] = &hosted;
   return hosted;
 }
@@ -29,6 +30,7 @@ void ReplicaTable::remove_replica(ReplicaId id) {
   HostedReplica* hosted = entry.mapped().get();
   connections_.close_connections(*hosted);
   id_index_.erase(id);
+  load_.set_replica_count(std::ssize(replicas_));
   if (find_by_name(hosted->get_log_name()) == hosted) name_index_.erase(hosted->get_log_name());
   std::erase(ready_replicas_, hosted);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replica/log/node_load.h"
 #include "replica/log/replica_options.h"
 
 namespace rwal {
@@ -50,7 +51,8 @@ class TickSchedule {
       return control_time_ + options_.get_tick_interval();
     // A random phase spreads the ticks of the replicas that one failure has woken together.
     const Duration period = options_.get_report_interval();
-    const Duration phase(options_.random_seed % static_cast<uint64_t>(period.count()));
+    Duration phase(options_.random_seed % static_cast<uint64_t>(period.count()));
+    if (options_.node_load != nullptr) phase = options_.node_load->align_phase(phase, period);
     return control_time_ + period - (control_time_.time_since_epoch() + phase) % period;
   }
 

@@ -20,6 +20,15 @@ class NodeLoad {
     if (std::exchange(period_end, period_end_) != period_end_) ++count_;
   }
 
+  void set_replica_count(int64_t count) { replica_count_ = count; }
+
+  /// Rounds the `phase` of a replica's periodic work down, so that a few replicas do it in the same round.
+  /// They then share the misses of the instruction cache, and the writes to the sockets.
+  [[nodiscard]] Duration align_phase(Duration phase, Duration period) const {
+    if (replica_count_ < kMinReplicaCount) return phase;
+    return phase - phase % std::max(period * kReplicasPerPhase / replica_count_, Duration(1));
+  }
+
   [[nodiscard]] int64_t get_active_count() const { return previous_count_; }
 
   /// Returns for how long a log collects batches for its spare and that spare's readers. On a node with many
@@ -32,12 +41,14 @@ class NodeLoad {
  private:
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
   static constexpr int64_t kMinReplicaCount = 32;
+  static constexpr int64_t kReplicasPerPhase = 8;
   static constexpr Duration kIntervalPerReplica = std::chrono::microseconds(160);
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(30);
 
   TimePoint period_end_;
   int64_t count_ = 0;
   int64_t previous_count_ = 0;
+  int64_t replica_count_ = 0;
 };
 
 }  // namespace rwal

@@ -61,6 +61,37 @@ TEST_F(OutboundStreamTest, AFollowerLagsUntilItHasWhatWasCommittedAtTheStart) {
   EXPECT_FALSE(later_stream.is_lagging());
 }
 
+TEST_F(OutboundStreamTest, NeedsAdvanceOnlyForNewsBeyondDurableBatches) {
+  const Batch batch = create_sample_log().front();
+  node.log.append_batch(batch);
+  OutboundStream standby(node.options, node.now, node.network, node.observer, node.retention, last_stream_id,
+                         node.log, node.loader, {.connection = 2, .standby_incarnation = 1});
+  ASSERT_TRUE(standby.handle_started({.incarnation = 1}));
+  StreamAck ack{.epoch = batch.get_header().epoch};
+  const auto acknowledge_and_send = [&] {
+    EXPECT_TRUE(standby.handle_ack(ack));
+    const bool needs_advance = standby.needs_advance();
+    standby.send_batches(/*barrier=*/0, /*needs_standby=*/false);
+    return needs_advance;
+  };
+  EXPECT_TRUE(acknowledge_and_send());
+  EXPECT_TRUE(acknowledge_and_send()) << "the batch waits for space";
+  ack.space.writable_bytes = kMiB;
+  EXPECT_TRUE(acknowledge_and_send());
+  ack.durable_end = batch.get_end();
+  EXPECT_FALSE(acknowledge_and_send());
+  ack.barrier = 1;
+  EXPECT_TRUE(acknowledge_and_send());
+  ack.space.requested_trim = batch.get_end();
+  EXPECT_TRUE(acknowledge_and_send());
+  EXPECT_FALSE(acknowledge_and_send());
+}
+
+TEST_F(OutboundStreamTest, SpareWithoutIncarnationIsNoStandby) {
+  ASSERT_TRUE(stream.handle_started({.incarnation = 0}));
+  EXPECT_FALSE(stream.is_standby());
+}
+
 /// Each message adds one unacknowledged byte to its connection.
 struct QueueingNetwork : NullEnvironment {
   void send_with_priority(ConnectionId connection, const Message& /*message*/,

@@ -1,0 +1,23 @@
+#include "replica/log/node_load.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace rwal {
+namespace {
+
+TEST(NodeLoadTest, ManyReplicasSharePhasesInGroupsOfEight) {
+  constexpr Duration kPeriod = std::chrono::milliseconds(500);
+  for (const auto& [replica_count, phase_count] : {std::pair(10, 500U), {200, 25U}, {2000, 250U}}) {
+    NodeLoad load;
+    load.set_replica_count(replica_count);
+    std::set<Duration> phases;
+    for (Duration phase{}; phase < kPeriod; phase += std::chrono::milliseconds(1))
+      phases.insert(load.align_phase(phase, kPeriod));
+    EXPECT_EQ(phases.size(), phase_count);
+  }
+}
+
+}  // namespace
+}  // namespace rwal
