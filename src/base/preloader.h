@@ -14,11 +14,11 @@ namespace rwal {
 inline constexpr size_t kPreloadedEventCount = 8;
 
 /// Brings the memory that several events will use into the CPU cache, with overlapping misses. Handling the
-/// events would wait for each miss in turn, which takes 20 times as long. See journal/handler-cost.md.
+/// events would wait for each miss in turn, which takes 15 times as long. See journal/cache-misses.md.
 ///
 /// It traverses the objects breadth first: a *step* loads some lines, and defers the code that reads pointers
 /// from them. Steps have no side effects, so an omission only costs time. All addresses must be valid until
-/// `run_steps` returns, because they are read: processors discard most of a burst of prefetch instructions.
+/// `run_steps` returns, because they are read: a burst of prefetch instructions is unreliable.
 class Preloader {
  public:
   static constexpr size_t kLineBytes = 64;
@@ -94,7 +94,8 @@ class Preloader {
   template <typename Object>
   static void load_object(const Object& object) {
     // NOLINTNEXTLINE(bugprone-sizeof-expression,misc-redundant-expression): any type, also a pointer.
-    load_bytes(std::addressof(object), sizeof(Object) <= alignof(Object) ? 1 : sizeof(Object));
+    load_bytes(static_cast<const void*>(std::addressof(object)),
+               sizeof(Object) <= alignof(Object) ? 1 : sizeof(Object));
   }
 
   std::vector<Step> steps_;
