@@ -11,15 +11,14 @@ namespace {
 constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 /// A queue that outlasts an epoch change by this much is an overload.
 constexpr Duration kBacklogDuration = std::chrono::seconds(1);
-/// Most peaks of load end within this time, and the next pair would probably be saturated too.
-constexpr Duration kSaturatedLinkDelay = std::chrono::seconds(30);
+/// Most peaks of load end within this time, and the next pair would probably suffer from them too.
+constexpr Duration kDoubtfulSymptomDelay = std::chrono::seconds(30);
 /// No role returns for this long after a suspicion, a stall or a congestion. Recurring stalls are evident by
 /// then.
 constexpr Duration kRecoveryDuration = std::chrono::seconds(5);
 /// Loaded links of shared networks queue for this long, and an idle alternative always looks better.
 constexpr Duration kMaxShortQueueDelay = std::chrono::milliseconds(30);
 constexpr Duration kWarmUpDuration = std::chrono::seconds(10);
-constexpr Duration kDoubtfulSymptomDelay = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -28,19 +27,11 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   const Role role = self.state.role;
   can_exit_ = shutdown_deadline_ && (now_ >= *shutdown_deadline_ || !is_handover_pending(view));
   if (role == Role::kStarting) return;
-  if (!start_time_) {
-    start_time_ = now_;
-    has_restarted_ = self.state.log.end != LogPosition{};
-  }
+  record_progress(self);
   if (now_ >= switchover_deadline_ || (role != Role::kPrimary && role != Role::kCandidate)) {
     switchover_target_.clear();
     restores_preferred_pair_ = false;
   }
-  if (const Epoch epoch = membership_.get_active_epoch(); std::exchange(active_epoch_, epoch) != epoch) {
-    backlog_rate_ = throughput_.get_rate();
-    backlog_end_time_ = now_ + kBacklogDuration;
-  }
-  throughput_.record_log_end(self.state.log.end.offset);
   const std::optional<NodePair> members = view.find_members();
   const LinkLoad link_load = members ? throughput_.classify_link_load(*members) : LinkLoad::kLight;
   feed_policy_.evaluate(view, link_load);
@@ -50,14 +41,12 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   if (std::exchange(timeout_count_, timeout_count) < timeout_count) backoff_.restart_delays();
 
   std::vector<Symptom> symptoms = list_symptoms(view);
-  for (Symptom& symptom : symptoms) {
-    if (link_load == LinkLoad::kSaturated && symptom.kind == SymptomKind::kSlowLink)
-      symptom.extra_delay += kSaturatedLinkDelay;
-  }
-  if (members) record_trial(*members, symptoms);
-  for (Symptom& symptom : symptoms) {
-    if (members && is_symptom_doubtful(symptom.kind, *members))
-      symptom.extra_delay = std::max(symptom.extra_delay, kDoubtfulSymptomDelay);
+  if (members) {
+    for (Symptom& symptom : symptoms) {
+      if (is_symptom_doubtful(symptom.kind, *members, link_load))
+        symptom.extra_delay += kDoubtfulSymptomDelay;
+    }
+    record_trial(*members, symptoms);
   }
   backoff_.record_symptoms(membership_.active, symptoms);
   evaluate_link_change(view);
@@ -73,6 +62,18 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
     if (symptom.remedy && symptom.is_actionable && backoff_.is_due(symptom))
       return apply_remedy(view, symptom, *symptom.remedy);
   }
+}
+
+void FailoverPolicy::record_progress(const NodeView& self) {
+  if (!start_time_) {
+    start_time_ = now_;
+    has_restarted_ = self.state.log.end != LogPosition{};
+  }
+  if (const Epoch epoch = membership_.get_active_epoch(); std::exchange(active_epoch_, epoch) != epoch) {
+    backlog_rate_ = throughput_.get_rate();
+    backlog_end_time_ = now_ + kBacklogDuration;
+  }
+  throughput_.record_log_end(self.state.log.end.offset);
 }
 
 std::vector<Symptom> FailoverPolicy::list_symptoms(const ClusterView& view) const {
@@ -110,13 +111,14 @@ std::vector<Symptom> FailoverPolicy::list_symptoms(const ClusterView& view) cons
   return diagnosis.take_symptoms();
 }
 
-bool FailoverPolicy::is_symptom_doubtful(SymptomKind kind, NodePair members) const {
+bool FailoverPolicy::is_symptom_doubtful(SymptomKind kind, NodePair members, LinkLoad link_load) const {
   // Recovery, catch-ups and the growth of the volume load the disks and links after a restart.
   const bool is_warming_up = has_restarted_ && now_ - start_time_.value() < kWarmUpDuration;
   if (kind != SymptomKind::kSlowLink) return kind == SymptomKind::kSlowDisk && is_warming_up;
   const Duration delay = get_link_delay(*members.primary, *members.standby);
   // The minimum round trip does not depend on the load.
-  return delay > 2 * members.get_link().round_trip && (is_warming_up || delay < kMaxShortQueueDelay);
+  const bool has_queue = delay > 2 * members.get_link().round_trip;
+  return link_load == LinkLoad::kSaturated || (has_queue && (is_warming_up || delay < kMaxShortQueueDelay));
 }
 
 void FailoverPolicy::apply_remedy(const ClusterView& view, const Symptom& symptom, NodePair pair) {

@@ -60,9 +60,10 @@ class FailoverPolicy {
   [[nodiscard]] bool can_exit() const { return can_exit_; }
 
  private:
+  void record_progress(const NodeView& self);
   [[nodiscard]] std::vector<Symptom> list_symptoms(const ClusterView& view) const;
   /// Returns true if a passing load is as likely a cause as a fault.
-  [[nodiscard]] bool is_symptom_doubtful(SymptomKind kind, NodePair members) const;
+  [[nodiscard]] bool is_symptom_doubtful(SymptomKind kind, NodePair members, LinkLoad link_load) const;
   void apply_remedy(const ClusterView& view, const Symptom& symptom, NodePair pair);
   void update_acknowledgment_time(const ClusterView& view);
   /// Reports a symptom that only a trial of another pair can confirm.

@@ -109,7 +109,8 @@ TEST_P(FailoverBacklogTest, OldestCommitsGoFirst) {
   client.offer_load(300ms);
   simulation.world.scheduler.run_for(200ms);
   EXPECT_EQ(client.get_outcome_count(OutcomeKind::kRefused), 0);
-  EXPECT_LT(client.take_max_latency(), 95ms);
+  // With equal shares for the writers, it is 100-106 ms and 94-96 ms.
+  EXPECT_LT(client.take_max_latency(), GetParam() == Role::kPrimary ? 95ms : 85ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, FailoverBacklogTest, testing::Values(Role::kPrimary, Role::kStandby));
