@@ -7,11 +7,11 @@ A node of the platform is a member of about 170 logs. 640 swaps in sequence took
 
 ## Design
 
-`MetadataBatcher` is part of the pure `Node`, so the simulator runs it. `MetadataService` gives it three *lanes*, each a thread with its own connections.
+`MetadataBatcher` is part of the pure `Node`, so the simulator runs it. `MetadataService` gives it five *lanes*, each a thread with its own connections.
 
 | Part | Choice | Reason |
 |---|---|---|
-| Epoch changes | Two lanes, with up to 127 operations in each request | A log that becomes ready during a request need not wait for it. |
+| Epoch changes | Four lanes, at first two, with up to 127 operations in each request | A log that becomes ready during a request need not wait for it. |
 | Order | Swaps before reads, then by bytes per second | It matters only beyond 127 operations. |
 | Transaction | One flat transaction. If a comparison fails, the swaps that it has prevented follow as nested transactions. | The normal case returns no records. The fallback cannot fail as a whole, so it ends after one more request. |
 | Reservation | Against the record of the last background check | Two requests instead of three. |
@@ -23,7 +23,7 @@ reads its record again.
 
 ## Where the time goes
 
-`benchmarks/run 'failover-phases*' failover-batches --duration 6` at `bb9b064`, on an otherwise idle 32-core machine: 12 nodes, 1,000 logs, TLS, reference disks, and three members of etcd 3.4 on tmpfs.
+The first measurement, with the predecessors of the cases `failover-platform-*` and `failover-batches`, at `bb9b064`, on an otherwise idle 32-core machine: 12 nodes, 1,000 logs, TLS, reference disks, and three members of etcd 3.4 on tmpfs.
 The failed node is a member of 167 logs. A cell has the milliseconds from the fault until half, 90% and all of them had finished the phase. No other log changed its epoch in any run.
 
 | Load | Fault | Detected | Reserved | Synchronized | Activated | Slowest commit |
@@ -60,6 +60,53 @@ The two with the most sent a second request of 41-42 logs, which took 16 ms agai
 
 Detection is the largest phase, and the reservation the second. A reservation takes longer than an activation, probably because it also carries the old value: 1,530 bytes for each log against 940.
 Omitting the record's empty fields would save a fifth of both. That was not tried, and neither was a gRPC client, which would bypass the gateway's JSON.
+
+## Shortening each phase
+
+`benchmarks/run failover-platform-node-faults` on an otherwise idle 32-core machine, at the full load, with one trial in each row. The host withheld about 0.4 cores in both series. Nothing was refused.
+*Before* is the slowest commit of the second before the fault. The first series has the four lanes. The second also has the oldest commits first, huge pages, and a cheaper commit path.
+
+| Series | Fault | Before | Detected | Reserved | Synchronized | Activated | Slowest commit |
+|---|---|---|---|---|---|---|---|
+| 1 | Primary killed | 285 | 35, 41, 43 | 54, 65, 65 | 69, 102, 107 | 82, 108, 112 | 164 |
+| 1 | Standby killed | 88 | 43, 44, 44 | 64, 70, 70 | 88, 98, 159 | 96, 109, 164 | 211 |
+| 1 | Primary frozen | 42 | 45, 47, 47 | 71, 73, 74 | 95, 102, 124 | 103, 115, 130 | 269 |
+| 2 | Primary killed | 21 | 11, 18, 19 | 28, 33, 34 | 39, 51, 51 | 51, 58, 60 | 117 |
+| 2 | Standby killed | 30 | 22, 28, 29 | 40, 53, 53 | 50, 65, 74 | 64, 74, 79 | 112 |
+| 2 | Primary frozen | 14 | 47, 48, 48 | 67, 78, 80 | 73, 91, 93 | 86, 102, 104 | 383 |
+| 2 | Standby frozen | 23 | 60, 60, 61 | 75, 83, 84 | 85, 98, 149 | 95, 105, 156 | 169 |
+
+With a failed standby, one log is last by up to 60 ms. That is presumably the hot log, whose primary has admitted commits until the detection, and must copy them to the new standby.
+With a failed primary, the epochs end together, and the slowest commit is in the backlog.
+
+| Change | Cause | Gain |
+|---|---|---|
+| Four lanes, among which a burst is divided | Most of a request's time is JSON, here and in etcd's gateway. | 42 swaps by curl took 6.5 ms in three requests, and 11 ms in one. |
+| The heap of a large node is in huge pages. | The kernel frees a killed process's memory before it closes its sockets. | Detection fell from 35-43 ms to 11-22 ms. |
+| The standby takes the spare's node heartbeat as its witness. | It waited 12 ms for the spare's report of each log. | Not timed alone |
+| The oldest commits go first for 1 s. | With equal shares, the busiest writer's backlog waits for that of all others. | 94-106 ms to 74-89 ms in the simulator |
+| A created log's window covers 60 ms of its rate. | A delay of over 20 ms shrank the window, although other logs had caused it. | Not timed alone |
+| The log thread sleeps for 1 ms after its last line. | Each line woke it, with a system call on the handler. | Those calls were 5 of 145 ms of two handlers. |
+| `ReplicaPacer` spreads a start, a reconnection and a shutdown over up to 1 s. | A returning node cost each peer about 50 ms of handler time at once. | Not timed alone. A rolling restart of three nodes with 250 logs then had a slowest commit of 45 ms. |
+
+gRPC would be faster still: 4.3 ms for those 42 swaps, and 9.5 ms against 20.5 ms for 168 in four requests, each with a new connection. It needs a second transport beside the gateway, and was not built.
+The control path runs about 22 times for each epoch change, at 12 µs each, and its profile is flat.
+
+With one log at 250,000 commits/s, in the same two calls:
+
+| Fault | Detected | Reserved | Synchronized | Activated | Slowest commit |
+|---|---|---|---|---|---|
+| Primary killed | 5 | 8 | 11 | 13 | 27 |
+| Standby killed | 6 | 11 | 18 | 21 | 31 |
+| Primary frozen | 46 | 50 | 52 | 55 | 83 |
+| Standby frozen | 46 | 53 | 71 | 75 | 85 |
+| Primary cut off | 56 | 61 | 63 | 66 | 78 |
+| Its output lost | 55 | 60 | 63 | 67 | 84 |
+| Its input lost | 58 | 62 | 66 | 69 | 87 |
+| Its disk stalls, timeout of 36 ms | 87 | 91 | 108 | 111 | 71 |
+| The same, 21 ms | 88 | 91 | 103 | 105 | 52 |
+
+The phases of the last five rows include the command that injects the fault.
 
 ## Wrong guesses
 

@@ -24,6 +24,7 @@ class HealthMonitor final : public NodeService {
   /// Passes the request to the started replicas, a few at a time.
   void handle_shutdown_request();
   void advance() override;
+  [[nodiscard]] bool is_tick_queued(ReplicaId id) const { return reconnections_.contains(id); }
   [[nodiscard]] TimePoint get_next_deadline() const override {
     return std::min({deadline_, reconnections_.get_deadline(), handovers_.get_deadline()});
   }

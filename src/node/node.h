@@ -65,6 +65,8 @@ class Node {
   /// Returns true if a replica or a service has admitted `connection` as a client.
   [[nodiscard]] bool is_client(ConnectionId connection) const;
   [[nodiscard]] bool can_exit() const;
+  /// Returns true if the replica will get a tick although it has no timer.
+  [[nodiscard]] bool is_tick_queued(ReplicaId id) const { return health_monitor_.is_tick_queued(id); }
   [[nodiscard]] const ReplicaTable& get_replica_table() const { return replicas_; }
   [[nodiscard]] const Replica& get_initial_replica() const { return initial_replica_.get_replica(); }
 

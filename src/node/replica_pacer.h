@@ -33,6 +33,7 @@ class ReplicaPacer {
     return ids;
   }
 
+  [[nodiscard]] bool contains(ReplicaId id) const { return std::ranges::count(waiting_ids_, id) > 0; }
   [[nodiscard]] TimePoint get_deadline() const {
     return waiting_ids_.empty() ? TimePoint::max() : std::max(step_time_, now_);
   }

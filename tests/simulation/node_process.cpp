@@ -148,7 +148,9 @@ void NodeProcess::check_idle_replica() {
   const auto& replicas = node_.get_replica_table().get_replicas();
   const HostedReplica& hosted =
       *std::next(replicas.begin(), static_cast<ptrdiff_t>(world_.random.draw_index(replicas.size())))->second;
-  if (!is_idle(hosted) || node_.get_next_deadline() <= world_.get_time()) return;
+  if (!is_idle(hosted) || node_.is_tick_queued(hosted.get_id()) ||
+      node_.get_next_deadline() <= world_.get_time())
+    return;
   const SimulatedLog& log = *world_.find_log(hosted.get_log_name());
   const uint64_t disk_operation_count = log.disk_operation_count;
   world_.trace("{} gives an extra tick to {}", name_, hosted.get_log_name());
