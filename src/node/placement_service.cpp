@@ -8,7 +8,9 @@ namespace rwal {
 namespace {
 
 constexpr Duration kPlacementInterval = std::chrono::milliseconds(250);
-/// While replicas move to this node. Each change of the catalog costs every node a read and a write.
+/// Between this node's changes of the catalog, each of which costs every node a read and two flushes.
+constexpr Duration kMinChangeInterval = std::chrono::milliseconds(150);
+/// While replicas move to this node.
 constexpr Duration kMoveCheckInterval = std::chrono::milliseconds(50);
 constexpr Duration kPlacementRetryDelay = std::chrono::seconds(1);
 constexpr Duration kUnreachableSilence = std::chrono::seconds(1);
@@ -34,6 +36,10 @@ void PlacementService::advance() {
     role_time_ = context_.now + kPlacementInterval;
     roles_.restore_roles();
   }
+  if (context_.now < min_change_time_) {
+    evaluation_time_ = min_change_time_;
+    return;
+  }
   CatalogChange controller_step = create_controller_step();
   // A node that is cut off must not change a catalog that may be an old one.
   if (!tracker_.has_quorum()) return;
@@ -42,6 +48,7 @@ void PlacementService::advance() {
   if (finished_logs.empty() && deleted_ids.empty() && !controller_step) return;
 
   is_change_pending_ = true;
+  min_change_time_ = context_.now + kMinChangeInterval;
   const auto change = [node = context_.options.node, finished_logs = std::move(finished_logs),
                        deleted_ids = std::move(deleted_ids),
                        controller_step = std::move(controller_step)](Catalog& catalog) -> Result<void> {

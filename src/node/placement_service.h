@@ -53,6 +53,7 @@ class PlacementService final : public NodeService {
   std::map<std::string, Contact> contacts_;
   std::map<std::string, LogId> incoming_logs_;  ///< Those with a move to this node, by name.
   TimePoint evaluation_time_;
+  TimePoint min_change_time_;
   bool is_change_pending_ = false;
   TrafficCollector traffic_{context_};
   /// Null unless this node is elected. Only the changes of the catalog use it, on their thread.
