@@ -8,12 +8,17 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <map>
 #include <memory>
+#include <random>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 #include <system_error>
 #include <thread>
+#include <vector>
+
+inline constexpr size_t kTransactionBytes = 5 * 150;
 
 class Connection {
  public:
@@ -112,23 +117,43 @@ inline void poll_valkey_replica(std::stop_token stop_token, uint16_t port, int i
   }
 }
 
-// A transactional logical message writes only WAL; its commit waits for the synchronous standby.
+// A transactional logical message writes only WAL; its commit waits for the synchronous standby. With several
+// ledgers, the transactions are spread over them by Zipf, and a batch has one message for each of its
+// ledgers.
 class PostgresConnection : public Connection {
  public:
-  explicit PostgresConnection(uint16_t port) {
+  PostgresConnection(uint16_t port, int ledger_count) : has_ledgers_(ledger_count > 1) {
+    std::vector<double> weights;
+    for (int rank = 1; rank <= ledger_count; ++rank) weights.push_back(1.0 / rank);
+    ledger_choice_ = {weights.begin(), weights.end()};
     const std::string parameters =
         "host=127.0.0.1 user=bench dbname=postgres sslmode=disable gssencmode=disable port=" +
         std::to_string(port);
     connection_.reset(PQconnectdb(parameters.c_str()));
-    check_result(PQprepare(connection_.get(), "emit", "SELECT pg_logical_emit_message(true, 'w', $1::bytea)",
-                           1, nullptr),
-                 PGRES_COMMAND_OK);
+    const char* query =
+        has_ledgers_ ? "SELECT count(pg_logical_emit_message(true, ledger, substr($1::bytea, start, size))) "
+                       "FROM unnest($2::text[], $3::int[], $4::int[]) AS part(ledger, start, size)"
+                     : "SELECT pg_logical_emit_message(true, 'w', $1::bytea)";
+    check_result(PQprepare(connection_.get(), "emit", query, 0, nullptr), PGRES_COMMAND_OK);
   }
   int get_fd() const override { return PQsocket(connection_.get()); }
   void send_batch(std::string_view payload) override {
-    const char* value = payload.data();
-    const int length = static_cast<int>(payload.size()), binary_format = 1;
-    if (!PQsendQueryPrepared(connection_.get(), "emit", 1, &value, &length, &binary_format, 1)) throw_error();
+    std::map<int, size_t> ledger_bytes;
+    for (size_t offset = 0; has_ledgers_ && offset < payload.size(); offset += kTransactionBytes)
+      ledger_bytes[ledger_choice_(random_)] += kTransactionBytes;
+    std::string arrays[3];
+    size_t start = 1;
+    for (const auto& [ledger, size] : ledger_bytes) {
+      const size_t elements[] = {kFirstLedgerName + ledger, start, size};
+      for (int index = 0; index < 3; ++index)
+        arrays[index] += (start == 1 ? "{" : ",") + std::to_string(elements[index]);
+      start += size;
+    }
+    for (std::string& array : arrays) array += "}";
+    const char* values[] = {payload.data(), arrays[0].c_str(), arrays[1].c_str(), arrays[2].c_str()};
+    const int lengths[4] = {static_cast<int>(payload.size())}, is_binary[4] = {1};
+    if (!PQsendQueryPrepared(connection_.get(), "emit", has_ledgers_ ? 4 : 1, values, lengths, is_binary, 1))
+      throw_error();
   }
   bool read_confirmation() override {
     if (!PQconsumeInput(connection_.get())) throw_error();
@@ -147,6 +172,11 @@ class PostgresConnection : public Connection {
     PQclear(result);
     if (status != expected_status) throw_error();
   }
+
+  static constexpr size_t kFirstLedgerName = 100'000;  // The verification needs names of equal length.
+  const bool has_ledgers_;
+  std::mt19937_64 random_{std::random_device{}()};
+  std::discrete_distribution<int> ledger_choice_;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
 };
 

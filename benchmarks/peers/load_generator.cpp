@@ -13,7 +13,6 @@
 
 namespace {
 
-constexpr size_t kTransactionBytes = 5 * 150;
 constexpr int64_t kSecondNs = 1'000'000'000;
 constexpr int64_t kWarmupNs = kSecondNs / 2;
 constexpr int64_t kDrainTimeoutNs = kSecondNs / 2;  // Sending stops this long after the schedule ends.
@@ -21,7 +20,7 @@ constexpr int64_t kUnconfirmed = INT64_MAX;
 
 struct Options {
   std::string backend;
-  int port, rate, seconds, thread_count, connection_count, max_batch, linger_us, ack_poll_us;
+  int port, rate, seconds, thread_count, connection_count, max_batch, linger_us, ack_poll_us, ledger_count;
   int64_t get_end_ns() const { return kWarmupNs + seconds * kSecondNs; }
 };
 
@@ -38,7 +37,8 @@ int64_t get_time_ns() {
 std::unique_ptr<Connection> open_connection(const Options& options) {
   if (options.backend == "minimal") return std::make_unique<MinimalConnection>(options.port);
   if (options.backend == "valkey") return std::make_unique<ValkeyConnection>(options.port);
-  if (options.backend == "postgres") return std::make_unique<PostgresConnection>(options.port);
+  if (options.backend == "postgres")
+    return std::make_unique<PostgresConnection>(options.port, options.ledger_count);
   if (options.backend == "etcd") return std::make_unique<EtcdConnection>(options.port);
   throw std::invalid_argument("unknown BACKEND: " + options.backend);
 }
@@ -167,14 +167,14 @@ void print_report(const std::vector<Worker>& workers, const Options& options) {
 
 int main(int argc, char** argv) {
   const auto parse_argument = [&](int index) { return index < argc ? std::atoi(argv[index]) : 0; };
-  const Options options{argc > 1 ? argv[1] : "", parse_argument(2), parse_argument(3),
-                        parse_argument(4),       parse_argument(5), parse_argument(6),
-                        parse_argument(7),       parse_argument(8), parse_argument(9)};
-  if (argc != 10 || std::min({options.rate, options.seconds, options.thread_count, options.max_batch}) < 1 ||
+  const Options options{argc > 1 ? argv[1] : "", parse_argument(2), parse_argument(3), parse_argument(4),
+                        parse_argument(5),       parse_argument(6), parse_argument(7), parse_argument(8),
+                        parse_argument(9),       parse_argument(10)};
+  if (argc != 11 || std::min({options.rate, options.seconds, options.thread_count, options.max_batch}) < 1 ||
       options.connection_count < options.thread_count) {
     std::fputs(
         "usage: load_generator BACKEND PORT RATE SECONDS THREADS CONNECTIONS MAX_BATCH LINGER_US "
-        "ACK_POLL_US\n"
+        "ACK_POLL_US LEDGER_COUNT\n"
         "RATE, SECONDS, THREADS and MAX_BATCH must be >= 1; CONNECTIONS must be >= THREADS\n",
         stderr);
     return 2;

@@ -7,14 +7,18 @@ export LC_ALL=C
 
 exit_with_error() { echo "run.sh: $*" >&2; exit 1; }
 
-[[ $# -ge 5 && $4 =~ ^(real|flush-only)$ && $5:${6:-8} =~ ^[1-9][0-9]*:[1-9][0-9]*$ ]] || exit_with_error \
-  "usage: INSTALL_DIRECTORY DATA_DIRECTORY minimal|valkey|postgres-batched|postgres-single|etcd real|flush-only RATE [SECONDS]"
+[[ $# -ge 5 && $4 =~ ^(real|flush-only|reference)$ && $5:${6:-8} =~ ^[1-9][0-9]*:[1-9][0-9]*$ ]] || exit_with_error \
+  "usage: INSTALL_DIRECTORY DATA_DIRECTORY minimal|valkey|postgres-batched|postgres-single|etcd real|flush-only|reference RATE [SECONDS]"
 source_directory=$(dirname "$(realpath "$0")")
 install_directory=$(realpath -m "$1") data_directory=$(realpath -e "$2")
 peer=$3 backend=${3%%-*} profile=$4 rate=$5 seconds=${6:-8}
 bin_directory=$install_directory/env/bin
 port=${BASE_PORT:-23400} stall_seconds=${STALL_SECONDS:-0}
-flush_delays_us=("${PRIMARY_FLUSH_US:-500}" "${STANDBY_FLUSH_US:-500}")
+flush_delays_us=("${PRIMARY_FLUSH_US:-500}" "${STANDBY_FLUSH_US:-500}" 500)
+ledger_count=${LEDGER_COUNT:-1} bandwidth_mb=0
+[[ $profile != reference ]] || bandwidth_mb=1000
+[[ $backend == postgres || $ledger_count:$bandwidth_mb == 1:0 ]] ||
+  exit_with_error "only PostgreSQL supports LEDGER_COUNT and profile reference"
 node_pids=() user_prefix=() generator_pid='' primary_index=0 standby_index=1
 
 case $peer in
@@ -54,7 +58,8 @@ match_output() { [[ $("${@:2}") =~ $1 ]]; }  # Arguments: regular expression, co
 start_node() {
   local index=${#node_pids[@]} environment=()
   [[ $profile == real ]] || environment=("LD_PRELOAD=$install_directory/flush_delay.so"
-    "FLUSH_DELAY_US=${flush_delays_us[index]}" "FLUSH_STATE_FILE=$run_directory/node$index.flush")
+    "FLUSH_DELAY_US=${flush_delays_us[index]}" "FLUSH_BANDWIDTH_MB=$bandwidth_mb"
+    "FLUSH_STATE_FILE=$run_directory/node$index.flush")
   "${user_prefix[@]}" env "${environment[@]}" "$@" &>"node$index.log" &
   node_pids+=($!)
 }
@@ -156,22 +161,31 @@ primary_conninfo = 'host=127.0.0.1 port=$port user=bench sslmode=disable gssencm
 EOF
   cp -a node0 node1
   touch node1/standby.signal
-  preallocate_wal node0 &
-  preallocate_wal node1
-  wait $!
+  if ((${HAS_SPARE:-0})); then
+    cp -a node1 node2
+    echo "primary_conninfo = 'host=127.0.0.1 port=$((port + 1)) user=bench sslmode=disable gssencmode=disable'" \
+      >>node2/postgresql.conf
+  fi
+  local directory
+  for directory in node?; do preallocate_wal "$directory" & done
+  wait
   sync -f .
   start_node "$bin_directory/postgres" -D node0 -p "$port"
   wait_until query_postgres 'SELECT 1'
   start_node "$bin_directory/postgres" -D node1 -p $((port + 1))
   wait_until match_output '^streaming.sync$' query_postgres 'SELECT state, sync_state FROM pg_stat_replication'
+  [[ -d node2 ]] || return 0
+  start_node "$bin_directory/postgres" -D node2 -p $((port + 2))
+  wait_until grep -q 'started streaming' node2.log
 }
 
-verify_postgres() {  # Reads the standby's WAL files. A logical message with prefix 'w' has 55 bytes of headers.
+verify_postgres() {  # Reads the standby's WAL files. A logical message has 54 bytes of headers, and its prefix.
   local end_lsn
   end_lsn=$(query_postgres 'SELECT flush_lsn FROM pg_stat_replication')
   standby_count=$("$bin_directory/pg_waldump" -p node1/pg_wal --stats -r LogicalMessage -e "$end_lsn" \
     000000010000000000000001 "$(query_postgres "SELECT pg_walfile_name('$end_lsn')")" |
-    awk '/^LogicalMessage/ { gsub(/\([^)]*\)/, ""); printf "%.0f", ($3 - 55 * $2) / 750 }')
+    awk -v header_bytes=$((ledger_count > 1 ? 60 : 55)) \
+      '/^LogicalMessage/ { gsub(/\([^)]*\)/, ""); printf "%.0f", ($3 - header_bytes * $2) / 750 }')
   ((standby_count == confirmed_count))
 }
 
@@ -205,7 +219,7 @@ cd "$run_directory"
 
 start_ticks=$(get_cpu_ticks)
 timeout $((seconds + stall_seconds + 30)) "$install_directory/load_generator" "$backend" $((port + primary_index)) \
-  "$rate" "$seconds" "$THREADS" "$CONNECTIONS" "$MAX_BATCH" "$LINGER_US" "${ACK_POLL_US:-100}" >result.json &
+  "$rate" "$seconds" "$THREADS" "$CONNECTIONS" "$MAX_BATCH" "$LINGER_US" "${ACK_POLL_US:-100}" "$ledger_count" >result.json &
 generator_pid=$!
 stall_fields=''
 if ((stall_seconds > 0)); then
