@@ -1,8 +1,11 @@
 #include "client/runtime/client_thread.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "client/runtime/interruption_blockers.h"
+#include "net/socket.h"
 
 namespace rwal {
 namespace {
@@ -24,6 +27,18 @@ struct ThreadExitDetector {
   ~ThreadExitDetector() { is_thread_exiting = true; }
 };
 
+/// A later growth of the descriptor table, as for a connection to the standby, would stop a network thread
+/// for tens of milliseconds.
+void reserve_client_descriptors(const ClientOptions& options) {
+  constexpr uint64_t kOtherDescriptorCount = 512;
+  constexpr uint64_t kMaxConnectionCount = 32'000;
+  const uint64_t connection_count =
+      std::min<uint64_t>(options.thread_count * options.connections_per_thread, kMaxConnectionCount);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  reserve_descriptor_table(std::min<uint64_t>(kOtherDescriptorCount + 2 * connection_count, limit.rlim_cur));
+}
+
 void run_deferred_tasks() {
   for (const auto& task : std::exchange(deferred_tasks, {})) task();
 }
@@ -43,6 +58,7 @@ void assert_blocking_allowed() {
 Result<std::unique_ptr<ClientThread>> ClientThread::start(const ClientOptions& options,
                                                           const ClientHello& hello) {
   const SignalBlocker signal_blocker;
+  reserve_client_descriptors(options);
   std::unique_ptr<ClientThread> thread(new ClientThread);
   thread->can_caller_send_ =
       options.thread_count * options.connections_per_thread <= kMaxCallerConnectionCount;

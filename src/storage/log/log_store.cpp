@@ -11,18 +11,25 @@ namespace {
 /// Large enough that the fixed cost of a flush takes only a few percent of a disk's bandwidth.
 constexpr uint64_t kMaxFlushBytes = 16 * kMiB;
 
-/// A large flush is written as two concurrent parts, so that the device works on the first while the second
-/// is copied. Recovery accepts only whole flushes, so their order does not matter.
+/// Writes `flush` from `offset` on as `part_count` concurrent parts, each twice as large as the previous one.
+Result<void> write_flush_parts(File& file, std::span<const SegmentFrame> flush, uint64_t offset,
+                               unsigned part_count) {
+  const uint64_t size = get_flush_size(flush) - offset;
+  if (part_count == 1) return write_flush_part(file, flush, offset, size);
+  const uint64_t first_size = round_down_to_block(size / ((uint64_t{1} << part_count) - 1));
+  // At the thread limit, the other parts are deferred.
+  auto others = std::async(std::launch::async | std::launch::deferred, [&] {
+    return write_flush_parts(file, flush, offset + first_size, part_count - 1);
+  });
+  RWAL_RETURN_IF_ERROR(write_flush_part(file, flush, offset, first_size));
+  return others.get();
+}
+
+/// The device works on one part of a large flush while the next is copied, which can take half as long.
+/// Recovery accepts only whole flushes, so their order does not matter.
 Result<void> write_whole_flush(File& file, std::span<const SegmentFrame> flush) {
-  constexpr uint64_t kMinSplitBytes = 4 * kMiB;
   const uint64_t size = get_flush_size(flush);
-  if (size < kMinSplitBytes) return write_flush_part(file, flush, 0, size);
-  const uint64_t first_size = round_down_to_block(size / 4);
-  // At the thread limit, the second part is deferred.
-  auto second = std::async(std::launch::async | std::launch::deferred,
-                           [&] { return write_flush_part(file, flush, first_size, size - first_size); });
-  RWAL_RETURN_IF_ERROR(write_flush_part(file, flush, 0, first_size));
-  return second.get();
+  return write_flush_parts(file, flush, 0, 1 + (size >= 4 * kMiB ? 1 : 0) + (size >= 7 * kMiB ? 1 : 0));
 }
 
 /// Keeps the caller of `execute_commands` from repeating the call, which kNoSpace would allow.
