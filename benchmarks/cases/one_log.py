@@ -47,8 +47,13 @@ def measure_catch_up(options: MeasurementOptions) -> Metrics:
         with wipe_disk(deployment, spare):
             deployment.wait_for_status(lambda status: not get_node_status(status, spare)["synchronized"])
             start_time = time.monotonic()
+        status = deployment.wait_for_status(lambda status: get_node_status(status, spare).get("durable_lsn"))
+        copy_time = time.monotonic()
+        missing_share = 1 - get_node_status(status, spare)["durable_lsn"] / status["commit_lsn"]
         deployment.wait_for_status(lambda status: get_node_status(status, spare)["synchronized"])
-        return {"MB": held_bytes / 1e6, "MB/s": held_bytes / 1e6 / (time.monotonic() - start_time)}
+        end_time = time.monotonic()
+        return {"MB": held_bytes / 1e6, "MB/s": missing_share * held_bytes / 1e6 / (end_time - copy_time),
+                "with_start_MB/s": held_bytes / 1e6 / (end_time - start_time)}
 
 
 CASES: dict[str, Case] = {
