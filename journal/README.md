@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Commit path and speed
 
 - [Bytes on other threads](io-threads.md)
+- [The limits of one log](one-log-limits.md)
 - [Commit latency](commit-latency.md)
 - [Trade-offs of the commit path](commit-path-trade-offs.md)
 - [The commit path with libssl](commit-path.md)

@@ -103,4 +103,4 @@ Four alternating runs of 10 s at 250,000/s on 8 cores, with `--writers 64 --conn
 | Without both | 3.20, 3.25, 2.26, 2.66 | 6.5, 6.5, 4.1, 5.3 |
 
 Removing either changes nothing beyond the noise. In these longer runs 0.4 has a p99.9 near 5 ms too, and the ranges overlap. The median p99 is still 0.2 ms higher than 0.4's,
-as in the first series, so a small cost is likely. Its cause is unknown.
+as in the first series, so a small cost is likely. [The cause](one-log-limits.md#the-tail-that-release-04-did-not-have) was found later.

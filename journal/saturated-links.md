@@ -38,3 +38,18 @@ A spare that fell behind made it worse in the slower model: the primary took ove
 | Undo a change after which the log grows a fifth more slowly | Kept. The log's rate is the only measurement that includes the clients' links. |
 
 The cost is that a link which was always too slow for a new peak is replaced after 31 s instead of 1 s.
+
+## On real machines
+
+With those two rules, four machines confirmed 128,000/s of 175,000 offered, which is 72% of the 140 MB/s that four TCP connections carried. The model had missed two things.
+
+| Finding | Change |
+|---|---|
+| One connection carried only 60-77 MB/s. The verifying reader had one, fell 23 s behind and filled the log. | A heavy channel or connection gets four bulk sockets if its rate times the minimum round trip exceeds 48 KiB. Each frame takes the one with the fewest unacknowledged bytes. |
+| The start of the load lost packets, which counted as a delay of 200 ms. | Losses count as saturation while the rate rises, or while it needs a window that frequent losses would not allow. |
+| Each of a stream's four connections also got bulk sockets. | On such a path, the stream of the initial log gets none. |
+
+The rule uses the minimum round trip, because the smoothed one includes delayed acknowledgments. Both ends can compute it, so a reader opens sockets for bytes that it receives.
+
+`links-small-windows` limits each connection's window, and offers 90% of the capacity. On a very busy machine, p99 of the reader's lag fell from 12.2 to 1.8 s; both runs confirmed 85%, and the second
+had one epoch change. On quieter cores the new build confirmed 99.9% with a lag of 0.25 s. Its only dip came when the primary took over a relay that was slow but kept up, which a heavy log now prevents.
