@@ -46,9 +46,10 @@ The disk's writes for each stored byte fell from 2.5 to 1.8.
 
 Two more rules were not measured alone:
 
-- **A lasting backlog gets 512 KiB of a flush** while other logs commit, and a burst gets up to 2 MiB. Each store has a token bucket. A fixed bound of 1 MiB had throttled the hot log after
-  each delay, and 2 MiB had let a bulk import slow every flush. In the model the other logs' p99 beside an import is 2.7 ms; it was 5.3.
-- **A spare's batches are spread over flushes,** a quarter of their backlog at a time. They arrive in bursts of 5-30 ms, and no commit waits for them. A batch that starts an epoch ends that.
+- **A lasting backlog gets 384 KiB of a flush** while other logs commit, and a burst gets 2 MiB until it is 32 MiB ahead. Each store has a token bucket. A fixed bound of 1 MiB had throttled the hot log after
+  each delay, and 2 MiB had let a bulk import slow every flush. In the model, with 512 KiB, the other logs' p99 beside an import is 2.7 ms; it was 5.3.
+  The first allowance for a burst, 8 MiB, was less than the hot log's backlog after a failover.
+- **A spare's batches are spread over flushes,** a quarter of their backlog and at most 512 KiB at a time. They arrive in bursts of 5-30 ms, and no commit waits for them. A batch that starts an epoch ends that.
 
 With 100 even logs, the slowest commit still takes 13 ms in the model. The likely cause is that equal logs save their snapshots together, and each needs its write-back first.
 
@@ -87,3 +88,26 @@ At 70 MB/s of small batches a checkpoint starts every 0.7 s. That reaches p99 on
 
 A stream's window is at most the follower's grant, and the grants beyond 1 MiB add up to about 256 MiB. That bounds a node's unflushed batches.
 A source read two ranges of 4 MiB ahead for each log. When a node returned to 250 logs with 2 GB of backlog, one source grew to 979 MiB. With a read-ahead that follows the window, it had 533 MiB.
+
+## On an otherwise idle 32-core machine
+
+Single runs, with shares of 512 KiB for a member and 640 KiB for spares, and a burst of 8 MiB. The present values followed from these runs, and were not measured there.
+The platform load ran first, for 15 s, on untouched memory, while the host withheld 56 s of CPU time.
+
+| Case | Result |
+|---|---|
+| `platform` | Nothing refused. The worst log's p99 was 42 ms. The flush threads took 2.2 cores, and growth 0.4. |
+| Its mean flush | 0.79-0.91 ms on the fastest and the median node, and 1.4-1.7 ms on the hot log's nodes |
+| Its writes for each stored byte, on those three | 1.33, 1.40 and 1.41, with the growth during the set-up |
+| `platform-32`, 6 s | The worst log's p99 was 4.9 ms, and the mean flush 1.05 ms. |
+| `volume-held-logs`, in which an import saturates one log | All held logs were readable, and nothing was refused. The import had 327 MB/s, and the worst other log a p99 of 9.0 ms. |
+| `volume-restart` | 1.0 s idle, and 1.1 s under load |
+| `volume-drain` | 235 MB/s beyond the logs' growth. The worst log's p99 was 24 ms, and the target's mean flush 1.56 ms. |
+| `volume-initial-log` | With 40,000/s on the initial log, its p99 was 6.1 ms, and that of the worst other log 9.0 ms. |
+
+## What stands in the way
+
+The hot nodes' flushes take twice the model's 0.8 ms. The difference is the checksum and the real write, which precede the device's time, and a longer flush then has more bytes.
+A second thread could write the write-backs and the hot log's batches during the previous sync, because those blocks hold nothing acknowledged. It would add a wake-up for each flush.
+
+In the drain, no flush of the target took over 4 ms. On the drained node, 6% of the completions waited that long for the handler, so its tail is probably not the disk's.

@@ -110,7 +110,7 @@ void Volume::FlushPlanner::add_turns() {
   }
   // Spares get their batches in bursts, which this spreads over several flushes. The upper bound exceeds a
   // member's share, so that a spare keeps up.
-  const uint64_t background_bytes = std::clamp(backlog_bytes / 4, max_bytes_ / 16, 5 * max_bytes_ / 16);
+  const uint64_t background_bytes = std::clamp(backlog_bytes / 4, max_bytes_ / 16, max_bytes_ / 4);
   add_large_turns(large_sessions, growth_bytes_ + std::min(background_bytes, backlog_bytes));
   add_background_turns(background_sessions, background_bytes);
 }

@@ -18,7 +18,8 @@ struct FlushLimits {
 class FlushShares {
  public:
   void start_flush(uint64_t flush_number, const FlushLimits& limits) {
-    constexpr uint64_t kBurstFlushCount = 4;
+    // Enough for the backlog of a busy log after a failover.
+    constexpr uint64_t kBurstFlushCount = 16;
     flush_number_ = flush_number;
     issued_bytes_ += std::min(limits.share_bytes, limits.max_bytes);
     burst_bytes_ = kBurstFlushCount * limits.max_bytes;

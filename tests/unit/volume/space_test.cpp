@@ -243,6 +243,8 @@ TEST_F(VolumeSpaceTest, ABoundedFlushServesSmallLogsFirstAndLargeOnesInTurns) {
 
 TEST_F(VolumeSpaceTest, ALastingBacklogGetsOnlyItsShareWhileOtherLogsCommit) {
   open_logs(2);
+  fill_log(1);  // Grows the file.
+  trim_log(1);
   const auto count_flushed_batches = [this](bool has_other_commit) {
     while (logs[1].versions.size() < 10) append_batch(1, 60'000);
     if (has_other_commit) append_batch(2);
@@ -250,13 +252,13 @@ TEST_F(VolumeSpaceTest, ALastingBacklogGetsOnlyItsShareWhileOtherLogsCommit) {
     return 10 - logs[1].versions.size();
   };
   EXPECT_EQ(count_flushed_batches(true), 4);
-  for (int count = 0; count < 10; ++count) count_flushed_batches(true);
+  for (int count = 0; count < 30; ++count) count_flushed_batches(true);
   EXPECT_EQ(count_flushed_batches(true), 1);
   for (int count = 0; count < 150; ++count) {
     probe_disk(2);
     ASSERT_TRUE(flush_all());
   }
-  for (int count = 0; count < 10; ++count) EXPECT_EQ(count_flushed_batches(false), 4);
+  for (int count = 0; count < 30; ++count) EXPECT_EQ(count_flushed_batches(false), 4);
 }
 
 TEST_F(VolumeSpaceTest, BackgroundBatchesAreSpreadOverFlushesUntilACommandIsUrgent) {
