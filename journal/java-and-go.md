@@ -57,3 +57,19 @@ not known. One run on a busy machine, without the disk model and with a `log_bud
 Go had a p50 of 66-80 ms and 240,000-249,000 commits/s in that series. Its generator queued at most one second of commits for each log, so one stalled log
 stopped the submissions to all. The queue now holds the whole run. The series was not repeated on the idle machine. Beside the C++ run with 4.3 ms, Go kept
 250,000/s in two runs, with a p50 of 2.9-4.0 ms and a p99 of 13-15 ms, so a gap to C++ probably remains.
+
+### With faster nodes
+
+One run of 5 s for each row, on an otherwise idle 32-core machine. The rows for one log were the first runs on that machine, whose memory was untouched.
+
+| Logs | Client | Commits/s | p50, ms | p99, ms | Commits read/s |
+|---|---|---|---|---|---|
+| 1 | C++ | 250,000 | 1.88 | 4.27 | 994,000 |
+| 1 | Java | 250,000 | 1.99 | 5.03 | 942,000 |
+| 1 | Go | 250,000 | 2.02 | 5.17 | 926,000 |
+| 100 | C++ | 250,000 | 5.82 | 10.78 | 572,000 |
+| 100 | Java | 250,000 | 5.45 | 10.95 | 525,000 |
+| 100 | Go | 250,000 | 5.94 | 10.20 | 518,000 |
+
+The seconds on 100 logs are gone, after changes to the volume and the handler. The client's part of the remaining latency is 0.4 ms to the socket.
+The disks have the rest: every batch is small and so is written twice, and a flush takes up to 2 ms at the median.
