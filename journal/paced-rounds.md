@@ -19,7 +19,7 @@ On the idle machine at 350,000 commits/s, with pacing and before the later chang
 | Writes to a socket, with TLS | 16,600 | 26% |
 | Wake-ups | 500 | |
 
-A write costs 16 µs and a read 11 µs, and most of that does not depend on the size. The model of this load made 15,500 writes per second on each node, so the count was not the gap.
+A write costs 16 µs and a read 11 µs. The model of this load made 15,500 writes per second on each node, so the count was not the gap.
 A saturated handler already used each socket only about once for each flush. The count is the number of busy sockets: four clients, four standbys and four primaries.
 Heartbeats add 1,100 writes and as many reads. Blocking and waking a thread costs about 25 µs on these machines, and the nodes and clients did it 100,000 times per second.
 
@@ -52,11 +52,50 @@ So the product pins nothing, and the changes below lower the total CPU time and 
 
 The pause is proportional to the work, so a light load has none. The end of a flush interrupts it. Nodes with fewer than 16 active logs do none of this.
 
+With 32 logs on 3 nodes of the idle machine, at 250,000/s, the pause cost more than it is worth. Its limit is therefore 2 µs for each active log. That rule has not been measured on that machine.
+
+| 32 logs | p50, ms | p99, ms | Cores of the handlers and socket loops |
+|---|---|---|---|
+| A pause of up to 350 µs, first and last | 3.3, 3.5 | 5.3, 5.5 | 3.7, 3.9 |
+| No pause | 3.05 | 4.75 | 4.5 |
+| No pause, turns or slices | 3.15 | 4.8 | 4.5 |
+| The pause, and no offloading | 3.15 | 4.55 | 2.7 |
+
+## Pairs in one direction
+
+A stream's socket belongs to an ordered pair of nodes. The placer now orders a log's roles along the cycle of the racks, so a node has two standbys and two primaries instead of four of each.
+A failed node's primaries then move to two nodes instead of four.
+
+The guess was 15% of a handler, from a fixed cost for each system call. With all changes, reads and writes fell by over a third, but their share of a handler only from 46% to 43%.
+That later run also had the hot log, and the sockets of medium logs on the handlers. Most of the cost is probably for each byte and message, in cache misses. The change was not measured alone.
+
 ## The hot log's sockets moved 300 times per second
 
 `LoopBalancer` returned sockets to the handler when its utilization plus their bytes would fit. A paced handler looks half idle, and on these machines a core moves 470 MB/s, not the assumed 1,250.
 The sockets therefore returned, saturated the handler, and left again. One burst also made a light socket look heavy. With many logs, sockets now leave only for 120 MB/s of heavy ones, and stay away while that lasts.
 On the shared machine with a hot log of 200,000/s, a forced version of that rule lowered p99 from 34-44 to 14-19 ms, for 0.4 cores. Never offloading collapsed on the idle machine, when a socket still got only one read of 64 KiB in each round.
+
+On the idle machine, the final rule had 0 to 2 moves per second and a p99 of 19-26 ms, and the earlier one 326 moves and 40 ms.
+
+## Where it stands
+
+The whole load on the idle machine, in a run of 58 s that had all variants. Nothing was refused, and no epoch changed. **The target for p99 is missed.** Latency followed the time that the host withheld.
+
+| Interval | Withheld, cores | p50, ms | p99, ms | Cores of the nodes |
+|---|---|---|---|---|
+| Four with the defaults | 2.9-4.5 | 7.9-9.8 | 19-26 | 15.1-15.6 |
+| One with batches and commits in the same round | 0.9 | 6.5 | 14 | 16.3 |
+
+| Threads, with the defaults | Cores | Cores for which they waited |
+|---|---|---|
+| Handlers | 8.4 | 2.1 |
+| Background loops | 3.3 | 2.6 |
+| Flush threads | 2.2 | 0.6 |
+| Socket loops | 1.1 | 0.6 |
+| The benchmark's clients | 6.6 | 4.1 |
+
+The handlers complete only 1,200 cycles per second, and a commit waits for three. Two thirds of the machine's cores are busy, and each thread of a commit's path also waits for a core.
+The background loops take 2.4 ns for each byte, which no pacing changed. On the shared machine, while it was quiet, a hot log of 180,000/s beside 250 logs at 40,000/s had a p99 of 3.5-4.1 ms.
 
 ## Not adopted
 
@@ -67,4 +106,6 @@ On the shared machine with a hot log of 200,000/s, a forced version of that rule
 | io_uring | Not built. It saves the entry into the kernel, and the cost is in TCP and in wake-ups. |
 | A smaller `Message` | Moving and destroying it is about 1% of a handler, and every user would change. |
 | One frame for the batches of all logs | Not built. One write already carries them, and a frame's header costs far less than its replica's visit. |
+| A higher priority for the commit path, `SCHED_IDLE` for the background loops, or other time slices | No gain on the idle machine |
+| Pauses in the other loops, or fuller socket loops | No gain on the idle machine |
 | A second deciding thread | The machine has no free core under this load. |

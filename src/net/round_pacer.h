@@ -20,6 +20,11 @@ class RoundPacer {
 
   enum class Input : uint8_t { kNone, kPartial, kComplete };
 
+  /// Fewer logs have fewer sockets and larger messages, so a pause saves less and costs as much.
+  void set_active_log_count(int64_t count) {
+    max_interval_ = std::min(count * kIntervalPerLog, kMaxInterval);
+  }
+
   /// Returns the time before which the loop should read no socket.
   TimePoint record_round(TimePoint start_time, Duration duration, Input input) {
     busy_time_ += duration;
@@ -28,10 +33,13 @@ class RoundPacer {
     if (input == Input::kPartial) return input_time_;
     update_moving_average(mean_busy_time_, std::min(std::exchange(busy_time_, {}), kMaxInterval), 1.0 / 8);
     const auto interval = std::chrono::duration_cast<Duration>(mean_busy_time_ / kTargetUtilization);
-    return input_time_ = *std::exchange(read_time_, std::nullopt) + std::min(interval, kMaxInterval);
+    return input_time_ = *std::exchange(read_time_, std::nullopt) + std::min(interval, max_interval_);
   }
 
  private:
+  static constexpr Duration kIntervalPerLog = std::chrono::microseconds(2);
+
+  Duration max_interval_ = kMaxInterval;
   std::optional<TimePoint> read_time_;  ///< The start of the first round that has left input unread.
   TimePoint input_time_;
   Duration busy_time_{};  ///< Since the last complete read.

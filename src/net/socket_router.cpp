@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kListenerKey = UINT64_MAX;
 /// Unidentified connections that are allowed beyond `max_connections`, so that a peer can always connect.
 constexpr uint64_t kReservedConnectionCount = 64;
+/// With fewer active logs, input arrives in few large messages anyway.
+constexpr int64_t kMinPacedLogCount = 16;
 constexpr Duration kFullHandlerDelay = std::chrono::microseconds(50);
 constexpr int64_t kMinOutputSpaceBytes = 256 * kKiB;
 /// Another thread writes a bulk socket, and must have output until the handler's next round.
@@ -223,6 +225,11 @@ bool SocketRouter::try_run_task(const std::function<void()>& task) {
     route_output();
     return std::min(get_handler_loop().sockets.write_sockets(), wakeup_time_);
   });
+}
+
+void SocketRouter::set_active_log_count(int64_t count) {
+  is_pacing_ = count >= kMinPacedLogCount;
+  pacer_.set_active_log_count(count);
 }
 
 void SocketRouter::stop() {

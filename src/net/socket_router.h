@@ -47,7 +47,7 @@ class SocketRouter final : public SocketNetwork {
   bool try_run_task(const std::function<void()>& task);
   void request_wakeup(TimePoint deadline) { wakeup_time_ = std::min(wakeup_time_, deadline); }
   void expect_event(const DueEvent& event) { get_handler_loop().thread.expect_event(event); }
-  void set_pacing(bool is_enabled) { is_pacing_ = is_enabled; }
+  void set_active_log_count(int64_t count);
   Duration take_max_busy_time();
   void stop();
 

@@ -8,9 +8,6 @@
 namespace rwal {
 namespace {
 
-/// With fewer active logs, input arrives in few large messages anyway.
-constexpr int64_t kMinPacedLogCount = 16;
-
 ChannelOptions create_channel_options(const TransportOptions& options) {
   ChannelOptions channels = options.channels;
   channels.log_warning = options.log_warning;
@@ -75,7 +72,7 @@ class TcpTransport final : public Transport, private EventGroup {
   void request_wakeup(TimePoint deadline) override { sockets_.request_wakeup(deadline); }
   void expect_event(const DueEvent& event) override { sockets_.expect_event(event); }
   void set_active_log_count(int64_t count) override {
-    sockets_.set_pacing(count >= kMinPacedLogCount);
+    sockets_.set_active_log_count(count);
     channels_.set_active_log_count(count);
   }
   Duration take_max_busy_time() override { return sockets_.take_max_busy_time(); }

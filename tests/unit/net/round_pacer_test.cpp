@@ -30,6 +30,13 @@ TEST_F(RoundPacerTest, IntervalIsProportionalToAllWorkUpToLimit) {
   EXPECT_EQ(measure_interval(10us), 20us);
 }
 
+TEST_F(RoundPacerTest, LimitGrowsWithNumberOfActiveLogs) {
+  pacer_.set_active_log_count(32);
+  EXPECT_EQ(measure_interval(900us), 64us);
+  pacer_.set_active_log_count(1000);
+  EXPECT_EQ(measure_interval(900us), RoundPacer::kMaxInterval);
+}
+
 TEST_F(RoundPacerTest, DoesNotDeferInputThatWasLeftUnread) {
   measure_interval(900us);
   EXPECT_LT(pacer_.record_round(now_, 100us, RoundPacer::Input::kPartial), now_);
