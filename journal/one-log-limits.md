@@ -23,7 +23,7 @@ That is when a writer connects to the standby in advance.
 | Cause | Effect | Change |
 |---|---|---|
 | The client's network thread ran that TLS handshake itself. So did a node's loop for its outgoing ones. | 4-12 ms with two connections | A loop that has carried payload within 100 ms leaves them to a handshake thread. |
-| 64 handshakes started within 0.5 s. | They took three of the eight cores. | A client thread starts one in 25 ms, or in 4 ms if it has many. |
+| 64 handshakes started within 0.5 s. | They took three of the eight cores. | A client thread starts one in 25 ms, or in 10 ms if it has many. With 4 ms, 2,500 connections on 8 cores had a p50 of 21-31 ms for 4 s. |
 | A new socket made the kernel double the descriptor table, which waits for an RCU grace period. | One stall of 30-50 ms with 64 connections | The client grows the table at its start, as the node does. |
 
 The third cause appeared only after the first two were fixed. Short runs overstate all three.
@@ -70,6 +70,7 @@ A flush looked up each file that a recovery would read, about 15 µs in a profil
 |---|---|
 | p99 and CPU at 250,000/s on 8 cores | The primary's handler is 85% busy with seven small rounds for each flush. Coalescing for 150 µs, with a standby that does not poll, gave 2.34 ms and 8.4 s instead of 2.57 and 8.8: too little to change a default. |
 | 64 connections | About 130,000 messages per second, each 15 µs at either end, in bursts of 25-45 on one thread. Halving the coalescing interval lowered p50 from 3.4 to 3.0 ms. |
+| Thousands of connections | While they connect to the standby, the loops wait for cores behind handshake threads, although a third of the cores is idle: p50 was 6-16 ms instead of 2.3 for 10 s with 2,500 connections on 8 busy cores. `SCHED_IDLE` was not tried, because it would starve the handshakes of a failover. |
 | Commits of 1 MB | Each hop takes 1.4-2.3 ms, because one thread encrypts the frame, and the primary ships only whole commits. Fragments on four sockets would give about 4.7 ms by estimate, so it also needs shipping before the commit is complete. |
 | The writer table | Its encoding takes 1.5 ms for 16,000 generations with a warm cache, on the handler. A copy for another thread would have the same cache misses. |
 | A tailing reader | Each has its own TLS session, so the spare encrypts and sends every byte for each. |

@@ -5,8 +5,8 @@ import time
 from functools import partial
 
 from deployment import get_node_status
-from measurements import (PEAK_RATE, Case, Measurement, MeasurementOptions, Metrics, measure_peer,
-                          measure_rwal, start_reference_cluster)
+from measurements import (PEAK_RATE, TOURNAMENT_SECONDS, Case, Measurement, MeasurementOptions, Metrics,
+                          measure_peer, measure_rwal, start_reference_cluster)
 from node_faults import restart_all_nodes, wipe_disk
 
 from .performance import POSTGRES_HIGH_RATE_ENVIRONMENT, WARMUP
@@ -30,9 +30,12 @@ def measure_on_8_cores(measure: Measurement, options: MeasurementOptions) -> Met
         os.sched_setaffinity(0, cpus)
 
 
-def measure_kill_with_many_connections(options: MeasurementOptions) -> Metrics:
-    return build_measurement(f"--connections={options.scale_value(10_000)}", "--signal=KILL",
-                             f"--signal-after={options.get_seconds(8) / 2 + 2}")(options)
+def measure_many_connections(options: MeasurementOptions, *, kills_primary: bool) -> Metrics:
+    """The clients take about 15 s to connect to the standby, so the kill comes later."""
+    arguments = ["--tls", WARMUP, f"--connections={options.scale_value(10_000)}"]
+    if kills_primary:
+        arguments += ["--signal=KILL", f"--signal-after={options.get_seconds(TOURNAMENT_SECONDS) / 2}"]
+    return measure_rwal(options, seconds=TOURNAMENT_SECONDS, arguments=arguments)
 
 
 def measure_catch_up(options: MeasurementOptions) -> Metrics:
@@ -70,8 +73,8 @@ CASES: dict[str, Case] = {
         "rwal": partial(measure_on_8_cores, build_measurement(*ENGINE_SHAPE)),
         "postgres": partial(measure_on_8_cores, measure_peer),
         "rwal-64-connections": partial(measure_on_8_cores, build_measurement("--connections=64"))},
-    "one-log-10000-connections": {"steady": build_measurement("--connections=10000"),
-                                  "kill": measure_kill_with_many_connections},
+    "one-log-10000-connections": {"steady": partial(measure_many_connections, kills_primary=False),
+                                  "kill": partial(measure_many_connections, kills_primary=True)},
     "one-log-bursts": build_measurement(*ENGINE_SHAPE, "--burst-rate=1000000"),
     "one-log-large-commits": build_measurement(*ENGINE_SHAPE, *LARGE_COMMIT_ARGUMENTS, profile="reference",
                                                rate=195),

@@ -45,7 +45,7 @@ TimePoint ClientLoop::get_next_deadline() const {
 TimePoint ClientLoop::reserve_connect_time(TimePoint now) {
   // Thousands of connections must not take minutes.
   const bool has_long_queue = connect_time_ > now + std::chrono::seconds(1);
-  return connect_time_ = std::max(now, connect_time_ + std::chrono::milliseconds(has_long_queue ? 4 : 25));
+  return connect_time_ = std::max(now, connect_time_ + std::chrono::milliseconds(has_long_queue ? 10 : 25));
 }
 
 ClientHello ClientLoop::create_cluster_hello(ConnectionPurpose purpose) const {
