@@ -98,10 +98,12 @@ Without a task, this load had a p99 of 6.3 ms. Nothing was refused, and every co
 During the drain, the targets' mean flush rose from 1 to 4.6 ms: the backlog of eight catch-ups takes the whole background share of each flush, and
 writes to fresh pages. The heavy logs also held all slots, so the light ones only began after them.
 
-Two more trials ran on 8 cores of a busy machine:
+More trials ran on 8 cores of a busy machine:
 
 - A node now changes the catalog at most every 150 ms. In a drain of 250 small replicas, p99 per 250 ms fell from 15-33 to 10-22 ms and the slowest commit
   from 51 to 26 ms. The drain took 3.3 s instead of 2.1 s. That is one run each.
+- The source opened a connection, and so made a TLS handshake, for each question to a member. `NodeCaller` keeps them. The same drain then opened 48
+  connections instead of 268, and p99 per 250 ms fell from 15-34 to 5-17 ms.
 - Spreading a node's summary over 100 ms lowered p99 during `rwal cluster status` from 2.7 to 2.3 ms, but the command took 190 ms instead of 60. It was not kept.
 
 ### 200 nodes and 20,000 logs

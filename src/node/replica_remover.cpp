@@ -33,7 +33,7 @@ TimePoint ReplicaRemover::get_next_deadline() const {
   if (step_ == Step::kReadRecords || context_.environment.catalog == nullptr) return TimePoint::max();
   // The launcher can create an unlisted replica without a change of the catalog.
   if (step_deadline_ == TimePoint::max() && !launcher_.get_unlisted_replicas().empty()) return context_.now;
-  return step_ == Step::kAskMembers && queries_.empty() ? context_.now : step_deadline_;
+  return step_ == Step::kAskMembers && !caller_.has_pending_requests() ? context_.now : step_deadline_;
 }
 
 void ReplicaRemover::start_check() {
@@ -90,7 +90,7 @@ void ReplicaRemover::handle_records(const CatalogResult& result) {
     for (const std::string& node : candidate.unconfirmed_members)
       requests[node].positions.push_back({candidate.log_name, log_id, candidate.state.committed_end});
   }
-  for (const auto& [node, request] : requests) ask_member(node, request);
+  for (const auto& [node, request] : requests) caller_.send_request(node, request);
   step_ = Step::kAskMembers;
   step_deadline_ = context_.now + kMemberQueryTimeout;
 }
@@ -103,21 +103,8 @@ bool ReplicaRemover::is_reservation_abandoned(LogId log_id, const Result<Metadat
          reply->record.reserved_epoch > reply->record.get_active_epoch();
 }
 
-void ReplicaRemover::ask_member(const std::string& node, const CheckHistories& request) {
-  const auto entry = context_.catalog->nodes.find(node);
-  const PeerNode* peer = context_.replicas.get_health().find_peer(node);
-  if (entry == context_.catalog->nodes.end() || peer == nullptr || !peer->is_connected()) return;
-  const ConnectionId connection = network_.open_channel(entry->second.address, ConnectionPurpose::kControl);
-  network_.send(connection, ClientHello{.is_cluster_scope = true});
-  network_.send(connection, Request{.body = request});
-  queries_[connection] = node;
-}
-
-void ReplicaRemover::handle_message(ConnectionId connection, Message message) {
-  const std::string node = queries_.extract(connection).mapped();
-  network_.close(connection);
-  const auto* response = std::get_if<Response>(&message);
-  const auto* answer = response != nullptr ? std::get_if<HistoriesChecked>(&response->body) : nullptr;
+void ReplicaRemover::handle_answer(const std::string& node, const ResponseBody& body) {
+  const auto* answer = std::get_if<HistoriesChecked>(&body);
   if (answer == nullptr || answer->node != node) return;
   for (const LogId log_id : answer->log_ids) {
     if (const auto entry = candidates_.find(log_id); entry != candidates_.end())
@@ -126,7 +113,7 @@ void ReplicaRemover::handle_message(ConnectionId connection, Message message) {
 }
 
 void ReplicaRemover::finish_check() {
-  for (const auto& [connection, node] : std::exchange(queries_, {})) network_.close(connection);
+  caller_.cancel_requests();
   for (auto entry = candidates_.begin(); entry != candidates_.end();)
     entry = conclude_candidate(entry->first, entry->second) ? std::next(entry) : candidates_.erase(entry);
   step_ = Step::kIdle;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/catalog_tracker.h"
+#include "node/node_caller.h"
 #include "node/replica_launcher.h"
 
 namespace rwal {
@@ -16,8 +17,8 @@ class ReplicaRemover final : public NodeService {
       : context_(context), tracker_(tracker), launcher_(launcher) {}
 
   [[nodiscard]] bool accepts_hello(const Message& /*hello*/) const override { return false; }
-  void handle_message(ConnectionId connection, Message message) override;
-  void handle_disconnect(ConnectionId connection) override { queries_.erase(connection); }
+  void handle_message(ConnectionId /*connection*/, Message /*message*/) override {}
+  void handle_disconnect(ConnectionId /*connection*/) override {}
   void handle_catalog() override;
   void advance() override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -46,7 +47,7 @@ class ReplicaRemover final : public NodeService {
   void add_running_candidates();
   void handle_records(const CatalogResult& result);
   [[nodiscard]] bool is_reservation_abandoned(LogId log_id, const Result<MetadataReply>& reply) const;
-  void ask_member(const std::string& node, const CheckHistories& request);
+  void handle_answer(const std::string& node, const ResponseBody& body);
   void finish_check();
   /// Returns true if `candidate` has passed its first check, and is now stopped.
   bool conclude_candidate(LogId log_id, Candidate& candidate);
@@ -55,13 +56,12 @@ class ReplicaRemover final : public NodeService {
   const NodeContext& context_;
   CatalogTracker& tracker_;
   ReplicaLauncher& launcher_;
-  OwnerNetwork network_{context_.connections, *this};
+  NodeCaller caller_{context_, std::bind_front(&ReplicaRemover::handle_answer, this)};
   Step step_ = Step::kIdle;
   TimePoint step_deadline_ = TimePoint::max();  ///< The start of the next check, or the end of the queries.
   Duration retry_delay_{};
   LogId last_checked_id_;
   std::map<LogId, Candidate> candidates_;
-  std::map<ConnectionId, std::string> queries_;  ///< The node of each.
   std::map<LogId, Failure> failures_;
 };
 

@@ -19,48 +19,28 @@ TrafficReport create_traffic_report(const NodeContext& context) {
 
 std::optional<TrafficCollector::Reports> TrafficCollector::collect_reports() {
   const bool is_due = context_.now >= round_time_;
-  if (reports_ && (is_due || pending_nodes_.empty())) return std::exchange(reports_, std::nullopt);
+  if (reports_ && (is_due || !caller_.has_pending_requests())) return std::exchange(reports_, std::nullopt);
   if (is_due) start_round();
   return std::nullopt;
 }
 
 void TrafficCollector::start_round() {
   round_time_ = context_.now + kTrafficReportInterval;
-  for (const auto& [connection, node] : std::exchange(pending_nodes_, {})) {
-    network_.close(connection);
-    connections_.erase(node);
-  }
+  caller_.cancel_requests();
   reports_ = {{context_.options.node, create_traffic_report(context_)}};
-  for (const auto& [node, entry] : context_.catalog->nodes) {
-    const PeerNode* peer = context_.replicas.get_health().find_peer(node);
-    if (peer == nullptr || !peer->is_connected()) continue;
-    const auto [connection, is_new] = connections_.try_emplace(node);
-    if (is_new) {
-      connection->second = network_.open_channel(entry.address, ConnectionPurpose::kControl);
-      network_.send(connection->second, ClientHello{.is_cluster_scope = true});
-    }
-    network_.send(connection->second, Request{.body = GetNodeSummary{.is_traffic_report = true}});
-    pending_nodes_[connection->second] = node;
-  }
+  for (const auto& [node, entry] : context_.catalog->nodes)
+    caller_.send_request(node, GetNodeSummary{.is_traffic_report = true});
 }
 
 void TrafficCollector::close_connections() {
-  for (const auto& [node, connection] : std::exchange(connections_, {})) network_.close(connection);
-  pending_nodes_.clear();
+  caller_.close_connections();
   reports_.reset();
 }
 
-void TrafficCollector::handle_message(ConnectionId connection, Message message) {
-  const auto pending = pending_nodes_.extract(connection);
-  auto* response = std::get_if<Response>(&message);
-  auto* summary = response != nullptr ? std::get_if<NodeSummary>(&response->body) : nullptr;
-  if (pending && reports_ && summary != nullptr && summary->node == pending.mapped())
-    (*reports_)[summary->node] = std::move(summary->traffic);
-}
-
-void TrafficCollector::handle_disconnect(ConnectionId connection) {
-  pending_nodes_.erase(connection);
-  std::erase_if(connections_, [&](const auto& entry) { return entry.second == connection; });
+void TrafficCollector::handle_response(const std::string& node, ResponseBody body) {
+  auto* summary = std::get_if<NodeSummary>(&body);
+  if (reports_ && summary != nullptr && summary->node == node)
+    (*reports_)[node] = std::move(summary->traffic);
 }
 
 }  // namespace rwal

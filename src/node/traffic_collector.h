@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/node_service.h"
+#include "node/node_caller.h"
 #include "protocol/traffic_report.h"
 
 namespace rwal {
@@ -9,7 +9,7 @@ namespace rwal {
 TrafficReport create_traffic_report(const NodeContext& context);
 
 /// Asks all nodes for their `TrafficReport` once a second, for the controller.
-class TrafficCollector final : public ConnectionOwner {
+class TrafficCollector {
  public:
   using Reports = std::map<std::string, TrafficReport>;
 
@@ -18,16 +18,13 @@ class TrafficCollector final : public ConnectionOwner {
   /// Call it periodically. Returns the reports of a round, by node, once that has ended.
   std::optional<Reports> collect_reports();
   void close_connections();
-  void handle_message(ConnectionId connection, Message message) override;
-  void handle_disconnect(ConnectionId connection) override;
 
  private:
   void start_round();
+  void handle_response(const std::string& node, ResponseBody body);
 
   const NodeContext& context_;
-  OwnerNetwork network_{context_.connections, *this};
-  std::map<std::string, ConnectionId> connections_;
-  std::map<ConnectionId, std::string> pending_nodes_;
+  NodeCaller caller_{context_, std::bind_front(&TrafficCollector::handle_response, this)};
   std::optional<Reports> reports_;  ///< Of the current round.
   TimePoint round_time_;            ///< The start of the next one.
 };

@@ -93,17 +93,18 @@ class DrainNodeCommand : public NodeStateCommand {
 
  private:
   /// Unlike a survey, this wakes no replica.
-  bool has_pending_moves(AdminCluster& admin) const {
+  bool has_listed_replicas(AdminCluster& admin) const {
     const auto locations =
         extract_response<LogLocations>(admin.call_any_node(ListLogs{}, kDrainSurveyTimeout));
     return locations && std::ranges::count(locations->draining_nodes, node_) > 0 &&
-           std::ranges::any_of(locations->logs,
-                               [&](const LogLocation& log) { return log.move_source == node_; });
+           std::ranges::any_of(locations->logs, [&](const LogLocation& log) {
+             return log.shares_connections && std::ranges::count(log.replicas, node_, &NodeAddress::node) > 0;
+           });
   }
 
   Result<void> wait_until_drained(AdminCluster& admin) const {
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
-      if (has_pending_moves(admin)) continue;
+      if (has_listed_replicas(admin)) continue;
       const Result<ClusterSurvey> survey = survey_cluster(admin, {}, kDrainSurveyTimeout);
       if (!survey && survey.error().code == ErrorCode::kUnavailable) continue;
       RWAL_RETURN_IF_ERROR(survey);
