@@ -20,7 +20,7 @@ They were made together, and were not measured one by one.
 | Each upload listed the store's root, which has a directory for each log | Once a minute |
 | Three checks of the store for each object, a search of dozens of requests every minute, and a read of the mark every 10 s, for each replica | A log that uploads without a fault checks once a minute, and reads its mark every few minutes. The node does the searches in turn. |
 | 12 objects of 16 MiB in memory for each log after an outage | 256 MiB for the node |
-| A third SHA-256 of each byte before recycling | That check verifies the CRCs of each chunk and batch. |
+| A third SHA-256 of each byte before recycling | That check verified only the CRCs of each chunk and batch. This was undone; see below. |
 | An EVP context for each of two digests of a batch | The low-level SHA-256 functions |
 
 The same case then had a p99 of 14 ms, against 8 ms without an archive. That was on a later commit, with `node_budget=4GB`. The archive's threads use 0.6 cores for 67 MB/s:
@@ -29,10 +29,11 @@ The same case then had a p99 of 14 ms, against 8 ms without an archive. That was
 ## Why both downloads stay
 
 The first download proves that a second node can read what the log is about to record. The second shows that the object still exists when the last other copy
-goes. Either alone would drop a promise. The second needs no digest: the first has tied the object's digest to its bytes, and the chain of batch checksums must end at
-the position in the header. Somebody who forges CRCs could equally replace the object a moment after the check, and only a token detects that.
+goes. Either alone would drop a promise.
 
-Checking only the chunks' CRCs would be cheaper still. It would accept an object that was damaged in the uploader's memory, rejected, and stored again under another key, if the intact one is lost.
+For a while the second verified only CRCs, on the argument that a forger could equally replace the object a moment after the check. But the check ties an object to
+the log only by the digest in its key and header. Other batches with valid CRCs under that header passed, although every reader rejects them, and the last intact
+copy was then recycled instead of uploaded again. The check computes the digests again. By the profile above, that is about 7% of the archive's CPU time; it was not measured.
 
 ## Idle logs
 

@@ -7,7 +7,6 @@
 #include "format/archive_chain_schema.h"
 #include "format/fixed_codec.h"
 #include "format/verified_content.h"
-#include "platform/core_yield.h"
 
 namespace rwal {
 
@@ -67,22 +66,6 @@ void encode_chunk(ChunkDescriptor& chunk, ChunkParts& parts) {
   }
   chunk.stored_bytes = get_total_size(views);
   chunk.stored_checksum = compute_parts_crc32c(views);
-}
-
-/// Returns the batches in the stored `bytes` of a chunk.
-Result<std::string> unpack_chunk(const ObjectHeader& header, size_t chunk_index, std::string bytes) {
-  const ChunkDescriptor& expected = header.chunks.at(chunk_index);
-  const ChainPoint& point = header.get_chunk_start(chunk_index);
-  if (const uint32_t checksum = compute_crc32c(bytes);
-      header.version > 1 && checksum != expected.stored_checksum) {
-    return make_error(ErrorCode::kCorruption, "chunk_index={} has crc32c={:#010x}, expected {:#010x}",
-                      chunk_index, checksum, expected.stored_checksum);
-  }
-  if (expected.compression == Compression::kZstd) {
-    RWAL_ASSIGN_OR_RETURN(bytes,
-                          decompress_bytes(bytes, expected.end.position.offset - point.position.offset));
-  }
-  return bytes;
 }
 
 }  // namespace
@@ -158,24 +141,18 @@ std::string encode_object(ObjectHeader& header, std::span<const Batch> batches) 
   return object;
 }
 
-Result<void> verify_chunk_checksums(const ObjectHeader& header, size_t chunk_index, std::string bytes) {
-  RWAL_ASSIGN_OR_RETURN(bytes, unpack_chunk(header, chunk_index, std::move(bytes)));
-  LogPosition position = header.get_chunk_start(chunk_index).position;
-  for (SharedBytes rest(std::move(bytes)); !rest.empty();) {
-    RWAL_ASSIGN_OR_RETURN(const Batch batch, Batch::consume(rest));
-    if (!batch.is_successor_of(position)) break;
-    position = batch.get_end();
-    if (position.batch_index.value % 16 == 0) yield_core_if_due();
-    if (rest.empty() && position == header.chunks[chunk_index].end.position) return {};
-  }
-  return make_error(ErrorCode::kCorruption, "chunk_index={} differs from its header after batch_index={}",
-                    chunk_index, position.batch_index);
-}
-
 Result<Chunk> decode_chunk(const ObjectHeader& header, size_t chunk_index, std::string bytes) {
   const ChunkDescriptor& expected = header.chunks.at(chunk_index);
   ChainPoint point = header.get_chunk_start(chunk_index);
-  RWAL_ASSIGN_OR_RETURN(bytes, unpack_chunk(header, chunk_index, std::move(bytes)));
+  if (const uint32_t checksum = compute_crc32c(bytes);
+      header.version > 1 && checksum != expected.stored_checksum) {
+    return make_error(ErrorCode::kCorruption, "chunk_index={} has crc32c={:#010x}, expected {:#010x}",
+                      chunk_index, checksum, expected.stored_checksum);
+  }
+  if (expected.compression == Compression::kZstd) {
+    RWAL_ASSIGN_OR_RETURN(bytes,
+                          decompress_bytes(bytes, expected.end.position.offset - point.position.offset));
+  }
   const uint64_t expected_count = expected.end.get_index() - point.get_index();
   Chunk chunk;
   for (SharedBytes rest(std::move(bytes)); !rest.empty();) {

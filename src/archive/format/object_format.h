@@ -75,7 +75,5 @@ void encode_chunks(ObjectHeader& header, std::span<ChunkParts> chunks);
 std::string encode_object(ObjectHeader& header, std::span<const Batch> batches);
 /// Verifies every checksum and the digest of the stored `bytes` of one chunk.
 Result<Chunk> decode_chunk(const ObjectHeader& header, size_t chunk_index, std::string bytes);
-/// Like `decode_chunk`, but verifies only the CRCs of the chunk and of each batch, and not the digest.
-Result<void> verify_chunk_checksums(const ObjectHeader& header, size_t chunk_index, std::string bytes);
 
 }  // namespace rwal

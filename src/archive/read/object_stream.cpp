@@ -5,12 +5,10 @@
 namespace rwal {
 namespace {
 
-using StoredChunkHandler = std::function<Result<void>(const ObjectHeader&, size_t chunk_index, std::string)>;
-
 /// Splits the bytes of an object into its header and its chunks.
 class ObjectDecoder {
  public:
-  ObjectDecoder(ObjectStore& store, const ObjectName& name, const StoredChunkHandler& visit)
+  ObjectDecoder(ObjectStore& store, const ObjectName& name, const std::function<void(const Chunk&)>& visit)
       : object_{&store, name}, visit_(visit) {}
 
   Result<void> add_bytes(std::string_view bytes) {
@@ -49,21 +47,25 @@ class ObjectDecoder {
     const ObjectHeader& header = object_.header;
     while (chunk_index_ < header.chunks.size() &&
            fill_buffer(bytes, header.chunks[chunk_index_].stored_bytes)) {
-      RWAL_RETURN_IF_ERROR(visit_(header, chunk_index_++, std::exchange(buffer_, {})));
+      RWAL_ASSIGN_OR_RETURN(const Chunk chunk,
+                            decode_chunk(header, chunk_index_++, std::exchange(buffer_, {})));
+      visit_(chunk);
     }
     if (bytes.empty()) return {};
     return make_error(ErrorCode::kCorruption, "bytes follow the last of its {} chunks", header.chunks.size());
   }
 
   StoredObject object_;
-  const StoredChunkHandler& visit_;
+  const std::function<void(const Chunk&)>& visit_;
   size_t chunk_index_ = 0;
   std::string buffer_;
 };
 
-Result<StoredObject> stream_stored_chunks(ObjectStore& store, const ObjectName& name,
-                                          const StoredChunkHandler& visit,
-                                          const ProgressHandler& report_progress) {
+}  // namespace
+
+Result<StoredObject> stream_chunks(ObjectStore& store, const ObjectName& name,
+                                   const std::function<void(const Chunk&)>& visit,
+                                   const ProgressHandler& report_progress) {
   const std::string key = name.format_data_key();
   ObjectDecoder decoder(store, name, visit);
   uint64_t byte_count = 0;
@@ -75,25 +77,6 @@ Result<StoredObject> stream_stored_chunks(ObjectStore& store, const ObjectName& 
   Result<StoredObject> object = streamed ? decoder.finish_object() : make_error(streamed.error());
   if (object || (!is_damage(object) && object.error().code != ErrorCode::kNotFound)) return object;
   return make_error(ErrorCode::kCorruption, "archive object key={}: {}", key, object.error().message);
-}
-
-}  // namespace
-
-Result<StoredObject> stream_chunks(ObjectStore& store, const ObjectName& name,
-                                   const std::function<void(const Chunk&)>& visit,
-                                   const ProgressHandler& report_progress) {
-  const auto decode_and_visit = [&](const ObjectHeader& header, size_t chunk_index,
-                                    std::string bytes) -> Result<void> {
-    RWAL_ASSIGN_OR_RETURN(const Chunk chunk, decode_chunk(header, chunk_index, std::move(bytes)));
-    visit(chunk);
-    return {};
-  };
-  return stream_stored_chunks(store, name, decode_and_visit, report_progress);
-}
-
-Result<StoredObject> verify_object_checksums(ObjectStore& store, const ObjectName& name,
-                                             const ProgressHandler& report_progress) {
-  return stream_stored_chunks(store, name, verify_chunk_checksums, report_progress);
 }
 
 }  // namespace rwal

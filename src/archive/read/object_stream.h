@@ -10,9 +10,4 @@ Result<StoredObject> stream_chunks(ObjectStore& store, const ObjectName& name,
                                    const std::function<void(const Chunk&)>& visit,
                                    const ProgressHandler& report_progress);
 
-/// Like `stream_chunks`, for an object whose digests a node has verified before. The CRCs show any later
-/// damage to its bytes, at a tenth of the cost.
-Result<StoredObject> verify_object_checksums(ObjectStore& store, const ObjectName& name,
-                                             const ProgressHandler& report_progress);
-
 }  // namespace rwal

@@ -78,8 +78,9 @@ class RecordedRangeChecker {
   }
 
   Result<PresentObject> download_object(const ObjectName& name) {
+    const auto ignore_chunk = [](const Chunk&) {};
     uint64_t reported_bytes = 0;
-    const auto object = verify_object_checksums(store_, name, [&](uint64_t byte_count) {
+    const auto object = stream_chunks(store_, name, ignore_chunk, [&](uint64_t byte_count) {
       report_progress_(downloaded_bytes_ += byte_count - std::exchange(reported_bytes, byte_count));
     });
     RWAL_RETURN_IF_ERROR(ignore_cold_storage(object));

@@ -177,6 +177,22 @@ TEST_F(ArchiveChainTest, CheckFindsDamageBehindAnIntactHeader) {
   EXPECT_EQ(find_missing_index(0, 300), std::nullopt);
 }
 
+TEST_F(ArchiveChainTest, CheckFindsOtherBatchWithValidChecksumsUnderTheRecordedDigest) {
+  const auto create_batch = [](const std::string& consumer) {
+    BatchBuilder builder;
+    builder.add_control_record(CheckpointRecord{.consumer = consumer});
+    return builder.build(LogPosition{}, Epoch{1}, {}, get_batch_time(1));
+  };
+  log_ = {create_batch("first")};
+  upload_range(0, 1);
+  std::string& bytes = store_.get_objects().at(list_names().at(0).format_data_key());
+  ObjectHeader header = decode_object_header(bytes).value();
+  const Log other_log{create_batch("other")};
+  header.chunks.back().end.position = other_log.back().get_end();
+  bytes = encode_object(header, other_log);
+  EXPECT_EQ(find_missing_index(0, 1), BatchIndex{1});
+}
+
 TEST_F(ArchiveChainTest, CheckRequestsEachIntactObjectOnce) {
   upload_range(0, 300);
   const size_t object_count = list_names().size();
