@@ -61,6 +61,7 @@ void CatalogTracker::handle_result(const CatalogResult& result) {
   if (result.is_stored) stored_generation_ = generation;
   etcd_generation_ = result.etcd_generation;
   poll_time_ = context_.now + select_poll_interval(result.read_status, highest_generation_ > 0);
+  if (result.read_status) read_expiry_time_ = context_.now + 3 * kCatalogPollInterval / 2;
   if (generation > 0 && result.catalog != context_.catalog) handle_catalog_(result.catalog);
   update_problem(result);
   handler(result);
@@ -73,6 +74,16 @@ bool CatalogTracker::has_quorum(uint64_t generation) const {
     const PeerNode* peer = context_.replicas.get_health().find_peer(node);
     return peer != nullptr && peer->session_id != 0 && peer->heartbeat.stored_generation >= generation;
   });
+}
+
+Result<void> CatalogTracker::check_catalog_current() const {
+  if (context_.environment.catalog == nullptr ||
+      (context_.catalog->generation >= highest_generation_ && (has_recent_read() || has_quorum())))
+    return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "node={} has catalog_generation={}, which may be stale: neither etcd nor a quorum of the "
+                    "nodes confirms it",
+                    context_.options.node, context_.catalog->generation);
 }
 
 void CatalogTracker::update_reservation_gate() {

@@ -40,6 +40,10 @@ class CatalogTracker {
   [[nodiscard]] uint64_t get_stored_generation() const { return stored_generation_; }
   /// Returns true if this node and the peers of its sessions that have stored `generation` are a quorum.
   [[nodiscard]] bool has_quorum(uint64_t generation = 1) const;
+  /// Fails with kUnavailable if a name in this node's catalog may stand for another log by now.
+  [[nodiscard]] Result<void> check_catalog_current() const;
+  /// Returns true if etcd has recently answered with a valid catalog.
+  [[nodiscard]] bool has_recent_read() const { return context_.now < read_expiry_time_; }
   void add_problems(std::vector<Problem>& problems) const;
 
  private:
@@ -54,6 +58,7 @@ class CatalogTracker {
   bool is_read_pending_ = false;
   TimePoint min_read_time_;
   TimePoint poll_time_;
+  TimePoint read_expiry_time_;
   uint64_t highest_generation_ = 0;
   uint64_t stored_generation_ = 0;
   uint64_t etcd_generation_ = 0;  ///< Of the last request. Zero if that failed.

@@ -113,8 +113,12 @@ Result<void> ClusterService::start_call(const Call& call, const LocateLogs& requ
   RWAL_RETURN_IF_ERROR(check_log_access(call, request.log_names));
   if (LogLocations locations = locate_logs(request.log_names);
       locations.logs.size() == request.log_names.size()) {
-    finish_call(call, std::move(locations));
-    return {};
+    Result<void> status = std::ranges::any_of(locations.logs, &LogLocation::shares_connections)
+                              ? tracker_.check_catalog_current()
+                              : Result<void>();
+    if (status) finish_call(call, std::move(locations));
+    // Without etcd, the client asks another node at once.
+    if (status || !tracker_.has_recent_read()) return status;
   }
   tracker_.read_catalog([this, call, request](const Result<void>& result) {
     if (result) return finish_call(call, locate_logs(request.log_names));

@@ -100,6 +100,11 @@ Result<HostedReplica*> HelloRouter::select_replica(const Message& hello) const {
                         peer->sender.node);
     }
   }
+  // A client without a log_id binds to the first replica that answers. An operator must reach each node.
+  if (const auto* client = std::get_if<ClientHello>(&hello); client != nullptr && client->log_id == LogId{} &&
+                                                             !client->is_operator &&
+                                                             replica->get_id() != kInitialReplicaId)
+    RWAL_RETURN_IF_ERROR(tracker_.check_catalog_current());
   if (!replica->is_started())
     return make_error(ErrorCode::kUnavailable, "node={} is opening its replica of log_name={}", node,
                       log_name);

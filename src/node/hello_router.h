@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "node/catalog_tracker.h"
 #include "node/node_service.h"
 
 namespace rwal {
@@ -14,8 +15,9 @@ class HelloRouter final : public ConnectionOwner {
  public:
   static constexpr Duration kMaxParkingTime = std::chrono::milliseconds(250);
 
-  HelloRouter(const NodeContext& context, const std::vector<NodeService*>& services)
-      : context_(context), services_(services) {}
+  HelloRouter(const NodeContext& context, const CatalogTracker& tracker,
+              const std::vector<NodeService*>& services)
+      : context_(context), tracker_(tracker), services_(services) {}
 
   void route_hello(ConnectionId connection, Message hello);
   /// Call it when a replica has started, or the catalog has changed.
@@ -44,6 +46,7 @@ class HelloRouter final : public ConnectionOwner {
   void reject_connection(ConnectionId connection, std::span<Message> messages, const Error& reason) const;
 
   const NodeContext& context_;
+  const CatalogTracker& tracker_;
   const std::vector<NodeService*>& services_;
   std::map<ConnectionId, ParkedConnection> parked_;
   TimePoint expiry_time_;  ///< At most that of each parked connection.

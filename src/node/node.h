@@ -100,7 +100,7 @@ class Node {
   /// Each service is a member above this line, and an element here.
   const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_, &placement_,
                                             &remover_,        &stopped_stores_,  &archive_scrubber_};
-  HelloRouter hello_router_{context_, services_};
+  HelloRouter hello_router_{context_, catalog_tracker_, services_};
   HostedReplica& initial_replica_;
 };
 

@@ -1,0 +1,38 @@
+"""A node that clients can reach, but that is cut off from etcd and the other nodes."""
+
+import time
+
+import pytest
+
+from deployment import wait_until
+from isolated_deployment import IsolatedDeployment
+from many_logs import append_to_log, create_logs, wait_for_logs
+
+
+@pytest.fixture
+def deployment_class():
+    return IsolatedDeployment
+
+
+def test_new_clients_never_get_the_deleted_log_of_a_name_that_was_created_again(deployment):
+    deployment.waits_for_prewriting = False
+    deployment.start_cluster()
+    create_logs(deployment, "wallet")
+    append_to_log(deployment, "wallet", "old")
+    log = wait_for_logs(deployment, lambda log: log["can_fail_over"])["wallet"]
+    (spare,) = set(log["replicas"]) - {log["primary"], *log["standbys"]}
+    assert deployment.read_records("--log=wallet", f"--node={spare}", "--to=1") == ["old"]
+    deletion = "log", "delete", "wallet", f"--log-id={log['log_id']}", "--discard-commits"
+    links = [(spare, host) for host in (log["primary"], *log["standbys"], "etcd1")]
+    with deployment.drop_packets(links + [link[::-1] for link in links]):
+        # The spare's last read of etcd expires.
+        time.sleep(2)
+        with deployment.drop_packets([("client", spare)]):
+            wait_until(lambda: deployment.run_command(*deletion, expected_status=None))
+            create_logs(deployment, "wallet")
+            append_to_log(deployment, "wallet", "new")
+        # Each client starts with a random node.
+        for _ in range(20):
+            assert deployment.read_records("--log=wallet", "--to=1") == ["new"]
+        assert "old" not in deployment.run_command("read", "--log=wallet", f"--node={spare}", "--to=1",
+                                                   "--timeout=1s", expected_status=1).split('"')
