@@ -272,10 +272,11 @@ void ReplicaLauncher::add_problems(std::vector<Problem>& problems) const {
          "address_changed"});
   }
   if (open_errors_.empty()) return;
-  const auto& [log_name, error] = *open_errors_.begin();
-  problems.push_back({fmt::format("replica_count={} cannot be opened, such as that of log_name={}: {}",
-                                  open_errors_.size(), log_name, error.message),
-                      "correct the cause; the node retries by itself", "replica_not_open"});
+  // Clients of the initial log see this problem, and must not learn the names of other logs.
+  problems.push_back({fmt::format("replica_count={} cannot be opened: {}", open_errors_.size(),
+                                  open_errors_.begin()->second.message),
+                      "correct the cause; the node logs the names, and retries by itself",
+                      "replica_not_open"});
 }
 
 }  // namespace rwal

@@ -160,9 +160,11 @@ void ReplicaRemover::record_failure(LogId log_id, const Candidate& candidate) {
 void ReplicaRemover::add_problems(std::vector<Problem>& problems) const {
   for (const auto& [log_id, failure] : failures_) {
     if (!failure.is_reported) continue;
-    return problems.push_back({fmt::format("the replica of log_name={} has moved, but cannot be deleted: {}",
-                                           failure.log_name, failure.cause),
-                               "repair that log; the node retries by itself", "replica_not_removed"});
+    // Clients of the initial log see this problem, and must not learn the names of other logs.
+    return problems.push_back(
+        {fmt::format("the replica of log_id={:016x} has moved, but cannot be deleted", log_id),
+         "repair that log; the node logs its name and the cause, and retries by itself",
+         "replica_not_removed"});
   }
 }
 

@@ -96,6 +96,8 @@ TEST_F(SharedNodeTest, StoreThatCannotBeOpenedStopsOnlyItsReplica) {
   EXPECT_GT(world_->counters["volume.open_failure"], 0);
   EXPECT_THAT(get_status("n1", world_->initial_log).problems,
               testing::Contains(testing::Field(&Problem::kind, "replica_not_open")));
+  for (const Problem& problem : get_status("n1", world_->initial_log).problems)
+    EXPECT_THAT(problem.description, testing::Not(testing::HasSubstr("log_name=")));
   EXPECT_EQ(get_status("n1", first_log).active.value().epoch, Epoch{1});
   EXPECT_EQ(writer.get_unconfirmed_count(), 0);
   EXPECT_GT(writer.get_progress_time(), world_->get_time() - 1s);
