@@ -171,6 +171,7 @@ void plan_moves(Catalog& catalog, const ControllerInput& input, const ClusterLoa
   for (auto& [log_name, log] : catalog.logs) {
     if (!log.move || !is_move_obsolete(catalog, *log.move, input)) continue;
     std::erase(log.replicas, log.move->target);
+    std::erase(log.stopped_nodes, log.move->target);
     log.move.reset();
   }
   MovePlanner planner(catalog, input, load);
@@ -184,6 +185,8 @@ void plan_moves(Catalog& catalog, const ControllerInput& input, const ClusterLoa
 void finish_move(CatalogLog& log, const std::string& target) {
   if (!log.move || log.move->target != target) return;
   log.replicas = log.list_final_replicas();
+  // Only a running replica can delete itself, and a later one on that node must start.
+  std::erase(log.stopped_nodes, log.move->source);
   log.move.reset();
 }
 

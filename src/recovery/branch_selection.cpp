@@ -90,14 +90,39 @@ Result<bool> is_abandoned_init(ObjectStore& store, const ArchiveMarker& marker,
   return false;
 }
 
-/// A name that was created again selects the new log, even if that has archived nothing.
-Result<void> omit_replaced_deletions(ObjectStore& store, std::vector<ArchiveMarker>& markers) {
+/// Returns false, and omits nothing, if no log belongs to `cluster_names`.
+bool omit_other_clusters(const std::set<std::string>& cluster_names, std::vector<ArchiveMarker>& markers) {
+  std::set<LogId> own_ids;
+  for (size_t count = SIZE_MAX; std::exchange(count, own_ids.size()) != own_ids.size();) {
+    for (const ArchiveMarker& marker : markers) {
+      if (cluster_names.contains(marker.log_name.substr(0, marker.log_name.find('/'))) ||
+          (marker.parent && own_ids.contains(marker.parent->log_id)))
+        own_ids.insert(marker.log_id);
+    }
+  }
+  if (own_ids.empty()) return false;
+  std::erase_if(markers, [&](const ArchiveMarker& marker) { return !own_ids.contains(marker.log_id); });
+  return true;
+}
+
+/// A name that was created again in the same cluster selects the new log, even if that has archived nothing.
+Result<void> omit_replaced_deletions(ObjectStore& store, bool is_one_cluster,
+                                     std::vector<ArchiveMarker>& markers) {
   std::vector<ArchiveMarker> remaining;
   for (const ArchiveMarker& marker : markers) {
     RWAL_ASSIGN_OR_RETURN(const bool is_deleted, has_deletion_mark(store, marker.log_id));
     if (!is_deleted) remaining.push_back(marker);
   }
   if (remaining.size() == markers.size()) return {};
+  std::set<std::string> remaining_names;
+  for (const ArchiveMarker& marker : remaining) remaining_names.insert(marker.log_name);
+  for (const ArchiveMarker& marker : markers) {
+    const bool is_parent = std::ranges::any_of(markers, [&](const ArchiveMarker& other) {
+      return other.parent && other.parent->log_id == marker.log_id;
+    });
+    if (!is_one_cluster && !is_parent && !remaining_names.contains(marker.log_name))
+      remaining.push_back(marker);
+  }
   // A log that a deleted one has replaced must not appear to be current.
   std::vector<ArchiveMarker> current;
   for (const ArchiveMarker& marker : remaining) {
@@ -152,7 +177,7 @@ Result<void> check_no_hidden_commits(ObjectStore& store, LogId log_id,
 }  // namespace
 
 Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_text,
-                                  const std::string& log_name) {
+                                  const std::string& log_name, const std::set<std::string>& cluster_names) {
   if (log_id_text.empty())
     RWAL_RETURN_IF_ERROR(
         check_no_unmarked_log(store, "pass --log-id to select another log without its commits"));
@@ -166,7 +191,8 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
     return make_error(ErrorCode::kNotFound, "the archive holds no log with log_name={}", log_name);
   if (log_id_text.empty()) {
     RWAL_ASSIGN_OR_RETURN(markers, list_created_logs(store, markers));
-    if (!log_name.empty()) RWAL_RETURN_IF_ERROR(omit_replaced_deletions(store, markers));
+    const bool has_own_log = omit_other_clusters(cluster_names, markers);
+    if (!log_name.empty()) RWAL_RETURN_IF_ERROR(omit_replaced_deletions(store, has_own_log, markers));
   }
   if (markers.empty())
     return make_error(ErrorCode::kNotFound, "the archive holds no log; check its URL and its mount");
@@ -202,6 +228,18 @@ Result<LogId> select_archived_log(ObjectStore& store, const std::string& log_id_
   return make_error(ErrorCode::kInvalidArgument,
                     "the archive holds several logs{}; --log-id must be one of:{}",
                     has_branches ? ", or its history has forked" : "", descriptions);
+}
+
+Result<bool> are_all_logs_deleted(ObjectStore& store) {
+  RWAL_RETURN_IF_ERROR(
+      check_no_unmarked_log(store, "pass --log-id to select another log without its commits"));
+  RWAL_ASSIGN_OR_RETURN(auto markers, list_archive_markers(store));
+  RWAL_ASSIGN_OR_RETURN(markers, list_created_logs(store, markers));
+  for (const ArchiveMarker& marker : markers) {
+    RWAL_ASSIGN_OR_RETURN(const bool is_deleted, has_deleted_successor(store, marker.log_id));
+    if (!is_deleted) return false;
+  }
+  return !markers.empty();
 }
 
 std::string describe_detached_objects(const ContinuingObjects& later) {

@@ -149,6 +149,17 @@ def test_recovery_ends_log_before_damage(deployment, is_trimmed):
     assert "engine" in deployment.run_command("consumer", "list", "--log=log-1", "--timeout=60s")
 
 
+def test_stop_of_one_replica_ends_when_that_replica_moves(deployment):
+    deployment.start_cluster("--nodes=6", "--racks=3", "--logs=1")
+    old_replicas = wait_for_logs(deployment, lambda log: log["can_fail_over"])["log-1"]["replicas"]
+    run_log_command(deployment, "stop", "log-1", f"--node={old_replicas[2]}")
+    deployment.run_command("node", "drain", f"--node={old_replicas[2]}", "--wait")
+    deployment.run_command("node", "resume", f"--node={old_replicas[2]}")
+    (target,) = set(list_logs(deployment)["log-1"]["replicas"]) - set(old_replicas)
+    deployment.run_command("node", "drain", f"--node={target}", "--wait")
+    assert list_logs(deployment)["log-1"]["replicas"] == old_replicas
+
+
 def test_log_without_primary_is_deleted_after_stop(deployment):
     deployment.start_cluster("--logs=1")
     log = wait_for_logs(deployment, lambda log: log["can_fail_over"])["log-1"]
@@ -220,8 +231,12 @@ def test_one_command_restores_every_log_of_a_lost_cluster(deployment, file_url):
     deployment.run_command("restore", "--log=log-3")
     wait_until_without_writer(deployment, "log-4")
     logs = list_logs(deployment)
-    for name in "log-3", "log-4":
-        delete_log(deployment, logs[name], "--timeout=60s")
+    assert "superseded" in delete_log(deployment, logs["log-3"], "--timeout=60s", expected_status=2)
+    delete_log(deployment, logs["log-3"], "--timeout=60s", "--discard-commits")
+    delete_log(deployment, logs["log-4"], "--timeout=60s")
+    for _ in range(2):
+        create_logs(deployment, "temporary")
+        delete_log(deployment, list_logs(deployment)["temporary"], "--timeout=60s")
     create_logs(deployment, "log-4")
     append_to_log(deployment, "log-4", "again")
     wait_until_archived(deployment, "log-4", 1)
@@ -235,11 +250,11 @@ def test_one_command_restores_every_log_of_a_lost_cluster(deployment, file_url):
     for node in NODES:
         deployment.start_node(node)
     output = process.communicate(timeout=TIMEOUT_SECONDS)[0]
-    assert "restored_count=2 present_count=0 skipped_count=1 failed_count=1" in output
+    assert "restored_count=2 present_count=0 skipped_count=2 failed_count=1" in output
     assert process.returncode == 1
     moved_marker.rename(marker)
     output = deployment.run_command(*restore)
-    assert "restored_count=1 present_count=2 skipped_count=1 failed_count=0" in output
+    assert "restored_count=1 present_count=2 skipped_count=2 failed_count=0" in output
     restored_logs = wait_for_logs(deployment, lambda log: log["can_fail_over"])
     assert sorted(restored_logs) == ["log-1", "log-2", "log-4"]
     assert restored_logs["log-1"]["log_budget"] == 300 * 2**20
@@ -254,6 +269,24 @@ def site(deployment):
     (deployment.directory / "site").mkdir()
     with contextlib.ExitStack() as exit_stack:
         yield Deployment(deployment.directory / "site", exit_stack, deployment.base_port + 6)
+
+
+def test_log_of_another_cluster_in_the_archive_does_not_pass_for_one_of_the_same_name(
+    deployment, file_url, site
+):
+    deployment.start_cluster(f"--set=archive_url={file_url}", "--logs=1")
+    site.start_cluster(f"--set=archive_url={file_url}", "--set=log_name=other", "--logs=1")
+    for cluster in deployment, site:
+        append_to_log(cluster, "log-1", "first")
+    for cluster in deployment, site:
+        wait_until_archived(cluster, "log-1", 1)
+    assert "present_count=1 skipped_count=0 failed_count=0" in deployment.run_command("restore", "--all")
+    wait_until_without_writer(deployment, "log-1")
+    delete_log(deployment, list_logs(deployment)["log-1"])
+    assert "it was deleted" in deployment.run_command("restore", "--all")
+    run_log_command(site, "stop", "log-1")
+    for command in ["restore"], ["read", f"--archive={file_url}"]:
+        assert "several logs" in deployment.run_command(*command, "--log=log-1", expected_status=2)
 
 
 def test_restore_at_another_site_requires_stopped_log_and_ends_it(deployment, file_url, site):

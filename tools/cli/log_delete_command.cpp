@@ -53,6 +53,12 @@ class DeleteLogCommand : public Command {
       if (std::ranges::count(location.superseded_log_ids, log_id_) > 0 ||
           (location.log_id == log_id_ && is_stopped))
         return delete_stopped_log(AdminCluster(cluster), locations);
+      if (location.log_id == log_id_ && !location.superseded_log_ids.empty() && !discards_commits_) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "this would also delete the superseded log_id={:016x}, whose commits cannot be "
+                          "compared with an archive; delete that log first, or pass --discard-commits",
+                          location.superseded_log_ids.front());
+      }
     }
     RWAL_ASSIGN_OR_RETURN(Client client, cluster.open_log(log_name_, timeout).map_error(add_stop_advice));
     AdminClient log(std::move(client));

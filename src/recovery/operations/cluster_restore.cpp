@@ -42,8 +42,10 @@ Result<LogOutcome> restore_missing_log(const ClusterConfig& config, RunningClust
   const auto skip_log = [](std::string_view reason) {
     return LogOutcome{&ClusterRestoreCounts::skipped_count, fmt::format("is skipped: {}", reason)};
   };
-  const Result<LogId> source_id = select_archived_log(source, "", log_name);
+  const Result<LogId> source_id = select_archived_log(source, "", log_name, request.cluster_names);
   if (!source_id && source_id.error().code == ErrorCode::kNotFound) return skip_log("it was never created");
+  // Several deleted logs can have had the name.
+  if (!source_id && are_all_logs_deleted(source).value_or(false)) return skip_log("it was deleted");
   RWAL_RETURN_IF_ERROR(source_id);
   RWAL_ASSIGN_OR_RETURN(const ArchiveMarker marker, read_archive_marker(source, *source_id));
   if (const std::string name = marker.log_name.substr(0, marker.log_name.find('/'));
