@@ -2,11 +2,59 @@
 
     scripts/bench --tls --nodes 12 --racks 3 --logs 1000 --set node_budget=4GB --rate 350000 --hot-log-rate 250000 --clients 4 --duration 10s
 
+## Current state
+
+Runs of 9 s on an otherwise idle 32-core virtual machine (AMD EPYC, family 25), with Clang unity builds. All confirmed commits were verified, and no epoch changed.
+**The p99 of 5 ms is missed.** The limit is about 1.8 ms, which is two flush periods. Latency follows the CPU time that the host withholds, so compare only rows with little of it.
+
+| Commit | Load | Withheld cores | p50, ms | p99, ms | Worst log's p99, ms | Cores of the nodes |
+|---|---|---|---|---|---|---|
+| Before `569cd785` | Whole, on a fresh machine | 0.4 | 6.9 | 1,040 | 1,283 | 18.6 |
+| Before `569cd785` | Whole, four runs | 0.2-0.3 | 5.6-6.2 | 11.6-15.1 | 13.3-21.8 | 18.4-18.6 |
+| `add5361d` | Whole, two runs, one of 14 s | 3.8, 4.2 | 8.6, 8.6 | 46, 23 | 64, 32 | 15.9, 15.3 |
+| `add5361d` | Whole, one network thread for each client | 1.4 | 6.4 | 18 | 20 | 16.2 |
+| Before `569cd785` | Without the hot log | 0.1 | 3.7 | 6.3 | 7.4 | 16.2 |
+| `add5361d` | Without the hot log | 0.1 | 3.2 | 5.6 | 5.9 | 14.9 |
+| `add5361d` | 32 logs on 3 nodes, 250,000/s | 0 | 3.0 | 5.3 | 5.6 | 5.0 |
+
+The rows before `569cd785` have that change, on a slightly older base. The phases are from the histograms of all nodes, so each percentile is the upper bound of a bucket.
+They are of the best whole run, with 175,000 batches per second, and of the last run without the hot log, with 180,000.
+
+| Phase | Mean, ms | Half | 90% | 99% | Mean without the hot log | Limit |
+|---|---|---|---|---|---|---|
+| Arrival at the primary to its batch | 0.00 | 0.02 | 0.02 | 0.02 | 0.00 | 0 |
+| Batch to its commit, of which each member spends the next three rows | 3.10 | 4 | 8 | 8 | 2.02 | 1.8 |
+| Oldest command to the start of a flush | 0.62 | 1 | 2 | 4 | 0.55 | 0.9 |
+| Flush | 0.88 | 1 | 2 | 4 | 0.73 | 0.9 |
+| End of the flush to the handler | 0.21 | 0.25 | 0.5 | 2 | 0.09 | 0 |
+
+The rest of p50, about 2.5 and 1.2 ms, is in the client and on the way to and from the primary.
+
+| Threads, in those two runs | Cores | Waiting for a core | Cores without the hot log | Waiting for a core |
+|---|---|---|---|---|
+| The 12 handlers | 10.2 | 0.6 | 10.0 | 0.0 |
+| Other loops | 5.4 | 3.2 | 2.4 | 1.6 |
+| Flush threads | 2.6 | 0.5 | 2.3 | 0.4 |
+| The benchmark's clients | 5.9 | 1.9 | 5.4 | 1.1 |
+
+A handler spends 42% of its time in rwal's code, 34% in the kernel, 11% in TLS, 6% in libc and 3% in the allocator. rwal's share includes 13% for [preloading](cache-misses.md).
+That is 24 µs for a batch on its three nodes, against 42 µs in the first table below. The aim of a third is missed.
+
+**What stands in the way.** The handlers are still over 80% busy, and a commit passes three of their rounds. About half of a round is socket calls and TLS.
+The hot log adds 3 cores in other loops, and threads then wait for cores. With it, the worst log was usually another log; its placement was not recorded.
+With 32 logs the disk decides: a flush takes 1.05 ms, and a batch waits 0.96 ms for it.
+
+**With 10,000 logs the load is not sustained.** In one run of `add5361d`, 1.0 of 5.4 million commits were refused. The p50 of single seconds peaked at 750 ms, and was 70-130 ms in the last five.
+The nodes took 17.8 cores and at most 568 MiB each, and starting the cluster with its logs and clients took 27 s. Two costs grow. Nearly every commit of a quiet log is a batch, a feed and a message to its reader of its own.
+Each replica also has two control ticks per second, which makes 5,000 for a node instead of 500. The next step is a cheap tick that only reports positions.
+
+## The first measurements
+
 **`9517d8e` is the first commit that ran this load**, with every commit verified. It confirmed 410,000-480,000 of 600,000 commits/s.
 The figures below are from an otherwise idle 32-core virtual machine, with Clang unity builds. They are runs of 10 s, not the 90 s of the target, so the volumes were still growing.
 **The targets are missed:** commits were refused, p99 is far above 5 ms, and the nodes take 20 cores instead of 16. Memory meets its aim, at 330 MiB for a node.
 
-## The table
+### The table
 
 With `fc19c4e`, and flushes of at most 1 MiB. One run: 520,000 commits/s, p50 12.9 ms, no epoch change. The limit is a p99 of about 1.8 ms, which is two flush periods.
 The phases are from the histograms of all nodes, so each percentile is the upper bound of a bucket. A batch has 4.0 commits on average, and the median one has 1.
@@ -41,7 +89,7 @@ which waited for an lsn until they were refused.
 
 No function of rwal has more than 2.3%. The largest are those that first touch a replica or a table: a replica is 28 KB, and a batch visits its three replicas about eight times.
 
-## What was tried
+### What was tried
 
 The hot log hides the handlers' cost, so most rows omit it: 350,000 commits/s, none refused. Each value is one run. Only the rows of one series are comparable.
 
@@ -63,7 +111,7 @@ The hot log hides the handlers' cost, so most rows omit it: 350,000 commits/s, n
 - **Pinning** gave the most. It is not in the product, because a node does not know which cores other processes use.
 - A coalescing interval of 1 ms at the clients changed nothing: p50 12.5 against 13.0 ms, with the hot log.
 
-## The hot log
+### The hot log
 
 The whole load confirmed 573,000-581,000 commits/s before `d4556a8`, and 513,000-525,000 after it. That commit lowered the bound of a flush from 1.5 to 1 MiB, of which a large log is sure to get only half.
 On a busy machine, with 3 nodes, 250 logs at 70,000 commits/s and the hot log at 250,000:
@@ -76,7 +124,7 @@ On a busy machine, with 3 nodes, 250 logs at 70,000 commits/s and the hot log at
 
 The bound is now 2 MiB. The runs above with 12 nodes precede that change. The first run on a fresh machine confirmed only 451,000-457,000/s, while growing the volumes took 3.4-3.9 cores instead of 1.
 
-## The whole 90 s
+### The whole 90 s
 
 `cacfcf7` in the release build, three runs on a fresh machine. All confirmed commits were verified, and no epoch changed.
 
@@ -92,7 +140,7 @@ The clients took 5.6-6.2 cores. The last column covers the three smaller cases o
 A separate finding has no known cause yet: one client that spreads 250,000/s evenly over 100 new logs on 3 nodes had a p99 of 1.4-3.7 s in runs of 6 s (`benchmarks/run binding-java`).
 That was with flushes of 1 MiB, and while the volumes grew.
 
-## What stands in the way
+### What stood in the way
 
 Twelve handlers are saturated by about 130,000 batches per second (the commit rate divided by 4.0), at roughly 80 µs for a batch on its three nodes. The model of this load assumed 2 µs for each node. A p99 of 5 ms needs about half of today's cost.
 No single function can give that. It needs a compact commit path, with the state of a replica's streams, writers and channels in a few adjacent cache lines, and one message for the batches of all logs
