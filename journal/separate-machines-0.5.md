@@ -29,3 +29,23 @@ Plain TCP along the whole chain at once, with four connections, carried 232, 142
 
 The run of 0.4 without a result was ended by the script, as were six runs with a frozen primary, whose load began after the fault because `rwal bench` first reads the retained log.
 The surplus epoch changes blamed a link with a delay of 7.8 ms, and a disk 2 s after its node's start.
+
+## Second series: 12 and 24 nodes, at `a8bd23ed`
+
+Nodes with 4 cores, and one client machine with 6 cores for every three nodes. Three clients also ran etcd. Hosts withheld up to half of some machines' CPU time, and the tunnels took about a core of each busy one.
+Plain TCP carried 102-445 MiB/s between two machines, and 162-593 MiB/s from one machine to four. Each row is one run of 18-40 s with `rwal bench --parts`, TLS and real disks. No commit was missing, doubled or altered.
+
+| Nodes | Logs | Offered/s | Confirmed/s | p50, ms | Worst log's p99, ms | Epoch changes |
+|---|---|---|---|---|---|---|
+| 12 | 1,000 | 350,000 | All | 14 | 386 | 533 |
+| 12 | 1,000 | 350,000 and 250,000 on one log | 475,000 | 43 | Refusals, only on the hot log | 654 |
+| 12 | 1,000 | 800,000 | All | 32 | 1,434 | 304 |
+| 12 | 1,000 | 1,200,000 | 1,064,000 | 79 | Refusals | 437 |
+| 24 | 2,000 | 1,600,000 | 1,471,000 | 62 | Refusals | 733 |
+| 24 | 2,000 | 2,400,000 | 1,905,000 | 184 | Refusals | 598 |
+
+- **The platform load does not run there: its hot log does not.** It got 126,000 of 250,000/s, and every other log kept its rate. Status named the primary's CPU and the standby's disk. That standby's host withheld the most CPU time,
+  and its link was among the slowest, so the run cannot separate the three. No single log exceeded about 150,000/s in any run.
+- **24 nodes carried 1.79 times what 12 did**, with the same offered rate for each node. The busiest log of a Zipf load grows with the total: at 2,400,000/s it is offered 293,000/s, and it alone had 42% of the refusals.
+- **A machine that was cut off** at 150,000/s delayed commits by at most 228 ms in that second, against 45-90 ms in the seconds before. Four seconds later one commit took 252 ms, for a cause that was not traced.
+- **Roles flapped.** Two machines were slow at times. Logs left them for a slow disk, and the return to the preferred pair began 0.4-0.6 s later, while other logs were still leaving.
