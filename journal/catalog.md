@@ -81,6 +81,8 @@ The controller asks each node once a second for the counters of its primaries. `
 - **Wrong guess: the hot log's own roles would stay,** because moving them gains nothing. Its average lags for seconds, so they moved. A node's busiest log is now exempt.
 - **Wrong guess: roles are enough.** With groups of six nodes, a hot log slowed its whole group in the run below, and only 25 of 336 roles had a faster spare.
   That group also had twice the bytes of the other. Replicas therefore follow after 8 s instead of 15 s. That change is not measured.
+- **Roles flapped on twelve real machines,** with 533 epoch changes in 20 s. A node lost roles for a slow disk, and got them back 0.5 s later, because only a
+  new session delayed their return. Now each lost role does, for the whole node.
 - **Partners.** A new cluster of 12 nodes gives each node 4 partners. Moves ignore the groups, so after a drain or a join a node has up to 8. The model of
   the platform load puts that at 0.7 cores and no change of p99, and it spreads a failed node's roles over twice as many nodes. Regrouping is not worth its copies.
 

@@ -9,6 +9,8 @@ constexpr Duration kMinStableDuration = std::chrono::seconds(10);
 constexpr Duration kMinRoleRetryDelay = std::chrono::seconds(1);
 constexpr Duration kMaxRoleDelay = std::chrono::minutes(10);
 constexpr Duration kReassignmentTimeout = std::chrono::minutes(1);
+/// For this long, a log lacks its preferred pair only because that is new.
+constexpr Duration kReassignmentDuration = std::chrono::seconds(2);
 constexpr size_t kMaxToleratedLogCount = 2;
 constexpr size_t kMaxRestorationsPerCall = 8;
 
@@ -45,9 +47,20 @@ void RoleBalancer::restore_roles() {
   std::erase_if(retry_delays_,
                 [&](const auto& entry) { return context_.now - entry.second.end_time > kMaxRoleDelay; });
   std::vector<std::pair<HostedReplica*, const CatalogLog*>> displaced;
+  const std::map<LogId, Epoch> previous_epochs = std::exchange(displaced_epochs_, {});
   for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
-    if (const CatalogLog* log = find_displaced_log(*hosted)) displaced.emplace_back(hosted.get(), log);
+    const CatalogLog* log = find_displaced_log(*hosted);
+    if (log == nullptr) continue;
+    displaced.emplace_back(hosted.get(), log);
+    const Epoch epoch = hosted->get_replica().get_removal_state().known_epochs.active_epoch;
+    displaced_epochs_[log->log_id] = epoch;
+    // With two more epochs, the log has had its preferred pair since the last call, and has lost it again.
+    const auto previous = previous_epochs.find(log->log_id);
+    if (previous == previous_epochs.end() || epoch > previous->second + 1) record_displacement(*hosted, *log);
   }
+  std::erase_if(displaced, [&](const auto& entry) {
+    return !is_node_stable(entry.second->replicas[0]) || !is_node_stable(entry.second->replicas[1]);
+  });
   is_restoring_ = displaced.size() > (is_restoring_ ? 0 : kMaxToleratedLogCount);
   size_t restoration_count = 0;
   for (const auto& [hosted, log] : displaced) {
@@ -76,6 +89,9 @@ void RoleBalancer::update_sessions() {
 
 bool RoleBalancer::is_node_stable(const std::string& node) const {
   if (node == context_.options.node) return true;
+  if (const auto loss = role_loss_delays_.find(node);
+      loss != role_loss_delays_.end() && context_.now < loss->second.end_time)
+    return false;
   const auto session = sessions_.find(node);
   return session != sessions_.end() && session->second.session_id != 0 &&
          context_.now >= session->second.delay.end_time;
@@ -87,9 +103,22 @@ const CatalogLog* RoleBalancer::find_displaced_log(const HostedReplica& hosted) 
   if (log == nullptr || log->move || log->replicas.size() < 2) return nullptr;
   const bool has_preferred_pair =
       log->replicas[0] == context_.options.node && hosted.get_replica().is_member(log->replicas[1]);
-  return !has_preferred_pair && is_node_stable(log->replicas[0]) && is_node_stable(log->replicas[1])
-             ? log
-             : nullptr;
+  return has_preferred_pair ? nullptr : log;
+}
+
+void RoleBalancer::record_displacement(const HostedReplica& hosted, const CatalogLog& log) {
+  if (const auto reassignment = reassignment_times_.find(log.log_id);
+      reassignment != reassignment_times_.end() &&
+      context_.now - reassignment->second < kReassignmentDuration)
+    return;
+  const bool has_standby = hosted.get_replica().is_member(log.replicas[1]);
+  Delay& delay = role_loss_delays_[log.replicas[has_standby ? 0 : 1]];
+  // The logs of one fault leave its node one after another.
+  if (context_.now < delay.end_time) {
+    delay.end_time = context_.now + delay.duration;
+  } else {
+    delay.restart_delay(context_.now, kMinStableDuration);
+  }
 }
 
 }  // namespace rwal

@@ -34,12 +34,15 @@ class RoleBalancer {
 
   void update_sessions();
   [[nodiscard]] bool is_node_stable(const std::string& node) const;
-  /// Returns null unless the replica is the primary of another pair than the preferred one, and that is
-  /// ready.
+  /// Returns null unless the replica is the primary of another pair than the preferred one.
   [[nodiscard]] const CatalogLog* find_displaced_log(const HostedReplica& hosted) const;
+  /// Delays the return of roles to the node that `log` has just left, unless the catalog has caused that.
+  void record_displacement(const HostedReplica& hosted, const CatalogLog& log);
 
   const NodeContext& context_;
   std::map<std::string, NodeSession> sessions_;
+  std::map<std::string, Delay> role_loss_delays_;  ///< By node. Until it gets roles again.
+  std::map<LogId, Epoch> displaced_epochs_;        ///< At the last call.
   std::map<LogId, Delay> retry_delays_;
   std::shared_ptr<const Catalog> known_catalog_;
   std::map<LogId, TimePoint> reassignment_times_;  ///< When the catalog changed the log's preferred pair.

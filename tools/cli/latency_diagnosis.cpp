@@ -53,12 +53,9 @@ class LatencyAnalyzer {
     for (const auto& [node, replica] : log.replicas) {
       if (node != log.primary) (replica.role == Role::kStandby ? members : spares).push_back(node);
     }
-    // The p99 still has the commits that a failed member has delayed before it was replaced.
-    for (const std::vector<std::string>& nodes : {members, spares}) {
-      const Explanation best = find_longest_delay(log.primary, nodes);
-      if (kMaxLatencyPerDelay * best.delay >= log.summary.p99_latency)
-        return attribute_to_traffic(best.cause);
-    }
+    if (const Explanation best = find_longest_delay(log.primary, members);
+        kMaxLatencyPerDelay * best.delay >= log.summary.p99_latency)
+      return attribute_to_traffic(best.cause);
     const auto rank_member = [&](const std::string& node) {
       return std::pair(nodes_.at(node).measurements->is_overloaded, nodes_.at(node).bytes_per_second);
     };
@@ -70,6 +67,12 @@ class LatencyAnalyzer {
     if (rank_member(busiest).first) {
       return attribute_to_traffic({"cpu", busiest, "a thread of its commit path has little idle CPU time",
                                    "add nodes, or use faster cores"});
+    }
+    // The p99 still has the commits that a failed member has delayed before it was replaced.
+    if (Explanation best = find_longest_delay(log.primary, spares);
+        kMaxLatencyPerDelay * best.delay >= log.summary.p99_latency) {
+      best.cause.description += "; it is now a spare of such logs, and delays them only while it has a role";
+      return best.cause;
     }
     return {"unknown", "", "no disk, link or CPU is slow now, so the cause may have ended",
             "repeat this command, and read `rwal history` of such a log"};

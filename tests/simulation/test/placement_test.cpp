@@ -40,6 +40,31 @@ TEST(SimulatedPlacementTest, RolesLeaveBusyNodeOnlyOnceItsLogsAreSlow) {
   }
 }
 
+TEST(SimulatedPlacementTest, NodeThatLostRolesForSlowDiskGetsThemBackAfterGrowingDelay) {
+  CatalogCluster simulation(/*node_count=*/3, /*replacement_delay=*/3600s);
+  World& world = simulation.world;
+  std::deque<SteadyWriter> writers;
+  for (size_t index = 0; index < 4; ++index)
+    writers.emplace_back(world, /*interval=*/100ms, /*record_bytes=*/20,
+                         &simulation.create_log({"n1", "n2", "n3"}));
+  const auto count_roles = [&] {
+    return std::count_if(world.logs.begin() + 1, world.logs.end(), [&](const SimulatedLog& log) {
+      return world.etcd.get_record(log.record_name).active.value_or(ActiveEpoch{}).find_member("n2") !=
+             nullptr;
+    });
+  };
+  SimulatedDisk& disk = simulation.cluster->get_host("n2").get_disk();
+  world.scheduler.run_for(11s);
+  for (const Duration min_delay : {9s, 19s}) {
+    disk.set_flush_latency(15ms);
+    simulation.cluster->wait_until("the slow node keeps a role", [&] { return count_roles() == 0; });
+    disk.set_flush_latency(world.scenario.flush_latency);
+    world.scheduler.run_for(min_delay);
+    EXPECT_EQ(count_roles(), 0);
+    simulation.cluster->wait_until("the roles do not return", [&] { return count_roles() == 4; });
+  }
+}
+
 TEST(SimulatedPlacementTest, RestartsWithinReplacementDelayMoveNothing) {
   CatalogCluster simulation(/*node_count=*/6, /*replacement_delay=*/3s);
   World& world = simulation.world;
