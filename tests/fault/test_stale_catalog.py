@@ -36,3 +36,17 @@ def test_new_clients_never_get_the_deleted_log_of_a_name_that_was_created_again(
             assert deployment.read_records("--log=wallet", "--to=1") == ["new"]
         assert "old" not in deployment.run_command("read", "--log=wallet", f"--node={spare}", "--to=1",
                                                    "--timeout=1s", expected_status=1).split('"')
+
+
+def test_quorum_serves_new_clients_while_etcd_is_unreachable(deployment):
+    deployment.waits_for_prewriting = False
+    deployment.start_cluster()
+    create_logs(deployment, "wallet")
+    log = wait_for_logs(deployment, lambda log: log["can_fail_over"])["wallet"]
+    members = [log["primary"], *log["standbys"]]
+    deployment.kill_nodes(set(log["replicas"]) - set(members))
+    with deployment.drop_packets((node, "etcd1") for node in members):
+        # The members' last reads of etcd expire.
+        time.sleep(2)
+        append_to_log(deployment, "wallet", "first")
+        assert deployment.read_records("--log=wallet") == ["first"]

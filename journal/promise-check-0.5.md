@@ -1,0 +1,72 @@
+# The independent promise check of many logs
+
+A model that wrote none of the code listed the promises, read the code behind each, and tried the likeliest way to break it. All runs were on one shared machine.
+
+## Promises
+
+*Record* is `tests/fault/test_many_log_promises.py`, and *simulator* is `rwal-simulate --many-logs` and `--moves`. A *trial* is one scripted run of real processes.
+
+| | Promise | Source | Checked by |
+|---|---|---|---|
+| 1 | A confirmed commit of each log survives any crash, pause or failover, a power loss of all nodes, and one empty disk. | Brief | Record, simulator |
+| 2 | Every reader and replica has one order without gaps, and a commit that was seen stays. | Brief | Record, simulator |
+| 3 | At most one primary of a log confirms. | Brief | Record with partitions, simulator |
+| 4 | Each commit has one outcome, appears at most once and unchanged, in its writer's order. A refused one never appears. | guarantees.md | Record. It does not check the time of an outcome. |
+| 5 | A full file system loses nothing, and the node continues when space returns. | guarantees.md | Record |
+| 6 | A node with an old or damaged disk serves no wrong data. | guarantees.md | Trials; open bug 1 |
+| 7 | A replica is deleted only when both members have its commits. | many-logs.md | Record with drains, simulator, reading |
+| 8 | Without a quorum, no epoch starts, and running logs keep committing. | many-logs.md | Record checks only the commits; reading |
+| 9 | `rwal log stop` and `start` change no commit, and outlast restarts. | many-logs.md | Record; bug 6, open bug 3 |
+| 10 | `rwal recover --log` keeps the commits through the printed lsn. The old replicas stay until they are deleted, and can be reinstated. | many-logs.md | Record, trials; bug 2, open bug 2 |
+| 11 | Without `--discard-commits`, a deletion discards only archived commits. | many-logs.md | Bug 2 |
+| 12 | A name that is created again is a new log. Nothing of the old one passes as its own. | many-logs.md | Record, trials; bug 1 |
+| 13 | `rwal restore --all` restores each missing log, and skips deleted logs and those of other clusters. | many-logs.md | Trials; bugs 4 and 7 |
+| 14 | `rwal etcd rebuild` loses no commit, also of stopped and replaced logs. | many-logs.md | Trial with an emptied etcd |
+| 15 | A commit is recycled only after its object has just been verified again. | archive.md | Bug 3 |
+| 16 | A certificate acts only on its logs, and cannot find or list the others. | security.md | Trial of 11 commands with 2 certificates, reading; bug 5 |
+| 17 | Of the instances that observe the end of a lease, exactly one takes over. | guarantees.md | Reading only |
+| 18 | One log's trouble changes no other log's epoch, and causes it no refusal. | many-logs.md | Not checked |
+
+Two instances can both believe that they hold a lease, with or without standing leases: a holder learns of its fencing only after the takeover, as the manual says.
+They cannot both commit. A takeover compares `expected_holder` with the log's own state, and a standing lease only changes when the primary allows that takeover.
+
+## Bugs that were fixed
+
+Random faults found none of them.
+
+| | Bug | Fix |
+|---|---|---|
+| 1 | A node that was cut off from etcd and the other nodes kept serving a deleted or recovered log under its name. 5 of 12 new clients read the old log's commits and exited with 0, and 2 of 4 could not append to the healthy new log. | A node answers a lookup, or the hello of a client without a `log_id`, only if etcd or a quorum confirms its catalog. |
+| 2 | Deleting a running log also deleted the logs that it had replaced, with their unarchived commits, without `--discard-commits`. | The command requires that option. |
+| 3 | The check before recycling verified only CRCs. Other batches under the recorded digest passed, so the last intact copy was recycled. | It [computes the digests](many-log-archive.md) again. |
+| 4 | With two clusters in one archive, a deleted log gave way to the other cluster's log of that name. `rwal read --archive` printed its commits, and `rwal restore --log` ended it and continued it. `rwal restore --all` failed for a name that both had. | A deletion is omitted only within its cluster, and `--all` selects its own cluster's log. |
+| 5 | `replica_not_open` and `replica_not_removed` named a log in the status of the initial log, which a certificate for only that log can read. | Only the node's own log output has the name. |
+| 6 | After `rwal log stop --node` and a move off that node, the node kept the data, and a later move to it never ended. | The stop ends with the move. |
+| 7 | `rwal restore --all` always failed for a name that was created and deleted twice. | It skips that name. |
+
+For bug 1, a linearizable read of the catalog for each new client would be exact. It would also make each connection wait for etcd, and for a timeout while etcd is down.
+The chosen rule costs nothing while a quorum is connected. Its price is that a node without both serves no new reader of a created log.
+
+## Open bugs
+
+1. **An old disk brings back a deleted log's replica for good.** Copy a stopped node's directory, delete a log, wait until its tombstone is gone, and start the node on the copy.
+   `rwal inspect` lists that replica, status reports nothing, and no command frees its space.
+2. **Draining and removing a node ignore its superseded replicas.** Recover a log, drain and remove its old standby, and reinstate the old log. It has no primary until
+   `rwal recover`, which then kept all commits. Nothing warns before the last superseded replica leaves.
+3. **`rwal log stop` exits with 0 although a silent node may still run its replica.** It prints a warning. `rwal recover` and `rwal log delete` check again.
+4. **Bug 1 remains for 1.5 s** after a node is cut off, or for a longer `failure_timeout`, if the name is replaced that quickly. This follows from the code, and was not reproduced.
+
+## Runs
+
+| Run | Before the fixes, at `0c18b4db` | With the fixes | Failures |
+|---|---|---|---|
+| Record with all 13 kinds of fault, 3 rounds | Seeds 101 to 106 | Seeds 201 to 204 | 0 |
+| Record with the 8 faults of nodes, 3 rounds | | Seeds 201 to 204 | 0 |
+| `rwal-simulate --many-logs` | 400 seeds from 9100000, 1,500 from 9110000 | 300 from 9120000 | 0 |
+| `rwal-simulate --moves` | 400 seeds from 9200000, 2,000 from 9210000 | 600 from 9220000 | 0 |
+
+The records had six nodes, 22 logs and about 2,500 commits/s. Together they had 486 faults, 246,786 commits in the six recorded logs, and 1,370,543 that the benchmark confirmed.
+The record's check fails, as it must, after a recovery from a replica that lacks confirmed commits. Six trials overwrote 1 to 40 written blocks of one volume, and every replica then served the right commits.
+
+Not run: separate machines, real power loss, the platform's size or rate, sanitizers, S3, the record with TLS or an archive, engines under faults, etcd from a backup during moves,
+and clients other than `rwal` and its benchmark.
