@@ -14,6 +14,7 @@ from deployment import Deployment, JsonObject, list_members
 from etcd_control import run_etcdctl
 from failover_cluster import FailoverCluster, RoutedDeployment, get_rack
 from isolated_deployment import ETCD_MEMBERS
+from measurements import Metrics
 
 # Covers the epoch changes and their backlog.
 FAULT_SECONDS = 2
@@ -36,7 +37,7 @@ class FailoverTrial:
     failed_nodes: set[str] = field(default_factory=set)
     start_time: float = 0
     end_time: float = 0
-    metrics: dict[str, float] = field(default_factory=dict)
+    metrics: Metrics = field(default_factory=dict)
 
     @property
     def deployment(self) -> Deployment:
@@ -164,7 +165,7 @@ def run_host_pauses(trial: FailoverTrial) -> None:
 
 
 def run_site_losses(trial: FailoverTrial) -> None:
-    """`far_logs` is the highest number of logs with a member at the far site, while all sites run."""
+    """`far_logs` counts the logs with a member at the far site, at first and after each loss."""
     def count_far_logs() -> int:
         time.sleep(SITE_SETTLING_SECONDS)
         return sum("rack3" in map(get_rack, list_members(log)) for log in trial.cluster.list_logs().values())
@@ -175,7 +176,7 @@ def run_site_losses(trial: FailoverTrial) -> None:
         for node in deployment.nodes:
             if seconds := delays.get(get_rack(node)):
                 exit_stack.enter_context(deployment.delay_link(node, seconds))
-        far_counts = [count_far_logs()]
+        far_counts: list[float] = [count_far_logs()]
         with trial.mark_window():
             for rack in "rack1", "rack2", "rack3":
                 nodes = [node for node in deployment.nodes if get_rack(node) == rack]
@@ -183,7 +184,7 @@ def run_site_losses(trial: FailoverTrial) -> None:
                 time.sleep(FAULT_SECONDS)
                 deployment.signal_nodes(signal.SIGCONT, *nodes)
                 far_counts.append(count_far_logs())
-    trial.metrics["far_logs"] = max(far_counts)
+    trial.metrics["far_logs"] = far_counts
 
 
 FAULTS = {

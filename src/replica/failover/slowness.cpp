@@ -93,8 +93,7 @@ bool has_slower_link(NodePair pair, NodePair alternative) {
   if (const Duration round_trip = alternative.get_link().round_trip;
       round_trip > Duration{} &&
       estimate_min_round_trip(pair) >
-          round_trip +
-              std::max(2 * kMinSlowLatency, estimate_commit_latency(alternative, Evidence::kRoundTrip)))
+          round_trip + std::max(kMinSlowLatency, estimate_commit_latency(alternative, Evidence::kRoundTrip)))
     return true;
   // Comparing with the peak keeps two links that both lose packets from replacing each other.
   const Duration peak_delay = estimate_link_delay(alternative, Evidence::kPeak);
