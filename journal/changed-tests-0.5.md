@@ -61,3 +61,47 @@ The same model read `ReplicaRemover`, the deletion of a log, `MetadataBatcher` a
 `RecurringStallTest.StandbyThatStallsOrPausesInEachSecondIsReplaced` failed in GCC's build, and at 4 of 24 seed offsets, with a commit of 24-28 ms.
 The trace of such a run showed the cause: the simulated consumer let the log of 8 MiB fill, seconds after the standby had been replaced. Runs without any stall had
 such commits too. The log now holds all commits of the test, which also requires that none is refused. Its limit, timing and seed are unchanged. It passes at 60 offsets.
+
+## Second check, from 5af9a3b
+
+Another model that wrote none of the changes read each modified or deleted line in `tests`, `spec`, `tools/bench`, `scripts/bench`, `benchmarks` and `src/platform`.
+It also read the later changes to the new simulator and balancing tests. Its runs used Clang. Its own three changes have had no further check.
+
+### Restored
+
+| Test | Change | Now |
+|---|---|---|
+| `LoadBalancingTest` | 400 logs instead of 1,000, and then an imbalance of 1.25 instead of 1.15 after nodes join. | 1,000 logs and 1.15 again. The results are 1.10, and 1.12 beside a hot log. With 400 logs they were 1.13 and 1.152. |
+| `test_one_log_is_restored_to_an_earlier_commit_and_keeps_its_evidence` | A reader from before the restore replaced the writer, so nothing required `log_mismatch` for a stale commit. | It has both. The commit fails only at its timeout, which is now 10 s instead of 60 s. |
+| `NodeProcess::send_with_priority` | No checker saw a message on a connection without a hello. | Such a message is a violation. None occurred in the scripted tests, 1,000 random seeds, 150 engine seeds, 116 many-log seeds and 76 seeds with moves. |
+
+### Weaker
+
+| Test | Change | Effect |
+|---|---|---|
+| `NodeWithoutCommitsWaitsForHalfOfFailureTimeout` | The pause is 120 ms instead of 180 ms. | By design: an idle cluster now suspects a node after half of `failure_timeout`. Pauses of 150 and 180 ms change the epoch. |
+| `LogsLeaveADiskWithShortStallsWithinThreeSeconds` | A further writer commits every 5 ms. | With only the original writers, each every 100 ms, the logs leave after the fourth stall instead of the third, at the default seed and 2 of 8 offsets. |
+| The disk model | `allocate_range` is free, and so is the first write to an allocated block. | Each write and sync is charged as before. But a real sync also writes the file system's metadata there. The model therefore overstates the gain of [growth without zeros](volume-flushes.md#growth), and the writes for each stored byte omit that metadata. |
+| `spec/volume.pml` | Unchanged, although recovery now continues after one damaged journal entry. | Only unit tests cover the new rule. |
+| `test_offline_commands_refuse_unknown_log` | `restore` is no longer among its commands. | It supports catalog logs now, but this test no longer gives it an unknown name. |
+
+### As strict
+
+| Test | Change | Reason |
+|---|---|---|
+| `TakeoverTest`, `DiscoveryTest` | With slow disks, the limit is 460 ms instead of 100 ms, and a second spare may lag. The table has 64 generations instead of 16. | None of the eight seeds has slow disks, and all 56 tests also pass with 16. Only other seed offsets get the longer limit. |
+| `SlowLinkTest` | None. | Its failure under GCC was fixed in the throughput monitor. |
+| `SymptomBackoffTest` | Four changes for every period. | Stricter. |
+| `LoadBalancingTest`, its times | 7 s instead of 14 s without a move. | The delay is now 8 s instead of 15 s. Two allowances of two late moves are zero again. |
+| `RolesLeaveBusyNodeOnlyOnceItsLogsAreSlow` | Its writers are faster. | A lightly loaded node no longer counts as congested. The expectations are unchanged. |
+| The check for lost wake-ups | It skips a replica in the queue of reconnections. | That queue is part of the node's deadline, and gives each entry a tick. |
+| The moves of the simulator | Deleted logs need not converge. | Stricter: their replicas and tombstones must disappear, and an abandoned reservation no longer excuses a remaining replica. |
+| The volume's damage tests | The test in which every store reports damage flips two entries instead of one. | Two new tests require that one damaged entry never shortens a log without a report. |
+| `VolumeConcurrencyTest`, `VolumeModel` | They also accept a result that has only the durable end. | Each end is still compared, and damage needs a whole state. |
+| `test_wallet_integrity.py` | 1,024 more payouts precede the expiry. | The wallet expires receipts one request later. Each payout's result is now checked too. |
+| `etcd-remedy-restarts-last-member` | It no longer restarts the nodes. | It follows the new remedy in `docs/etcd.md`, with the same timeout. The old remedy is not shown to work. |
+| `cases.toml` | Three cases are no longer expected failures. | Stricter. |
+| `ChannelTest`, `CoalescerTest`, `FailureDetectorTest`, `MetadataBatcherTest`, `FailoverPolicyTest` | They follow changed constants. | The comparisons are still exact, and the detection times are shorter. |
+| `rwal bench` | It submits more often, reads every 2 ms instead of 0.5 ms, and can run in parts. | Latency still counts from the scheduled arrival, and an unconfirmed commit as infinite, also in `scripts/merge-bench`. The verifier is unchanged. |
+
+`rwal bench --logs` now gives a client one network thread for each 125,000 commits/s, so two under the platform load. The library's default is one.

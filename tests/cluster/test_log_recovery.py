@@ -177,7 +177,11 @@ def test_log_without_primary_is_deleted_after_stop(deployment):
 def test_one_log_is_restored_to_an_earlier_commit_and_keeps_its_evidence(deployment, file_url):
     deployment.start_cluster(f"--set=archive_url={file_url}", "--set=min_archive_retention=0s", "--logs=2")
     append_to_log(deployment, "log-1", "first")
-    append_to_log(deployment, "log-1", "second", "mistake")
+    # Its commit after the restore fails only at this timeout.
+    old_writer = deployment.start_command("append", "--log=log-1", "--timeout=10s")
+    for record in "second", "mistake":
+        old_writer.stdin.write(format_commit_line(record))
+        assert "confirmed" in old_writer.stdout.readline()
     wait_until_archived(deployment, "log-1", 3)
     token = deployment.run_command("archive", "digest", "--log=log-1").strip()
     other_log = list_logs(deployment)["log-2"]
@@ -190,6 +194,7 @@ def test_one_log_is_restored_to_an_earlier_commit_and_keeps_its_evidence(deploym
     run_log_command(deployment, "stop", "log-1")
     assert "continues at lsn=3" in deployment.run_command(*restore, f"--digest={token}")
     run_log_command(deployment, "start", "log-1")
+    assert "log_mismatch" in old_writer.communicate(format_commit_line("stale"), timeout=TIMEOUT_SECONDS)[0]
     assert old_reader.communicate(timeout=TIMEOUT_SECONDS)[0] == "" and old_reader.returncode == 1
     assert "confirmed" in writer.communicate(format_commit_line("other"), timeout=TIMEOUT_SECONDS)[0]
     assert list_logs(deployment)["log-2"]["epoch"] == other_log["epoch"]

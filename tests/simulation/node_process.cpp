@@ -71,8 +71,12 @@ void NodeProcess::request_shutdown() {
 
 void NodeProcess::send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) {
   record_hello(connection, message);
-  if (const auto log = connection_logs_.find(connection);
-      log != connection_logs_.end() && log->second != nullptr) {
+  const auto log = connection_logs_.find(connection);
+  // Otherwise no checker would see the message.
+  if (log == connection_logs_.end())
+    throw Violation(
+        fmt::format("hello: node={} sends {} on a connection without a hello", name_, describe(message)));
+  if (log->second != nullptr) {
     log->second->checker.record_sent_message(name_, message);
     ++log->second->message_count;
     if (is_in_extra_tick_)

@@ -16,7 +16,7 @@ class LoadBalancingTest : public testing::Test {
   static constexpr double kCommitBytes = 780;
 
   /// Spreads 350,000 commits per second by Zipf.
-  void create_cluster(size_t node_count, size_t log_count = 400) {
+  void create_cluster(size_t node_count, size_t log_count = 1000) {
     catalog_ = create_test_catalog(node_count, 3);
     ASSERT_TRUE(add_logs(catalog_, create_test_logs(log_count), {}));
     std::vector<double> ranks(log_count);
@@ -130,8 +130,8 @@ TEST_F(LoadBalancingTest, HealthyClusterKeepsItsPairs) {
 TEST_F(LoadBalancingTest, NewNodesGetTheirShareOfTraffic) {
   create_cluster(9);
   catalog_.nodes = create_test_catalog(12, 3).nodes;
-  EXPECT_LT(run_for(30s), 400);
-  EXPECT_LT(compute_imbalance(), 1.25);
+  EXPECT_LT(run_for(30s), 800);
+  EXPECT_LT(compute_imbalance(), 1.15);
   EXPECT_EQ(run_for(30s), 0);
 }
 
@@ -143,7 +143,7 @@ TEST_F(LoadBalancingTest, HotLogStaysWhenNodesJoin) {
   catalog_.nodes = create_test_catalog(12, 3).nodes;
   run_for(60s);
   EXPECT_EQ(catalog_.logs["log-1"].replicas, hot_nodes);
-  EXPECT_LT(compute_imbalance(hot_nodes), 1.25);
+  EXPECT_LT(compute_imbalance(hot_nodes), 1.15);
 }
 
 TEST_F(LoadBalancingTest, RolesLeaveCongestedNodesAndDoNotReturn) {
