@@ -108,6 +108,17 @@ With one log at 250,000 commits/s, in the same two calls:
 
 The phases of the last five rows include the command that injects the fault.
 
+## What stands in the way
+
+- **A frozen primary took 383 ms once.** The volume then limited a log's burst to 8 MiB, a third of that backlog. The limit is now 32 MiB. The full load has not run since, so this cause is a guess.
+  With 12 nodes, 1,000 logs and 130,000 commits/s on a busy machine, two freezes took 157 and 154 ms, and the loss of a rack with etcd's leader 552 ms.
+- **A returning node delays commits.** At the full load, the worst log's p99 was 164 ms during a catch-up of 2.3 s, before the pacing and the larger window. Smaller runs on a busy machine
+  still have a peak of 70-180 ms for about 200 ms. In a profile of all cores, it coincides with the TLS handshakes of the node's sockets to peers, clients and etcd, and not with the catch-up.
+  Pacing those, or resuming sessions, was not tried.
+- **The stall timeout of 21 ms has false alarms** on a machine whose flush threads lack a core. One flush that was 29 ms late moved a node's logs.
+- **The round trip of a link includes the queues of both handlers.** With a margin of 10 ms, 84 of 100 logs stayed at a site 12 ms away on a busy machine. With 5 ms none did, in a run with less other load.
+  An overloaded node's scheduling delay is still subtracted, which can hide such a distance. TCP's own minimum round trip would not depend on the load.
+
 ## Wrong guesses
 
 | Guess | What is true | Change |
