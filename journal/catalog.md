@@ -108,6 +108,17 @@ More trials ran on 8 cores of a busy machine:
   connections instead of 268, and p99 per 250 ms fell from 15-34 to 5-17 ms.
 - Spreading a node's summary over 100 ms lowered p99 during `rwal cluster status` from 2.7 to 2.3 ms, but the command took 190 ms instead of 60. It was not kept.
 
+With those changes and a smaller share of each flush for catch-ups, again one run each on the idle machine:
+
+| Case | Result | p99, ms | Worst log's p99, ms | Slowest, ms |
+|---|---|---|---|---|
+| `cluster-create` | 120 ms at the median, and at most 162 ms | 7.9 | 9.8 | 16 |
+| `cluster-status` | At most 141 ms, in 25 lines; it named the disks at its first call after all were slowed | | | |
+| `cluster-drain` | 1.9 GB in 9.5 s, or 200 MB/s, with 497 epoch changes | 32 | 61 | 262 |
+
+The drained node had about 167 roles, so two thirds of those epoch changes are not explained. `cluster-loss` did not end within the 58 s that the run
+allowed, of which it needs about 47 s without any copy.
+
 ### 200 nodes and 20,000 logs
 
 `controller-scale` runs the controller against a model of the nodes, not in the fault simulator. On a busy machine:
@@ -132,7 +143,7 @@ etcd's file grew to 6.5 MiB, because nothing compacts its history.
 - With three racks, nothing moves while a whole rack is down.
 - The quorums of two catalogs need not intersect if most nodes were added or drained between them. A backup from the seconds in which a log had four replicas
   has the right generation, so only the log's own nodes can show that its record is old.
-- A catch-up takes up to half of each flush on its target. Moves need a smaller share there, which must still grow for a log that is faster than it.
+- Moves raise the p99 of other logs several times. They need a smaller share of each flush, which must still grow for a log that is faster than it.
 - Targets are selected by traffic and count, not by free space.
 - A log without a primary cannot be sealed, and therefore not deleted.
 - While one of a client's `servers` is down, an unknown log is reported as `unavailable`, not as `not_found`.
