@@ -40,11 +40,11 @@ One series at 1,000,000/s, as mean stages in µs:
 | Polling, 600 instead of 300 MB/s for each socket | 224 | 255 | 99 | 262 | 2.11 | 4.6 | 11.5 |
 | The same with batches of 64 KiB | | | | | 2.93 | 7.5 | 10.5 |
 
-The last run had much steal time. Threads now poll while one log has over 150 MB/s, if the process has 16 cores and few active logs. At 250,000/s that raises the members' CPU from about 9 to 15 s per million.
+The last run had much steal time. Threads now poll while one log has over 330 MB/s or frequent bursts, if the process has 16 cores and at most two active logs. The first threshold was 150 MB/s, which at 250,000/s raised the members' CPU from about 9 to 15 s per million or more.
 On 8 cores it lowered p50 from 1.57 to 1.33 ms, and left p99 at 2.6.
 
 Moving sockets takes as long as a burst of 5 ms. With the sockets always on the handler, bursts had a p99 of 16.3 ms; always offloaded, 6.6; and offloaded with polling, 4.0.
-After a burst, the sockets therefore stay offloaded for 1 s, but only while the threads poll.
+With over four bursts in each second, the sockets therefore stay offloaded, and the threads poll.
 
 ## Large flushes
 

@@ -33,7 +33,7 @@ struct [[gnu::abi_tag("v4")]] ClientOptions {
   /// How long a network thread polls before it blocks, while it has work at shorter intervals and no other
   /// thread needs its core. 200 us saves about 0.05 ms of latency and uses a whole core, so it is off by
   /// default. Set it if cores are idle (journal/commit-path.md). With at least 16 cores, a thread that sends
-  /// over 150 MB/s polls anyway.
+  /// over 330 MB/s polls anyway.
   std::chrono::nanoseconds poll_duration{};
   /// An idle network thread sends a commit at once. A busy one collects commits for at least this long, and
   /// longer, up to 2 ms, as the commit latency rises.

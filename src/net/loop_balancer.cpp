@@ -17,10 +17,13 @@ constexpr double kMaxReturnUtilization = 0.9;
 constexpr Duration kAveragingTime = std::chrono::milliseconds(32);
 /// The heavy load from which a handler with many logs needs relief. See journal/paced-rounds.md.
 constexpr double kMinPacedOffloadLoad = 120e6;
-constexpr double kMinPollingLoad = 150e6;
-/// A burst has this multiple of the mean load, and more than the handler can take beside its other work.
+/// Polling doubles the CPU time. Below this load it gains little, because few sockets are offloaded.
+constexpr double kMinPollingLoad = 330e6;
+/// A burst has this multiple of the mean load.
 constexpr double kMinBurstFactor = 2;
-constexpr double kMinBurstLoad = 500e6;
+/// The backlog after a stall looks like a burst, so only frequent ones count.
+constexpr double kMinBurstsPerSecond = 4;
+constexpr double kMinBurstCount = 3;
 /// Moving sockets takes about as long as a burst, so they stay away for the next one.
 constexpr Duration kHoldTime = std::chrono::seconds(1);
 /// About a third of a core. Fuller loops need fewer wake-ups, and emptier ones drain a burst sooner.
@@ -51,16 +54,21 @@ bool LoopBalancer::record_interval(const HandlerLoad& handler) {
       std::lerp(long_round_share_, handler.long_round_share,
                 handler.long_round_share > long_round_share_ ? std::min(weight, 1.0 / 8) : weight);
   demand_ = std::lerp(demand_, handler.utilization + handler.offloaded_load / kLoadPerCore, weight);
-  const bool is_burst = handler.heavy_load >= std::max(kMinBurstLoad, kMinBurstFactor * heavy_load_);
+  const bool is_burst = handler.heavy_load >= std::max(kMinPollingLoad, kMinBurstFactor * heavy_load_);
   load_ = std::lerp(load_, handler.load, weight);
   heavy_load_ = std::lerp(heavy_load_, handler.heavy_load, weight);
   const auto update_hold = [&](Duration& remaining_time, bool is_renewed) {
     remaining_time = is_renewed ? kHoldTime : std::max(remaining_time - handler.duration, Duration{});
     if (!handler.may_poll) remaining_time = {};
   };
-  update_hold(remaining_polling_time_, heavy_load_ >= kMinPollingLoad);
+  burst_count_ = std::clamp(
+      burst_count_ + (is_burst && !was_burst_ ? 1 : 0) - kMinBurstsPerSecond * to_seconds(handler.duration),
+      0.0, kMinBurstCount + 1);
+  was_burst_ = is_burst;
+  const bool has_frequent_bursts = burst_count_ >= kMinBurstCount;
+  update_hold(remaining_polling_time_, heavy_load_ >= kMinPollingLoad || has_frequent_bursts);
   // Without polling, the hand-offs between the bursts would cost more than the bursts gain.
-  update_hold(remaining_burst_time_, is_burst && is_polling());
+  update_hold(remaining_burst_time_, has_frequent_bursts);
   const bool has_load = load_ >= kMinOffloadLoad;
   const bool has_long_rounds = long_round_share_ >= kMinLongRoundShare;
   // The utilization of a paced handler does not show whether it could take the sockets back.

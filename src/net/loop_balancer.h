@@ -34,7 +34,8 @@ class LoopBalancer {
     double load = 0;              ///< Of the sockets whose home is the handler, wherever they are.
     double offloaded_load = 0;    ///< The part of `load` on socket loops.
     bool is_saturated = false;
-    double heavy_load = 0;  ///< The part of `load` on sockets with at least kMinSocketLoad.
+    /// Of the sockets with at least kMinSocketLoad: the streams, or else all. Each byte thus counts once.
+    double heavy_load = 0;
     bool may_poll = false;
     bool is_paced = false;  ///< The handler serves many logs.
   };
@@ -58,6 +59,8 @@ class LoopBalancer {
   Duration remaining_paced_time_{};
   Duration remaining_polling_time_{};
   Duration remaining_burst_time_{};
+  double burst_count_ = 0;  ///< A leaky bucket.
+  bool was_burst_ = false;
   // Moving averages.
   double heavy_load_ = 0;
   double long_round_share_ = 0;

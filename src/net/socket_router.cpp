@@ -228,6 +228,8 @@ bool SocketRouter::try_run_task(const std::function<void()>& task) {
 }
 
 void SocketRouter::set_active_log_count(int64_t count) {
+  // The initial log may be active beside a created one.
+  has_one_active_log_ = count <= 2;
   is_pacing_ = count >= kMinPacedLogCount;
   pacer_.set_active_log_count(count);
 }

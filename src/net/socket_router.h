@@ -183,6 +183,7 @@ class SocketRouter final : public SocketNetwork {
   std::unordered_map<ConnectionId, Route> routes_;
   std::map<ConnectionId, std::shared_ptr<Socket>> new_sockets_;  ///< Outgoing, and without a message so far.
   bool is_pacing_ = false;
+  bool has_one_active_log_ = true;
   RoundPacer pacer_;
   InputRotation rotation_;
   BackgroundEventQueue background_events_;

@@ -54,16 +54,19 @@ double SocketRouter::update_load(double& load, uint64_t& byte_count, Duration du
 }
 
 void SocketRouter::measure_sockets(LoopBalancer::HandlerLoad& handler) {
+  double stream_load = 0;
   std::erase_if(tracked_ids_, [&](ConnectionId id) {
     Route* route = find_route(id);
     if (route == nullptr) return true;
     const double sample = update_load(route->load, route->interval_bytes, handler.duration);
     if (route->home_index == 0) handler.load += sample;
-    if (route->home_index == 0 && sample >= LoopBalancer::kMinSocketLoad) handler.heavy_load += sample;
+    if (route->home_index == 0 && sample >= LoopBalancer::kMinSocketLoad)
+      (route->purpose == ConnectionPurpose::kStream ? stream_load : handler.heavy_load) += sample;
     if (route->home_index == 0 && route->loop_index != 0) handler.offloaded_load += sample;
     route->is_tracked = sample > 0 || (route->home_index == 0 && route->loop_index != 0);
     return !route->is_tracked;
   });
+  if (stream_load > 0) handler.heavy_load = stream_load;
 }
 
 void SocketRouter::balance_loops(TimePoint now) {
@@ -88,7 +91,7 @@ void SocketRouter::balance_loops(TimePoint now) {
       .long_round_share =
           utilization * to_seconds(std::exchange(long_round_time_, {})) / to_seconds(busy_time),
       .is_saturated = is_saturated,
-      .may_poll = options_.has_spare_cores && !is_pacing_ && !is_background_thread(),
+      .may_poll = options_.has_spare_cores && has_one_active_log_ && !is_background_thread(),
       .is_paced = is_pacing_};
   measure_sockets(handler);
   std::vector<double> loop_loads;

@@ -54,6 +54,8 @@ TEST_F(LoopBalancerTest, ReturnsSocketsOnceHandlerCouldServeThem) {
 TEST_F(LoopBalancerTest, PollsOnlyForHeavySocketsAndWithSpareCores) {
   record_load({.load = 400e6, .may_poll = true});
   EXPECT_FALSE(balancer_.is_polling());
+  record_load({.load = 400e6, .heavy_load = 200e6, .may_poll = true});
+  EXPECT_FALSE(balancer_.is_polling());
   record_load({.load = 400e6, .heavy_load = 400e6});
   EXPECT_FALSE(balancer_.is_polling());
   record_load({.load = 400e6, .heavy_load = 400e6, .may_poll = true});
@@ -64,11 +66,19 @@ TEST_F(LoopBalancerTest, PollsOnlyForHeavySocketsAndWithSpareCores) {
 
 TEST_F(LoopBalancerTest, KeepsSocketsAwayBetweenBurstsOnlyWhilePolling) {
   for (const bool may_poll : {false, true}) {
-    const LoopBalancer::HandlerLoad steady{.load = 400e6, .heavy_load = 400e6, .may_poll = may_poll};
+    const LoopBalancer::HandlerLoad steady{.load = 400e6, .heavy_load = 200e6, .may_poll = may_poll};
+    const LoopBalancer::HandlerLoad burst{
+        .duration = 4ms, .load = 1600e6, .heavy_load = 800e6, .may_poll = may_poll};
     ASSERT_FALSE(record_load(steady));
-    balancer_.record_interval({.duration = 4ms, .load = 1500e6, .heavy_load = 1500e6, .may_poll = may_poll});
-    EXPECT_EQ(record_load(steady), may_poll);
-    for (int count = 0; count < 10; ++count) record_load(steady);
+    balancer_.record_interval(burst);
+    EXPECT_FALSE(record_load(steady));
+    for (int count = 0; count < 6; ++count) {
+      balancer_.record_interval(burst);
+      record_load(steady);
+    }
+    EXPECT_EQ(balancer_.is_offloading(), may_poll);
+    EXPECT_EQ(balancer_.is_polling(), may_poll);
+    for (int count = 0; count < 15; ++count) record_load(steady);
     EXPECT_FALSE(balancer_.is_offloading());
   }
 }
