@@ -114,6 +114,19 @@ of every writer between two cores. With more than four busy sockets, `send_commi
 A second network thread used to double the sockets, because logs took the threads in turn. Logs with the same primary now share a thread, and the benchmark
 uses one thread for each 125,000 commits/s. With many sockets its generator submits three times in each interval, so that a timer's send finds the recent arrivals.
 
+**The expected gain of 1 ms in p99 was not shown.** Three consecutive runs of 5 s at `e6b96bb5`, while the host withheld some CPU time:
+
+| Network threads | p50, ms | p99, ms | Worst log's p99, ms | Cores of the clients |
+|---|---|---|---|---|
+| 2 | 4.98 | 10.6 | 13.7 | 7.2 |
+| 1 | 5.37 | 10.9 | 11.8 | 6.6 |
+| 2 | 5.87 | 13.0 | 14.2 | 7.0 |
+
+An arrival is now submitted after 0.16 ms instead of 0.39, but the clients take 1.3 cores more than in the second series. Two threads stay, because one is nearly
+saturated, and had a p99 of 40 against 22 ms in a pair of runs with more steal time. That is weak evidence. Compare `--network-threads 1` in longer runs.
+
+With 32 logs on three nodes at 250,000/s, `--coalescing-interval 350us` raised the worst log's p99 from 4.2 to 4.4 ms, and saved 1.0 cores of the clients and 0.8 of the nodes.
+
 ## After a failover
 
 Six nodes, 250 logs and 82,500 commits/s on 8 cores of a busy machine. The hot log's primary was frozen, and in a second run killed. Nothing was refused. Times are in ms.

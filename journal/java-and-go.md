@@ -73,3 +73,13 @@ One run of 5 s for each row, on an otherwise idle 32-core machine. The rows for 
 
 The seconds on 100 logs are gone, after changes to the volume and the handler. The client's part of the remaining latency is 0.4 ms to the socket.
 The disks have the rest: every batch is small and so is written twice, and a flush takes up to 2 ms at the median.
+
+A later series at `e6b96bb5` had the same form. **On one log, Go misses the 0.5 ms by far, and Java in one of two runs.** The cause was not traced.
+
+| Logs | p99 of C++, ms | Java | Go | Read/s in Java | In Go |
+|---|---|---|---|---|---|
+| 1 | 3.65 | 5.61 | 7.16 | 941,000 | 897,000 |
+| 1 | 4.24 | 4.24 | 7.05 | 915,000 | 917,000 |
+| 100 | 11.53 | 11.24 | 11.83 | 508,000 | 505,000 |
+
+The medians are within 0.25 ms, so the suspects are the collectors. Go allocates a channel and a `PendingCommit` for each commit. Python committed 190,000/s and read 196,000/s.
