@@ -56,6 +56,7 @@ class EventLoop {
   /// Only on the loop's thread. Until `time`, rounds get no descriptors, so senders wake nobody. A deadline
   /// that has not yet passed waits for `time` too.
   void defer_input(TimePoint time) { input_time_ = time; }
+  [[nodiscard]] bool is_input_deferred() const { return input_time_ != TimePoint{}; }
 
   /// Returns the total duration of the rounds so far, including their waits for a core. Thread-safe.
   [[nodiscard]] Duration get_busy_time() const { return busy_time_.load(std::memory_order_relaxed); }

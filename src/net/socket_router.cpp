@@ -101,6 +101,7 @@ Encoder* SocketRouter::start_output(ConnectionId id, const Route& route, SendPri
   }
   Loop& loop = *loops_[route.loop_index].loop;
   if (route.loop_index == 0) return loop.sockets.start_output(id, priority);
+  loop.has_dedicated_output |= route.role.value_or(SocketRole::kDedicated) == SocketRole::kDedicated;
   if (loop.staged_output.empty() || loop.staged_output.back().connection != id)
     loop.staged_output.push_back({id, priority});
   loop.staged_output.back().priority = priority;
@@ -232,6 +233,9 @@ void SocketRouter::set_active_log_count(int64_t count) {
   has_one_active_log_ = count <= 2;
   is_pacing_ = count >= kMinPacedLogCount;
   pacer_.set_active_log_count(count);
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    if (selector_.is_background(index)) loops_[index].loop->pacer.set_active_log_count(count);
+  }
 }
 
 void SocketRouter::stop() {
@@ -250,13 +254,18 @@ TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::Ready
   const TimePoint accept_deadline = index == get_acceptor_index() ? accept_sockets(ready) : TimePoint::max();
   if (index == 0) return std::min(run_handler_round(ready), accept_deadline);
   Loop& loop = *loops_[index].loop;
+  const TimePoint start_time = TimePoint::clock::now();
   if (loop.forwarding_window.is_full()) {
     std::this_thread::sleep_for(kFullHandlerDelay);
   } else {
     loop.sockets.read_sockets(ready, /*has_completion=*/false);
   }
   forward_events(index);
-  return std::min(loop.sockets.write_sockets(), accept_deadline);
+  const TimePoint deadline = loop.sockets.write_sockets();
+  // A round for tasks must not extend the current pause, or they could postpone the input forever.
+  if (!loop.sockets.take_backlog_flag() && deadline != TimePoint{} && !loop.thread.is_input_deferred())
+    loop.thread.defer_input(loop.pacer.compute_next_round_time(start_time));
+  return std::min(deadline, accept_deadline);
 }
 
 TimePoint SocketRouter::run_handler_round(std::span<const EventLoop::ReadyDescriptor> ready) {
@@ -357,10 +366,17 @@ void SocketRouter::add_events(std::vector<NetworkEvent>& events) {
 
 void SocketRouter::post_output(Loop& loop) {
   if (loop.staged_output.empty()) return;
-  loop.thread.post_task([&loop, output = std::exchange(loop.staged_output, {})]() mutable {
+  auto append_output = [&loop, output = std::exchange(loop.staged_output, {})]() mutable {
     for (auto& [id, priority, frames] : output) {
       if (Encoder* encoder = loop.sockets.start_output(id, priority)) encoder->append(frames);
     }
+  };
+  if (!std::exchange(loop.has_dedicated_output, false))
+    return loop.thread.post_input_task(std::move(append_output));
+  loop.thread.post_task([&loop, append_output = std::move(append_output)]() mutable {
+    loop.pacer.suspend_pacing(TimePoint::clock::now());
+    loop.thread.defer_input({});
+    append_output();
   });
 }
 

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "channel/socket_network.h"
+#include "net/background_pacer.h"
 #include "net/forwarded_events.h"
 #include "net/loop_balancer.h"
 #include "net/loop_selector.h"
@@ -85,7 +86,11 @@ class SocketRouter final : public SocketNetwork {
     EventLoop thread;
     SocketSet sockets;
     ForwardingWindow forwarding_window;
-    std::vector<Output> staged_output;  ///< Used only on the handler's loop.
+    BackgroundPacer pacer;  ///< Has no active logs unless this is a background loop.
+
+    // Used only on the handler's loop.
+    std::vector<Output> staged_output;
+    bool has_dedicated_output = false;  ///< Some of it is for a socket that logs do not share.
   };
 
   struct LoopSlot {

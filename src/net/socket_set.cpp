@@ -333,6 +333,7 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
     return 0;
   }
   has_unread_input_ |= connection.has_filled_read_buffer();
+  has_backlog_ |= connection.has_filled_read_buffer();
   if (!was_connecting && !was_unidentified && socket.purpose != ConnectionPurpose::kControl)
     payload_time_ = now_;
   if (*byte_count > 0) socket.gauge->read_time.store(now_, std::memory_order_relaxed);
@@ -372,6 +373,7 @@ void SocketSet::write_socket(Socket& socket) {
     } while (!socket.is_output_blocked && connection.has_output() &&
              subtract_saturating(previous_bytes, connection.get_unsent_bytes()) < max_bytes);
     if (socket.is_output_blocked) {
+      has_backlog_ = true;
       loop_.watch_writability(socket.descriptor, connection.get_id(), true);
     } else if (connection.has_output()) {
       schedule_write(socket);

@@ -93,6 +93,8 @@ class SocketSet {
   TimePoint write_sockets();
 
   [[nodiscard]] InputBacklog get_input_backlog() const;
+  /// Returns true if a read has left input in a socket since the last call, or a write has filled one.
+  bool take_backlog_flag() { return std::exchange(has_backlog_, false); }
   /// Returns the bytes read in all rounds. Thread-safe.
   [[nodiscard]] uint64_t get_input_bytes() const { return input_bytes_.load(std::memory_order_relaxed); }
 
@@ -157,7 +159,8 @@ class SocketSet {
   size_t round_input_bytes_ = 0;
   size_t round_budget_bytes_ = 0;
   bool has_unread_input_ = false;  ///< In the current cycle of turns.
-  bool defers_payload_ = false;    ///< Never in two consecutive rounds.
+  bool has_backlog_ = false;
+  bool defers_payload_ = false;  ///< Never in two consecutive rounds.
   size_t partial_frame_bytes_ = 0;
   size_t unsent_bytes_ = 0;
 

@@ -86,6 +86,7 @@ void SocketSet::read_class(std::span<const EventLoop::ReadyDescriptor> ready,
                            std::optional<InputClass> selected_class, size_t budget_bytes) {
   // After a full list, epoll reports other sockets first, so the same ones could be skipped each time.
   if (is_list_full(ready)) selected_class.reset();
+  has_backlog_ |= is_list_full(ready);
   now_ = TimePoint::clock::now();
   round_input_bytes_ = 0;
   TimePoint handshake_deadline = TimePoint::max();
