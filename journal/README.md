@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Channels on shared sockets](channels.md)
 - [Fewer and cheaper messages for many logs](cheap-messages.md)
 - [Paced rounds and the cost of sockets](paced-rounds.md)
+- [Pacing the background loops](background-loops.md)
 - [One client runtime for many logs](cluster-client.md)
 - [Standing leases](standing-leases.md)
 - [One memory budget for a node](memory-budget.md)

@@ -382,8 +382,10 @@ void SocketSet::write_socket(Socket& socket) {
     gauge.descriptor.store(socket.descriptor.get(), std::memory_order_relaxed);
     const int64_t unsent_bytes = gauge.unsent_bytes -=
         static_cast<int64_t>(previous_bytes - connection.get_unsent_bytes());
-    if (unsent_bytes < gauge.wakeup_bytes && gauge.wakeup_bytes.exchange(0) != 0)
+    if (unsent_bytes < gauge.wakeup_bytes && gauge.wakeup_bytes.exchange(0) != 0) {
+      has_backlog_ = true;
       callbacks_.on_output_space(connection.get_id());
+    }
   }
   count_bytes(socket);
 }

@@ -93,7 +93,8 @@ class SocketSet {
   TimePoint write_sockets();
 
   [[nodiscard]] InputBacklog get_input_backlog() const;
-  /// Returns true if a read has left input in a socket since the last call, or a write has filled one.
+  /// Returns true if, since the last call, a read has left input in a socket, a write has filled one, or a
+  /// sender has waited for output space.
   bool take_backlog_flag() { return std::exchange(has_backlog_, false); }
   /// Returns the bytes read in all rounds. Thread-safe.
   [[nodiscard]] uint64_t get_input_bytes() const { return input_bytes_.load(std::memory_order_relaxed); }
