@@ -13,11 +13,11 @@ A model that wrote none of the code listed the promises, read the code behind ea
 | 3 | At most one primary of a log confirms. | Brief | Record with partitions, simulator |
 | 4 | Each commit has one outcome, appears at most once and unchanged, in its writer's order. A refused one never appears. | guarantees.md | Record. It does not check the time of an outcome. |
 | 5 | A full file system loses nothing, and the node continues when space returns. | guarantees.md | Record |
-| 6 | A node with an old or damaged disk serves no wrong data. | guarantees.md | Trials; open bug 1 |
+| 6 | A node with an old or damaged disk serves no wrong data. | guarantees.md | Trials; bug 8 |
 | 7 | A replica is deleted only when both members have its commits. | many-logs.md | Record with drains, simulator, reading |
 | 8 | Without a quorum, no epoch starts, and running logs keep committing. | many-logs.md | Record checks only the commits; reading |
-| 9 | `rwal log stop` and `start` change no commit, and outlast restarts. | many-logs.md | Record; bug 6, open bug 3 |
-| 10 | `rwal recover --log` keeps the commits through the printed lsn. The old replicas stay until they are deleted, and can be reinstated. | many-logs.md | Record, trials; bug 2, open bug 2 |
+| 9 | `rwal log stop` and `start` change no commit, and outlast restarts. | many-logs.md | Record; bugs 6 and 10 |
+| 10 | `rwal recover --log` keeps the commits through the printed lsn. The old replicas stay until they are deleted, and can be reinstated. | many-logs.md | Record, trials; bugs 2 and 9 |
 | 11 | Without `--discard-commits`, a deletion discards only archived commits. | many-logs.md | Bug 2 |
 | 12 | A name that is created again is a new log. Nothing of the old one passes as its own. | many-logs.md | Record, trials; bug 1 |
 | 13 | `rwal restore --all` restores each missing log, and skips deleted logs and those of other clusters. | many-logs.md | Trials; bugs 4 and 7 |
@@ -47,14 +47,30 @@ Random faults found none of them.
 For bug 1, a linearizable read of the catalog for each new client would be exact. It would also make each connection wait for etcd, and for a timeout while etcd is down.
 The chosen rule costs nothing while a quorum is connected. Its price is that a node without both serves no new reader of a created log.
 
-## Open bugs
+## Bugs that a second pass fixed
 
-1. **An old disk brings back a deleted log's replica for good.** Copy a stopped node's directory, delete a log, wait until its tombstone is gone, and start the node on the copy.
-   `rwal inspect` lists that replica, status reports nothing, and no command frees its space.
-2. **Draining and removing a node ignore its superseded replicas.** Recover a log, drain and remove its old standby, and reinstate the old log. It has no primary until
-   `rwal recover`, which then kept all commits. Nothing warns before the last superseded replica leaves.
-3. **`rwal log stop` exits with 0 although a silent node may still run its replica.** It prints a warning. `rwal recover` and `rwal log delete` check again.
-4. **Bug 1 remains for 1.5 s** after a node is cut off, or for a longer `failure_timeout`, if the name is replaced that quickly. This follows from the code, and was not reproduced.
+The tests are in `tests/cluster/test_replaced_logs.py`, and that of bug 10 is in `test_log_recovery.py`.
+
+| | Bug | Fix |
+|---|---|---|
+| 8 | An old disk brought back a deleted log's replica after its tombstone was gone. Nothing reported it, and no command freed its space. | The node keeps it and reports `replica_orphaned`. `rwal log delete --discard-commits` deletes it on each node that has that name and `log_id`, and whose fresh read of the catalog lacks it. |
+| 9 | Draining and removing a node ignored its superseded replicas, so a reinstated log had no primary. | The drain warns. The removal needs the deletion of those logs, or `--abandon-superseded`. |
+| 10 | `rwal log stop` exited with 0 although a silent node could still run its replica. | It exits with 1, unless that node refuses connections or `--assume-stopped` names it. |
+| 11 | The writer of a replaced log got `log_mismatch` only at its timeout. | Unsent commits are refused once a lookup and all old replicas agree. |
+
+- Bug 8: automatic deletion was rejected, because a catalog that has lost an entry looks the same. Permanent tombstones would grow a key that each node reads once a second.
+- Bug 9: an unconditional refusal would make an operator delete the surviving old replicas in order to remove a dead node.
+- Bug 10: the test of a recovery with two paused members expected exit status 0. It now expects 1, and 0 with `--assume-stopped` for both.
+- Bug 11: a lookup alone, or the replicas alone, can be stale just after a name is created again, and `log_mismatch` is final for an engine. While an old replica is down,
+  the refusal therefore still waits for the timeout. So does a commit that was sent, whose outcome is unknown.
+  The first version failed its test under load: a client whose servers all have a replica had made no lookup, and made none after the mismatch.
+
+A wrong guess was that a node on an old disk could start the deleted log from its stored catalog while etcd is down. A node starts no replica without etcd.
+
+## Open bug
+
+**Bug 1 remains for 1.5 s** after a node is cut off, or for a longer `failure_timeout`. `tests/fault/test_stale_catalog.py` reproduces it with `failure_timeout=2m`,
+as a strict expected failure. An exact fix needs a read of etcd for each new client, or a lease on the catalog for which each deletion and recovery waits.
 
 ## Runs
 
@@ -68,5 +84,8 @@ The chosen rule costs nothing while a quorum is connected. Its price is that a n
 The records had six nodes, 22 logs and about 2,500 commits/s. Together they had 486 faults, 246,786 commits in the six recorded logs, and 1,370,543 that the benchmark confirmed.
 The record's check fails, as it must, after a recovery from a replica that lacks confirmed commits. Six trials overwrote 1 to 40 written blocks of one volume, and every replica then served the right commits.
 
-Not run: separate machines, real power loss, the platform's size or rate, sanitizers, S3, the record with TLS or an archive, engines under faults, etcd from a backup during moves,
+`tests/fault/test_catalog_log_engines.py` runs two wallet instances on a created log, through power losses, failed flushes, pauses, restarts, empty disks and stops of the log.
+Seeds 1 to 6 with 2 rounds, 72 faults in all, passed the audit.
+
+Not run: separate machines, real power loss, the platform's size or rate, sanitizers, S3, the record with TLS or an archive, RocksDB on a created log, engines under partitions, etcd from a backup during moves,
 and clients other than `rwal` and its benchmark.

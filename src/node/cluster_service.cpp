@@ -204,6 +204,10 @@ Result<void> ClusterService::start_call(const Call& call, const SetLogSettings& 
 
 Result<void> ClusterService::start_call(const Call& call, const DeleteLog& request) {
   RWAL_RETURN_IF_ERROR(check_log_access(call, {request.log_name}));
+  if (request.is_orphaned) {
+    stores_.delete_orphan(request, std::bind_front(&ClusterService::finish_call, this, call));
+    return {};
+  }
   const HostedReplica* hosted = context_.replicas.find_by_name(request.log_name);
   CatalogChange deletion = [request](Catalog& catalog) {
     return delete_log(catalog, request.log_name, request.log_id);
@@ -277,8 +281,9 @@ Result<void> ClusterService::start_call(const Call& call, const SetNodeState& re
 }
 
 Result<void> ClusterService::start_call(const Call& call, const RemoveNode& request) {
-  return change_existing_catalog(call,
-                                 [request](Catalog& catalog) { return remove_node(catalog, request.node); });
+  return change_existing_catalog(call, [request](Catalog& catalog) {
+    return remove_node(catalog, request.node, request.abandons_superseded);
+  });
 }
 
 Result<void> ClusterService::start_call(const Call& call, const CheckHistories& request) {
@@ -350,8 +355,10 @@ LogLocations ClusterService::locate_logs(const std::vector<std::string>& log_nam
       LogLocation& location = locations.logs.back();
       std::ranges::copy_if(log.replicas, std::back_inserter(location.stopped_nodes),
                            std::bind_front(&CatalogLog::is_stopped_on, &log));
-      for (const SupersededLog& old_log : log.superseded_logs)
+      for (const SupersededLog& old_log : log.superseded_logs) {
         location.superseded_log_ids.push_back(old_log.log_id);
+        std::ranges::copy(old_log.replicas, std::back_inserter(location.superseded_nodes));
+      }
     }
   }
   for (const auto& [name, node] : catalog.nodes) locations.nodes.push_back({name, node.address});

@@ -23,6 +23,7 @@ void ReplicaLauncher::apply_catalog() {
   const bool creates_replicas = !is_shutting_down_ && !find_foreign_address();
   if (creates_replicas) apply_tombstones();
   stop_excluded_replicas();
+  update_orphans();
   const auto move_generations = std::exchange(move_generations_, {});
   for (const auto& [log_name, log] : catalog.logs) {
     // The other replicas wait too, because their hello would make the target create its replica.
@@ -66,7 +67,11 @@ void ReplicaLauncher::handle_replicated_generation(uint64_t generation) {
 
 void ReplicaLauncher::load_volume_contents() {
   const VolumeContents& contents = context_.environment.volume->get_initial_contents();
-  for (const CatalogLog& log : contents.logs) stored_ids_.insert(log.log_id);
+  for (const CatalogLog& log : contents.logs) {
+    stored_ids_.insert(log.log_id);
+    // A store without `replicas` is a draft.
+    if (!log.replicas.empty()) stored_names_[log.log_id] = log.log_name;
+  }
   unopened_ids_ = stored_ids_;
   for (const auto& [key, value] : contents.properties) {
     if (!key.starts_with(kRemovedEpochPrefix)) continue;
@@ -86,6 +91,43 @@ void ReplicaLauncher::apply_tombstones() {
     suspended_ids_.insert(log_id);
     delete_store("log_id=" + format_log_id(log_id), log_id, /*removed_epoch=*/"");
   }
+}
+
+void ReplicaLauncher::update_orphans() {
+  const std::set<LogId> previous_ids = std::exchange(orphaned_ids_, {});
+  for (const auto& [log_id, log_name] : stored_names_) {
+    if (!is_orphaned(log_name, log_id)) continue;
+    orphaned_ids_.insert(log_id);
+    if (previous_ids.contains(log_id)) continue;
+    context_.environment.observer.log(
+        Severity::kWarning, "log_name={}: keeping the replica of log_id={:016x}, which the catalog lacks",
+        log_name, log_id);
+  }
+}
+
+bool ReplicaLauncher::is_orphaned(const std::string& log_name, LogId log_id) const {
+  const Catalog& catalog = *context_.catalog;
+  if (catalog.generation == 0 || catalog.tombstones.contains(log_id)) return false;
+  const auto entry = catalog.logs.find(log_name);
+  return entry == catalog.logs.end() ||
+         (entry->second.log_id != log_id && entry->second.find_superseded_log(log_id) == nullptr);
+}
+
+Result<void> ReplicaLauncher::delete_orphan(const std::string& log_name, LogId log_id) {
+  const std::string& node = context_.options.node;
+  const auto stored = stored_names_.find(log_id);
+  // With another address, the catalog may be that of a copy of the cluster.
+  if (stored == stored_names_.end() || stored->second != log_name || !is_orphaned(log_name, log_id) ||
+      find_foreign_address())
+    return make_error(ErrorCode::kNotFound, "node={} has no orphaned replica of log_id={:016x}", node,
+                      log_id);
+  if (const auto replica = replicas_.find(log_id);
+      replica != replicas_.end() && context_.replicas.find_replica(replica->second.id)->is_started())
+    stop_replica(log_id);
+  if (!discard_store(log_id))
+    return make_error(ErrorCode::kUnavailable, "node={} is using its store of log_id={:016x}", node, log_id);
+  removed_epochs_.erase(log_id);
+  return {};
 }
 
 void ReplicaLauncher::stop_excluded_replicas() {
@@ -126,6 +168,7 @@ void ReplicaLauncher::create_replica(const CatalogLog& log) {
   ports.archive = ports.owned_archive.get();
   replicas_[log.log_id] = {id, log, options.nodes};
   stored_ids_.insert(log.log_id);
+  stored_names_[log.log_id] = log.log_name;
   if (!log.has_replica(context_.options.node)) unlisted_replicas_[log.log_id] = id;
   context_.replicas.add_replica(id, std::move(options), std::move(ports));
   // Each replica that returns makes its peers connect, report and start streams.
@@ -249,6 +292,7 @@ void ReplicaLauncher::delete_store(const std::string& description, LogId log_id,
   const auto handle_result = [this, description, log_id](const Result<void>& result) {
     suspended_ids_.erase(log_id);
     retry_time_ = std::min(retry_time_, context_.now + (result ? Duration{} : kOpenRetryInterval));
+    if (result) stored_names_.erase(log_id);
     if (result && stored_ids_.erase(log_id) > 0)
       context_.environment.observer.log(Severity::kInfo, "{}: deleted the replica", description);
   };
@@ -271,8 +315,15 @@ void ReplicaLauncher::add_problems(std::vector<Problem>& problems) const {
          "another cluster_name",
          "address_changed"});
   }
+  // Clients of the initial log see these problems, and must not learn the names of other logs.
+  if (!orphaned_ids_.empty()) {
+    problems.push_back({fmt::format("the catalog lacks the logs of replica_count={}, such as log_id={:016x}",
+                                    orphaned_ids_.size(), *orphaned_ids_.begin()),
+                        "the node logs their names; if such a log was deleted, repeat `rwal log delete` with "
+                        "--discard-commits",
+                        "replica_orphaned"});
+  }
   if (open_errors_.empty()) return;
-  // Clients of the initial log see this problem, and must not learn the names of other logs.
   problems.push_back({fmt::format("replica_count={} cannot be opened: {}", open_errors_.size(),
                                   open_errors_.begin()->second.message),
                       "correct the cause; the node logs the names, and retries by itself",

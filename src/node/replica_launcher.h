@@ -40,8 +40,11 @@ class ReplicaLauncher {
   void delete_replica(const std::string& log_name, LogId log_id, Epoch active_epoch);
   /// Keeps replicas and deletions off the store until `resume_replica`. Returns false if it is in use.
   bool acquire_store(LogId log_id);
-  /// Deletes a store that no replica has ever opened. Returns false if it is in use.
+  /// Deletes a draft or an orphan. Returns false if it is in use.
   bool discard_store(LogId log_id);
+  /// Deletes an *orphan*: a replica of a log that the catalog has neither as a current, a superseded nor a
+  /// deleted one. Only an operator may request this. Fails with kNotFound for any other replica.
+  Result<void> delete_orphan(const std::string& log_name, LogId log_id);
   [[nodiscard]] bool has_store(LogId log_id) const { return stored_ids_.contains(log_id); }
   /// Returns false once this node durably has nothing of `log_id`.
   [[nodiscard]] bool may_have_data(LogId log_id) const {
@@ -64,6 +67,8 @@ class ReplicaLauncher {
 
   void load_volume_contents();
   void apply_tombstones();
+  void update_orphans();
+  [[nodiscard]] bool is_orphaned(const std::string& log_name, LogId log_id) const;
   void stop_excluded_replicas();
   /// Returns true if the catalog has stopped `log` on this node, or has another log of its name.
   [[nodiscard]] bool is_excluded(const CatalogLog& log) const;
@@ -83,8 +88,10 @@ class ReplicaLauncher {
   std::map<LogId, LaunchedReplica> replicas_;
   std::map<LogId, ReplicaId> unlisted_replicas_;
   std::set<LogId> suspended_ids_;
-  std::set<LogId> stored_ids_;             ///< The logs whose data the volume may have.
-  std::map<LogId, Epoch> removed_epochs_;  ///< Of the replicas that this node has deleted.
+  std::set<LogId> stored_ids_;                 ///< The logs whose data the volume may have.
+  std::map<LogId, Epoch> removed_epochs_;      ///< Of the replicas that this node has deleted.
+  std::map<LogId, std::string> stored_names_;  ///< Of those of `stored_ids_` that a replica has opened.
+  std::set<LogId> orphaned_ids_;
   std::map<std::string, CatalogNode> known_nodes_;
   std::map<std::string, Error> open_errors_;  ///< By `log_name`, until the store opens.
   /// By log and target: the generation at which this node learned of that move.

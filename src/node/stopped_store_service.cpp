@@ -74,6 +74,14 @@ void StoppedStoreService::start_call(const WriteDraft& request, Responder respon
   submit_call({request.log_name, request.log_id, {request.log_budget}}, {request, std::move(respond)});
 }
 
+void StoppedStoreService::delete_orphan(const DeleteLog& request, Responder respond) {
+  tracker_.read_catalog([this, request, respond = std::move(respond)](Result<void> status) {
+    if (status) status = tracker_.check_catalog_current();
+    if (status) status = launcher_.delete_orphan(request.log_name, request.log_id);
+    respond(status ? ResponseBody(LogLocations{}) : status.error());
+  });
+}
+
 void StoppedStoreService::submit_call(const CatalogLog& log, const Call& call) {
   const bool is_draft = std::holds_alternative<WriteDraft>(call.request);
   const auto enqueue_call = [this, log_id = log.log_id, is_draft, call] {

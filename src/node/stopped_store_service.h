@@ -24,6 +24,8 @@ class StoppedStoreService final : public NodeService {
   void start_call(const ListRunningReplicas& request, Responder respond);
   void start_call(const ReadStoppedReplica& request, Responder respond);
   void start_call(const WriteDraft& request, Responder respond);
+  /// Responds when the deletion has started, which requires a successful read of the catalog.
+  void delete_orphan(const DeleteLog& request, Responder respond);
 
   // The events of a store without a replica. They ignore a store that this service has not opened.
   /// Returns false in that case.

@@ -15,6 +15,21 @@ Result<void> validate_settings(const LogSettings& settings) {
   return settings.primary_rack.empty() ? Result<void>() : validate_identifier(settings.primary_rack);
 }
 
+Result<void> check_no_superseded_replica(const Catalog& catalog, const std::string& node) {
+  for (const auto& [log_name, log] : catalog.logs) {
+    for (const SupersededLog& old_log : log.superseded_logs) {
+      if (std::ranges::count(old_log.replicas, node) == 0) continue;
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "node={0} has a replica of the superseded log_id={2:016x}, which `rwal reinstate` may "
+          "need; run `rwal log delete {1} --log-id {2:016x} --discard-commits` first, or pass "
+          "--abandon-superseded",
+          node, log_name, old_log.log_id);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> add_logs(Catalog& catalog, const std::vector<CatalogLog>& logs, const PlacementLimits& limits) {
@@ -179,7 +194,7 @@ Result<void> set_node_state(Catalog& catalog, const std::string& name, NodeState
   return {};
 }
 
-Result<void> remove_node(Catalog& catalog, const std::string& name) {
+Result<void> remove_node(Catalog& catalog, const std::string& name, bool abandons_superseded) {
   const auto replica_count =
       std::ranges::count_if(catalog.logs, [&](const auto& log) { return log.second.has_replica(name); });
   if (replica_count > 0) {
@@ -187,6 +202,8 @@ Result<void> remove_node(Catalog& catalog, const std::string& name) {
                       "node={0} has replica_count={1}; run `rwal node drain --node {0} --wait` first", name,
                       replica_count);
   }
+  if (!abandons_superseded && catalog.nodes.contains(name))
+    RWAL_RETURN_IF_ERROR(check_no_superseded_replica(catalog, name));
   catalog.nodes.erase(name);
   std::vector<LogId> deleted_ids;
   for (const auto& [log_id, nodes] : catalog.tombstones) deleted_ids.push_back(log_id);

@@ -41,7 +41,8 @@ Result<void> add_node(Catalog& catalog, const std::string& name, const std::stri
 /// Fails with kNoSpace if a drain could not move each replica of the node.
 Result<void> set_node_state(Catalog& catalog, const std::string& name, NodeState state,
                             const PlacementLimits& limits);
-/// Fails with kInvalidArgument while the node has a replica.
-Result<void> remove_node(Catalog& catalog, const std::string& name);
+/// Fails with kInvalidArgument while the node has a replica, or, without `abandons_superseded`, one of a
+/// superseded log.
+Result<void> remove_node(Catalog& catalog, const std::string& name, bool abandons_superseded = false);
 
 }  // namespace rwal

@@ -40,6 +40,8 @@ struct SetLogSettings {
 struct DeleteLog {
   std::string log_name;
   LogId log_id;
+  /// Deletes only the receiver's replica, and fails with kNotFound unless the catalog has no such log.
+  bool is_orphaned = false;
 };
 
 /// Adds a node to the catalog, or changes its address. Without `rack`, it creates no first catalog.
@@ -57,6 +59,7 @@ struct SetNodeState {
 /// Has no effect in a cluster without a catalog.
 struct RemoveNode {
   std::string node;
+  bool abandons_superseded = false;  ///< Proceeds although the node has replicas of superseded logs.
 };
 
 /// The answer is a `LogLocations` with this log. Each node applies the change when it next reads the catalog.
@@ -132,9 +135,10 @@ struct LogLocation {
   uint64_t log_budget = 0;
   std::string primary_rack;
   std::string move_source;
-  std::string move_target;                 ///< Empty unless one of `replicas` is being added.
-  std::vector<std::string> stopped_nodes;  ///< Those of `replicas` that `rwal log stop` has stopped.
-  std::vector<LogId> superseded_log_ids;   ///< Their replicas still take space.
+  std::string move_target;                    ///< Empty unless one of `replicas` is being added.
+  std::vector<std::string> stopped_nodes;     ///< Those of `replicas` that `rwal log stop` has stopped.
+  std::vector<LogId> superseded_log_ids;      ///< Their replicas still take space.
+  std::vector<std::string> superseded_nodes;  ///< One entry for each of those replicas.
 };
 
 struct LogLocations {

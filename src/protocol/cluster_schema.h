@@ -9,12 +9,12 @@ RWAL_DEFINE_FIELDS(LocateLogs, (1, log_names));
 RWAL_DEFINE_FIELDS(CreateLogs, (1, log_names), (2, log_budget), (3, primary_rack));
 RWAL_DEFINE_FIELDS(LogLocation, (1, log_name), (2, log_id), (3, replicas), (4, shares_connections),
                    (5, log_budget), (6, primary_rack), (7, move_source), (8, move_target),
-                   (440, stopped_nodes), (441, superseded_log_ids));
+                   (440, stopped_nodes), (441, superseded_log_ids), (442, superseded_nodes));
 RWAL_DEFINE_FIELDS(SetLogSettings, (1, log_name), (2, log_budget), (3, primary_rack));
-RWAL_DEFINE_FIELDS(DeleteLog, (1, log_name), (2, log_id));
+RWAL_DEFINE_FIELDS(DeleteLog, (1, log_name), (2, log_id), (3, is_orphaned));
 RWAL_DEFINE_FIELDS(AddNode, (1, node), (2, rack), (3, address));
 RWAL_DEFINE_FIELDS(SetNodeState, (1, node), (2, is_draining));
-RWAL_DEFINE_FIELDS(RemoveNode, (1, node));
+RWAL_DEFINE_FIELDS(RemoveNode, (1, node), (2, abandons_superseded));
 RWAL_DEFINE_FIELDS(SetLogStopped, (1, log_name), (2, is_stopped), (3, node));
 RWAL_DEFINE_FIELDS(ListRunningReplicas, (1, log_name));
 RWAL_DEFINE_FIELDS(RunningReplicas, (1, log_ids));

@@ -84,7 +84,9 @@ def test_log_that_lost_both_members_is_recovered_and_can_be_reinstated(deploymen
     run_log_command(deployment, "stop", "log-1", f"--node={spare}")
     append_to_log(deployment, "log-1", "lost")
     deployment.signal_nodes(signal.SIGSTOP, *members)
-    run_log_command(deployment, "stop", "log-1")
+    stop = "log", "stop", "log-1", "--timeout=8s", f"--assume-stopped={members[0]}"
+    assert f"node={members[1]} may still run" in deployment.run_command(*stop, expected_status=1)
+    deployment.run_command(*stop, f"--assume-stopped={members[1]}")
     recover = "recover", "--log=log-1", f"--node={spare}", "--keep-unverified"
     assert "may still be running" in deployment.run_command(*recover, "--accept-loss-after=1",
                                                             expected_status=1)

@@ -66,8 +66,9 @@ def run_engine_command(deployment: Deployment, *command: str | Path) -> subproce
     return subprocess.CompletedProcess(command, process.returncode, output, errors)
 
 
-def run_wallet_audit(deployment: Deployment, database: str) -> subprocess.CompletedProcess[str]:
-    options = []
+def run_wallet_audit(deployment: Deployment, database: str,
+                     *extra_options: str) -> subprocess.CompletedProcess[str]:
+    options = list(extra_options)
     for path in deployment.directory.glob("*.payouts"):
         # A killed process can leave a partial last line, which the audit rejects.
         content = path.read_bytes()
@@ -78,9 +79,9 @@ def run_wallet_audit(deployment: Deployment, database: str) -> subprocess.Comple
                               *options)
 
 
-def check_wallet(deployment: Deployment, database: str) -> None:
+def check_wallet(deployment: Deployment, database: str, *options: str) -> None:
     """Requires that `database` and the log have each payout that any instance acknowledged, exactly once."""
-    result = run_wallet_audit(deployment, database)
+    result = run_wallet_audit(deployment, database, *options)
     assert result.returncode == 0, result.stderr
     payout_count = sum(path.read_bytes().count(b"\n") for path in deployment.directory.glob("*.payouts"))
     assert sum(map(int, re.findall(r"(\d+) payouts found", result.stdout))) == payout_count > 0

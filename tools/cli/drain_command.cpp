@@ -53,6 +53,17 @@ size_t count_remaining_replicas(const ClusterSurvey& survey, const std::string& 
   });
 }
 
+/// A superseded replica does not run, so no move can copy it.
+void warn_about_superseded_replicas(const ClusterSurvey& survey, const std::string& node) {
+  for (const SurveyedLog& log : survey.logs) {
+    if (std::ranges::count(log.location.superseded_nodes, node) == 0) continue;
+    fmt::print(
+        stderr,
+        "warning: node={} keeps a superseded replica of log_name={}, which `rwal reinstate` may need\n", node,
+        log.location.log_name);
+  }
+}
+
 class NodeStateCommand : public Command {
  public:
   void declare_options(OptionList& options) override {
@@ -85,6 +96,7 @@ class DrainNodeCommand : public NodeStateCommand {
         admin.call_any_node(SetNodeState{node_, /*is_draining=*/true}, connection_.get_timeout()));
     RWAL_RETURN_IF_ERROR(write_output(fmt::format("draining node {}, which has replica_count={}\n", node_,
                                                   count_remaining_replicas(survey, node_))));
+    warn_about_superseded_replicas(survey, node_);
     if (!waits_) return ExitStatus::kSuccess;
     RWAL_RETURN_IF_ERROR(wait_until_drained(admin));
     fmt::print("node {} has no replica of a created log\n", node_);

@@ -4,6 +4,7 @@
 #include "cli/cluster_survey.h"
 #include "cli/command.h"
 #include "recovery/operations/log_setup.h"
+#include "recovery/operations/node_probe.h"
 #include "recovery/operations/replica_prober.h"
 
 namespace rwal {
@@ -60,6 +61,9 @@ class DeleteLogCommand : public Command {
                           location.superseded_log_ids.front());
       }
     }
+    if (discards_commits_ && std::ranges::count(locations.logs, log_id_, &LogLocation::log_id) == 0 &&
+        delete_orphans(AdminCluster(cluster), locations.nodes))
+      return ExitStatus::kSuccess;
     RWAL_ASSIGN_OR_RETURN(Client client, cluster.open_log(log_name_, timeout).map_error(add_stop_advice));
     AdminClient log(std::move(client));
     RWAL_ASSIGN_OR_RETURN(const NodeStatus status, check_deletable(log));
@@ -75,6 +79,27 @@ class DeleteLogCommand : public Command {
   }
 
  private:
+  /// Returns true if a node had a replica of `log_id_`, which the catalog lacks. An old disk causes that.
+  [[nodiscard]] bool delete_orphans(AdminCluster cluster, const std::vector<NodeAddress>& nodes) const {
+    const DeleteLog request{log_name_, log_id_, /*is_orphaned=*/true};
+    const Duration timeout = std::min<Duration>(connection_.get_timeout(), std::chrono::seconds(8));
+    const std::vector<NodeProbe> probes = run_probes(nodes, [&](const NodeAddress& node) {
+      const Result<ResponseBody> response = cluster.call_node(node.address, request, timeout);
+      return response ? NodeProbe{node, NodeStatus{}} : NodeProbe{node, make_error(response.error())};
+    });
+    bool has_deleted = false;
+    for (const NodeProbe& probe : probes) {
+      if (probe.status) {
+        has_deleted = true;
+        fmt::print("node {} deletes its orphaned replica of log_id={:016x}\n", probe.target.node, log_id_);
+      } else if (probe.status.error().code != ErrorCode::kNotFound) {
+        fmt::print(stderr, "warning: node={} keeps any orphaned replica: {}\n", probe.target.node,
+                   probe.status.error().message);
+      }
+    }
+    return has_deleted;
+  }
+
   /// Nothing can seal such a log, or show where it ends.
   Result<ExitStatus> delete_stopped_log(AdminCluster cluster, const LogLocations& locations) const {
     if (!discards_commits_) {

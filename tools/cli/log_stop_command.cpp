@@ -23,6 +23,7 @@ class StopLogCommand : public Command {
                          .set_value_name("NODE");
     // An empty shell variable must not stop the whole log.
     option.assign = [this](const std::string& text) { return validate_identifier(request_.node = text); };
+    declare_assume_stopped(options, assumed_stopped_);
   }
 
   Result<ExitStatus> run() override {
@@ -40,14 +41,18 @@ class StopLogCommand : public Command {
 
  private:
   Result<void> wait_until_stopped(const AdminCluster& admin, const LogLocation& log) const {
-    ReplicaProber prober(admin, log.log_name, /*assumed_stopped=*/{});
+    ReplicaProber prober(admin, log.log_name, assumed_stopped_);
     const TimePoint deadline = TimePoint::clock::now() + connection_.get_timeout();
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
       const std::vector<NodeProbe> probes = prober.probe_replicas(log.log_id, log.replicas);
       const auto running = std::ranges::find_if(probes, [](const NodeProbe& probe) {
         return probe.status && probe.status->role != Role::kStopped;
       });
-      if (running != probes.end() && TimePoint::clock::now() < deadline) continue;
+      const auto silent = std::ranges::find_if(probes, [this](const NodeProbe& probe) {
+        return !probe.status && !probe.refuses_connections &&
+               std::ranges::count(assumed_stopped_, probe.target.node) == 0;
+      });
+      if ((running != probes.end() || silent != probes.end()) && TimePoint::clock::now() < deadline) continue;
       if (running != probes.end()) {
         return make_error(ErrorCode::kUnavailable,
                           "the catalog has the stop, but node={} has not stored it; check its disk and its "
@@ -59,12 +64,17 @@ class StopLogCommand : public Command {
         fmt::print(stderr, "warning: node={} stops its replica only when it reads the catalog: {}\n",
                    probe.target.node, probe.status.error().message);
       }
-      return {};
+      if (silent == probes.end()) return {};
+      return make_error(ErrorCode::kUnavailable,
+                        "the catalog has the stop, but node={0} may still run its replica; stop that node or "
+                        "power off its machine; if it then gives no answer, pass --assume-stopped {0}",
+                        silent->target.node);
     }
   }
 
   ConnectionOptions connection_{std::chrono::seconds(10)};
   SetLogStopped request_{.is_stopped = true};
+  std::vector<std::string> assumed_stopped_;
 };
 
 class StartLogCommand : public Command {

@@ -180,6 +180,8 @@ class RemoveNodeCommand : public Command {
     options.add_example("--config cluster.toml --node n4");
     connection_.declare_cluster_options(options);
     options.add_option("--node", record_.node, "Name of the node").set_value_name("NODE").set_required();
+    options.add_flag("--abandon-superseded", abandons_superseded_,
+                     "Proceed although the node has replicas of replaced logs");
   }
 
   Result<ExitStatus> run() override {
@@ -189,7 +191,7 @@ class RemoveNodeCommand : public Command {
     record_.address = address.value_or("");
     RWAL_ASSIGN_OR_RETURN(const auto status, admin.get_primary_status(connection_.get_timeout()));
     if (status.format_version >= kClusterFormatVersion)
-      RWAL_RETURN_IF_ERROR(change_catalog_node(connection_, RemoveNode{record_.node}));
+      RWAL_RETURN_IF_ERROR(change_catalog_node(connection_, RemoveNode{record_.node, abandons_superseded_}));
     // etcd comes first: a later change would fail the compare-and-swap of the epoch change that replaces a
     // member.
     std::vector<std::string> removed_nodes = status.removed_nodes;
@@ -221,6 +223,7 @@ class RemoveNodeCommand : public Command {
 
   ConnectionOptions connection_;
   NodeRecord record_{.is_removed = true};
+  bool abandons_superseded_ = false;
 };
 
 const CommandRegistration kNodeCommand("node", "Add, drain or remove nodes");

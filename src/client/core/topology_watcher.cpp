@@ -222,7 +222,25 @@ void TopologyWatcher::update_location_need() {
       other_log_addresses_, [this](const std::string& address) { return is_address_listed(address); });
   using enum LocationTracker::Need;
   const LocationTracker::Need outage_need = is_catalog_log_ && !find_primary() ? kAfterDelay : kNone;
-  location_tracker_->set_need(is_rejected ? kImmediate : outage_need);
+  location_tracker_->set_need(is_rejected || is_created_log_rejected() ? kImmediate : outage_need);
+}
+
+bool TopologyWatcher::is_created_log_rejected() const {
+  const auto rejects_log = [this](const std::string& address) {
+    const auto report = reports_.find(address);
+    return !is_address_listed(address) || other_log_addresses_.contains(address) ||
+           (report != reports_.end() && !report->second &&
+            report->second.error().code == ErrorCode::kLogMismatch);
+  };
+  // A client whose servers all have a replica has made no lookup, so only the topology shows the kind of log.
+  return (is_catalog_log_ || topology_.requires_position_log_id) && !own_addresses_.empty() &&
+         std::ranges::all_of(own_addresses_, rejects_log);
+}
+
+void TopologyWatcher::update_log_end() {
+  // Either can be stale for a moment after a name is created again, so one of them is not sufficient.
+  const bool has_ended = is_absence_confirmed_ && is_created_log_rejected();
+  if (std::exchange(has_log_ended_, has_ended) != has_ended) on_change_();
 }
 
 void TopologyWatcher::handle_location(const Result<LogLocation>& location,
@@ -234,6 +252,7 @@ void TopologyWatcher::handle_location(const Result<LogLocation>& location,
   unknown_name_error_ = is_unknown ? std::optional(location.error()) : std::nullopt;
   // A lookup that fails says nothing about a log that the catalog is known to have had.
   if (location || is_unknown || !is_catalog_log_) is_absent_from_catalog_ = !is_found;
+  if (location || is_unknown) is_absence_confirmed_ = !is_found;
   if (is_found) {
     is_catalog_log_ = true;
     for (const NodeAddress& node : nodes) core_.get_loop().get_cluster_session().add_address(node.address);
@@ -255,6 +274,7 @@ void TopologyWatcher::handle_location(const Result<LogLocation>& location,
     apply_held_answers(core_.get_loop().get_scheduler().get_time());
   }
   update_location_need();
+  update_log_end();
   if (observer_) observer_();
 }
 
@@ -324,6 +344,8 @@ void TopologyWatcher::record_topology(const std::string& address, const Topology
   const bool is_own_log = topology.log_id != LogId{};
   if (is_own_log && !topology.next_address.empty()) announced_addresses_.insert(topology.next_address);
   if (is_own_log) own_addresses_.insert(address);
+  // `rwal reinstate` can bring a replaced log back.
+  if (is_own_log) is_absence_confirmed_ = false;
   for (const NodeAddress& node : topology.nodes) {
     if (is_own_log) own_addresses_.insert(node.address);
     if (node.node == topology.node) accepted_nodes_[address] = node;
@@ -337,6 +359,7 @@ void TopologyWatcher::record_report(const std::string& address, Result<Topology>
   const bool is_changed = stored && report ? *stored != *report : stored.has_value() != report.has_value();
   stored = std::move(report);
   update_location_need();
+  update_log_end();
   if (is_changed) on_change_();
   if (observer_) observer_();
 }

@@ -48,6 +48,8 @@ class TopologyWatcher {
   [[nodiscard]] Error make_unavailable_error(std::string_view summary) const;
   /// Returns true if every address has rejected this client permanently, or if they serve different logs.
   [[nodiscard]] bool is_rejected_by_all() const;
+  /// Returns true while the catalog and all replicas agree that the log was deleted or replaced.
+  [[nodiscard]] bool has_log_ended() const { return has_log_ended_; }
 
  private:
   class WatchSession;
@@ -58,6 +60,9 @@ class TopologyWatcher {
   void handle_failure(const std::string& address, Error cause, TimePoint now);
   void record_log_name(const std::string& address, bool has_other_log_name);
   void update_location_need();
+  /// Returns true for a created log if each of its current addresses has another log, or none.
+  [[nodiscard]] bool is_created_log_rejected() const;
+  void update_log_end();
   void handle_location(const Result<LogLocation>& location, const std::vector<NodeAddress>& nodes);
   /// Returns true if no server has ever had the client's `log_name`, and the catalog does not have it.
   [[nodiscard]] bool is_name_unknown() const;
@@ -92,6 +97,8 @@ class TopologyWatcher {
   std::set<std::string> announced_addresses_;  ///< Each `Topology::next_address` of an accepted node.
   std::set<std::string> other_log_addresses_;  ///< Their last answer had another `log_name`.
   bool is_catalog_log_;
+  bool has_log_ended_ = false;
+  bool is_absence_confirmed_ = false;  ///< The last answered lookup found no created log with this `log_id`.
   /// The last lookup found no catalog log with the client's `log_id`, or the client makes no lookups.
   bool is_absent_from_catalog_;
   std::optional<Error> unknown_name_error_;  ///< Of the last lookup.

@@ -109,6 +109,9 @@ TimePoint WriterChannel::advance() {
   if (take_topology_change()) {
     fail_if_primary_changed();
     if (get_watcher().is_catalog_log()) update_replica_links();
+    if (get_watcher().has_log_ended()) {
+      for (const auto& [open_token, writer] : writers_) writer->schedule_advance();
+    }
   }
   fail_on_receive_timeout();
   if (is_connection_requested_) open_requested_connection();

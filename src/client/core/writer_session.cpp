@@ -76,6 +76,13 @@ TimePoint WriterSession::advance() {
     queue_.abandon_all_commits(*fence_error_);
     finish_open_call(make_error(*fence_error_));
   }
+  if (state_ == State::kClosed && !is_idle() && core_.get_watcher().has_log_ended()) {
+    // A sent commit may be in the old log, so its outcome stays open until its timeout.
+    const Error reason =
+        format_error(ErrorCode::kLogMismatch, "log_id={:016x} was deleted or replaced", branch_.get_log_id());
+    queue_.refuse_unsent(queue_.get_next_submission_index(), reason);
+    finish_open_call(make_error(reason));
+  }
   expire_calls();
   queue_.refuse_successors();
 
