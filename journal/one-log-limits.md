@@ -48,8 +48,8 @@ With over four bursts in each second, the sockets therefore stay offloaded, and 
 
 ## Large flushes
 
-The copy into tmpfs runs at about 2 GB/s, and writes to one file exclude each other. With parts of one and three quarters, the device waited for the first copy and again for the second.
-Parts of 1:2:4 keep it busy. Each part costs the model's 0.5 ms, so three are used only from 7 MiB on.
+The copy into tmpfs runs at about 2 GB/s, and writes to one file exclude each other. The guess was that with parts of one and three quarters, the device waits for both copies.
+Flushes of 7 MiB or more now have parts of 1:2:4. **That gained nothing:** saturation on reference disks was 988,000/s before and after, on different hosts. The limit has another cause, which was not found.
 
 ## Catch-up
 
@@ -63,6 +63,26 @@ On a busy machine both together raised the rate from 325 to 641 MB/s, including 
 ## Lookups for each flush
 
 A flush looked up each file that a recovery would read, about 15 µs in a profile. It now looks up the directory, and the files only if its change time is new or under 2 s old. The current segment is still looked up after the write.
+
+## Results
+
+Series A polled from 150 MB/s on, and preceded the changes to the descriptor table and to large flushes. Series B is `20e05548`.
+
+| Case | A | B | PostgreSQL in A, in B |
+|---|---|---|---|
+| Saturation, million/s | 1.90 | | 1.67 |
+| p99 at 1,000,000/s, ms | 3.56; a catalog log 5.7, with more steal time | 4.20 | 7.46, 7.23 |
+| Saturation on reference disks | 77% | 77% | |
+| p99 at 250,000/s on reference disks, ms | 2.34 | 3.57 | |
+| p99 at 250,000/s on 8 cores, ms | 2.57 | | 3.34 |
+| The same with 64 connections | 30.1 | 8.2 | |
+| Bursts, p99 in ms | 2.93 | 3.51 | |
+| Commits of 1 MB, p50 in ms | 8.5 | | |
+| Catch-up of 1.9 GB, MB/s with and without the node's start | 658 | 651, 783 | |
+| 10,000 connections with a kill, 21 s | | No refusal; p99 of a steady second 10-24 ms, of the run 259 ms | |
+| 256 logs or ledgers on three nodes, p99 in ms | | 12.0, with steal time | 5.05 in B |
+
+In B, the primary's CPU time at 250,000/s suggests that it offloaded without polling. Polling whenever a heavy log is offloaded may restore 2.3 ms, for about 4 s of CPU per million.
 
 ## What stands in the way
 
