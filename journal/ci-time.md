@@ -98,3 +98,8 @@ The target of 1,200 s is missed on that machine. With some of these options a co
 | Nine commits were `reordered`, once, 300 ms before the test's first failover | Probably the harness. The recorder derived Unix time from two clock reads at its start, and Python's readers read Unix time directly, so a preemption or a clock step offset them. An injected offset of 1.2 ms gave that rule, 2 ms also `stale_end`, and 0.8 ms nothing. The history itself was not kept. | All processes read `CLOCK_MONOTONIC`. A violation names the first answer that showed its lsn. |
 | `rwal node add` without a primary still called a node removed, in 22 of 240 runs under load | The test killed both members before that node had received the record that added it | The test waits for the record; none of 240 runs failed |
 | An engine host confirmed a read from paused nodes, once | The C++ fixture did not wait for SIGSTOP either | It waits for the state of each thread |
+
+## mold and RELRO
+
+With mold 1.10, one Clang build of `pki_test` did not load: its RELRO segment began 4 bytes before its first writable page, in an unmapped one. That depends only on the size of the code,
+so any change can cause it. The Clang presets, which only tests use, link without RELRO. The release build keeps it.
