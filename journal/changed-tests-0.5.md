@@ -79,7 +79,7 @@ It also read the later changes to the new simulator and balancing tests. Its run
 
 | Test | Change | Effect |
 |---|---|---|
-| `NodeWithoutCommitsWaitsForHalfOfFailureTimeout` | The pause is 120 ms instead of 180 ms. | By design: an idle cluster now suspects a node after half of `failure_timeout`. Pauses of 150 and 180 ms change the epoch. |
+| `NodeWithoutCommitsWaitsForHalfOfFailureTimeout` | The pause is 120 ms instead of 180 ms. | By design: an idle cluster now suspects a node after half of `failure_timeout`. Pauses of 150 and 180 ms change the epoch. The timeout then rose to 72%, and the test has its 180 ms again, as `NodeWithoutCommitsWaitsForMostOfFailureTimeout`. |
 | `LogsLeaveADiskWithShortStallsWithinThreeSeconds` | A further writer commits every 5 ms. | With only the original writers, each every 100 ms, the logs leave after the fourth stall instead of the third, at the default seed and 2 of 8 offsets. |
 | The disk model | `allocate_range` is free, and so is the first write to an allocated block. | Each write and sync is charged as before. But a real sync also writes the file system's metadata there. The model therefore overstates the gain of [growth without zeros](volume-flushes.md#growth), and the writes for each stored byte omit that metadata. |
 | `spec/volume.pml` | Unchanged, although recovery now continues after one damaged journal entry. | Only unit tests cover the new rule. |

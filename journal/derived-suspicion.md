@@ -19,7 +19,7 @@ Detection was about 90% of the gap after a frozen node or a stalled disk, becaus
 | A node follows half of its peers at once. | See below. |
 | Without a witness, it waits 1.5 times as long. | With twice, the loss of one peer took 82 ms to detect, and 111 ms in all. |
 | The lateness of the node's own timers is a sample too. | On a shared host it predicts the others' pauses, and an overloaded node becomes slower to suspect. |
-| A node without a commit in the last second waits at least half of `failure_timeout`. | It first waited for all of it. But the frozen primary may hold a commit that no other node knows of, which then took over 250 ms. |
+| A node without a commit in the last second waits at least 72% of `failure_timeout`. | It first waited for all of it. But the frozen primary may hold a commit that no other node knows of, which then took over 250 ms. Half of it replaced a healthy primary in 1 of 28 idle clusters on a busy machine. |
 | A suspicion closes no connection. | A false alarm ends with the next message. |
 | A false alarm doubles the half-life. | Doubling the timeout would be forgotten as quickly as the delay itself. |
 

@@ -6,6 +6,8 @@ namespace rwal {
 namespace {
 
 constexpr Duration kTrafficLifetime = std::chrono::seconds(1);
+/// Of `failure_timeout`. The rest is for the epoch change, so that a commit waits for less than the whole.
+constexpr int kIdleTimeoutPercent = 72;
 
 }  // namespace
 
@@ -105,7 +107,8 @@ Duration FailureDetector::select_timeout(const std::string& node) const {
            std::ranges::count(peer.heartbeat.silent_nodes, node) > 0;
   });
   // The suspect may have received a commit that no other node knows of.
-  const Duration idle_timeout = has_traffic() ? Duration{} : options_.failure_timeout / 2;
+  const Duration idle_timeout =
+      has_traffic() ? Duration{} : options_.failure_timeout * kIdleTimeoutPercent / 100;
   return std::max(timeout_.get_timeout(), idle_timeout) * (has_witness ? 2 : 3) / 2;
 }
 

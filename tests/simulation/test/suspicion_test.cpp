@@ -121,11 +121,11 @@ TEST(FalseSuspicionTest, StreamsShowThatNodesRunWithoutTheirHeartbeats) {
   EXPECT_EQ(simulation.count_epoch_changes(), 0);
 }
 
-TEST(FalseSuspicionTest, NodeWithoutCommitsWaitsForHalfOfFailureTimeout) {
+TEST(FalseSuspicionTest, NodeWithoutCommitsWaitsForMostOfFailureTimeout) {
   CalibratedCluster simulation;
   simulation.writer.set_enabled(false);
   simulation.world.scheduler.run_for(2s);
-  simulation.get_host(Role::kPrimary).pause_process(120ms);
+  simulation.get_host(Role::kPrimary).pause_process(180ms);
   simulation.world.scheduler.run_for(1s);
   EXPECT_EQ(simulation.count_epoch_changes(), 0);
 }
