@@ -46,6 +46,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Catch-up while commits wait](catch-up.md)
 - [Derived suspicion](derived-suspicion.md)
 - [Health for each node, and idle logs](idle-logs.md)
+- [Progress ticks, and what grows with 10,000 logs](progress-ticks.md)
 - [Slow links](slow-links.md)
 - [Links that barely carry the load](saturated-links.md)
 - [True health](true-health.md)

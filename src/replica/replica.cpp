@@ -45,7 +45,37 @@ struct Replica::Components : ReplicaComponents {
         replicator.is_primary() ? primary.find_services()->sequencer.find_min_checkpoint_lsn() : Lsn{});
     log.advance_revision();
     publisher.publish_changes();
-    if (options.sends_reports) schedule.set_activity(evaluate_activity());
+    if (!options.sends_reports) return;
+    schedule.set_activity(evaluate_activity());
+    if (!is_only_following()) schedule.require_full_tick();
+  }
+
+  /// Returns false if the due tick must be a control tick.
+  bool try_progress_tick() {
+    if (is_control_path_due || !schedule.allows_progress_tick(log.get_end())) return false;
+    replicator.update_synchronization();
+    replicator.update_streams(policy.get_spare_feeds());
+    if (!is_current_follower()) return false;
+    peers.publish_progress(log.get_report());
+    schedule.record_progress_tick(log.get_end());
+    schedule.set_activity(replicator.is_settled() ? Activity::kSteady : Activity::kChanging);
+    return true;
+  }
+
+  [[nodiscard]] bool is_current_follower() const {
+    return replicator.find_shipper() == nullptr && replicator.is_tail_current() &&
+           replicator.has_settled_streams() && has_healthy_storage();
+  }
+  [[nodiscard]] bool has_healthy_storage() const {
+    const StorageState& state = log.get_storage();
+    return !state.is_file_system_full && !state.damaged_range && !state.is_current_segment_damaged &&
+           !state.replay_gap && retention.has_space_for(SpaceClass::kRelease, state.free_bytes);
+  }
+  /// Returns true if only an event can give the control path work. The primary detects slow disks and links,
+  /// and the jobs of an archive have timers.
+  [[nodiscard]] bool is_only_following() const {
+    return !options.has_archive && is_current_follower() && peers.is_settled() && epoch_change.is_idle() &&
+           policy.is_idle() && repairer.is_idle();
   }
 
   void handle_control_tick() {
@@ -213,7 +243,8 @@ void Replica::handle_tick() {
   parts.has_other_event = true;
   parts.tick_time = parts.now;
   parts.peers.refresh_node_times();
-  if (!parts.options.sends_reports || parts.schedule.is_control_tick_due(parts.log.get_end()))
+  if (!parts.options.sends_reports ||
+      (parts.schedule.is_control_tick_due(parts.log.get_end()) && !parts.try_progress_tick()))
     parts.handle_control_tick();
   if (PrimaryServices* services = parts.primary.find_services()) services->engines.handle_tick();
   parts.readers.handle_tick();

@@ -16,6 +16,9 @@ enum class Activity : uint8_t {
 
 /// Decides when a replica with `ReplicaOptions::sends_reports` needs a *control tick*, which runs its control
 /// path. The cost of a log thus follows its traffic. See journal/idle-logs.md.
+///
+/// On a node with many replicas, a follower replaces most of them with a *progress tick*, which only renews
+/// its synchronization and reports its positions. See journal/progress-ticks.md.
 class TickSchedule {
  public:
   TickSchedule(const ReplicaOptions& options, const TimePoint& now) : options_(options), now_(now) {}
@@ -26,10 +29,22 @@ class TickSchedule {
     activity_ = std::min(activity_, Activity::kSteady);
   }
   /// Makes the next tick a control tick.
-  void record_change() { activity_ = Activity::kChanging; }
+  void record_change() {
+    activity_ = Activity::kChanging;
+    require_full_tick();
+  }
+  /// The next due tick is not a progress tick.
+  void require_full_tick() { progress_deadline_ = {}; }
   void record_control_tick(const LogPosition& end) {
-    control_time_ = now_;
+    record_progress_tick(end);
     control_offset_ = end.offset;
+    const int64_t count = options_.node_load != nullptr ? options_.node_load->get_progress_tick_count() : 0;
+    const Duration period = options_.get_report_interval();
+    progress_deadline_ = count > 0 ? now_ + count * period + period / 2 : TimePoint{};
+  }
+  void record_progress_tick(const LogPosition& end) {
+    control_time_ = now_;
+    tick_offset_ = end.offset;
   }
   void set_activity(Activity activity) {
     activity_ = now_ < event_time_ + options_.get_report_interval() ? std::min(activity, Activity::kSteady)
@@ -40,6 +55,13 @@ class TickSchedule {
   /// Returns true if a tick at this time is a control tick.
   [[nodiscard]] bool is_control_tick_due(const LogPosition& end) const {
     return activity_ == Activity::kChanging || now_ >= get_control_time(end) || is_overdue();
+  }
+  /// Returns true if a progress tick may replace the due control tick. A steady log that has not grown needs
+  /// a control tick to become idle.
+  [[nodiscard]] bool allows_progress_tick(const LogPosition& end) const {
+    return now_ < progress_deadline_ && activity_ != Activity::kIdle &&
+           (end.offset > tick_offset_ || activity_ == Activity::kChanging) &&
+           end.offset < control_offset_ + kMaxBytesPerControlTick;
   }
   /// Returns true if the timers of the components are too old to judge an event.
   [[nodiscard]] bool is_overdue() const { return now_ > control_time_ + options_.get_report_interval(); }
@@ -63,9 +85,11 @@ class TickSchedule {
   const ReplicaOptions& options_;
   const TimePoint& now_;
   Activity activity_ = Activity::kChanging;
-  TimePoint control_time_;
+  TimePoint control_time_;  ///< Of the last control tick or progress tick.
   uint64_t control_offset_ = 0;
   TimePoint event_time_;
+  uint64_t tick_offset_ = 0;  ///< At `control_time_`.
+  TimePoint progress_deadline_;
 };
 
 }  // namespace rwal

@@ -105,6 +105,8 @@ class PeerTable {
   void broadcast_heartbeat(Heartbeat heartbeat);
   /// Sends `report` to the peers that lack it. A change of `log` alone is sent only with `includes_progress`.
   void publish_report(Heartbeat report, bool includes_progress);
+  /// Sends `log` to the peers that have the last report, but other positions.
+  void publish_progress(const LogReport& log);
   /// Takes the addresses that etcd's current `record` has for the nodes.
   void set_etcd_addresses(const EpochRecord& record);
   /// Applies to all later heartbeats.
@@ -160,6 +162,7 @@ class PeerTable {
   /// Recomputes `is_connected`, and the part of the peer's state that its node sends.
   void apply_node_health(Peer& peer);
   [[nodiscard]] bool is_congested(const Peer& peer) const;
+  void send_progress(Peer& peer, const LogReport& log);
   void copy_node_state(const PeerNode& node, Peer& peer) const;
   /// Has no effect if the node has an address or is removed.
   void add_unlisted_peer(const NodeAddress& node);

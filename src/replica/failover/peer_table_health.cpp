@@ -134,13 +134,23 @@ void PeerTable::publish_report(Heartbeat report, bool includes_progress) {
         is_changed) {
       std::get<Heartbeat>(message).unreached_peers = list_unreached_peers(peer);
       network_.send(peer.control_connection, message);
-    } else if (includes_progress && (peer.reported_log != log || !options_.shares_connections)) {
-      network_.send(peer.control_connection, LogProgress{log});
-    } else {
-      continue;
+      peer.reported_log = log;
+    } else if (includes_progress) {
+      send_progress(peer, log);
     }
-    peer.reported_log = log;
   }
+}
+
+void PeerTable::publish_progress(const LogReport& log) {
+  for (auto& [name, peer] : peers_) {
+    if (peer.control_connection != 0 && peer.report_connection == peer.control_connection)
+      send_progress(peer, log);
+  }
+}
+
+void PeerTable::send_progress(Peer& peer, const LogReport& log) {
+  if (std::exchange(peer.reported_log, log) != log || !options_.shares_connections)
+    network_.send(peer.control_connection, LogProgress{log});
 }
 
 bool PeerTable::is_congested(const Peer& peer) const {

@@ -29,6 +29,11 @@ class NodeLoad {
     return phase - phase % std::max(period * kReplicasPerPhase / replica_count_, Duration(1));
   }
 
+  /// Returns for how many report intervals after a control tick a follower may run only progress ticks.
+  [[nodiscard]] int64_t get_progress_tick_count() const {
+    return std::min(replica_count_ / kReplicasPerProgressTick, kMaxProgressTickCount);
+  }
+
   [[nodiscard]] int64_t get_active_count() const { return previous_count_; }
 
   /// Returns for how long a log collects batches for its spare and that spare's readers. On a node with many
@@ -42,6 +47,8 @@ class NodeLoad {
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
   static constexpr int64_t kMinReplicaCount = 32;
   static constexpr int64_t kReplicasPerPhase = 8;
+  static constexpr int64_t kReplicasPerProgressTick = 512;
+  static constexpr int64_t kMaxProgressTickCount = 7;
   static constexpr Duration kIntervalPerReplica = std::chrono::microseconds(160);
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(30);
 

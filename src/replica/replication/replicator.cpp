@@ -247,9 +247,12 @@ Role Replicator::get_role() const {
 bool Replicator::is_synchronized() const { return is_running() && now_ < synchronized_until_; }
 
 bool Replicator::is_settled() const {
-  if (fence_ != membership_.get_active_epoch() || (!is_primary() && find_leader() == nullptr) ||
-      std::min(synchronized_until_, tail_current_until_) <= now_ + options_.get_report_interval())
-    return false;
+  return std::min(synchronized_until_, tail_current_until_) > now_ + options_.get_report_interval() &&
+         has_settled_streams();
+}
+
+bool Replicator::has_settled_streams() const {
+  if (fence_ != membership_.get_active_epoch() || (!is_primary() && find_leader() == nullptr)) return false;
   if (shipper_) return shipper_->has_standby_stream() && have_started(shipper_->get_streams());
   return !relay_ || have_started(relay_->get_streams());
 }

@@ -96,6 +96,8 @@ class Replicator {
   /// Returns true if the node is synchronized in the active epoch until its next report, and all its streams
   /// have started.
   [[nodiscard]] bool is_settled() const;
+  /// Like `is_settled`, but the synchronization may expire at any time.
+  [[nodiscard]] bool has_settled_streams() const;
   /// Fails until the node has been synchronized once, because its disk may be old.
   [[nodiscard]] Result<void> check_readable() const;
   [[nodiscard]] Error create_not_primary_error() const;

@@ -1,0 +1,73 @@
+#include "replica/tick_schedule.h"
+
+#include <gtest/gtest.h>
+
+namespace rwal {
+namespace {
+
+class TickScheduleTest : public testing::Test {
+ protected:
+  TickScheduleTest() {
+    options.sends_reports = true;
+    options.node_load = &load;
+  }
+
+  void run_control_tick(int64_t replica_count) {
+    load.set_replica_count(replica_count);
+    schedule.record_control_tick(end);
+    schedule.set_activity(Activity::kSteady);
+  }
+
+  /// Appends `byte_count` bytes, and advances to the next due tick. Returns true if that is a progress tick.
+  bool try_progress_tick(uint64_t byte_count) {
+    end.offset += byte_count;
+    now = schedule.get_control_time(end);
+    if (!schedule.allows_progress_tick(end)) return false;
+    schedule.record_progress_tick(end);
+    return true;
+  }
+
+  NodeLoad load;
+  ReplicaOptions options;
+  TimePoint now{std::chrono::seconds(100)};
+  LogPosition end;
+  TickSchedule schedule{options, now};
+};
+
+TEST_F(TickScheduleTest, ProgressTickCountGrowsWithReplicaCount) {
+  for (const auto& [replica_count, expected_count] : {std::pair(250, 0), {512, 1}, {2500, 4}, {100000, 7}}) {
+    run_control_tick(replica_count);
+    int count = 0;
+    while (count < 100 && try_progress_tick(100)) ++count;
+    EXPECT_EQ(count, expected_count) << "replica_count=" << replica_count;
+  }
+}
+
+TEST_F(TickScheduleTest, ProgressTickIsNotOverdueUntilTheNextPeriod) {
+  run_control_tick(2500);
+  ASSERT_TRUE(try_progress_tick(100));
+  EXPECT_EQ(schedule.get_control_time(end), now + options.get_report_interval());
+  now += options.get_report_interval();
+  EXPECT_FALSE(schedule.is_overdue());
+}
+
+TEST_F(TickScheduleTest, LogWithoutGrowthGetsControlTick) {
+  run_control_tick(2500);
+  ASSERT_TRUE(try_progress_tick(100));
+  EXPECT_FALSE(try_progress_tick(0));
+}
+
+TEST_F(TickScheduleTest, GrowthSinceTheControlTickIsBounded) {
+  run_control_tick(2500);
+  ASSERT_TRUE(try_progress_tick(kMiB / 2));
+  EXPECT_FALSE(try_progress_tick(kMiB / 2));
+}
+
+TEST_F(TickScheduleTest, ChangeRequiresControlTick) {
+  run_control_tick(2500);
+  schedule.record_change();
+  EXPECT_FALSE(try_progress_tick(100));
+}
+
+}  // namespace
+}  // namespace rwal
