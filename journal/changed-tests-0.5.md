@@ -62,7 +62,7 @@ The same model read `ReplicaRemover`, the deletion of a log, `MetadataBatcher` a
 The trace of such a run showed the cause: the simulated consumer let the log of 8 MiB fill, seconds after the standby had been replaced. Runs without any stall had
 such commits too. The log now holds all commits of the test, which also requires that none is refused. Its limit, timing and seed are unchanged. It passes at 60 offsets.
 
-## Second check, from 5af9a3b
+## Second check, from 5af9a3b to a8db4461
 
 Another model that wrote none of the changes read each modified or deleted line in `tests`, `spec`, `tools/bench`, `scripts/bench`, `benchmarks` and `src/platform`.
 It also read the later changes to the new simulator and balancing tests. Its runs used Clang. Its own three changes have had no further check.
@@ -74,12 +74,12 @@ It also read the later changes to the new simulator and balancing tests. Its run
 | `LoadBalancingTest` | 400 logs instead of 1,000, and then an imbalance of 1.25 instead of 1.15 after nodes join. | 1,000 logs and 1.15 again. The results are 1.10, and 1.12 beside a hot log. With 400 logs they were 1.13 and 1.152. |
 | `test_one_log_is_restored_to_an_earlier_commit_and_keeps_its_evidence` | A reader from before the restore replaced the writer, so nothing required `log_mismatch` for a stale commit. | It has both. The commit fails only at its timeout, which is now 10 s instead of 60 s. |
 | `NodeProcess::send_with_priority` | No checker saw a message on a connection without a hello. | Such a message is a violation. None occurred in the scripted tests, 1,000 random seeds, 150 engine seeds, 116 many-log seeds and 76 seeds with moves. |
+| `NodeWithoutCommitsWaitsForMostOfFailureTimeout` | The pause was 120 ms instead of 180 ms, because an idle cluster changed the epoch after a pause of 150 ms. | 1a5aec09 fixed the failure detector and restored 180 ms. |
 
 ### Weaker
 
 | Test | Change | Effect |
 |---|---|---|
-| `NodeWithoutCommitsWaitsForHalfOfFailureTimeout` | The pause is 120 ms instead of 180 ms. | By design: an idle cluster now suspects a node after half of `failure_timeout`. Pauses of 150 and 180 ms change the epoch. The timeout then rose to 72%, and the test has its 180 ms again, as `NodeWithoutCommitsWaitsForMostOfFailureTimeout`. |
 | `LogsLeaveADiskWithShortStallsWithinThreeSeconds` | A further writer commits every 5 ms. | With only the original writers, each every 100 ms, the logs leave after the fourth stall instead of the third, at the default seed and 2 of 8 offsets. |
 | The disk model | `allocate_range` is free, and so is the first write to an allocated block. | Each write and sync is charged as before. But a real sync also writes the file system's metadata there. The model therefore overstates the gain of [growth without zeros](volume-flushes.md#growth), and the writes for each stored byte omit that metadata. |
 | `spec/volume.pml` | Unchanged, although recovery now continues after one damaged journal entry. | Only unit tests cover the new rule. |
@@ -101,6 +101,8 @@ It also read the later changes to the new simulator and balancing tests. Its run
 | `test_wallet_integrity.py` | 1,024 more payouts precede the expiry. | The wallet expires receipts one request later. Each payout's result is now checked too. |
 | `etcd-remedy-restarts-last-member` | It no longer restarts the nodes. | It follows the new remedy in `docs/etcd.md`, with the same timeout. The old remedy is not shown to work. |
 | `cases.toml` | Three cases are no longer expected failures. | Stricter. |
+| `test_log_that_lost_both_members_is_recovered_and_can_be_reinstated` | `log stop` beside paused members needs `--assume-stopped`. | Stricter: it must fail without that, and `recover` must still refuse. |
+| `LoopBalancerTest.KeepsSocketsAwayBetweenBurstsOnlyWhilePolling` | Six more bursts, and 15 intervals to recover instead of 10. | It follows the new rule for polling. One burst must now have no effect. |
 | `ChannelTest`, `CoalescerTest`, `FailureDetectorTest`, `MetadataBatcherTest`, `FailoverPolicyTest` | They follow changed constants. | The comparisons are still exact, and the detection times are shorter. |
 | `rwal bench` | It submits more often, reads every 2 ms instead of 0.5 ms, and can run in parts. | Latency still counts from the scheduled arrival, and an unconfirmed commit as infinite, also in `scripts/merge-bench`. The verifier is unchanged. |
 
