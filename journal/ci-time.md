@@ -102,4 +102,4 @@ The target of 1,200 s is missed on that machine. With some of these options a co
 ## mold and RELRO
 
 With mold 1.10, one Clang build of `pki_test` did not load: its RELRO segment began 4 bytes before its first writable page, in an unmapped one. That depends only on the size of the code,
-so any change can cause it. The Clang presets, which only tests use, link without RELRO. The release build keeps it.
+so any change can cause it. The Clang presets, which only tests use, link without RELRO. The release build keeps RELRO, and uses the default linker.
