@@ -49,3 +49,19 @@ Plain TCP carried 102-445 MiB/s between two machines, and 162-593 MiB/s from one
 - **24 nodes carried 1.79 times what 12 did**, with the same offered rate for each node. The busiest log of a Zipf load grows with the total: at 2,400,000/s it is offered 293,000/s, and it alone had 42% of the refusals.
 - **A machine that was cut off** at 150,000/s delayed commits by at most 228 ms in that second, against 45-90 ms in the seconds before. Four seconds later one commit took 252 ms, for a cause that was not traced.
 - **Roles flapped.** Two machines were slow at times. Logs left them for a slow disk, and the return to the preferred pair began 0.4-0.6 s later, while other logs were still leaving.
+
+Since then, a node that lost a role gets none back for 10 s, and that time doubles. Only the simulator has tested this.
+
+## Third series: four machines, at `f2f91cd9`
+
+Other machines of the first series' kind, after busy readers got four sockets and a saturated link stopped counting as a slow one. Plain TCP along the chain carried 359, 150, 127 and 417 MiB/s,
+so the slowest hop allows 170,000 commits/s. Each row is one run.
+
+| Commits/s | Seconds | Refused | p50, ms | p99, ms | Epoch changes |
+|---|---|---|---|---|---|
+| 170,000 | 90 | 0 | 8.7 | 195 | 0 |
+| 119,000 | 20 | 0 | 8.2 | 84 | 0 |
+| 40,000 | 300 | 0 | 10.8 | 64 | 2, both for a standby's disk |
+
+The log now sustains what plain TCP carried, against 72% in the first series. Neither PostgreSQL nor 0.4 ran on these machines. The run of 300 s is slower than the first series' 13-28 ms at that rate,
+and without an alternating run it does not show whether the machines or the release caused that.
