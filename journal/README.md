@@ -125,6 +125,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Baseline](baseline.md)
 - [Measurements of 0.2](measurements-0.2.md)
 - [Measurements of release 0.3](measurements-0.3.md)
+- [Figures that the performance page had before release 0.5](measurements-0.4.md)
+- [Measurements of release 0.5](measurements-0.5.md)
 - [The cost of the correctness fixes](cost-of-fixes.md)
 - [Targets of the fault benchmarks](fault-targets.md)
 - [Scale-out on separate machines](scale-out.md)

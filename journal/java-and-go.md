@@ -48,7 +48,7 @@ A wrong guess: a test called `FollowLog` on a new log with a lease of 60 s and e
 
 ## Speed
 
-[Performance](../docs/performance.md#java-go-and-python) has the series of `8cbfc8f`. On one log, the medians of the p99 are 0.15 ms (Java) and 0.42 ms (Go)
+[The earlier figures](measurements-0.4.md#java-go-and-python) have the series of `8cbfc8f`. On one log, the medians of the p99 are 0.15 ms (Java) and 0.42 ms (Go)
 above those of C++. One of Go's three pairs differs by 0.59 ms.
 
 On 100 logs the targets are not shown. The p99 of the C++ generator itself was 1.4-3.7 s in all six runs, so no comparison at 0.5 ms is possible. The cause is
