@@ -18,8 +18,6 @@ constexpr size_t kWindowLimitedSocketCount = 4;
 /// The sockets of a burst stay in use for the next one.
 constexpr Duration kPeakRateLifetime = 1s;
 constexpr Duration kRateInterval = 5ms;
-constexpr Duration kMinSustainedLoadDuration = 1s;
-constexpr Duration kMaxSustainedLoadPause = 100ms;
 /// A shorter turn would add system calls at both ends.
 constexpr uint64_t kBulkTurnBytes = 32 * kKiB;
 /// Below the timeouts after which the owners of channels reconnect.
@@ -131,8 +129,6 @@ bool ChannelGroup::measure_frame(Channel& channel, TrafficMeter& meter, uint64_t
   channel.has_been_heavy = true;
   rate_bytes_ += byte_count;
   if (now - rate_start_time_ >= kRateInterval) {
-    if (now - rate_start_time_ > kMaxSustainedLoadPause) load_start_time_ = now;
-    has_had_sustained_load_ |= now - load_start_time_ >= kMinSustainedLoadDuration;
     const double rate = static_cast<double>(std::exchange(rate_bytes_, 0)) /
                         to_seconds(now - std::exchange(rate_start_time_, now));
     update_required_count(now, rate);

@@ -55,10 +55,6 @@ class ChannelGroup {
   bool remove_unready_socket(ConnectionId socket);
   /// Returns true if the connecting end should open another bulk socket.
   [[nodiscard]] bool needs_bulk_socket(size_t max_count) const;
-  /// Makes the group need one bulk socket, even without a heavy channel.
-  void require_bulk_socket() { required_bulk_count_ = std::max<size_t>(required_bulk_count_, 1); }
-  /// Returns true once the group has had heavy frames for a second without a pause.
-  [[nodiscard]] bool has_had_sustained_load() const { return has_had_sustained_load_; }
 
   /// Call when the owner closes a channel, which it does after a timeout. Probes each silent socket.
   void probe_silent_sockets();
@@ -121,8 +117,6 @@ class ChannelGroup {
   TimePoint peak_time_;             ///< When that rate last required as many.
   bool is_window_limited_ = false;
   bool has_bulk_socket_failed_ = false;
-  bool has_had_sustained_load_ = false;
-  TimePoint load_start_time_;  ///< Of the heavy frames since the last pause.
   size_t bulk_index_ = 0;
   uint64_t bulk_turn_bytes_ = 0;  ///< Sent since `bulk_index_` changed.
   TimePoint rate_start_time_;

@@ -253,13 +253,6 @@ void ChannelMultiplexer::reject_socket(ConnectionId socket, const std::string& a
 void ChannelMultiplexer::update_group(Group& group) {
   if (group.has_held_frames() && !std::exchange(group.is_in_feed_schedule, true))
     feeds_.add_entry({}, group.get_main_socket());
-  // A failover moves a heavy log to another node. Its whole backlog would enter the kernel's buffers of the
-  // main socket before a new bulk socket is ready, and delay other logs. See journal/key-number-tail.md.
-  if (group.is_outgoing() && group.get_hello().purpose == ConnectionPurpose::kCommits &&
-      group.get_hello().role == SocketRole::kShared) {
-    has_sent_sustained_commits_ |= group.has_had_sustained_load();
-    if (has_sent_sustained_commits_) group.require_bulk_socket();
-  }
   if (group.needs_bulk_socket(options_.max_bulk_socket_count) && group.is_known_remotely) {
     SocketHello hello = group.get_hello();
     hello.role = SocketRole::kBulk;

@@ -116,8 +116,6 @@ class ChannelMultiplexer final : public Network {
   std::deque<NetworkEvent> pending_events_;
   std::unordered_set<ConnectionId> ended_ids_;  ///< Their disconnect is in `pending_events_`.
 
-  bool has_sent_sustained_commits_ = false;  ///< Each outgoing group for commits then has a bulk socket.
-
   uint64_t client_group_count_ = 0;
   uint64_t client_channel_count_ = 0;
   uint64_t client_buffered_bytes_ = 0;

@@ -284,28 +284,6 @@ TEST_F(ChannelTest, MovesHeavyChannelOffMainSocketInEitherDirection) {
   }
 }
 
-TEST_F(ChannelTest, SendsBacklogOnBulkSocketOfAnotherNodeAfterSustainedCommits) {
-  const Ends light = finish_opening(start_channel(client_, ConnectionPurpose::kCommits, "n2:1"));
-  send_heavy_traffic(get_client(), open_channel().client, /*interval=*/6ms);
-  expect_delivery(light);
-  // Each node has a main socket and a bulk socket.
-  const std::vector<ConnectionId> sockets = list_open_sockets();
-  ASSERT_EQ(sockets.size(), 4);
-  const Ends moved = finish_opening(start_channel(client_, ConnectionPurpose::kCommits, "n2:1"));
-  get_client().send(moved.client, make_message(0, 512 * kKiB));
-  EXPECT_EQ(client_.get_sockets()[sockets.front()].frames.size(), 0);
-  EXPECT_EQ(client_.get_sockets()[sockets.back()].frames.size(), 1);
-}
-
-TEST_F(ChannelTest, OpensNoBulkSocketToAnotherNodeAfterShortBursts) {
-  const Ends light = finish_opening(start_channel(client_, ConnectionPurpose::kCommits, "n2:1"));
-  const Ends heavy = open_channel();
-  for (int count = 0; count < 3; ++count, now_ += 1s)
-    send_heavy_traffic(get_client(), heavy.client, /*interval=*/4ms);
-  expect_delivery(light);
-  EXPECT_EQ(list_open_sockets().size(), 3);
-}
-
 TEST_F(ChannelTest, SpreadsReaderOverSeveralSocketsOnlyOnLongPath) {
   const Ends ends = open_channel(ConnectionPurpose::kReads);
   send_heavy_traffic(get_server(), ends.server, /*interval=*/4ms);
