@@ -39,6 +39,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Failover and health
 
 - [Batched epoch changes](batched-epoch-changes.md)
+- [The tail of the key number](key-number-tail.md)
 - [Selecting the pair](pair-selection.md)
 - [Protocol model](protocol-model.md)
 - [The model's nine bugs in the C++ code](seeded-bugs.md)
