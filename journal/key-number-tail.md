@@ -64,3 +64,5 @@ and in the traced ones it belonged to the hot log. With separate sockets, the se
 2. Treat every batch as urgent on a spare that follows the leader of an epoch that is not active yet.
 3. Pace the closing of connections after `failure_timeout`, as `ReplicaPacer` does for reconnections.
 4. Record each trial's steal time, and keep the nodes' logs of a trial with `other_changes`. The lines "is suspected" and "is no longer silent" give the length of the silence.
+
+The experiment with early bulk sockets is `02f9dc27`, and `29ff1413` removes it.
