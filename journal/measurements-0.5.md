@@ -48,3 +48,83 @@ Steal was 9 s in the 178 s of the freezes, 3 s in the 120 s of the kills, and 2 
 - In the trial of 492 ms, 42 further changes had the cause `primary is unreachable`. That is the number of logs that one pair of nodes shares. Which node they blamed was not recorded.
 - A trial takes about 21 s, with the return of the roles. The series' timeouts allowed less, and ended the freezes after 7 of 10 trials and the kills after 5 of 6. The unfinished trials have no result.
   The kills were ended with SIGKILL, so their files may have remained in tmpfs during the last three cases.
+
+## Second series, at `63aec86e`
+
+The machine had Zen 3 cores. **Its host withheld up to 8 cores during the first and the last third of the series**, so those runs show overload rather than the usual figures. The tables are in the order of the runs.
+
+| Case, 20 s | Steal, s | In seconds | Result |
+|---|---|---|---|
+| `platform-idle` | 84 | 39 | The nodes took 0.549 cores, against a target of 0.5. 321 MiB, no epoch change. |
+| `platform-archive` | 480 | 57 | 357,000/s confirmed, 3,942,229 refused and 139,276 unknown. p50 1,074 ms, 1,317 epoch changes, 14.4 cores, 421 MiB, 1.32 writes per byte. |
+| `platform-10000` | 794 | 111 | No result within the timeout of 110 s |
+
+`failover-platform-network-faults --trials 1` had 197 s of steal in 99 s. Nothing was refused. The target is 250 ms.
+
+| Fault | Role | Slowest commit | Slowest in the second before | Drained | Detected | Reserved | Synchronized | Activated | Other changes |
+|---|---|---|---|---|---|---|---|---|---|
+| `partition` | primary | 211 | 44.6 | 2010 | 58.7, 62, 62.2 | 79.2, 83.3, 83.6 | 91.5, 103, 109 | 100, 117, 119 | 0 |
+| `partition-output` | primary | 530 | 140 | 2029 | 81.3, 90.1, 90.4 | 138, 145, 150 | 190, 211, 318 | 226, 245, 331 | 0 |
+| `partition-input` | primary | 537 | 22.2 | 2010 | 55.4, 92.1, 92.5 | 78.3, 120, 123 | 95.8, 142, 148 | 117, 153, 154 | 0 |
+| `peer-loss` | primary | 210 | 116 | 287 | 97.5, 97.8, 97.8 | 114, 114, 115 | 133, 133, 200 | 142, 142, 206 | 0 |
+
+**The rolling restart under the platform load failed**, with 220 s of steal in 128 s. Its wait for `can_fail_over` on every log timed out. The first log in the error had 18.7 million commits, which only the hot log reaches.
+It was in epoch 1, with members n2 and n3 and spare n7, and had `writable` false. The rest of the error was not kept, and the cause is not known. The rack loss, the returning node and the slow disk
+were to follow on the same cluster, so they were not measured.
+
+### Faults of one log
+
+`failover-one-log-FAULT --trials 2`, with no steal. Nothing was refused.
+
+| Fault | Role | Slowest commit | Slowest in the second before | Drained | Detected | Reserved | Synchronized | Activated | Other changes |
+|---|---|---|---|---|---|---|---|---|---|
+| `kill` | primary | 24.7 | 3.25 | 0 | 5.54 | 8.24 | 10.4 | 12.5 | 0 |
+| `kill` | standby | 19.9 | 3.65 | 0 | 5.35 | 8.45 | 14.4 | 16.5 | 0 |
+| `freeze` | primary | 76.8 | 5.96 | 76.9 | 46.6 | 50.3 | 52.7 | 55.5 | 0 |
+| `freeze` | standby | 81.8 | 8.86 | 81.5 | 45.4 | 50.8 | 69.1 | 72.3 | 0 |
+| `stall` | primary | 46.8 | 4.73 | 93.9 | 74.9 | 77.3 | 89.7 | 92 | 0 |
+| `stall` | standby | 56.6 | 3.37 | 77.6 | 74.8 | 79.1 | 93.5 | 95.9 | 0 |
+| `rolling-restart` | all | 41.8 | 3.48 | 1790 |  |  |  |  | 3 |
+| `rolling-restart` | all | 72.9 | 3.47 | 1867 |  |  |  |  | 3 |
+| `rack-loss` | primary | 428 | 4.72 | 570 | 46.7 | 383 | 385 | 389 | 0 |
+| `rack-loss` | standby | 275 | 2.87 | 441 | 63.6 | 235 | 258 | 260 | 0 |
+| `partition` | primary | 62.6 | 3.26 | 92.3 | 55.8 | 59.3 | 61.5 | 64 | 0 |
+| `partition` | standby | 76.8 | 2.89 | 76.6 | 54.3 | 58.5 | 74.8 | 77.8 | 0 |
+| `partition-output` | primary | 76.6 | 3.16 | 98.6 | 56 | 59.8 | 62.4 | 65.4 | 0 |
+| `partition-output` | standby | 78.4 | 3.04 | 88 | 56.4 | 60.1 | 79.1 | 81.4 | 0 |
+| `partition-input` | primary | 79.4 | 12.8 | 88.7 | 57.3 | 60.5 | 62.7 | 64.9 | 0 |
+| `partition-input` | standby | 81 | 3.63 | 88 | 60.6 | 65.7 | 85.3 | 88.5 | 0 |
+| `peer-loss` | primary | 104 | 5.67 | 106 | 74.3 | 77.4 | 100 | 106 | 0 |
+| `peer-loss` | standby | 97.8 | 4.65 | 104 | 72.4 | 75.2 | 96.1 | 98.4 | 0 |
+
+The rolling restart misses its 25 ms, and the loss of a peer its 100 ms. The others meet their targets, in two trials instead of five.
+
+### One log against `00feb70` and PostgreSQL
+
+Each round ran `00feb70` through its own `scripts/bench`, and then `one-log-saturation`, `one-log-million` and `one-log-8-cores`, with the same arguments. Only the first round had no steal.
+A cell has the three rounds. The steal of release 0.5 includes that of PostgreSQL's run in the same case. CPU is seconds per million commits, of both members.
+
+| Case | System | Steal, s | Thousands/s | p50, ms | p99, ms | p99.9, ms | Refused | CPU |
+|---|---|---|---|---|---|---|---|---|
+| Saturation | 0.4 | 0, 0, 34 | 934, 966, 650 | 34, 33, 49 | 194, 188, 238 | 261, 259, 310 | 0 | 4.5, 4.4, 5.3 |
+| | 0.5 | 1, 101, 88 | 1,931, 484, 951 | 20, 55, 39 | 37, 489, 208 | 45, 717, 257 | 0 | 6.0, 7.5, 6.7 |
+| | PostgreSQL | | 1,795, 891, 1,508 | | | | | 2.2, 3.0, 2.6 |
+| 1,000,000/s | 0.4 | 0, 47, 39 | 906, 532, 615 | 37, 2,047, 1,594 | Refused | Refused | 238,138; 2,493,659; 1,928,090 | 4.5, 5.5, 5.5 |
+| | 0.5 | 0, 129, 78 | 1,000, 531, 787 | 1.84, 2,080, 43 | 3.19, refused, refused | 6.92, refused, refused | 0; 2,462,808; 1,101,615 | 13.1, 7.1, 7.5 |
+| | PostgreSQL | | 1,002, 908, 1,000 | 3.37, 302, 5.04 | 7.33, overloaded, 15.1 | 12.3, overloaded, 20.3 | | 2.6, 2.9, 3.3 |
+| 250,000/s on 8 cores | 0.4 | 0, 28, 1 | 250 | 1.50, 10.4, 1.86 | 2.31, 49.8, 5.08 | 4.69, 69.7, 6.85 | 0 | 8.4, 7.7, 9.1 |
+| | 0.5 | 0, 56, 30 | 250 | 1.42, 26.1, 6.72 | 2.41, 142, 25.8 | 4.82, 206, 35.4 | 0 | 8.3, 7.7, 9.0 |
+| | PostgreSQL | | 250 | 2.39, 4.9, 3.65 | 3.16, 20.6, 11.1 | 3.5, 32.2, 16.3 | | 7.0, 8.3, 9.4 |
+| | 0.5, 64 connections | | 250 | 3.25, 6.78, 14.3 | 6.33, 16.5, 40.6 | 8.36, 23.5, 54.8 | 0 | 12.3, 12.2, 10.3 |
+
+In the first round, saturation is 1.08 times PostgreSQL's (target 1.1), p99 at 1,000,000/s 0.44 times (0.6), and p99 on 8 cores 0.76 times (0.6). That is one run each.
+**With steal, rwal lost more than PostgreSQL in all six pairs.** A commit passes more threads in rwal, which may be the cause. The steal of the two runs of a pair was not measured separately.
+
+| Case, one run | Steal, s | In seconds | Result |
+|---|---|---|---|
+| `one-log-bandwidth` | 66 | 20 | 521,000/s |
+| `one-log-bursts` | 75 | 16 | p50 50.9 ms, p99 751 ms |
+| `one-log-large-commits` | 48 | 22 | p50 33.3 ms, p99 133 ms |
+| `one-log-catch-up` | 70 | 23 | 1,489 MB at 732 MB/s, or 579 MB/s with the node's start |
+
+The series ended before `one-log-10000-connections` had a result. [Earlier runs](one-log-limits.md#results) have these cases with less steal.
