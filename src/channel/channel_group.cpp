@@ -20,6 +20,8 @@ constexpr Duration kPeakRateLifetime = 1s;
 constexpr Duration kRateInterval = 5ms;
 /// A shorter turn would add system calls at both ends.
 constexpr uint64_t kBulkTurnBytes = 32 * kKiB;
+/// The most that heavy channels put ahead of a light one, in the kernel's buffers of both ends.
+constexpr uint64_t kMaxUnconsumedHeavyBytes = 512 * kKiB;
 /// Below the timeouts after which the owners of channels reconnect.
 constexpr Duration kMaxResponsiveSilence = 50ms;
 constexpr Duration kCacheDuration = 2ms;
@@ -78,8 +80,10 @@ void ChannelGroup::send_message(Channel& channel, const Message& message, SendPr
   if (channel.queued_bytes == 0) {
     if (is_control_frame(byte_count)) return send_frame(get_main_socket(), frame_, priority);
     const FairQueue& queue = select_queue(channel, is_heavy);
-    if (const ConnectionId socket = queue.empty() ? select_socket(queue) : 0)
-      return send_frame(socket, frame_, priority);
+    if (const ConnectionId socket = queue.empty() ? select_socket(queue) : 0) {
+      send_frame(socket, frame_, priority);
+      return count_heavy_bytes(queue, byte_count);
+    }
   }
   channel.queue.push_back({std::exchange(frame_, {}), priority, is_heavy});
   channel.queued_bytes += byte_count;
@@ -111,8 +115,10 @@ void ChannelGroup::send_queued_frames() {
       if (socket == 0) continue;
       has_sent = true;
       Channel& channel = queue->pop_channel();
-      channel.virtual_time += channel.queue.front().bytes.get_size();
+      const uint64_t byte_count = channel.queue.front().bytes.get_size();
+      channel.virtual_time += byte_count;
       send_queued_frame(channel, socket);
+      count_heavy_bytes(*queue, byte_count);
       if (!channel.queue.empty()) schedule_channel(channel);
     }
   }
@@ -162,12 +168,36 @@ void ChannelGroup::start_bulk_turn() {
   }
 }
 
+bool ChannelGroup::limits_heavy_bytes() const {
+  return is_outgoing_ && ready_bulk_count_ == 0 && !has_bulk_socket_failed_ && channels_.size() > 1;
+}
+
+void ChannelGroup::count_heavy_bytes(const FairQueue& queue, uint64_t byte_count) {
+  if (&queue == &main_queue_ || !limits_heavy_bytes()) return;
+  sent_heavy_bytes_ += byte_count;
+  if (sent_heavy_bytes_ - probed_heavy_bytes_ < kMaxUnconsumedHeavyBytes / 4) return;
+  probed_heavy_bytes_ = sent_heavy_bytes_;
+  send_held_frames();
+  sockets_.send(get_main_socket(), SocketProbe{probed_heavy_bytes_});
+}
+
+void ChannelGroup::handle_probe(ConnectionId socket, const SocketProbe& probe) {
+  if (!is_outgoing_) return sockets_.send(socket, probe);
+  consumed_heavy_bytes_ = std::clamp(probe.heavy_bytes, consumed_heavy_bytes_, probed_heavy_bytes_);
+  send_queued_frames();
+}
+
 FairQueue& ChannelGroup::select_queue(const Channel& channel, bool is_heavy) {
-  return is_heavy && channel.is_known_remotely && ready_bulk_count_ > 0 ? bulk_queue_ : main_queue_;
+  const bool has_bulk_path = ready_bulk_count_ > 0 || limits_heavy_bytes();
+  return is_heavy && channel.is_known_remotely && has_bulk_path ? bulk_queue_ : main_queue_;
 }
 
 ConnectionId ChannelGroup::select_socket(const FairQueue& queue) {
-  if (&queue == &main_queue_) return sockets_.has_output_space(get_main_socket()) ? get_main_socket() : 0;
+  if (&queue == &bulk_queue_ && limits_heavy_bytes() &&
+      sent_heavy_bytes_ - consumed_heavy_bytes_ >= kMaxUnconsumedHeavyBytes)
+    return 0;
+  if (&queue == &main_queue_ || ready_bulk_count_ == 0)
+    return sockets_.has_output_space(get_main_socket()) ? get_main_socket() : 0;
   // The required sockets take turns. The others serve only while those are full.
   if (bulk_turn_bytes_ >= kBulkTurnBytes) start_bulk_turn();
   for (size_t offset = 0; offset < ready_bulk_count_; ++offset) {
@@ -241,6 +271,7 @@ bool ChannelGroup::mark_ready(ConnectionId socket) {
   // One socket connects at a time, so the ready ones are a prefix.
   if (members_.back().socket != socket || std::exchange(members_.back().is_ready, true)) return false;
   ++ready_bulk_count_;
+  send_queued_frames();
   return true;
 }
 
@@ -248,6 +279,7 @@ bool ChannelGroup::remove_unready_socket(ConnectionId socket) {
   if (members_.back().socket != socket || members_.back().is_ready) return false;
   members_.pop_back();
   has_bulk_socket_failed_ = true;
+  send_queued_frames();
   return true;
 }
 

@@ -56,6 +56,7 @@ class ChannelGroup {
   /// Returns true if the connecting end should open another bulk socket.
   [[nodiscard]] bool needs_bulk_socket(size_t max_count) const;
 
+  void handle_probe(ConnectionId socket, const SocketProbe& probe);
   /// Call when the owner closes a channel, which it does after a timeout. Probes each silent socket.
   void probe_silent_sockets();
   /// Returns false while a socket may be dead, so that new channels do not wait for it.
@@ -91,10 +92,14 @@ class ChannelGroup {
   bool measure_frame(Channel& channel, TrafficMeter& meter, uint64_t byte_count);
   void update_required_count(TimePoint now, double bytes_per_second);
   void start_bulk_turn();
+  /// Returns true while heavy channels share the main socket with others, and a bulk socket is expected.
+  [[nodiscard]] bool limits_heavy_bytes() const;
   [[nodiscard]] FairQueue& select_queue(const Channel& channel, bool is_heavy);
   /// Returns zero if the sockets that serve `queue` have no output space.
   [[nodiscard]] ConnectionId select_socket(const FairQueue& queue);
   void send_frame(ConnectionId socket, Encoder& frame, SendPriority priority);
+  /// Call after a frame of `queue`. Requests an acknowledgment of the heavy bytes on the main socket.
+  void count_heavy_bytes(const FairQueue& queue, uint64_t byte_count);
   void schedule_channel(Channel& channel);
   void send_queued_frame(Channel& channel, ConnectionId socket);
   [[nodiscard]] Duration get_socket_idle_time();
@@ -111,6 +116,11 @@ class ChannelGroup {
   Encoder held_frames_;
   FairQueue main_queue_;
   FairQueue bulk_queue_;
+
+  // Totals of the heavy channels on the main socket. See `SocketProbe`.
+  uint64_t sent_heavy_bytes_ = 0;
+  uint64_t probed_heavy_bytes_ = 0;
+  uint64_t consumed_heavy_bytes_ = 0;
 
   size_t ready_bulk_count_ = 0;
   size_t required_bulk_count_ = 0;  ///< For the recent rate of the heavy channels.

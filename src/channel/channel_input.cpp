@@ -97,8 +97,9 @@ bool ChannelMultiplexer::route_socket_event(Group& group, NetworkEvent& event) {
   group.record_arrival(socket, nullptr, event.frame_bytes);
   const bool awaits_conversion =
       group.is_outgoing() && group.get_hello().role == SocketRole::kDedicated && !group.is_known_remotely;
-  if (std::holds_alternative<SocketProbe>(*event.message)) {
-    if (!group.is_outgoing()) sockets_.send(socket, SocketProbe{});
+  if (const auto* probe = std::get_if<SocketProbe>(&*event.message)) {
+    group.handle_probe(socket, *probe);
+    update_group(group);
   } else if (std::holds_alternative<SocketHello>(*event.message) && group.is_outgoing() &&
              (group.mark_ready(socket) || awaits_conversion)) {
     group.is_known_remotely = true;

@@ -332,8 +332,7 @@ size_t SocketSet::read_socket(Socket& socket, size_t max_bytes) {
     handle_read_error(id, byte_count.error());
     return 0;
   }
-  has_unread_input_ |= connection.has_filled_read_buffer();
-  has_backlog_ |= connection.has_filled_read_buffer();
+  if (connection.has_filled_read_buffer() && !was_unidentified) backlogged_ids_.push_back(id);
   if (!was_connecting && !was_unidentified && socket.purpose != ConnectionPurpose::kControl)
     payload_time_ = now_;
   if (*byte_count > 0) socket.gauge->read_time.store(now_, std::memory_order_relaxed);

@@ -115,6 +115,8 @@ class SocketSet {
   /// Handles the ready sockets, but reads none of another class than `selected_class`, if that is present.
   void read_class(std::span<const EventLoop::ReadyDescriptor> ready, std::optional<InputClass> selected_class,
                   size_t budget_bytes);
+  /// Reads `backlogged_ids_` in turns, until the round has `budget_bytes`.
+  void read_backlog(size_t budget_bytes);
   void run_timers();
   void start_dialer(Socket& socket);
   void start_connect_attempt(Socket& socket);
@@ -159,6 +161,9 @@ class SocketSet {
   std::atomic<uint64_t> input_bytes_ = 0;
   size_t round_input_bytes_ = 0;
   size_t round_budget_bytes_ = 0;
+  std::deque<ConnectionId> backlogged_ids_;  ///< In this round: their last read has probably left input.
+  /// By `InputClass`: the end of its last turn, if that has left input.
+  std::array<std::optional<TimePoint>, 4> backlog_times_;
   bool has_unread_input_ = false;  ///< In the current cycle of turns.
   bool has_backlog_ = false;
   bool defers_payload_ = false;  ///< Never in two consecutive rounds.

@@ -16,6 +16,9 @@ constexpr size_t kMaxRoundBytes = 512 * kKiB;
 constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
 /// A socket has a turn only once in each cycle, which can last a millisecond.
 constexpr size_t kMinTurnBytes = 256 * kKiB;
+/// A backlog may take about as long as the loop's other work since its last turn, up to this size.
+constexpr size_t kMaxTurnBytes = 2 * kMiB;
+constexpr double kTurnBytesPerSecond = 500e6;
 
 bool is_list_full(std::span<const EventLoop::ReadyDescriptor> ready) {
   return ready.size() + 1 >= EventLoop::kMaxReadyCount;
@@ -76,7 +79,12 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
 
 bool SocketSet::read_turn(std::span<const EventLoop::ReadyDescriptor> ready, InputRotation::Turn turn) {
   has_unread_input_ |= is_list_full(ready);
-  read_class(ready, turn.input_class, std::max(round_budget_bytes_, kMinTurnBytes));
+  std::optional<TimePoint>& backlog_time = backlog_times_.at(static_cast<size_t>(turn.input_class));
+  const Duration wait_time = backlog_time ? TimePoint::clock::now() - *backlog_time : Duration{};
+  const size_t backlog_bytes =
+      std::min(static_cast<size_t>(to_seconds(wait_time) * kTurnBytesPerSecond), kMaxTurnBytes);
+  read_class(ready, turn.input_class, std::max({round_budget_bytes_, kMinTurnBytes, backlog_bytes}));
+  backlog_time = backlogged_ids_.empty() ? std::nullopt : std::optional(TimePoint::clock::now());
   if (!turn.ends_cycle) return false;
   update_round_budget(has_unread_input_);
   return !std::exchange(has_unread_input_, false);
@@ -89,6 +97,7 @@ void SocketSet::read_class(std::span<const EventLoop::ReadyDescriptor> ready,
   has_backlog_ |= is_list_full(ready);
   now_ = TimePoint::clock::now();
   round_input_bytes_ = 0;
+  backlogged_ids_.clear();
   TimePoint handshake_deadline = TimePoint::max();
   for (const auto& [id, is_readable, is_writable] : ready) {
     Socket* socket = find_socket(id);
@@ -110,14 +119,24 @@ void SocketSet::read_class(std::span<const EventLoop::ReadyDescriptor> ready,
       if (time > handshake_deadline) continue;
       handshake_deadline = std::min(handshake_deadline, time + kMaxRoundHandshakeTime);
     }
-    round_input_bytes_ += read_socket(*socket, subtract_saturating(budget_bytes, round_input_bytes_));
+    round_input_bytes_ += read_socket(*socket, /*max_bytes=*/0);
   }
+  read_backlog(budget_bytes);
   input_bytes_.fetch_add(round_input_bytes_, std::memory_order_relaxed);
   // Heartbeats and acknowledgments must not wait for their turn among thousands of ready clients.
   if (is_list_full(ready)) read_peer_sockets();
   run_timers();
   enforce_limit(partial_frame_bytes_, limits_.max_partial_frame_bytes, "partial_frame_bytes",
                 score_partial_frame);
+}
+
+void SocketSet::read_backlog(size_t budget_bytes) {
+  for (; !backlogged_ids_.empty() && round_input_bytes_ < budget_bytes; backlogged_ids_.pop_front()) {
+    if (Socket* socket = find_socket(backlogged_ids_.front()))
+      round_input_bytes_ += read_socket(*socket, /*max_bytes=*/0);
+  }
+  has_unread_input_ |= !backlogged_ids_.empty();
+  has_backlog_ |= !backlogged_ids_.empty();
 }
 
 InputBacklog SocketSet::get_input_backlog() const {

@@ -107,6 +107,7 @@ RWAL_DEFINE_FIELDS(Heartbeat, (1, role), (2, fence_epoch), (3, active), (4, log)
                    (80, unreached_peers), (220, accepts_reports), (260, accepts_commits));
 RWAL_DEFINE_FIELDS(SocketHello, (1, role), (2, purpose), (3, is_from_node), (4, receiver), (5, group_token),
                    (0, origin));
+RWAL_DEFINE_FIELDS(SocketProbe, (1, heavy_bytes));
 RWAL_DEFINE_FIELDS(NodeHeartbeat, (1, send_time), (2, unix_time), (3, interval), (4, transit), (5, disk),
                    (6, completion_age), (7, is_flush_late), (8, silent_nodes), (9, network),
                    (10, is_shutting_down), (11, catalog_generation), (12, padding), (13, is_isolated),

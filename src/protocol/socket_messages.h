@@ -23,7 +23,9 @@ struct SocketHello {
   ClientOrigin origin;       ///< Not sent: the receiver's network layer sets it.
 };
 
-/// The accepting end returns it.
-struct SocketProbe {};
+/// The accepting end returns it, after its handler has taken the preceding frames of the socket.
+struct SocketProbe {
+  uint64_t heavy_bytes = 0;  ///< The total of heavy channels' frames that precede it on a main socket.
+};
 
 }  // namespace rwal

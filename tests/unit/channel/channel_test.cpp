@@ -284,6 +284,28 @@ TEST_F(ChannelTest, MovesHeavyChannelOffMainSocketInEitherDirection) {
   }
 }
 
+TEST_F(ChannelTest, BoundsHeavyBytesAheadOfLightChannelUntilBulkSocketIsReady) {
+  const Ends heavy = open_channel();
+  const Ends light = open_channel();
+  const ConnectionId main_socket = list_open_sockets().at(0);
+  for (uint64_t number = 0; number < 100; ++number)
+    get_client().send(heavy.client, make_message(number, 64 * kKiB));
+  ASSERT_EQ(list_open_sockets().size(), 2);
+
+  // The frames enter the server's kernel buffer, but no answer returns.
+  while (client_.deliver_frame(main_socket, *server_)) {
+  }
+  get_client().send(light.client, make_message(0));
+  ASSERT_TRUE(client_.deliver_frame(main_socket, *server_));
+  std::vector<NetworkEvent> events = server_->take_events();
+  EXPECT_EQ(events.back().connection, light.server);
+  EXPECT_LE(events.size(), 13);
+
+  dead_sockets_.insert(list_open_sockets().at(1));
+  deliver_frames();
+  EXPECT_EQ(events.size() + server_->take_events().size(), 101);
+}
+
 TEST_F(ChannelTest, SpreadsReaderOverSeveralSocketsOnlyOnLongPath) {
   const Ends ends = open_channel(ConnectionPurpose::kReads);
   send_heavy_traffic(get_server(), ends.server, /*interval=*/4ms);
