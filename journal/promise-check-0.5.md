@@ -67,10 +67,19 @@ The tests are in `tests/cluster/test_replaced_logs.py`, and that of bug 10 is in
 
 A wrong guess was that a node on an old disk could start the deleted log from its stored catalog while etcd is down. A node starts no replica without etcd.
 
-## Open bug
+## The rest of bug 1
 
-**Bug 1 remains for 1.5 s** after a node is cut off, or for a longer `failure_timeout`. `tests/fault/test_stale_catalog.py` reproduces it with `failure_timeout=2m`,
-as a strict expected failure. An exact fix needs a read of etcd for each new client, or a lease on the catalog for which each deletion and recovery waits.
+The first fix left the bug for 1.5 s after a node was cut off, or for a longer `failure_timeout`, because the node trusted its sessions until then.
+
+| Option | Cost |
+|---|---|
+| A read of etcd, or a round of a quorum, for each new client | It needs no clock. A program that opens 250 logs in turn waits for 250 round trips, 3 s between distant sites. |
+| Only a primary binds a new client, after a barrier | No new reader while a log has no primary |
+| **A lease, for which a stop or a deletion waits** (`CatalogLease`) | One round of heartbeats for those commands, or 1.5 s while a node is silent. It assumes clocks of the same rate. |
+
+The lease runs from the *start* of a read, or from the `send_time` that a quorum has echoed. The time of an answer would not do: a paused node reads old answers when it continues.
+A recovery needs no wait of its own, since the log was stopped before it, and a lookup of a stopped log always reads etcd. Each node that sees a tombstone delays
+its own answers to changes too, so a second operator who creates the name meanwhile also waits.
 
 ## Runs
 

@@ -1,5 +1,7 @@
 #include "node/catalog_tracker.h"
 
+#include <algorithm>
+
 #include "placement/quorum.h"
 
 namespace rwal {
@@ -42,7 +44,7 @@ void CatalogTracker::change_catalog(CatalogChange change, Callback callback) {
 
 void CatalogTracker::submit_request(CatalogRequest request, ResultHandler handle_result) {
   request.min_generation = highest_generation_;
-  result_handlers_.push_back(std::move(handle_result));
+  requests_.push_back({context_.now, std::move(handle_result)});
   context_.environment.catalog->submit_request(std::move(request));
 }
 
@@ -54,17 +56,24 @@ void CatalogTracker::handle_peer_generation(uint64_t generation) {
 }
 
 void CatalogTracker::handle_result(const CatalogResult& result) {
-  const ResultHandler handler = std::move(result_handlers_.front());
-  result_handlers_.pop_front();
+  const PendingRequest request = std::move(requests_.front());
+  requests_.pop_front();
   const uint64_t generation = result.catalog->generation;
   highest_generation_ = std::max(highest_generation_, generation);
   if (result.is_stored) stored_generation_ = generation;
   etcd_generation_ = result.etcd_generation;
   poll_time_ = context_.now + select_poll_interval(result.read_status, highest_generation_ > 0);
-  if (result.read_status) read_expiry_time_ = context_.now + 3 * kCatalogPollInterval / 2;
-  if (generation > 0 && result.catalog != context_.catalog) handle_catalog_(result.catalog);
+  if (result.read_status) lease_.record_read(request.start_time);
+  if (generation > 0 && result.catalog != context_.catalog) {
+    // Each node does this, because any node may be asked to create the name again.
+    const bool has_deletion = std::ranges::any_of(result.catalog->tombstones, [&](const auto& tombstone) {
+      return !context_.catalog->tombstones.contains(tombstone.first);
+    });
+    handle_catalog_(result.catalog);
+    if (has_deletion) lease_.start_revocation();
+  }
   update_problem(result);
-  handler(result);
+  request.handle_result(result);
 }
 
 bool CatalogTracker::has_quorum(uint64_t generation) const {
@@ -78,7 +87,7 @@ bool CatalogTracker::has_quorum(uint64_t generation) const {
 
 Result<void> CatalogTracker::check_catalog_current() const {
   if (context_.environment.catalog == nullptr ||
-      (context_.catalog->generation >= highest_generation_ && (has_recent_read() || has_quorum())))
+      (context_.catalog->generation >= highest_generation_ && lease_.is_held()))
     return {};
   return make_error(ErrorCode::kUnavailable,
                     "node={} has catalog_generation={}, which may be stale: neither etcd nor a quorum of the "
@@ -111,7 +120,8 @@ void CatalogTracker::update_problem(const CatalogResult& result) {
 
 void CatalogTracker::advance() {
   update_reservation_gate();
-  if (context_.now < get_next_deadline()) return;
+  lease_.advance(/*has_quorum=*/!quorum_loss_time_);
+  if (context_.now < get_read_time()) return;
   is_read_requested_ = false;
   is_read_pending_ = true;
   min_read_time_ = context_.now + kMinCatalogReadInterval;
@@ -122,6 +132,10 @@ void CatalogTracker::advance() {
 }
 
 TimePoint CatalogTracker::get_next_deadline() const {
+  return std::min(get_read_time(), lease_.get_next_deadline());
+}
+
+TimePoint CatalogTracker::get_read_time() const {
   if (context_.environment.catalog == nullptr || is_read_pending_) return TimePoint::max();
   return is_read_requested_ ? min_read_time_ : poll_time_;
 }

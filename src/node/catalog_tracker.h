@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "node/node_service.h"
+#include "node/catalog_lease.h"
 
 namespace rwal {
 
@@ -42,23 +42,28 @@ class CatalogTracker {
   [[nodiscard]] bool has_quorum(uint64_t generation = 1) const;
   /// Fails with kUnavailable if a name in this node's catalog may stand for another log by now.
   [[nodiscard]] Result<void> check_catalog_current() const;
-  /// Returns true if etcd has recently answered with a valid catalog.
-  [[nodiscard]] bool has_recent_read() const { return context_.now < read_expiry_time_; }
+  [[nodiscard]] CatalogLease& get_lease() { return lease_; }
   void add_problems(std::vector<Problem>& problems) const;
 
  private:
+  struct PendingRequest {
+    TimePoint start_time;
+    ResultHandler handle_result;
+  };
+
+  [[nodiscard]] TimePoint get_read_time() const;
   void update_reservation_gate();
   void update_problem(const CatalogResult& result);
 
   const NodeContext& context_;
   const CatalogHandler handle_catalog_;
-  std::deque<ResultHandler> result_handlers_;
+  CatalogLease lease_{context_};
+  std::deque<PendingRequest> requests_;
   std::vector<Callback> read_callbacks_;  ///< For the next read.
   bool is_read_requested_ = false;
   bool is_read_pending_ = false;
   TimePoint min_read_time_;
   TimePoint poll_time_;
-  TimePoint read_expiry_time_;
   uint64_t highest_generation_ = 0;
   uint64_t stored_generation_ = 0;
   uint64_t etcd_generation_ = 0;  ///< Of the last request. Zero if that failed.

@@ -111,14 +111,15 @@ TimePoint ClusterService::get_next_deadline() const {
 
 Result<void> ClusterService::start_call(const Call& call, const LocateLogs& request) {
   RWAL_RETURN_IF_ERROR(check_log_access(call, request.log_names));
+  // No revocation of the leases follows the replacement of a stopped log.
   if (LogLocations locations = locate_logs(request.log_names);
-      locations.logs.size() == request.log_names.size()) {
+      locations.logs.size() == request.log_names.size() && !has_stopped_log(request.log_names)) {
     Result<void> status = std::ranges::any_of(locations.logs, &LogLocation::shares_connections)
                               ? tracker_.check_catalog_current()
                               : Result<void>();
     if (status) finish_call(call, std::move(locations));
     // Without etcd, the client asks another node at once.
-    if (status || !tracker_.has_recent_read()) return status;
+    if (status || !tracker_.get_lease().has_recent_read()) return status;
   }
   tracker_.read_catalog([this, call, request](const Result<void>& result) {
     if (result) return finish_call(call, locate_logs(request.log_names));
@@ -324,9 +325,20 @@ Result<void> ClusterService::submit_change(const Call& call, CatalogChange chang
         return change(catalog);
       },
       [this, call, log_names = std::move(log_names)](const Result<void>& result) {
-        finish_call(call, result ? ResponseBody(locate_logs(log_names)) : result.error());
+        if (!result) return finish_call(call, result.error());
+        CatalogLease& lease = tracker_.get_lease();
+        if (has_stopped_log(log_names)) lease.start_revocation();
+        lease.wait_for_revocations(
+            std::bind_front(&ClusterService::finish_call, this, call, locate_logs(log_names)));
       });
   return {};
+}
+
+bool ClusterService::has_stopped_log(const std::vector<std::string>& log_names) const {
+  return std::ranges::any_of(log_names, [&](const std::string& log_name) {
+    const auto entry = context_.catalog->logs.find(log_name);
+    return entry != context_.catalog->logs.end() && entry->second.is_stopped();
+  });
 }
 
 Result<void> ClusterService::check_log_access(const Call& call,

@@ -66,6 +66,7 @@ class ClusterService final : public NodeService {
 
   /// Applies `change` to etcd's catalog, and responds with the locations of `log_names`.
   Result<void> submit_change(const Call& call, CatalogChange change, std::vector<std::string> log_names = {});
+  [[nodiscard]] bool has_stopped_log(const std::vector<std::string>& log_names) const;
   /// Like `submit_change` for a request that needs all logs, but succeeds at once in a cluster without a
   /// catalog.
   Result<void> change_existing_catalog(const Call& call, CatalogChange change);

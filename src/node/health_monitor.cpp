@@ -314,7 +314,7 @@ void HealthMonitor::probe_disk_if_idle(Duration interval) {
 }
 
 void HealthMonitor::send_heartbeats() {
-  Duration interval = tick_time_ - now_;
+  Duration interval = std::min(tick_time_ - now_, CatalogLease::kMaxHeartbeatInterval);
   if (is_busy()) interval = std::min(interval, options_.failure_timeout / kBusyHeartbeatsPerTimeout);
   heartbeat_time_ = now_ + interval;
   sent_heartbeat_ = {.send_time = now_.time_since_epoch(),
@@ -335,6 +335,7 @@ void HealthMonitor::send_heartbeats() {
   for (auto& [node, link] : links_) {
     if (link.outbound == 0) continue;
     heartbeat.transit = link.inbound != 0 ? std::optional(link.transit) : std::nullopt;
+    heartbeat.echoed_send_time = health_.peers.at(node).heartbeat.send_time;
     heartbeat.padding.resize(link.padding.select_size(network_, link.outbound, now_));
     network_.send(link.outbound, message);
   }

@@ -111,7 +111,7 @@ RWAL_DEFINE_FIELDS(SocketProbe, (1, heavy_bytes));
 RWAL_DEFINE_FIELDS(NodeHeartbeat, (1, send_time), (2, unix_time), (3, interval), (4, transit), (5, disk),
                    (6, completion_age), (7, is_flush_late), (8, silent_nodes), (9, network),
                    (10, is_shutting_down), (11, catalog_generation), (12, padding), (13, is_isolated),
-                   (340, stored_generation), (360, suspected_nodes));
+                   (340, stored_generation), (500, echoed_send_time), (360, suspected_nodes));
 RWAL_DEFINE_FIELDS(LogProgress, (1, log));
 RWAL_DEFINE_FIELDS(Fence, (1, epoch));
 RWAL_DEFINE_FIELDS(Fenced, (1, epoch), (2, sender), (3, log));

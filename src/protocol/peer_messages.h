@@ -80,9 +80,10 @@ struct NodeHeartbeat {
   Duration interval{};   ///< The next one follows within this time.
   /// The `LinkHealth::heartbeat_transit` of the receiver's heartbeats. Absent unless they arrive.
   std::optional<Duration> transit;
-  DiskHealth disk;             ///< Without `has_space`, which differs between logs.
-  Duration completion_age{};   ///< The time since the last completed flush.
-  bool is_flush_late = false;  ///< Asks the receiver to show that its own disk works.
+  Duration echoed_send_time{};  ///< That of the receiver's last heartbeat. Valid with `transit`.
+  DiskHealth disk;              ///< Without `has_space`, which differs between logs.
+  Duration completion_age{};    ///< The time since the last completed flush.
+  bool is_flush_late = false;   ///< Asks the receiver to show that its own disk works.
   /// The connected peers that have been silent for half of the sender's suspicion timeout.
   std::vector<std::string> silent_nodes;
   std::vector<std::string> suspected_nodes;  ///< Those of them that the sender suspects.

@@ -52,13 +52,8 @@ def test_quorum_serves_new_clients_while_etcd_is_unreachable(deployment):
         assert deployment.read_records("--log=wallet") == ["first"]
 
 
-class StaleReadError(Exception):
-    """Separates the expected failure from a failure of the setup."""
-
-
-@pytest.mark.xfail(reason="known issue: a node trusts its catalog until it detects the partition",
-                   raises=StaleReadError, strict=True)
-def test_node_that_has_not_detected_its_partition_serves_no_deleted_log(deployment):
+@pytest.mark.parametrize("command", ["delete", "stop"])
+def test_node_that_has_not_detected_its_partition_serves_no_ended_log(deployment, command):
     deployment.waits_for_prewriting = False
     # This extends the interval in which the spare counts its peers as connected.
     deployment.start_cluster("--set=failure_timeout=2m")
@@ -67,12 +62,13 @@ def test_node_that_has_not_detected_its_partition_serves_no_deleted_log(deployme
     log = wait_for_logs(deployment, lambda log: log["can_fail_over"])["wallet"]
     (spare,) = set(log["replicas"]) - {log["primary"], *log["standbys"]}
     assert deployment.read_records("--log=wallet", f"--node={spare}", "--to=1") == ["old"]
-    deletion = "log", "delete", "wallet", f"--log-id={log['log_id']}", "--discard-commits"
+    options = {"delete": [f"--log-id={log['log_id']}", "--discard-commits"],
+               "stop": [f"--assume-stopped={spare}"]}[command]
     links = [(spare, host) for host in (log["primary"], *log["standbys"], "etcd1")]
     with deployment.drop_packets(links + [link[::-1] for link in links]):
         with deployment.drop_packets([("client", spare)]):
-            wait_until(lambda: deployment.run_command(*deletion, expected_status=None))
+            wait_until(lambda: deployment.run_command("log", command, "wallet", *options,
+                                                      expected_status=None))
         result = deployment.run_executable("read", f"--servers={deployment.get_address(spare)}",
-                                           "--log=wallet", "--to=1", "--timeout=10s", expected_status=None)
-    if '"old"' in result.stdout:
-        raise StaleReadError(result.stdout)
+                                           "--log=wallet", "--to=1", "--timeout=2s", expected_status=1)
+    assert '"old"' not in result.stdout
