@@ -19,7 +19,7 @@ def list_cases():
         for command in commands:
             marks = []
             if bug_id in CASES["open_bug_ids"]:
-                marks.append(pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False))
+                marks.append(pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=True))
             if bug_id not in CASES["ci_bug_ids"]:
                 marks.append(pytest.mark.extended)
             yield pytest.param(bug_id, command, marks=marks, id=f"{command.replace(' ', '')}:{bug_id}")
