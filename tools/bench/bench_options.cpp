@@ -22,8 +22,6 @@ constexpr Duration kMinTimelineInterval = std::chrono::milliseconds(10);
 constexpr double kRatePerThread = 300'000;
 /// A send costs about 10 us, so one thread would delay the commits of many connections.
 constexpr uint64_t kConnectionsPerNetworkThread = 10;
-/// A network thread that sends 150,000 commits/s to twelve nodes is 80% busy.
-constexpr double kManyLogRatePerThread = 125'000;
 constexpr double kChurnRatePerThread = 50;
 /// Each generator also has a network thread, and half of the cores are left to local nodes.
 constexpr uint64_t kCoresPerThread = 4;
@@ -140,13 +138,8 @@ uint64_t select_threads_per_client(const BenchOptions& options, uint64_t core_co
 }
 
 uint64_t select_network_thread_count(const BenchOptions& options, uint64_t core_count) {
-  if (options.network_thread_count != 0) return options.network_thread_count;
-  const uint64_t generator_count = select_threads_per_client(options, core_count);
-  if (options.log_count == 1) return generator_count;
-  const double rate_per_thread =
-      kManyLogRatePerThread * static_cast<double>(options.client_count * options.part_count);
-  return std::max(generator_count, derive_thread_count(options, rate_per_thread,
-                                                       core_count / kCoresPerThread / options.client_count));
+  return options.network_thread_count != 0 ? options.network_thread_count
+                                           : select_threads_per_client(options, core_count);
 }
 
 std::vector<GeneratorPlan> plan_generators(const BenchOptions& options, uint64_t core_count) {

@@ -25,12 +25,24 @@ constexpr Duration kLatencyPeriod = std::chrono::milliseconds(20);
 /// Fewer slow channels do not show that the nodes are overloaded.
 constexpr size_t kMinOverloadChannelCount = 8;
 constexpr size_t kPrefetchDistance = 2;
+constexpr TimePoint kNoDispatch = TimePoint::max();
+/// A write takes about 25 us. Fewer for each group of events would add calls of epoll.
+constexpr int kLanesPerDispatch = 3;
+/// A lane may join a dispatch this part of the interval early, which saves it a wake-up of its own.
+constexpr int kLaneToleranceDivisor = 8;
 
 }  // namespace
 
+size_t Coalescer::select_lane(const std::string& address) {
+  if (const auto entry = lane_indexes_.find(address); entry != lane_indexes_.end()) return entry->second;
+  const std::scoped_lock lock(mutex_);
+  lanes_.emplace_back();
+  return lane_indexes_[address] = lanes_.size() - 1;
+}
+
 void Coalescer::request_dispatch(Source& source) {
   std::unique_lock lock(mutex_);
-  requested_sources_.push_back(&source);
+  lanes_[source.lane_index_.load(std::memory_order_relaxed)].sources.push_back(&source);
   if (is_active_) return;
   is_active_ = true;
   lock.unlock();
@@ -56,7 +68,7 @@ void Coalescer::cancel_postponement() {
 
 void Coalescer::cancel_dispatch(Source& source) {
   const std::scoped_lock lock(mutex_);
-  std::erase(requested_sources_, &source);
+  for (Lane& lane : lanes_) std::erase(lane.sources, &source);
 }
 
 void Coalescer::record_confirmation(Duration latency, uint32_t connections_per_thread) {
@@ -70,20 +82,16 @@ void Coalescer::record_channel_confirmation(Duration latency, uint64_t& period_i
   if (std::exchange(period_index, period_index_) != period_index_) channel_latencies_.push_back(latency);
 }
 
-void Coalescer::record_busy_socket(uint64_t& window_index) {
-  if (std::exchange(window_index, window_index_) != window_index_) ++busy_socket_count_;
-}
-
 void Coalescer::dispatch_if_due(TimePoint now) {
   if (!is_active_ || now < get_due_time()) return;
   is_postponed_ = false;
-  dispatch_sources(now);
+  dispatch_sources(now, /*takes_all_lanes=*/get_busy_socket_count() <= kMaxJointLaneCount);
 }
 
 void Coalescer::dispatch_for_caller(TimePoint now) {
   // Set first: `end_burst` must be able to cancel it for each commit that this dispatch misses.
   is_postponed_ = true;
-  dispatch_sources(now);
+  dispatch_sources(now, /*takes_all_lanes=*/true);
 }
 
 TimePoint Coalescer::get_due_time() const {
@@ -114,17 +122,37 @@ void Coalescer::update_shared_intervals(TimePoint now) {
   channel_latencies_.clear();
 }
 
-void Coalescer::dispatch_sources(TimePoint now) {
-  is_urgent_ = false;
-  {
-    const std::scoped_lock lock(mutex_);
-    dispatched_sources_.swap(requested_sources_);
-    is_active_ = !dispatched_sources_.empty();
+void Coalescer::take_sources(TimePoint now, bool takes_all_lanes) {
+  const Duration interval = get_interval();
+  TimePoint dispatch_time = kNoDispatch;
+  int taken_count = 0;
+  const std::scoped_lock lock(mutex_);
+  for (size_t offset = 0, first_index = next_lane_index_; offset < lanes_.size(); ++offset) {
+    const size_t index = (first_index + offset) % lanes_.size();
+    Lane& lane = lanes_[index];
+    const bool is_due = lane.dispatch_time <= now + interval / kLaneToleranceDivisor;
+    if (!lane.sources.empty() && (takes_all_lanes || (is_due && taken_count < kLanesPerDispatch))) {
+      dispatched_sources_.insert(dispatched_sources_.end(), lane.sources.begin(), lane.sources.end());
+      lane.sources.clear();
+      lane.dispatch_time = now + interval;
+      ++taken_count;
+      next_lane_index_ = index + 1;
+      if (index != kDefaultLaneIndex && std::exchange(lane.window_index, window_index_) != window_index_)
+        ++busy_socket_count_;
+    } else if (lane.sources.empty() && (takes_all_lanes || is_due)) {
+      continue;
+    }
+    dispatch_time = std::min(dispatch_time, lane.dispatch_time);
   }
-  if (dispatched_sources_.empty()) return;
+  is_active_ = dispatch_time != kNoDispatch;
+  if (is_active_) dispatch_time_ = dispatch_time;
+}
+
+void Coalescer::dispatch_sources(TimePoint now, bool takes_all_lanes) {
+  takes_all_lanes |= is_urgent_ && is_urgent_.exchange(false);
   update_shared_intervals(now);
-  last_interval_.store(get_interval(), std::memory_order_relaxed);
-  dispatch_time_ = now + get_interval();
+  if (get_last_interval() != get_interval()) last_interval_.store(get_interval(), std::memory_order_relaxed);
+  take_sources(now, takes_all_lanes);
   for (const Source* source : dispatched_sources_) prefetch_object(*source);
   for (size_t index = 0; index < dispatched_sources_.size() + kPrefetchDistance; ++index) {
     if (index < dispatched_sources_.size()) dispatched_sources_[index]->prefetch_state();

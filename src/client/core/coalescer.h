@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/types.h"
@@ -19,18 +21,34 @@ struct CoalescerOptions {
 
 /// Decides when the commits that application threads have buffered pass to the network thread: at once while
 /// it is idle, and otherwise at intervals, so that one frame carries many and no submitter has to wake it.
+///
+/// The sources of a shared socket form a *lane*. While many lanes are busy, each has its own interval, and a
+/// group of events dispatches only a few. Neither commits nor confirmations then wait for all other sockets.
 class Coalescer {
  public:
+  /// The lane of the sources that use no shared socket.
+  static constexpr size_t kDefaultLaneIndex = 0;
+  /// Up to this many busy lanes are dispatched together.
+  static constexpr int kMaxJointLaneCount = 4;
+
   class Source {
    public:
     virtual ~Source() = default;
     /// Precedes `dispatch_submissions` by that of a few other sources.
     virtual void prefetch_state() const {}
     virtual void dispatch_submissions() = 0;
+    /// Applies from the next `request_dispatch` on.
+    void set_lane_index(size_t index) { lane_index_.store(index, std::memory_order_relaxed); }
+
+   private:
+    friend class Coalescer;
+    std::atomic<size_t> lane_index_ = kDefaultLaneIndex;
   };
 
   explicit Coalescer(CoalescerOptions options) : options_(std::move(options)) {}
 
+  /// Returns the index of the lane for the shared socket to `address`.
+  size_t select_lane(const std::string& address);
   /// Thread-safe.
   void request_dispatch(Source& source);
   /// Thread-safe. Ends the current interval if a buffered commit with `timeout` could expire within it.
@@ -50,8 +68,6 @@ class Coalescer {
   /// Likewise for a channel on a shared socket, which keeps its own `period_index` for this call. The
   /// interval follows the median channel, so that one slow log does not delay the others.
   void record_channel_confirmation(Duration latency, uint64_t& period_index);
-  /// Reports a send of commits on a shared socket, which keeps its own `window_index` for this call.
-  void record_busy_socket(uint64_t& window_index);
 
   /// Thread-safe. Returns the interval that followed the last dispatch.
   [[nodiscard]] Duration get_last_interval() const { return last_interval_.load(std::memory_order_relaxed); }
@@ -64,12 +80,20 @@ class Coalescer {
   }
 
  private:
+  struct Lane {
+    std::vector<Source*> sources;
+    TimePoint dispatch_time;
+    uint64_t window_index = 0;  ///< Of the last window in which it was busy.
+  };
+
   [[nodiscard]] Duration get_interval() const {
     return std::max({options_.min_interval, interval_, socket_interval_, channel_interval_});
   }
   [[nodiscard]] TimePoint get_due_time() const;
   void update_shared_intervals(TimePoint now);
-  void dispatch_sources(TimePoint now);
+  /// Moves the sources of the due lanes, or of all, to `dispatched_sources_`, and sets the next dispatch.
+  void take_sources(TimePoint now, bool takes_all_lanes);
+  void dispatch_sources(TimePoint now, bool takes_all_lanes);
 
   const CoalescerOptions options_;
   Duration interval_{};
@@ -87,9 +111,11 @@ class Coalescer {
   std::atomic<bool> is_postponed_ = false;
   std::atomic<bool> is_urgent_ = false;
   std::vector<Source*> dispatched_sources_;
+  std::map<std::string, size_t> lane_indexes_;  ///< By address.
+  size_t next_lane_index_ = 0;                  ///< The first one that the next dispatch considers.
 
-  AdaptiveMutex mutex_;
-  std::vector<Source*> requested_sources_;
+  alignas(64) AdaptiveMutex mutex_;
+  std::vector<Lane> lanes_ = std::vector<Lane>(1);  ///< Guarded by `mutex_`.
   std::atomic<bool> is_active_ =
       false;  ///< The owner will dispatch without a wake-up. Written under `mutex_`.
 };

@@ -26,8 +26,6 @@ NodeLink::~NodeLink() {
   if (connection_ != 0) loop_.close_connection(connection_);
 }
 
-void NodeLink::record_commit_send() { loop_.get_coalescer().record_busy_socket(busy_window_index_); }
-
 std::shared_ptr<uint64_t> NodeLink::acquire_lease_token() {
   std::shared_ptr<uint64_t> token = lease_token_.lock();
   if (token && *token != 0) return token;

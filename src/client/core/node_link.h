@@ -27,8 +27,6 @@ class NodeLink final : public ClientTask, private ConnectionHandler {
   [[nodiscard]] const std::string& get_address() const { return address_; }
   /// Returns true from a timeout or a failed connection until the node answers, also with a rejection.
   [[nodiscard]] bool is_unreachable() const { return is_unreachable_; }
-  /// Counts this socket as busy, which lengthens the interval between the sends of commits.
-  void record_commit_send();
 
   /// Returns the token of the `RenewLeases` that the link sends while anyone holds the result. Anyone may set
   /// it to zero, which stops them. The link does so when its connection fails.
@@ -58,7 +56,6 @@ class NodeLink final : public ClientTask, private ConnectionHandler {
   std::weak_ptr<uint64_t> lease_token_;
   TimePoint renewal_time_ = kNoDeadline;
   bool is_unreachable_ = false;
-  uint64_t busy_window_index_ = 0;
 };
 
 }  // namespace rwal

@@ -69,6 +69,11 @@ Duration WriterChannel::get_reopen_interval() const {
   return (std::ssize(writers_) - 1) * kReopenIntervalPerWriter;
 }
 
+size_t WriterChannel::select_lane() {
+  return find_link() != nullptr ? loop_.get_coalescer().select_lane(get_peer().address)
+                                : Coalescer::kDefaultLaneIndex;
+}
+
 void WriterChannel::handle_message(Message& message) {
   prefetch_state();
   if (const auto* confirmed = std::get_if<CommitsConfirmed>(&message)) {
@@ -115,7 +120,6 @@ TimePoint WriterChannel::advance() {
   }
   fail_on_receive_timeout();
   if (is_connection_requested_) open_requested_connection();
-  if (has_sending_writer() && find_link() != nullptr) find_link()->record_commit_send();
   while (has_sending_writer() && has_output_space()) send_runs();
   if (has_sending_writer() && is_connected()) loop_.get_scheduler().defer_task(*this);
   set_message_expected(waiting_count_ > 0);

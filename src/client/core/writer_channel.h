@@ -44,6 +44,8 @@ class WriterChannel final : public Session {
   void add_waiting_count(int difference);
   /// Returns the interval between the opens of each refused writer that bounds their rate on this channel.
   [[nodiscard]] Duration get_reopen_interval() const;
+  /// Returns the index of the connection's lane in the `Coalescer`.
+  size_t select_lane();
 
  private:
   void handle_message(Message& message) override;

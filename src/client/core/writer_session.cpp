@@ -115,6 +115,7 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
   release_generation(/*is_closed=*/false);
   channel_.route_generation(*this, queue_.get_generation(), opened.generation);
   queue_.start_generation(opened.writer_id, opened.generation, opened.max_commit_bytes);
+  set_lane_index(channel_.select_lane());
   window_bytes_ = opened.window_bytes;
   unreleased_run_count_ = 0;
   state_ = State::kOpen;

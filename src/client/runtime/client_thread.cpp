@@ -110,7 +110,7 @@ void ClientThread::run_task(const std::function<void(ClientLoop&)>& task) {
 void ClientThread::send_commits() noexcept {
   if (!can_caller_send_) return;
   Coalescer& coalescer = loop_->get_coalescer();
-  if (std::cmp_greater(coalescer.get_busy_socket_count(), kMaxCallerConnectionCount))
+  if (coalescer.get_busy_socket_count() > Coalescer::kMaxJointLaneCount)
     return coalescer.cancel_postponement();
   if (!coalescer.end_burst(TimePoint::clock::now())) return;
   const CancellationBlocker cancellation_blocker;

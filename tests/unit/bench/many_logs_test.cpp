@@ -47,7 +47,7 @@ TEST(LogPlanTest, GivesEachLogItsRateAndWritersAndSpreadsHotLogOverAllClients) {
   std::set<size_t> hot_clients;
   for (const GeneratorPlan& plan : plan_log_generators(options, logs, 32)) {
     EXPECT_EQ(plan.profile.rate, 600'000);
-    EXPECT_EQ(plan.network_thread_count, 2U);
+    EXPECT_EQ(plan.network_thread_count, 1U);
     for (size_t index = 0; index < plan.writer_weights.size(); ++index) {
       const uint32_t log_index = plan.writer_log_indexes.at(index);
       shares[log_index] += plan.writer_weights[index];
