@@ -14,28 +14,34 @@ import (
 
 // PendingCommit is a submitted commit. It occupies no goroutine and no thread.
 type PendingCommit struct {
-	done     chan struct{}
+	// done is nil until a caller waits, because a channel would be most of a commit's garbage. It is
+	// &closedChannel once the commit has an outcome.
+	done     atomic.Pointer[chan struct{}]
 	deadline time.Time // Zero if librwal may answer after the deadline of the submitting context.
 	position Position
 	err      *Error
 }
 
+var closedChannel = make(chan struct{})
+
+func init() { close(closedChannel) }
+
 // Done returns a channel that is closed once the commit has an outcome.
-func (pending *PendingCommit) Done() <-chan struct{} { return pending.done }
+func (pending *PendingCommit) Done() <-chan struct{} {
+	if pending.done.Load() == nil {
+		done := make(chan struct{})
+		pending.done.CompareAndSwap(nil, &done)
+	}
+	return *pending.done.Load()
+}
 
 // Wait returns the position of the confirmed commit, or an error that matches either ErrRefused or
 // ErrOutcomeUnknown. If ctx ends first, the outcome is unknown, and Wait can be called again.
 func (pending *PendingCommit) Wait(ctx context.Context) (Position, error) {
-	select {
-	case <-pending.done:
-	case <-ctx.Done():
-		// After the commit's own deadline its outcome, which has a CommitID, is imminent.
-		if !pending.isDone() && (pending.deadline.IsZero() || time.Now().Before(pending.deadline)) {
-			err := newContextError(ErrOutcomeUnknown, ctx.Err())
-			err.Pending = pending
-			return Position{}, err
-		}
-		<-pending.done
+	if !pending.isDone() && !pending.waitForOutcome(ctx) {
+		err := newContextError(ErrOutcomeUnknown, ctx.Err())
+		err.Pending = pending
+		return Position{}, err
 	}
 	if pending.err == nil {
 		return pending.position, nil
@@ -47,22 +53,35 @@ func (pending *PendingCommit) Wait(ctx context.Context) (Position, error) {
 	return Position{}, &err
 }
 
-func (pending *PendingCommit) isDone() bool {
+// waitForOutcome returns false if ctx ends before the commit's own deadline. After that deadline the outcome,
+// which has a CommitID, is imminent.
+func (pending *PendingCommit) waitForOutcome(ctx context.Context) bool {
 	select {
-	case <-pending.done:
-		return true
-	default:
-		return false
+	case <-pending.Done():
+	case <-ctx.Done():
+		if pending.deadline.IsZero() || time.Now().Before(pending.deadline) {
+			return pending.isDone()
+		}
+		<-pending.Done()
+	}
+	return true
+}
+
+func (pending *PendingCommit) isDone() bool { return pending.done.Load() == &closedChannel }
+
+func (pending *PendingCommit) markDone() {
+	if done := pending.done.Swap(&closedChannel); done != nil {
+		close(*done)
 	}
 }
 
 func newPendingCommit(logID LogID, deadline time.Time) *PendingCommit {
-	return &PendingCommit{done: make(chan struct{}), deadline: deadline, position: Position{LogID: logID}}
+	return &PendingCommit{deadline: deadline, position: Position{LogID: logID}}
 }
 
 func (pending *PendingCommit) refuse(err *Error) *PendingCommit {
 	pending.err = err.withOutcome(C.RWAL_REFUSED)
-	close(pending.done)
+	pending.markDone()
 	return pending
 }
 
@@ -72,7 +91,7 @@ func (pending *PendingCommit) complete(outcome *C.rwal_outcome) (isFinal bool) {
 		pending.err = (&Error{Code: Code(outcome.reason), Message: C.GoString(outcome.message),
 			CommitID: C.GoString(outcome.commit_id)}).withOutcome(outcome.kind)
 	}
-	close(pending.done)
+	pending.markDone()
 	return true
 }
 
@@ -81,16 +100,19 @@ type receiver interface {
 	complete(outcome *C.rwal_outcome) (isFinal bool)
 }
 
-type receiverShard struct {
-	sync.Mutex
-	receivers map[C.uint64_t]receiver
+// receiverSlot is an entry of the dispatcher's table. The low half of a tag is the index of its slot. The high
+// half counts the slot's uses, so that a late completion cannot reach a later receiver.
+type receiverSlot struct {
+	tag    C.uint64_t
+	target receiver
 }
 
 // dispatcher delivers the completions of the whole process. Go's network poller waits for its queue.
 type dispatcher struct {
-	queue   *C.rwal_completion_queue
-	lastTag atomic.Uint64
-	shards  [16]receiverShard
+	queue       *C.rwal_completion_queue
+	mutex       sync.Mutex // Guards slots and freeIndexes.
+	slots       []receiverSlot
+	freeIndexes []uint32
 }
 
 var (
@@ -110,32 +132,34 @@ func startDispatcher() *Error {
 		return err
 	}
 	completions.queue = queue
-	for index := range completions.shards {
-		completions.shards[index].receivers = map[C.uint64_t]receiver{}
-	}
 	// Neither the file nor the queue is ever closed, so they can share the descriptor.
 	go completions.run(os.NewFile(uintptr(C.rwal_get_completion_fd(queue)), "rwal-completions"))
 	return nil
 }
 
-func (d *dispatcher) getShard(tag C.uint64_t) *receiverShard {
-	return &d.shards[tag%C.uint64_t(len(d.shards))]
-}
-
 func (d *dispatcher) addReceiver(target receiver) C.uint64_t {
-	tag := C.uint64_t(d.lastTag.Add(1))
-	shard := d.getShard(tag)
-	shard.Lock()
-	shard.receivers[tag] = target
-	shard.Unlock()
-	return tag
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.freeIndexes) == 0 {
+		d.freeIndexes = append(d.freeIndexes, uint32(len(d.slots)))
+		d.slots = append(d.slots, receiverSlot{tag: C.uint64_t(len(d.slots))})
+	}
+	slot := &d.slots[d.freeIndexes[len(d.freeIndexes)-1]]
+	d.freeIndexes = d.freeIndexes[:len(d.freeIndexes)-1]
+	slot.target = target
+	return slot.tag
 }
 
 func (d *dispatcher) removeReceiver(tag C.uint64_t) {
-	shard := d.getShard(tag)
-	shard.Lock()
-	delete(shard.receivers, tag)
-	shard.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.releaseSlot(tag)
+}
+
+// releaseSlot requires the mutex, and that tag has a receiver.
+func (d *dispatcher) releaseSlot(tag C.uint64_t) {
+	d.slots[uint32(tag)] = receiverSlot{tag: tag + 1<<32}
+	d.freeIndexes = append(d.freeIndexes, uint32(tag))
 }
 
 func (d *dispatcher) run(file *os.File) {
@@ -155,12 +179,12 @@ func (d *dispatcher) run(file *os.File) {
 func (d *dispatcher) deliverCompletions(taken []C.rwal_completion) {
 	for index := range taken {
 		completion := &taken[index]
-		shard := d.getShard(completion.tag)
-		shard.Lock()
-		if target := shard.receivers[completion.tag]; target != nil && target.complete(&completion.outcome) {
-			delete(shard.receivers, completion.tag)
+		d.mutex.Lock()
+		slot := d.slots[uint32(completion.tag)]
+		if slot.tag == completion.tag && slot.target.complete(&completion.outcome) {
+			d.releaseSlot(completion.tag)
 		}
-		shard.Unlock()
+		d.mutex.Unlock()
 	}
 }
 

@@ -148,7 +148,7 @@ func (host *EngineHost) ConfirmRead(ctx context.Context) error {
 		C.rwal_submit_read_confirmation(host.handle.pointer, completions.queue, tag)
 	})
 	select {
-	case <-pending.done:
+	case <-pending.Done():
 		if pending.err != nil {
 			pending.err.outcome = nil
 		}

@@ -85,13 +85,12 @@ class CoalescerLaneTest : public testing::Test {
   std::vector<int> run_load(size_t socket_count, Duration duration) {
     std::vector<int> counts(socket_count);
     for (const TimePoint end_time = now + duration; now < end_time; now = coalescer.get_deadline(now)) {
+      for (size_t index = 0; index < socket_count; ++index) coalescer.request_dispatch(sources[index]);
+      coalescer.dispatch_if_due(now);
       for (size_t index = 0; index < socket_count; ++index) {
         coalescer.cancel_dispatch(sources[index]);
-        coalescer.request_dispatch(sources[index]);
-      }
-      coalescer.dispatch_if_due(now);
-      for (size_t index = 0; index < socket_count; ++index)
         counts[index] += std::exchange(sources[index].dispatch_count, 0);
+      }
     }
     return counts;
   }

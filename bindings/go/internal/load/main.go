@@ -19,6 +19,10 @@ import (
 
 const recordCount, recordBytes = 5, 150
 
+// maxQueueLength limits the pending commits of one log, as does one second of its rate, because each garbage
+// collection scans the whole capacity of the queues. A wait for a full queue counts as latency.
+const maxQueueLength = 1 << 16
+
 func getValue[Value any](value Value, err error) Value {
 	if err != nil {
 		log.Fatal(err)
@@ -34,8 +38,12 @@ func submitCommits(ctx context.Context, logs []*rwal.Client, rate, commitCount i
 	var writers []*rwal.Writer
 	var queues []chan *rwal.PendingCommit
 	var collectors sync.WaitGroup
+	queueLength := rate / len(logs)
+	if queueLength > maxQueueLength {
+		queueLength = maxQueueLength
+	}
 	for logIndex, client := range logs {
-		queue := make(chan *rwal.PendingCommit, commitCount/len(logs)) // A slow log must not delay the others.
+		queue := make(chan *rwal.PendingCommit, queueLength)
 		writers, queues = append(writers, getValue(client.OpenWriter(ctx, rwal.WriterOptions{}))), append(queues, queue)
 		collectors.Add(1)
 		go func(index int) {
