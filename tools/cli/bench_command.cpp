@@ -79,7 +79,7 @@ class BenchCommand : public Command {
     options.add_option("--threads", bench_.thread_count,
                        "Generator threads; 0 derives them from the rate and the cores");
     options.add_option("--network-threads", bench_.network_thread_count,
-                       "Network threads for the writers of each client of --logs; 0 derives them likewise");
+                       "Network threads for the writers of each client of --logs; 0 is one per generator");
     options.add_option("--readers", bench_.reader_count, "Verifying readers; 0 derives them likewise");
     options.add_option("--coalescing-interval", bench_.client.coalescing_interval,
                        "How long a busy client collects commits");

@@ -154,6 +154,22 @@ class CatalogLogTest : public testing::Test, public Network {
   }
 };
 
+TEST_F(CatalogLogTest, CountsThePrimariesOfWritersAsBusySockets) {
+  BufferBudget budget(kMiB);
+  std::list<WriterChannel> channels;
+  std::list<WriterSession> writers;
+  for (size_t index = 0; index < 10; ++index) {
+    ClientCore& log = open_log(fmt::format("log-{}", index), {nodes[index % 5], "n6"});
+    writers.emplace_back(log, channels.emplace_back(log), budget, "").open(now + 1s, [](auto) {});
+  }
+  for (int count = 0; count < 10; ++count) {
+    advance_time(1ms);
+    for (WriterSession& writer : writers)
+      writer.get_buffer().submit_commit(std::array{Record("x")}, now, now + 3s, /*may_block=*/false, {});
+  }
+  EXPECT_EQ(loop.get_coalescer().get_busy_socket_count(), 5);
+}
+
 TEST_F(CatalogLogTest, IdleLogsWithWritersAndReadersSendNoMessage) {
   BufferBudget budget(kMiB);
   std::list<WriterChannel> channels;
