@@ -7,6 +7,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Where the time goes under the platform load](handler-cost.md)
 - [The cache misses of the commit path](cache-misses.md)
+- [Small batches share blocks of memory](batch-arena.md)
 - [The catalog, placement and moves](catalog.md)
 - [Channels on shared sockets](channels.md)
 - [Fewer and cheaper messages for many logs](cheap-messages.md)

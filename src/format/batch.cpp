@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/buffer_arena.h"
 #include "format/commit.h"
 #include "format/format1_layout.h"
 #include "format/record_schema.h"
@@ -130,7 +131,7 @@ Result<Batch> Batch::consume(SharedBytes& bytes) {
   RWAL_ASSIGN_OR_RETURN(const BatchHeader header, peek_header(bytes.view()));
   RWAL_ASSIGN_OR_RETURN(Batch batch, parse(bytes.slice(0, header.size)));
   RWAL_RETURN_IF_ERROR(batch.check_control_records());
-  bytes = bytes.slice(header.size);
+  bytes.remove_prefix(header.size);
   return batch;
 }
 
@@ -160,12 +161,13 @@ Batch BatchBuilder::build(const LogPosition& previous, Epoch epoch, BatchIndex c
                      .commit_batch_index = commit_batch_index,
                      .unix_time_ns = unix_time.count()};
   header.checksum = compute_header_checksum(header);
-  auto [bytes, buffer] = SharedBytes::allocate_buffer(header.size);
+  auto [bytes, buffer] = allocate_arena_buffer(header.size);
   char* output = buffer + sizeof header;
   for (const auto& [entry_header, body] : entries_) {
     header.checksum = compute_crc32c(view_bytes(entry_header), header.checksum);
-    output = std::ranges::copy(view_bytes(entry_header), output).out;
-    output = std::ranges::copy(body.view(), output).out;
+    // With libstdc++ 12, `std::ranges::copy` would be a loop instead of `memcpy`.
+    output += view_bytes(entry_header).copy(output, sizeof entry_header);
+    output += body.view().copy(output, body.size());
   }
   std::memcpy(buffer, &header, sizeof header);
   entries_.clear();

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/buffer_arena.h"
 #include "protocol/message.h"
 
 namespace rwal {
@@ -36,7 +37,9 @@ Result<std::optional<SharedBytes>> FrameReader::consume_frame(std::string_view& 
                         max_frame_bytes);
     }
     try {
-      auto [body, buffer] = SharedBytes::allocate_buffer(body_size_);
+      // The batches of a node are cached, whereas the frame of a client is released within the round.
+      auto [body, buffer] = max_frame_bytes == kMaxNodeFrameBytes ? allocate_arena_buffer(body_size_)
+                                                                  : SharedBytes::allocate_buffer(body_size_);
       body_ = std::move(body);
       missing_ = {buffer, body_size_};
     } catch (const std::bad_alloc&) {

@@ -10,8 +10,8 @@
 
 namespace rwal {
 
-/// Checks the preamble of a byte stream and splits the rest into frames. Each body gets its own allocation,
-/// so a retained commit keeps no other frame in memory.
+/// Checks the preamble of a byte stream and splits the rest into frames. Unless the process has an arena,
+/// each body gets its own allocation, so a retained commit keeps no other frame in memory.
 class FrameReader {
  public:
   /// Returns the buffer for the next read: the missing part of a large frame, or else `scratch`.

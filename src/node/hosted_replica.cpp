@@ -19,7 +19,7 @@ HostedReplica::HostedReplica(ReplicaId id, ReplicaOptions options, ReplicaPorts 
 
 void HostedReplica::handle_message(ConnectionId connection, Message message) {
   const auto deliver = [&](Replica& replica) { replica.handle_message(connection, std::move(message)); };
-  if (holds_any_of<StreamAck>(message)) return table_.deliver_progress(*this, deliver);
+  if (holds_any_of<StreamAck, LogProgress>(message)) return table_.deliver_progress(*this, deliver);
   deliver(holds_any_of<SubmitCommits, StreamBatches>(message) ? table_.wake_commit_path(*this)
                                                               : table_.wake_replica(*this));
 }

@@ -16,6 +16,14 @@ uint64_t count_missing_bytes(const PeerTable& peers, const LogPosition& end) {
   return max_offset - end.offset;
 }
 
+bool needs_control_path(const Message& message) {
+  // A checkpoint takes effect when its record is committed.
+  if (const auto* request = std::get_if<Request>(&message))
+    return !holds_any_of<AdvanceCheckpoint>(request->body);
+  return !holds_any_of<SubmitCommits, StreamBatches, StreamAck, LogProgress, OpenWriter, ReleaseWriter>(
+      message);
+}
+
 }  // namespace
 
 struct Replica::Components : ReplicaComponents {
@@ -41,13 +49,21 @@ struct Replica::Components : ReplicaComponents {
       if (const auto record = archiver.get_coordinator().select_record(sequencer.get_tail_state()))
         std::ignore = sequencer.append_record(*record, SpaceClass::kRelease);
     }
-    retention.set_min_checkpoint_lsn(
-        replicator.is_primary() ? primary.find_services()->sequencer.find_min_checkpoint_lsn() : Lsn{});
+    update_checkpoint_request();
     log.advance_revision();
     publisher.publish_changes();
     if (!options.sends_reports) return;
     schedule.set_activity(evaluate_activity());
-    if (!is_only_following()) schedule.require_full_tick();
+    if (!policy.is_idle() && options.node_load != nullptr) options.node_load->record_symptom(now);
+    if (!has_passive_control_path()) schedule.require_full_tick();
+  }
+
+  /// Returns true if the request for a checkpoint has started or ended since the last call.
+  bool update_checkpoint_request() {
+    retention.set_min_checkpoint_lsn(
+        replicator.is_primary() ? primary.find_services()->sequencer.find_min_checkpoint_lsn() : Lsn{});
+    const bool is_requested = retention.is_checkpoint_requested();
+    return std::exchange(was_checkpoint_requested, is_requested) != is_requested;
   }
 
   /// Returns false if the due tick must be a control tick.
@@ -55,27 +71,34 @@ struct Replica::Components : ReplicaComponents {
     if (is_control_path_due || !schedule.allows_progress_tick(log.get_end())) return false;
     replicator.update_synchronization();
     replicator.update_streams(policy.get_spare_feeds());
-    if (!is_current_follower()) return false;
+    if (!is_replicating_normally() || update_checkpoint_request()) return false;
     peers.publish_progress(log.get_report());
     schedule.record_progress_tick(log.get_end());
     schedule.set_activity(replicator.is_settled() ? Activity::kSteady : Activity::kChanging);
     return true;
   }
 
-  [[nodiscard]] bool is_current_follower() const {
-    return replicator.find_shipper() == nullptr && replicator.is_tail_current() &&
-           replicator.has_settled_streams() && has_healthy_storage();
+  [[nodiscard]] bool is_replicating_normally() const {
+    return replicator.is_tail_current() && replicator.has_settled_streams() && has_healthy_storage() &&
+           (replicator.find_shipper() == nullptr || is_untroubled_primary());
+  }
+  /// The primary detects slow disks and links. The control ticks of the other logs sample them meanwhile.
+  [[nodiscard]] bool is_untroubled_primary() const {
+    if (!replicator.is_primary() || options.node_load == nullptr) return false;
+    const PrimaryServices& services = *primary.find_services();
+    return !options.node_load->has_recent_symptom(now) && schedule.get_activity() == Activity::kSteady &&
+           services.sequencer.get_commit_wait() < options.failure_timeout &&
+           services.writers.get_intake_bytes() == 0;
   }
   [[nodiscard]] bool has_healthy_storage() const {
     const StorageState& state = log.get_storage();
     return !state.is_file_system_full && !state.damaged_range && !state.is_current_segment_damaged &&
            !state.replay_gap && retention.has_space_for(SpaceClass::kRelease, state.free_bytes);
   }
-  /// Returns true if only an event can give the control path work. The primary detects slow disks and links,
-  /// and the jobs of an archive have timers.
-  [[nodiscard]] bool is_only_following() const {
-    return !options.has_archive && is_current_follower() && peers.is_settled() && epoch_change.is_idle() &&
-           policy.is_idle() && repairer.is_idle();
+  /// Returns true if only an event can give the control path work. The jobs of an archive have timers.
+  [[nodiscard]] bool has_passive_control_path() const {
+    return !options.has_archive && is_replicating_normally() && peers.is_settled() &&
+           epoch_change.is_idle() && policy.is_idle() && repairer.is_idle();
   }
 
   void handle_control_tick() {
@@ -164,6 +187,7 @@ struct Replica::Components : ReplicaComponents {
 
   TickSchedule schedule{options, now};
   bool may_send_reports = false;
+  bool was_checkpoint_requested = false;
   TimePoint tick_time;  ///< Of the last tick.
 
   bool has_other_event = true;  ///< The group is not one of `begin_commit_events`.
@@ -262,9 +286,7 @@ void Replica::probe_disk() { components_->disk_queue.submit_command(ProbeDisk{})
 void Replica::handle_message(ConnectionId connection, Message&& message) {
   if (!holds_any_of<GrantReadCredit, LeaseRequest, WatchEngine>(message)) {
     components_->schedule.record_event();
-    components_->is_control_path_due |=
-        !holds_any_of<SubmitCommits, StreamBatches, StreamAck, LogProgress, OpenWriter, ReleaseWriter>(
-            message);
+    components_->is_control_path_due |= needs_control_path(message);
   }
   if (holds_any_of<StreamBatches, StreamAck, Heartbeat, LogProgress>(message))
     components_->peers.record_message(connection, message);

@@ -28,13 +28,13 @@ class Replica {
   /// `now` never decreases. A group may begin repeatedly, with the same `now`.
   void begin_events(TimePoint now);
   /// Begins a cheaper group. Call `begin_events` too before any event but `SubmitCommits`, `StreamBatches`,
-  /// `StreamAck`, `handle_durable_progress` and `handle_tick`.
+  /// `StreamAck`, `LogProgress`, `handle_durable_progress` and `handle_tick`.
   void begin_commit_events(TimePoint now);
   /// Forms one batch from the commits of the group, ships batches and sends confirmations.
   void finish_events();
-  /// Replaces `finish_events` for a group with only `handle_durable_progress` or a `StreamAck`, if that needs
-  /// at most a follower's acknowledgment. The tick delay and the deadline are then unchanged. Otherwise
-  /// returns false, and the group continues.
+  /// Replaces `finish_events` for a group with only `handle_durable_progress`, a `StreamAck` or a
+  /// `LogProgress`, if that needs at most a follower's acknowledgment. The tick delay and the deadline are
+  /// then unchanged. Otherwise returns false, and the group continues.
   bool try_finish_progress();
 
   /// Replaces `ReplicaOptions::unix_time_offset`. Call it before each tick, because the clock can step.

@@ -17,11 +17,16 @@ enum class Activity : uint8_t {
 /// Decides when a replica with `ReplicaOptions::sends_reports` needs a *control tick*, which runs its control
 /// path. The cost of a log thus follows its traffic. See journal/idle-logs.md.
 ///
-/// On a node with many replicas, a follower replaces most of them with a *progress tick*, which only renews
+/// On a node with many replicas, a replica replaces most of them with a *progress tick*, which only renews
 /// its synchronization and reports its positions. See journal/progress-ticks.md.
 class TickSchedule {
  public:
-  TickSchedule(const ReplicaOptions& options, const TimePoint& now) : options_(options), now_(now) {}
+  TickSchedule(const ReplicaOptions& options, const TimePoint& now) : options_(options), now_(now) {
+    count_changing_replica(1);
+  }
+  TickSchedule(const TickSchedule&) = delete;
+  TickSchedule& operator=(const TickSchedule&) = delete;
+  ~TickSchedule() { change_activity(Activity::kIdle); }
 
   /// A replica becomes idle only after a whole period without an event, so that delayed output has left.
   void record_event() {
@@ -30,7 +35,7 @@ class TickSchedule {
   }
   /// Makes the next tick a control tick.
   void record_change() {
-    activity_ = Activity::kChanging;
+    change_activity(Activity::kChanging);
     require_full_tick();
   }
   /// The next due tick is not a progress tick.
@@ -38,7 +43,7 @@ class TickSchedule {
   void record_control_tick(const LogPosition& end) {
     record_progress_tick(end);
     control_offset_ = end.offset;
-    const int64_t count = options_.node_load != nullptr ? options_.node_load->get_progress_tick_count() : 0;
+    const int64_t count = get_progress_tick_count();
     const Duration period = options_.get_report_interval();
     progress_deadline_ = count > 0 ? now_ + count * period + period / 2 : TimePoint{};
   }
@@ -47,8 +52,8 @@ class TickSchedule {
     tick_offset_ = end.offset;
   }
   void set_activity(Activity activity) {
-    activity_ = now_ < event_time_ + options_.get_report_interval() ? std::min(activity, Activity::kSteady)
-                                                                    : activity;
+    const bool has_recent_event = now_ < event_time_ + options_.get_report_interval();
+    change_activity(has_recent_event ? std::min(activity, Activity::kSteady) : activity);
   }
 
   [[nodiscard]] Activity get_activity() const { return activity_; }
@@ -69,10 +74,15 @@ class TickSchedule {
   /// Returns the time of the next control tick, or `TimePoint::max()`.
   [[nodiscard]] TimePoint get_control_time(const LogPosition& end) const {
     if (activity_ == Activity::kIdle) return TimePoint::max();
-    if (activity_ == Activity::kChanging || end.offset >= control_offset_ + kMaxBytesPerControlTick)
-      return control_time_ + options_.get_tick_interval();
-    // A random phase spreads the ticks of the replicas that one failure has woken together.
     const Duration period = options_.get_report_interval();
+    if (end.offset >= control_offset_ + kMaxBytesPerControlTick)
+      return control_time_ + options_.get_tick_interval();
+    if (activity_ == Activity::kChanging) {
+      const Duration interval =
+          options_.node_load != nullptr ? options_.node_load->get_min_tick_interval() : Duration{};
+      return control_time_ + std::max(options_.get_tick_interval(), std::min(interval, period));
+    }
+    // A random phase spreads the ticks of the replicas that one failure has woken together.
     Duration phase(options_.random_seed % static_cast<uint64_t>(period.count()));
     if (options_.node_load != nullptr) phase = options_.node_load->align_phase(phase, period);
     return control_time_ + period - (control_time_.time_since_epoch() + phase) % period;
@@ -81,6 +91,21 @@ class TickSchedule {
  private:
   /// Checkpoint requests and uploads must keep up with a log that fills quickly.
   static constexpr uint64_t kMaxBytesPerControlTick = kMiB;
+  static constexpr int64_t kMaxProgressTickCount = 7;
+
+  /// Returns for how many report intervals after a control tick the replica may run only progress ticks.
+  [[nodiscard]] int64_t get_progress_tick_count() const {
+    if (options_.node_load == nullptr) return 0;
+    return std::min(options_.node_load->get_replica_count() / options_.replicas_per_progress_tick,
+                    kMaxProgressTickCount);
+  }
+  void change_activity(Activity activity) {
+    if (std::exchange(activity_, activity) == Activity::kChanging) count_changing_replica(-1);
+    if (activity == Activity::kChanging) count_changing_replica(1);
+  }
+  void count_changing_replica(int64_t difference) {
+    if (options_.node_load != nullptr) options_.node_load->add_changing_count(difference);
+  }
 
   const ReplicaOptions& options_;
   const TimePoint& now_;

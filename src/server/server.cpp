@@ -1,5 +1,6 @@
 #include "server/server.h"
 
+#include "base/buffer_arena.h"
 #include "platform/disk_model.h"
 #include "platform/heap/heap.h"
 #include "platform/posix_file_system.h"
@@ -236,6 +237,8 @@ Result<void> run_node(const ClusterConfig& config, const NodeConfig& node,
   // faster, which precedes closing the sockets of a crashed process. See journal/failover-gap.md.
   prefault_heap((config.node_budget == 0 || config.node_budget >= 2 * kGiB ? 3 : 1) *
                 get_cache_bytes(config));
+  // The cache, and the batches that are only in the volume's journal.
+  set_max_arena_bytes(2 * get_cache_bytes(config));
   Logger logger(node.name);
   RWAL_ASSIGN_OR_RETURN(CertificateMonitor certificates, CertificateMonitor::open(config, node));
   RWAL_ASSIGN_OR_RETURN(const uint64_t max_connections, reserve_client_descriptors(config, node, logger));

@@ -29,10 +29,17 @@ class NodeLoad {
     return phase - phase % std::max(period * kReplicasPerPhase / replica_count_, Duration(1));
   }
 
-  /// Returns for how many report intervals after a control tick a follower may run only progress ticks.
-  [[nodiscard]] int64_t get_progress_tick_count() const {
-    return std::min(replica_count_ / kReplicasPerProgressTick, kMaxProgressTickCount);
-  }
+  [[nodiscard]] int64_t get_replica_count() const { return replica_count_; }
+
+  /// `difference` is 1 when a replica starts to need frequent ticks, and -1 when it stops.
+  void add_changing_count(int64_t difference) { changing_count_ += difference; }
+  /// Returns the shortest interval of those ticks. An overload makes all replicas change, and their ticks
+  /// must not sustain it.
+  [[nodiscard]] Duration get_min_tick_interval() const { return changing_count_ * kMinIntervalPerTick; }
+
+  /// The policy of one replica has found a symptom, which probably concerns other logs on the same nodes.
+  void record_symptom(TimePoint now) { symptom_end_time_ = now + kSymptomDuration; }
+  [[nodiscard]] bool has_recent_symptom(TimePoint now) const { return now < symptom_end_time_; }
 
   [[nodiscard]] int64_t get_active_count() const { return previous_count_; }
 
@@ -47,15 +54,17 @@ class NodeLoad {
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
   static constexpr int64_t kMinReplicaCount = 32;
   static constexpr int64_t kReplicasPerPhase = 8;
-  static constexpr int64_t kReplicasPerProgressTick = 512;
-  static constexpr int64_t kMaxProgressTickCount = 7;
-  static constexpr Duration kIntervalPerReplica = std::chrono::microseconds(160);
-  static constexpr Duration kMaxInterval = std::chrono::milliseconds(30);
+  static constexpr Duration kMinIntervalPerTick = std::chrono::microseconds(200);
+  static constexpr Duration kSymptomDuration = std::chrono::seconds(2);
+  static constexpr Duration kIntervalPerReplica = std::chrono::microseconds(130);
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(150);
 
   TimePoint period_end_;
   int64_t count_ = 0;
   int64_t previous_count_ = 0;
   int64_t replica_count_ = 0;
+  int64_t changing_count_ = 0;
+  TimePoint symptom_end_time_;
 };
 
 }  // namespace rwal

@@ -36,7 +36,7 @@ struct ReplicaOptions {
   uint64_t max_cache_bytes = 96 * kMiB;   ///< Recent batches that are served from memory.
   /// What the replicas of a node share, in addition to the limits above. `Node` sets it. May be null.
   MemoryBudget* memory_budget = nullptr;
-  const NodeLoad* node_load = nullptr;      ///< `Node` sets it for catalog logs.
+  NodeLoad* node_load = nullptr;            ///< `Node` sets it for catalog logs.
   const LeaseLinks* lease_links = nullptr;  ///< Likewise.
   /// Prewrites only the segments that commits may soon need, because the disk is mainly for other logs.
   bool prewrites_on_demand = false;
@@ -66,6 +66,8 @@ struct ReplicaOptions {
   bool allows_start_without_archive = false;
   /// The certificate names that may open a writer name, by writer name.
   std::map<std::string, std::vector<std::string>> writer_certificates{};
+  /// Each this many replicas of the node allow one more progress tick between two control ticks.
+  int64_t replicas_per_progress_tick = 32;
 
   [[nodiscard]] Member get_self() const { return {node, random_seed | 1U}; }
   [[nodiscard]] std::string get_address() const {

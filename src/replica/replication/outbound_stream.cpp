@@ -185,7 +185,7 @@ bool OutboundStream::is_feed_early() const {
 
 Duration OutboundStream::get_feed_interval() const {
   return options_.node_load != nullptr
-             ? std::min(options_.node_load->get_feed_interval(), options_.get_tick_interval())
+             ? std::min(options_.node_load->get_feed_interval(), 3 * options_.get_tick_interval())
              : Duration{};
 }
 

@@ -77,6 +77,10 @@ class Sequencer {
   [[nodiscard]] Duration estimate_commit_time() const {
     return window_.estimate_drain_time(log_.get_uncommitted_bytes() + builder_.size());
   }
+  /// Returns for how long the oldest uncommitted batch has been in the log.
+  [[nodiscard]] Duration get_commit_wait() const {
+    return uncommitted_.empty() ? Duration{} : now_ - uncommitted_.front().append_time;
+  }
   void set_pair_latency(Duration latency) { window_.set_pair_latency(latency); }
   /// `is_draining_backlog` means that the queued commits are those of a recent epoch change.
   void set_recent_load(double bytes_per_second, bool is_draining_backlog) {

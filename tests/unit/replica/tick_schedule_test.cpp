@@ -2,16 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+#include <ranges>
+
 namespace rwal {
 namespace {
 
 class TickScheduleTest : public testing::Test {
  protected:
-  TickScheduleTest() {
-    options.sends_reports = true;
-    options.node_load = &load;
-  }
-
   void run_control_tick(int64_t replica_count) {
     load.set_replica_count(replica_count);
     schedule.record_control_tick(end);
@@ -28,14 +26,14 @@ class TickScheduleTest : public testing::Test {
   }
 
   NodeLoad load;
-  ReplicaOptions options;
+  ReplicaOptions options{.node_load = &load, .sends_reports = true};
   TimePoint now{std::chrono::seconds(100)};
   LogPosition end;
   TickSchedule schedule{options, now};
 };
 
 TEST_F(TickScheduleTest, ProgressTickCountGrowsWithReplicaCount) {
-  for (const auto& [replica_count, expected_count] : {std::pair(250, 0), {512, 1}, {2500, 4}, {100000, 7}}) {
+  for (const auto& [replica_count, expected_count] : {std::pair(31, 0), {32, 1}, {130, 4}, {100000, 7}}) {
     run_control_tick(replica_count);
     int count = 0;
     while (count < 100 && try_progress_tick(100)) ++count;
@@ -67,6 +65,22 @@ TEST_F(TickScheduleTest, ChangeRequiresControlTick) {
   run_control_tick(2500);
   schedule.record_change();
   EXPECT_FALSE(try_progress_tick(100));
+}
+
+TEST_F(TickScheduleTest, ChangingReplicasShareABoundedRateOfTicks) {
+  run_control_tick(2500);
+  schedule.record_change();
+  EXPECT_EQ(schedule.get_control_time(end), now + options.get_tick_interval());
+  {
+    std::list<TickSchedule> others;
+    for (int count = 1; count < 1000; ++count) others.emplace_back(options, now);
+    EXPECT_EQ(schedule.get_control_time(end), now + std::chrono::milliseconds(200));
+    for (int count = 0; count < 5000; ++count) others.emplace_back(options, now);
+    EXPECT_EQ(schedule.get_control_time(end), now + options.get_report_interval());
+    for (TickSchedule& other : others | std::views::drop(499)) other.set_activity(Activity::kSteady);
+    EXPECT_EQ(schedule.get_control_time(end), now + std::chrono::milliseconds(100));
+  }
+  EXPECT_EQ(schedule.get_control_time(end), now + options.get_tick_interval());
 }
 
 }  // namespace
