@@ -6,15 +6,29 @@ namespace rwal {
 namespace {
 
 constexpr Duration kTrafficLifetime = std::chrono::seconds(1);
+/// The epoch changes of a failed node and their backlog delay the survivors for up to this long.
+constexpr Duration kFailoverDuration = std::chrono::seconds(1);
 /// Of `failure_timeout`. The rest is for the epoch change, so that a commit waits for less than the whole.
-constexpr int kIdleTimeoutPercent = 72;
+constexpr int kLateTimeoutPercent = 72;
+/// The delays of a single link are less predictable than those of a node.
+constexpr double kMarginWithoutWitness = 1.5;
 
 }  // namespace
 
 void FailureDetector::update_timeouts() {
   timeout_.update_timeout();
-  health_.suspicion_timeout = timeout_.get_timeout();
+  extension_.update_timeout();
+  health_.suspicion_timeout = get_timeout();
+  health_.disk.set_extended_timeout(extension_.get_timeout());
   health_.disk.get_stall_timeout().update_timeout();
+  std::vector<Duration> delays{health_.network.scheduling_delay};
+  for (const auto& [node, peer] : health_.peers) {
+    if (peer.is_connected() && peer.heartbeat.network)
+      delays.push_back(peer.heartbeat.network->scheduling_delay);
+  }
+  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
+  std::ranges::nth_element(delays, median);
+  health_.disk.set_common_delay(health_.common_delay = *median);
 }
 
 void FailureDetector::record_timer_delay(Duration delay) {
@@ -22,7 +36,9 @@ void FailureDetector::record_timer_delay(Duration delay) {
   timeout_.record_delay(delay);
   health_.disk.get_stall_timeout().record_delay(delay);
   // The messages and completions of that time may still wait to be read.
-  if (delay >= timeout_.get_min_timeout() / 2) restart_time_ = now_;
+  if (delay < timeout_.get_min_timeout() / 2) return;
+  restart_time_ = now_;
+  health_.disk.record_pause(delay);
 }
 
 void FailureDetector::evaluate() {
@@ -50,7 +66,7 @@ void FailureDetector::clear_suspicions() {
 }
 
 void FailureDetector::evaluate_peers() {
-  const Duration timeout = timeout_.get_timeout();
+  const Duration timeout = get_timeout();
   size_t session_count = 0;
   size_t unheard_count = 0;
   silent_nodes_.clear();
@@ -69,11 +85,12 @@ void FailureDetector::evaluate_peers() {
   is_isolated_ = 2 * unheard_count > session_count;
   for (const std::string& node : silent_nodes_) {
     PeerNode& peer = health_.peers.at(node);
-    const TimePoint start_time = std::max(peer.get_contact_time() + peer.heartbeat.interval, restart_time_);
-    if (peer.is_suspected || !check_deadline(start_time + select_timeout(node))) continue;
+    const TimePoint due_time = peer.get_contact_time() + peer.heartbeat.interval;
+    const Duration max_silence = select_timeout(node, peer.get_contact_time());
+    if (peer.is_suspected || !check_deadline(std::max(due_time, restart_time_) + max_silence)) continue;
     observer_.log(Severity::kWarning,
                   "node={} is suspected: silence={:.3f}s exceeds suspicion_timeout={:.3f}s", node,
-                  to_seconds(now_ - peer.get_contact_time()), to_seconds(select_timeout(node)));
+                  to_seconds(now_ - peer.get_contact_time()), to_seconds(max_silence));
     peer.is_suspected = true;
     suspicion_times_[node] = now_;
   }
@@ -89,7 +106,7 @@ void FailureDetector::evaluate_disk() {
   if (!is_flush_late_ || !have_peers_flushed_since(*due_time + min_timeout / 4)) return;
   if (std::exchange(witnessed_due_time_, *due_time) != *due_time) witness_time_ = now_;
   // Disks that have stalled together do not resume at exactly the same time.
-  const Duration timeout = disk.get_stall_timeout().get_timeout();
+  const Duration timeout = std::max(disk.get_stall_timeout().get_timeout(), get_timeout_floor(*due_time));
   if (!check_deadline(std::max(std::max(*due_time, restart_time_) + timeout, witness_time_ + timeout / 2)))
     return;
   observer_.log(Severity::kWarning,
@@ -98,7 +115,7 @@ void FailureDetector::evaluate_disk() {
   disk.declare_stall();
 }
 
-Duration FailureDetector::select_timeout(const std::string& node) const {
+Duration FailureDetector::select_timeout(const std::string& node, TimePoint start_time) const {
   // This node's own timeout is long after its start or its pause, and every failover needs two survivors.
   if (is_suspected_by_peers(node)) return timeout_.get_min_timeout();
   const bool has_witness = std::ranges::any_of(health_.peers, [&](const auto& entry) {
@@ -106,10 +123,18 @@ Duration FailureDetector::select_timeout(const std::string& node) const {
     return peer.session_id != 0 && std::ranges::count(silent_nodes_, name) == 0 &&
            std::ranges::count(peer.heartbeat.silent_nodes, node) > 0;
   });
-  // The suspect may have received a commit that no other node knows of.
-  const Duration idle_timeout =
-      has_traffic() ? Duration{} : options_.failure_timeout * kIdleTimeoutPercent / 100;
-  return std::max(timeout_.get_timeout(), idle_timeout) * (has_witness ? 2 : 3) / 2;
+  const double margin = has_witness ? 1 : kMarginWithoutWitness;
+  return std::max(timeout_.get_timeout(margin),
+                  std::chrono::duration_cast<Duration>(margin * get_timeout_floor(start_time)));
+}
+
+Duration FailureDetector::get_timeout_floor(TimePoint start_time) const {
+  const bool follows_failover =
+      failover_time_ && start_time >= *failover_time_ && start_time < *failover_time_ + kFailoverDuration;
+  // Even without traffic, the suspect may have received a commit that no other node knows of.
+  const bool is_early = has_traffic() && !follows_failover;
+  return std::max(extension_.get_timeout(),
+                  is_early ? Duration{} : options_.failure_timeout * kLateTimeoutPercent / 100);
 }
 
 bool FailureDetector::is_suspected_by_peers(const std::string& node) const {

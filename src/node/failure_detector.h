@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/timeout_extension.h"
 #include "replica/failover/node_health.h"
 
 namespace rwal {
@@ -14,6 +15,12 @@ class FailureDetector {
 
   /// Call at each tick.
   void update_timeouts();
+  /// See `TimeoutExtension::record_silence`.
+  void record_silence(const std::string& node, Duration duration) {
+    extension_.record_silence(node, duration);
+  }
+  /// Another node has failed, so the epoch changes will occupy the survivors.
+  void record_failover() { failover_time_ = now_; }
   /// A heartbeat has arrived `delay` after the interval that its predecessor announced.
   void record_heartbeat_delay(Duration delay) { timeout_.record_delay(delay); }
   /// A timer of this node has run `delay` after its time. Call it before `evaluate`.
@@ -28,7 +35,13 @@ class FailureDetector {
   /// The next time at which the result of `evaluate` can change without an event.
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   /// The silence after which a node with a second witness is suspected, beyond its heartbeat interval.
-  [[nodiscard]] Duration get_timeout() const { return timeout_.get_timeout(); }
+  [[nodiscard]] Duration get_timeout() const {
+    return std::max(timeout_.get_timeout(), extension_.get_timeout());
+  }
+  /// The silence that ends a session.
+  [[nodiscard]] Duration get_session_timeout() const {
+    return std::max(options_.failure_timeout, extension_.get_timeout());
+  }
   [[nodiscard]] Duration get_min_timeout() const { return timeout_.get_min_timeout(); }
   /// See `NodeHeartbeat`.
   [[nodiscard]] const std::vector<std::string>& get_silent_nodes() const { return silent_nodes_; }
@@ -40,8 +53,11 @@ class FailureDetector {
   void clear_suspicions();
   void evaluate_peers();
   void evaluate_disk();
-  /// Returns the silence after which `node` is suspected. It is longer without a second witness.
-  [[nodiscard]] Duration select_timeout(const std::string& node) const;
+  /// Returns the silence from `start_time` after which `node` is suspected.
+  [[nodiscard]] Duration select_timeout(const std::string& node, TimePoint start_time) const;
+  /// Returns the lower limit of the timeout for a silence or a flush that began at `start_time`. It is zero
+  /// unless an early failover would probably be needless.
+  [[nodiscard]] Duration get_timeout_floor(TimePoint start_time) const;
   /// Returns true if at least half of the other connected peers suspect `node`.
   [[nodiscard]] bool is_suspected_by_peers(const std::string& node) const;
   /// Returns true if at least half of the connected peers have completed a flush since `time`.
@@ -55,6 +71,8 @@ class FailureDetector {
   NodeHealth& health_;
   /// The minimum tolerates a first pause of 30 ms, which no earlier delay has predicted.
   SuspicionTimeout timeout_{now_, options_.failure_timeout / 7, options_.failure_timeout};
+  TimeoutExtension extension_{now_, options_.failure_timeout};
+  std::optional<TimePoint> failover_time_;
   /// The end of the last pause of this node, or of most other nodes. Every wait starts again from it.
   TimePoint restart_time_;
   TimePoint deadline_ = TimePoint::max();

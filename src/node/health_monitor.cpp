@@ -86,10 +86,16 @@ void HealthMonitor::handle_heartbeat(ConnectionId connection, const PeerHello& h
     open_connection(node, link);
     heartbeat_time_ = now_;
   }
-  link.expiry_time = now_ + options_.failure_timeout;
   link.transit = now_.time_since_epoch() - heartbeat.send_time;
+  // The offset between the two clocks cancels out in the sum.
+  if (heartbeat.transit)
+    link.min_round_trip =
+        std::min(link.min_round_trip.value_or(Duration::max()), link.transit + *heartbeat.transit);
   const bool is_new_process =
       std::exchange(peer.incarnation, hello.node_incarnation) != hello.node_incarnation;
+  const Duration own_pause = get_pause_total() - std::exchange(link.pause_total, get_pause_total());
+  if (!is_new_process) record_silence(node, now_ - peer.heartbeat_time - peer.heartbeat.interval - own_pause);
+  link.expiry_time = now_ + detector_.get_session_timeout();
   peer.monotonic_offset = estimate_monotonic_offset(
       is_new_process ? std::nullopt : std::optional(peer.monotonic_offset), link.transit, heartbeat.transit);
   if (!heartbeat.network) heartbeat.network = std::move(peer.heartbeat.network);
@@ -109,6 +115,11 @@ void HealthMonitor::handle_heartbeat(ConnectionId connection, const PeerHello& h
   }
   is_probe_requested_ |= peer.heartbeat.is_flush_late;
   has_event_ = true;
+}
+
+void HealthMonitor::record_silence(const std::string& node, Duration duration) {
+  // With one log, a needless failover costs only one epoch change.
+  if (has_started_reports_) detector_.record_silence(node, duration);
 }
 
 void HealthMonitor::handle_disconnect(ConnectionId connection) {
@@ -148,11 +159,13 @@ void HealthMonitor::advance() {
   if (now_ < deadline_ && now_ < tick_time_ && !has_event_ && !detector_.has_suspect() &&
       !disk_condition_.is_stalled && (had_traffic_ || !detector_.has_traffic()))
     return;
-  const Duration delay = tick_count_ > 0 ? std::max(Duration{}, now_ - deadline_) : Duration{};
+  const Duration delay = get_timer_delay();
+  pause_total_ += delay;
   detector_.record_timer_delay(delay);
+  record_silence(options_.node, delay);
   // While this node itself was paused, its peers were not silent.
   for (auto& [node, link] : links_)
-    link.expiry_time = std::min(link.expiry_time + delay, now_ + options_.failure_timeout);
+    link.expiry_time = std::min(link.expiry_time + delay, now_ + detector_.get_session_timeout());
   const bool is_tick = now_ >= tick_time_;
   if (is_tick) handle_tick(delay);
   const TimePoint expiry_time = expire_silent_links();
@@ -245,12 +258,12 @@ void HealthMonitor::update_peer_list() {
 void HealthMonitor::measure_links(size_t interval_count) {
   // Many epoch changes also overload a node that has no commits.
   if (is_network_due_ || tick_count_ % kTicksPerNetworkReport == 1) {
-    const bool is_overloaded = overload_.record_busy_time(now_, context_.environment.take_busy_time());
+    const bool is_overloaded = overload_.record_busy_time(now_, context_.environment.take_busy_time()) ||
+                               detector_.get_session_timeout() > options_.failure_timeout;
     is_network_due_ |= std::exchange(health_.network.is_overloaded, is_overloaded) != is_overloaded;
   }
-  if (is_network_due_) health_.network.scheduling_delay = ticks_.get_scheduling_delay();
   for (auto& [node, peer] : health_.peers) {
-    const Link& link = links_.at(node);
+    Link& link = links_.at(node);
     std::map<ConnectionId, SegmentCounts> totals;
     for (const ConnectionId connection : {link.outbound, peer.stream_connection}) {
       // Each count takes a system call, and the loss of an idle link affects no commit.
@@ -260,8 +273,18 @@ void HealthMonitor::measure_links(size_t interval_count) {
         counts == totals.end() || counts->second.sent_count == 0)
       peer.stream_connection = 0;
     peer.link.advance(interval_count, std::move(totals));
-    if (link.inbound != 0) peer.link.record_transits(link.transit, peer.heartbeat.transit);
-    if (is_network_due_) health_.network.links[node] = peer.link.compute_health();
+    if (const auto round_trip = std::exchange(link.min_round_trip, std::nullopt))
+      peer.link.record_round_trip(*round_trip);
+  }
+  if (!is_network_due_) return;
+  NetworkHealth& network = health_.network;
+  network.scheduling_delay = ticks_.get_scheduling_delay();
+  network.min_round_trip = {};
+  for (const auto& [node, peer] : health_.peers) {
+    const Duration round_trip = (network.links[node] = peer.link.compute_health()).round_trip;
+    if (round_trip > Duration{} &&
+        (network.min_round_trip == Duration{} || round_trip < network.min_round_trip))
+      network.min_round_trip = round_trip;
   }
 }
 
@@ -298,8 +321,8 @@ TimePoint HealthMonitor::expire_silent_links() {
       next_time = std::min(next_time, link.expiry_time);
       continue;
     }
-    context_.environment.observer.log(Severity::kWarning, "node={} is lost after failure_timeout={}s", node,
-                                      to_seconds(options_.failure_timeout));
+    context_.environment.observer.log(Severity::kWarning, "node={} is lost after failure_timeout={:.3g}s",
+                                      node, to_seconds(detector_.get_session_timeout()));
     close_inbound(node, link);
   }
   return next_time;
@@ -349,6 +372,7 @@ void HealthMonitor::wake_affected_replicas() {
     if (peer.is_suspected || peer.heartbeat.disk.is_stalled) peer.fault_time = now_;
     const Condition condition{peer.session_id, peer.is_suspected, DiskCondition(peer.heartbeat.disk)};
     const Condition previous = std::exchange(link.condition, condition);
+    if (previous.can_commit() && !condition.can_commit()) detector_.record_failover();
     // A replica whose commits wait for the returning node has frequent ticks anyway.
     if (previous != condition) wake_replicas(node, /*is_urgent=*/previous.session_id != 0);
   }

@@ -47,6 +47,7 @@ class HealthMonitor final : public NodeService {
     bool is_suspected = false;
     DiskCondition disk;
 
+    [[nodiscard]] bool can_commit() const { return session_id != 0 && !is_suspected && !disk.is_stalled; }
     friend bool operator==(const Condition&, const Condition&) = default;
   };
 
@@ -54,9 +55,11 @@ class HealthMonitor final : public NodeService {
   struct Link {
     std::string address;
     ConnectionId outbound = 0;
-    ConnectionId inbound = 0;  ///< Zero while no heartbeats arrive.
-    TimePoint expiry_time;     ///< Of `inbound`, unless another heartbeat arrives.
-    Duration transit{};        ///< Of the last heartbeat.
+    ConnectionId inbound = 0;                ///< Zero while no heartbeats arrive.
+    TimePoint expiry_time;                   ///< Of `inbound`, unless another heartbeat arrives.
+    Duration transit{};                      ///< Of the last heartbeat.
+    std::optional<Duration> min_round_trip;  ///< Of the heartbeats since the last tick.
+    Duration pause_total{};                  ///< `get_pause_total` at the last heartbeat.
     ReconnectBackoff backoff;
     HeartbeatPadding padding;
     Condition condition;  ///< When the replicas were last woken.
@@ -65,6 +68,12 @@ class HealthMonitor final : public NodeService {
   Result<void> route_message(ConnectionId connection, Message message);
   [[nodiscard]] Result<void> check_hello(const PeerHello& hello) const;
   void handle_heartbeat(ConnectionId connection, const PeerHello& hello, NodeHeartbeat heartbeat);
+  /// Returns by how much the timers of this node have been late since its start.
+  [[nodiscard]] Duration get_pause_total() const { return pause_total_ + get_timer_delay(); }
+  [[nodiscard]] Duration get_timer_delay() const {
+    return tick_count_ > 0 ? std::max(Duration{}, now_ - deadline_) : Duration{};
+  }
+  void record_silence(const std::string& node, Duration duration);
   void handle_tick(Duration pause);
   [[nodiscard]] AddressMap list_peer_addresses() const;
   void update_peer_list();
@@ -106,6 +115,7 @@ class HealthMonitor final : public NodeService {
   TimePoint tick_time_;          ///< Of the next tick.
   TimePoint heartbeat_time_;     ///< Of the next heartbeat.
   TimePoint deadline_;
+  Duration pause_total_{};  ///< Until the last evaluation.
   NodeHeartbeat sent_heartbeat_;
   OverloadDetector overload_;
   bool has_event_ = false;           ///< Since the last evaluation.

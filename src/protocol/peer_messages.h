@@ -71,6 +71,7 @@ struct NetworkHealth {
   Duration scheduling_delay{};              ///< The longest recent delay of a tick.
   std::map<std::string, LinkHealth> links;  ///< For each peer whose address is known.
   bool is_overloaded = false;  ///< A thread of the commit path has recently been over two thirds busy.
+  Duration min_round_trip{};   ///< Of all links of the node. Zero if it is unknown.
 };
 
 /// Periodic, from each node to each other node, for all logs.

@@ -39,6 +39,9 @@ class ClusterView {
   [[nodiscard]] std::optional<TimePoint> find_congestion_time() const {
     return node_health_ != nullptr ? node_health_->congestion_time : std::nullopt;
   }
+  [[nodiscard]] Duration get_common_delay() const {
+    return node_health_ != nullptr ? node_health_->common_delay : Duration{};
+  }
   void record_congestion(TimePoint now) const { node_health_->congestion_time = now; }
 
   /// Returns false for a node that is stopped, removed or shutting down.

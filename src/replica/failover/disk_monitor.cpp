@@ -15,6 +15,8 @@ constexpr Duration kMaxDiskProbeInterval = std::chrono::seconds(1);
 /// 250 MB/s. The delays of a slower disk lengthen its stall timeout.
 constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(4);
 
+/// What delays the handlers of most nodes also delays their flush threads. The ticks see only a part of it.
+constexpr int kCommonDelayMultiple = 3;
 constexpr size_t kRecurringStallCount = 3;
 constexpr Duration kRecurringStallWindow = std::chrono::milliseconds(3500);
 constexpr Duration kRecurringStallLifetime = std::chrono::seconds(10);
@@ -38,22 +40,28 @@ void DiskMonitor::record_submission(FlushGroup group, uint64_t byte_count, bool 
 void DiskMonitor::record_flush_duration(FlushGroup group, Duration duration) {
   // Each replica with commands in a flush reports it.
   if (now_ == get_flush(group).completion_time) return;
-  const Duration sample = std::min(duration, kMaxLatencySample);
-  // A short flush of the other group can end just before a long one.
-  const double weight =
-      -std::expm1(-to_seconds(std::max(now_ - completion_time_, duration)) / to_seconds(kAveragingTime));
-  update_moving_average(flush_latency_, sample, weight);
   // A pause of the whole process also lengthens its flush.
   const Duration pause = std::max(now_ - std::min(now_, timer_deadline_),
                                   last_pause_.end_time > now_ - duration ? last_pause_.duration : Duration{});
+  Duration sample = duration;
+  if (pause >= options_.failure_timeout / 10)
+    sample = std::max(duration - pause, std::min(duration, flush_latency_));
+  // A short flush of the other group can end just before a long one.
+  const double weight =
+      -std::expm1(-to_seconds(std::max(now_ - completion_time_, duration)) / to_seconds(kAveragingTime));
+  update_moving_average(flush_latency_, std::min(sample, kMaxLatencySample), weight);
   if (const Duration delay = duration - pause - get_flush(group).get_transfer_time();
-      delay >= options_.failure_timeout / 10)
+      delay >= std::max(options_.failure_timeout / 10, kCommonDelayMultiple * common_delay_))
     record_stall(delay);
 }
 
 void DiskMonitor::restart_timer(TimePoint deadline) {
   const Duration delay = now_ - std::min(now_, std::exchange(timer_deadline_, deadline));
   if (delay >= options_.failure_timeout / 50) last_pause_ = {now_, delay};
+}
+
+void DiskMonitor::record_pause(Duration duration) {
+  for (Flush& flush : flushes_) flush.start_time = std::min(now_, flush.start_time + duration);
 }
 
 void DiskMonitor::record_stall(Duration duration) {
@@ -111,15 +119,15 @@ DiskHealth DiskMonitor::get_health() const {
 
 bool DiskMonitor::is_stalled() const {
   return std::ranges::any_of(flushes_, [&](const Flush& flush) {
-    return flush.is_stall_declared ||
-           (flush.pending_count > 0 && now_ - flush.start_time >= options_.failure_timeout);
+    return flush.is_stall_declared || (flush.pending_count > 0 && now_ - flush.start_time >= max_flush_time_);
   });
 }
 
 bool DiskMonitor::is_responsive() const {
   // The gap to `failure_timeout` keeps disks that stall or recover together from replacing each other.
   const Duration timeout = options_.failure_timeout;
-  return now_ - completion_time_ < timeout * 3 / 5 && flush_latency_ < timeout / 4 && !is_stalled();
+  return now_ - completion_time_ < timeout * 3 / 5 && flush_latency_ < timeout / 4 &&
+         now_ - find_flush_due_time().value_or(now_) < timeout / 4 && !is_stalled();
 }
 
 bool DiskMonitor::is_idle_for(Duration interval) const {
@@ -142,8 +150,7 @@ std::optional<TimePoint> DiskMonitor::find_flush_due_time() const {
 TimePoint DiskMonitor::get_stall_deadline() const {
   TimePoint deadline = TimePoint::max();
   for (const Flush& flush : flushes_) {
-    if (const TimePoint time = flush.start_time + options_.failure_timeout;
-        flush.pending_count > 0 && now_ < time)
+    if (const TimePoint time = flush.start_time + max_flush_time_; flush.pending_count > 0 && now_ < time)
       deadline = std::min(deadline, time);
   }
   return deadline;

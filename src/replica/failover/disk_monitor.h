@@ -26,6 +26,14 @@ class DiskMonitor {
   void discard_commands(FlushGroup group, uint64_t command_count, uint64_t byte_count);
   /// The node runs again by `deadline`, unless its process is paused.
   void restart_timer(TimePoint deadline);
+  /// The process has just been paused for `duration`, which does not count as time of the pending flushes.
+  void record_pause(Duration duration);
+  /// See `TimeoutExtension`.
+  void set_extended_timeout(Duration timeout) {
+    max_flush_time_ = std::max(options_.failure_timeout, timeout);
+  }
+  /// See `NodeHealth::common_delay`.
+  void set_common_delay(Duration delay) { common_delay_ = delay; }
   /// The oldest pending flush counts as stalled from now until it completes.
   void declare_stall();
 
@@ -38,7 +46,7 @@ class DiskMonitor {
   [[nodiscard]] Duration get_probe_interval() const;
   /// Returns when the oldest pending flush could have ended for its size, or nothing if none is pending.
   [[nodiscard]] std::optional<TimePoint> find_flush_due_time() const;
-  /// Returns the future time at which a pending flush reaches `failure_timeout`, or `TimePoint::max()`.
+  /// Returns the future time at which a pending flush counts as stalled, or `TimePoint::max()`.
   [[nodiscard]] TimePoint get_stall_deadline() const;
   [[nodiscard]] TimePoint get_completion_time() const { return completion_time_; }
   /// Returns when a replica last submitted a batch with commits.
@@ -74,6 +82,8 @@ class DiskMonitor {
   const TimePoint& now_;
   std::array<Flush, 2> flushes_;
   TimePoint completion_time_;
+  Duration common_delay_{};
+  Duration max_flush_time_ = options_.failure_timeout;
   std::optional<TimePoint> commit_time_;
   uint64_t batch_count_ = 0;
   /// An average weighted by time, so that a single stall is forgotten within a second.

@@ -45,6 +45,9 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
     for (Symptom& symptom : symptoms) {
       if (is_symptom_doubtful(symptom.kind, *members, link_load))
         symptom.extra_delay += kDoubtfulSymptomDelay;
+      if (symptom.kind == SymptomKind::kSlowDisk || symptom.kind == SymptomKind::kSlowLink)
+        symptom.extra_delay +=
+            std::clamp(50 * view.get_common_delay() - kSlowMemberDelay, Duration{}, 5 * kSlowMemberDelay);
     }
     record_trial(*members, symptoms);
   }

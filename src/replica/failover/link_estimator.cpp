@@ -16,11 +16,6 @@ void LinkEstimator::advance(size_t interval_count, std::map<ConnectionId, Segmen
   losses_.record_totals(interval_count, std::move(totals));
 }
 
-void LinkEstimator::record_transits(Duration inbound_transit, std::optional<Duration> outbound_transit) {
-  // The offset between the two clocks cancels out in the sum.
-  if (outbound_transit) round_trips_.record_sample(*outbound_transit + inbound_transit);
-}
-
 LinkHealth LinkEstimator::compute_health() const {
   return {.round_trip = round_trips_.get_minimum(kSustainedDuration),
           .stream_delay = stream_delays_.get_sustained(kSustainedDuration),

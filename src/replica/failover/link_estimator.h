@@ -9,8 +9,8 @@ class LinkEstimator {
  public:
   /// Starts `interval_count` new intervals of `LatencyWindow`. `totals` are those of the link's connections.
   void advance(size_t interval_count, std::map<ConnectionId, SegmentCounts> totals);
-  /// Takes the `LinkHealth::heartbeat_transit` of each direction.
-  void record_transits(Duration inbound_transit, std::optional<Duration> outbound_transit);
+  /// Takes the sum of the `LinkHealth::heartbeat_transit` of both directions.
+  void record_round_trip(Duration round_trip) { round_trips_.record_sample(round_trip); }
   /// `delay` is the round trip of a batch, without its time on the follower.
   void record_stream_delay(Duration delay) { stream_delays_.record_sample(delay, /*duration=*/delay); }
 

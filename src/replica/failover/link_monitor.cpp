@@ -11,6 +11,7 @@ void LinkMonitor::handle_tick(const LogPosition& committed_end) {
   health_.scheduling_delay =
       options_.sends_reports ? node_health_.network.scheduling_delay : ticks_.get_scheduling_delay();
   health_.is_overloaded = node_health_.network.is_overloaded;
+  health_.min_round_trip = node_health_.network.min_round_trip;
   const auto is_removed = [&](const auto& entry) { return !peers_.get_peers().contains(entry.first); };
   std::erase_if(links_, is_removed);
   std::erase_if(estimators_, is_removed);
@@ -56,7 +57,9 @@ LinkHealth LinkMonitor::measure_link(const Peer& peer, size_t interval_count) {
   LinkEstimator& estimator = estimators_[peer.member.node];
   estimator.advance(interval_count, read_segment_counts(peer));
   if (peer.heartbeat_connection == 0) return estimator.compute_health();
-  estimator.record_transits(peer.heartbeat_transit, peer.get_link(options_.node).heartbeat_transit);
+  // The offset between the two clocks cancels out in the sum.
+  if (const std::optional<Duration> transit = peer.get_link(options_.node).heartbeat_transit)
+    estimator.record_round_trip(peer.heartbeat_transit + *transit);
   LinkHealth health = estimator.compute_health();
   health.heartbeat_transit = peer.heartbeat_transit;
   return health;

@@ -62,6 +62,8 @@ struct NodeHealth {
   uint64_t message_count = 0;
   uint64_t incarnation = 0;      ///< Of this process. Zero without a `HealthMonitor`.
   Duration suspicion_timeout{};  ///< See `FailureDetector::get_timeout`.
+  /// The `NetworkHealth::scheduling_delay` that most nodes reach. No choice of a pair avoids it.
+  Duration common_delay{};
   /// When a commit of any log last waited for `failure_timeout` behind an overloaded node.
   std::optional<TimePoint> congestion_time;
   DiskMonitor disk;

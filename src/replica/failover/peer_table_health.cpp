@@ -85,6 +85,7 @@ void PeerTable::copy_node_state(const PeerNode& node, Peer& peer) const {
   const NetworkHealth& network = *node.heartbeat.network;
   peer.state.network.scheduling_delay = network.scheduling_delay;
   peer.state.network.is_overloaded = network.is_overloaded;
+  peer.state.network.min_round_trip = network.min_round_trip;
   const auto copy_link = [&](const std::string& name) {
     if (const auto link = network.links.find(name); link != network.links.end())
       peer.state.network.links[name] = link->second;

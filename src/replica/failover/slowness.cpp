@@ -27,8 +27,15 @@ Duration estimate_scheduling_delay(NodePair pair) {
 
 /// Returns the part of the minimum round trip that the link has certainly caused.
 Duration estimate_min_round_trip(NodePair pair) {
-  return std::max(Duration{}, pair.get_link().round_trip -
-                                  (pair.is_overloaded() ? estimate_scheduling_delay(pair) : Duration{}));
+  Duration round_trip = pair.get_link().round_trip;
+  if (!pair.is_overloaded()) return round_trip;
+  for (const NodeView* node : {pair.primary, pair.standby}) {
+    // A node delays the heartbeats of all its links alike.
+    const NetworkHealth& network = node->state.network;
+    round_trip -= std::min(2 * network.scheduling_delay,
+                           network.min_round_trip > Duration{} ? network.min_round_trip : Duration::max());
+  }
+  return std::max(Duration{}, round_trip);
 }
 
 Duration estimate_link_delay(NodePair pair, Evidence evidence) {

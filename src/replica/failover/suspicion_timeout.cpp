@@ -34,8 +34,9 @@ void SuspicionTimeout::record_false_alarm() {
   false_alarm_time_ = now_;
 }
 
-Duration SuspicionTimeout::get_timeout() const {
-  return std::clamp(kDelayMultiple * peak_delay_, get_min_timeout(), failure_timeout_);
+Duration SuspicionTimeout::get_timeout(double margin) const {
+  return std::clamp(std::chrono::duration_cast<Duration>(margin * kDelayMultiple * peak_delay_),
+                    get_min_timeout(), failure_timeout_);
 }
 
 }  // namespace rwal

@@ -17,8 +17,8 @@ class SuspicionTimeout {
   /// A suspect has recovered within `failure_timeout`. Delays are then remembered for twice as long.
   void record_false_alarm();
 
-  /// From `get_min_timeout` to `failure_timeout`.
-  [[nodiscard]] Duration get_timeout() const;
+  /// From `get_min_timeout` to `failure_timeout`. `margin` multiplies only what the delays contribute.
+  [[nodiscard]] Duration get_timeout(double margin = 1) const;
   [[nodiscard]] Duration get_min_timeout() const { return min_timeout_; }
 
  private:

@@ -66,7 +66,25 @@ TEST_F(FailureDetectorTest, SuspectsAfterMinimumTimeoutWithWitness) {
   EXPECT_THAT(detector_.get_silent_nodes(), testing::ElementsAre("n2"));
 }
 
-TEST_F(FailureDetectorTest, WaitsHalfAsLongAgainWithoutWitness) { EXPECT_EQ(measure_detection(), 64ms); }
+TEST_F(FailureDetectorTest, SuspectsAfterMinimumTimeoutWithoutWitnessOnAQuietNetwork) {
+  EXPECT_EQ(measure_detection(), 46ms);
+}
+
+TEST_F(FailureDetectorTest, WaitsHalfAsLongAgainWithoutWitnessAfterARecentDelay) {
+  detector_.record_heartbeat_delay(20ms);
+  // The delay decays to 19.3 ms meanwhile.
+  EXPECT_EQ(measure_detection(), 98ms);
+}
+
+TEST_F(FailureDetectorTest, WaitsForMostOfFailureTimeoutOnlyInTheSecondAfterAFailover) {
+  add_witness();
+  detector_.record_failover();
+  run_for(900ms, {});
+  run_for(185ms, {"n2"});
+  EXPECT_FALSE(health_.peers["n2"].is_suspected);
+  run_for(1ms, {});
+  EXPECT_EQ(measure_detection(), 46ms);
+}
 
 TEST_F(FailureDetectorTest, UsesMinimumTimeoutOnceHalfOfThePeersSuspectTheNode) {
   detector_.record_timer_delay(1s);
@@ -89,6 +107,18 @@ TEST_F(FailureDetectorTest, PauseOfTheProcessIsNoStallOfTheDisk) {
     run_for(100ms, {});
   }
   EXPECT_EQ(health_.disk.get_health().recurring_stall, 0ms);
+}
+
+TEST_F(FailureDetectorTest, LongPauseOfTheProcessMakesTheDiskNeitherStalledNorSlow) {
+  health_.disk.restart_timer(now_);
+  health_.disk.record_submission(FlushGroup::kVolume, 0, /*has_commits=*/true);
+  now_ += 400ms;
+  detector_.record_timer_delay(400ms);
+  health_.disk.restart_timer(now_ + 10ms);
+  EXPECT_FALSE(health_.disk.is_stalled());
+  now_ += 1ms;
+  health_.disk.record_flush_duration(FlushGroup::kVolume, 401ms);
+  EXPECT_LE(health_.disk.get_health().flush_latency, 1ms);
 }
 
 TEST_F(FailureDetectorTest, TimeoutIsMultipleOfLongestRecentDelay) {
@@ -140,6 +170,15 @@ TEST_F(FailureDetectorTest, ShortFlushOfOneGroupDoesNotHideTheStallOfTheOther) {
     health_.disk.record_completions(group, 1, 0);
   }
   EXPECT_FALSE(health_.disk.is_responsive());
+}
+
+TEST_F(FailureDetectorTest, DiskWithALateFlushIsNotResponsiveLongBeforeItIsStalled) {
+  for (const char* node : {"n2", "n3"}) health_.peers[node].heartbeat.is_flush_late = true;
+  health_.disk.record_submission(FlushGroup::kVolume, 0, /*has_commits=*/true);
+  for (const bool is_responsive : {true, false}) {
+    run_for(40ms, {});
+    EXPECT_EQ(health_.disk.is_responsive(), is_responsive);
+  }
 }
 
 TEST_F(FailureDetectorTest, DeclaresNoEarlyStallWhileOtherDisksAreLate) {

@@ -104,5 +104,17 @@ TEST_F(SlownessTest, QueueOfAnOverloadedMemberIsNoEvidenceButItsRoundTripIs) {
   EXPECT_NE(find_suspect(), "");
 }
 
+TEST_F(SlownessTest, LateTicksExplainOnlyTheRoundTripThatAllLinksOfANodeHave) {
+  primary_.state.network.links["standby"].round_trip = 40ms;
+  for (const Duration min_round_trip : {1ms, 20ms}) {
+    for (NodeView* member : {&primary_, &standby_}) {
+      member->state.network.is_overloaded = true;
+      member->state.network.scheduling_delay = 10ms;
+      member->state.network.min_round_trip = min_round_trip;
+    }
+    EXPECT_EQ(find_suspect().empty(), min_round_trip == 20ms);
+  }
+}
+
 }  // namespace
 }  // namespace rwal
