@@ -1,4 +1,4 @@
-"""The table of scenarios. docs/fault-benchmarks.md gives the target of each."""
+"""The table of scenarios. benchmarks/faults.md gives the target of each."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field

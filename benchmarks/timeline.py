@@ -38,7 +38,7 @@ def measure_recovery_ms(intervals: list[JsonObject], baseline_p99_ms: float) -> 
 
 
 def measure_window(report: JsonObject, start_time: float, end_time: float) -> dict[str, float]:
-    """docs/fault-benchmarks.md defines the metrics."""
+    """benchmarks/faults.md defines the metrics."""
     intervals = select_intervals(report, start_time, end_time)
     baseline_intervals = select_intervals(report, start_time - BASELINE_SECONDS, start_time)
     baseline_p99_ms = median(list_p99_latencies(baseline_intervals))

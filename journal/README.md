@@ -151,6 +151,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The promise check of release 0.2](promise-check-0.2.md)
 - [The promise check of release 0.3](promise-check.md)
 - [The promise check of many logs](promise-check-0.5.md)
+- [Mechanisms in detail, moved out of the manual](mechanisms.md)
 - [Design review](design-review.md)
 - [The test of a full link failed on a quarter of all seeds](full-link-test.md)
 - [An expiry test failed now and then, because the S3 server stalled uploads after its start](s3-server-warm-up.md)

@@ -1,6 +1,6 @@
 # Targets of the fault benchmarks
 
-[Fault benchmarks](../docs/fault-benchmarks.md) defines the scenarios and metrics. These are the values that release 0.1 aimed at.
+[Fault benchmarks](../benchmarks/faults.md) defines the scenarios and metrics. These are the values that release 0.1 aimed at.
 
 | Scenario | Fault | Target |
 |---|---|---|

@@ -80,7 +80,7 @@ These runs of a release build of `741f53e` had no violation. They shared one vir
 
 ## Faults
 
-These [scenarios](../docs/fault-benchmarks.md) ran at `a1da5b8`, each on its own 8-core virtual machine with varying contention. They use
+These [scenarios](../benchmarks/faults.md) ran at `a1da5b8`, each on its own 8-core virtual machine with varying contention. They use
 the engine shape, TLS and reference disks at 250,000/s, and slow links 40,000/s. Each has ten trials. The *gap* is the longest
 time without a confirmation.
 

@@ -161,7 +161,7 @@ profiles and other designs (`journal/archive-latency.md`).
 ## Engines
 
 These use TLS, reference disks and `log_budget=2GB`. The log has 8 cores, and the engine and the game servers have 8 others. The wallet
-runs at 250,000/s, and no request failed. The [cases](../docs/fault-benchmarks.md#wallet-scenarios) run with `taskset -c 0-15 benchmarks/run CASE --tls`.
+runs at 250,000/s, and no request failed. The [cases](../benchmarks/faults.md#wallet-scenarios) run with `taskset -c 0-15 benchmarks/run CASE --tls`.
 
 | Case | Figure | Runs | rwal |
 |---|---|---|---|

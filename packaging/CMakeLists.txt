@@ -7,6 +7,8 @@ install(FILES cluster.toml monitoring/alerts.yml monitoring/dashboard.json DESTI
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/spec TYPE DOC
         FILES_MATCHING PATTERN *.md PATTERN *.svg PATTERN *.png PATTERN *.pml)
+install(FILES ${PROJECT_SOURCE_DIR}/benchmarks/README.md ${PROJECT_SOURCE_DIR}/benchmarks/faults.md
+        DESTINATION ${CMAKE_INSTALL_DOCDIR}/benchmarks)
 install(FILES ${PROJECT_SOURCE_DIR}/benchmarks/peers/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/benchmarks/peers)
 install(PROGRAMS ${PROJECT_SOURCE_DIR}/scripts/verify-archive DESTINATION ${CMAKE_INSTALL_DOCDIR}/scripts)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples/rocksdb ${PROJECT_SOURCE_DIR}/examples/wallet

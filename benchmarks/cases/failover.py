@@ -1,4 +1,4 @@
-"""Each fault of failover_faults.py with one log and with the platform load. See docs/fault-benchmarks.md."""
+"""Each fault of failover_faults.py with one log and with the platform load. See benchmarks/faults.md."""
 
 import random
 import sys

@@ -1,5 +1,5 @@
 # Prometheus alert rules. Scrape all nodes of one cluster in one job whose name starts with "rwal".
-# docs/operations.md says what to do for each alert.
+# docs/monitoring.md says what to do for each alert.
 groups:
   - name: rwal
     rules:

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/operations.md that prepare the files of the nodes."""
+"""Runs the commands of docs/deployment.md that prepare the files of the nodes."""
 
 import json
 import os
@@ -11,7 +11,7 @@ from deployment import BUILD_DIRECTORY, NODES, SOURCE_DIRECTORY, wait_until
 
 
 def test_node_files_have_a_read_certificate_for_commands(tmp_path):
-    guide = (SOURCE_DIRECTORY / "docs/operations.md").read_text()
+    guide = (SOURCE_DIRECTORY / "docs/deployment.md").read_text()
     commands = re.search("^rwal certs init.*?^done$", guide, re.S | re.M)[0]
     shutil.copy(SOURCE_DIRECTORY / "packaging/cluster.toml", tmp_path)
     subprocess.run(["bash", "-ec", commands], cwd=tmp_path, check=True,
@@ -42,7 +42,7 @@ def test_twelve_machines_serve_created_logs(deployment):
         deployment.run_program("bash", "-ec", f"PATH={BUILD_DIRECTORY}/bin:$PATH\n{script}")
 
     directory = deployment.directory
-    guide = localize((SOURCE_DIRECTORY / "docs/operations.md").read_text())
+    guide = localize((SOURCE_DIRECTORY / "docs/deployment.md").read_text())
     config = localize((SOURCE_DIRECTORY / "packaging/cluster.toml").read_text())
     deployment.config_path = directory / "cluster.toml"
     deployment.config_path.write_text(config.replace('"4GB"', '"256MiB"').replace('"6GB"', '"512MiB"'))

@@ -58,7 +58,8 @@ def run_script(deployment, tmp_path, monkeypatch):
 
 
 def read_tutorial_blocks(language):
-    tutorial = (SOURCE_DIRECTORY / "docs/engine-guide.md").read_text()
+    tutorial = "".join((SOURCE_DIRECTORY / "docs" / page).read_text()
+                       for page in ("engine-guide.md", "engines.md"))
     return re.findall(f"```{language}\n(.*?)```", tutorial, re.S)
 
 

@@ -44,7 +44,7 @@ def test_each_alert_fires_in_a_rule_test_and_has_instructions():
     test_path = MONITORING_DIRECTORY / "alerts_test.yml"
     subprocess.check_call(["promtool", "test", "rules", test_path])
     alerts = set(re.findall(r"Rwal\w+", RULES_PATH.read_text()))
-    for path in (test_path, SOURCE_DIRECTORY / "docs/operations.md"):
+    for path in (test_path, SOURCE_DIRECTORY / "docs/monitoring.md"):
         assert set(re.findall(r"Rwal\w+", path.read_text())) == alerts, path
 
 

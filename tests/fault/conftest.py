@@ -13,7 +13,7 @@ def run_checked_load(deployment):
     """Returns a context manager that starts a cluster, and loads it during the block.
 
     It records each call, each outcome and a C++ and a Python reader on each node. After the block, commits
-    must continue and the history must satisfy the rules of docs/guarantees.md.
+    must continue and the history must satisfy the rules of tests/README.md.
     """
     @contextmanager
     def run_load(*cluster_options, rate=2000, burst_writer_count=0):

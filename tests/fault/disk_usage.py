@@ -8,7 +8,7 @@ from deployment import NODES
 
 
 def check_disk_usage(deployment, log_budget, stop_event):
-    max_bytes = log_budget * 105 // 100 + 20 * 2**20  # The bound of docs/operations.md.
+    max_bytes = log_budget * 105 // 100 + 20 * 2**20  # The bound of docs/deployment.md.
     while not stop_event.wait(0.1):
         for node in NODES:
             with suppress(FileNotFoundError):

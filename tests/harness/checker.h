@@ -21,7 +21,7 @@ struct Violation {
 };
 
 struct CheckReport {
-  std::map<std::string_view, Violation> violations;  ///< By the rule names of docs/guarantees.md.
+  std::map<std::string_view, Violation> violations;  ///< By the rule names of tests/README.md.
   std::map<std::string_view, uint64_t> counts;
   int64_t max_timeout_overrun_ns = 0;
 };

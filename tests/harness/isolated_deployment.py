@@ -95,7 +95,7 @@ class IsolatedDeployment(Deployment):
         return self.processes[node]
 
     def start_etcd_member(self, member: str) -> None:
-        """Uses the settings of docs/operations.md."""
+        """Uses the settings of docs/deployment.md."""
         client_url, peer_url = (self._format_etcd_url(member, port) for port in (2379, 2380))
         peers = ",".join(f"{peer}={self._format_etcd_url(peer, 2380)}" for peer in self._etcd_members)
         directory = self.config_path.parent / "certs/etcd"

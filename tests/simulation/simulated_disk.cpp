@@ -89,7 +89,7 @@ void SimulatedDisk::check_budget(const std::string& node, bool is_reserve_exhaus
   // A deleted segment is still in the log, so its allowance returns when a repair recreates its file.
   for (const std::string& name : names) was_reserve_exhausted_ |= deleted_extra_names_.erase(name) > 0;
   was_reserve_exhausted_ = is_reserve_exhausted || (was_reserve_exhausted_ && has_extra_segment);
-  // The figures are those of docs/operations.md and docs/reference.md, and independent of the node's code.
+  // The figures are those of docs/deployment.md and docs/reference.md, and independent of the node's code.
   // The documented 20 MiB would exceed a simulated budget. They stand for the reserve in whole segments.
   const uint64_t log_budget = world_.scenario.node_options.log_budget;
   const uint64_t segment_bytes = world_.scenario.segment_bytes;

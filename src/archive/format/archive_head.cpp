@@ -10,7 +10,7 @@
 namespace rwal {
 namespace {
 
-/// No release uploads more objects beyond the last `ArchiveRecord`. See docs/archive.md.
+/// No release uploads more objects beyond the last `ArchiveRecord`. See docs/archive-format.md.
 constexpr size_t kMaxUnrecordedObjectCount = 64;
 
 /// A listing only moves forward, so this doubles a step until it passes the end, and then bisects.
