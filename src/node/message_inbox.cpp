@@ -4,7 +4,7 @@ namespace rwal {
 
 void MessageInbox::add_message(ConnectionId connection, Message&& message, bool may_wait) {
   if (entries_.empty()) connections_.forget_closed_connections();
-  may_wait &= holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit>(message);
+  may_wait &= holds_any_of<SubmitCommits, StreamBatches, StreamAck, GrantReadCredit, LogProgress>(message);
   if (!may_wait && entries_.empty()) return deliver_message(connection, std::move(message));
   entries_.emplace_back(connection, std::move(message));
   if (!may_wait || entries_.size() == kPreloadedEventCount) deliver_messages();

@@ -4,7 +4,6 @@
 
 #include "replica/log/epoch_history.h"
 #include "replica/replica_components.h"
-#include "replica/tick_schedule.h"
 
 namespace rwal {
 namespace {
@@ -54,7 +53,7 @@ struct Replica::Components : ReplicaComponents {
     publisher.publish_changes();
     if (!options.sends_reports) return;
     schedule.set_activity(evaluate_activity());
-    if (!policy.is_idle() && options.node_load != nullptr) options.node_load->record_symptom(now);
+    if (policy.has_fault_symptom() && options.node_load != nullptr) options.node_load->record_symptom(now);
     if (!has_passive_control_path()) schedule.require_full_tick();
   }
 
@@ -68,7 +67,7 @@ struct Replica::Components : ReplicaComponents {
 
   /// Returns false if the due tick must be a control tick.
   bool try_progress_tick() {
-    if (is_control_path_due || !schedule.allows_progress_tick(log.get_end())) return false;
+    if (group.is_control_path_due || !schedule.allows_progress_tick(log.get_end())) return false;
     replicator.update_synchronization();
     replicator.update_streams(policy.get_spare_feeds());
     if (!is_replicating_normally() || update_checkpoint_request()) return false;
@@ -120,7 +119,7 @@ struct Replica::Components : ReplicaComponents {
     if (replicator.is_primary()) primary.record_skipped_ranges();
     commit_reporter.handle_tick();
     schedule.record_control_tick(log.get_end());
-    is_control_path_due = true;
+    group.is_control_path_due = true;
   }
 
   /// With periodic heartbeats, the sender of an idle stream expects an acknowledgment for each probe.
@@ -151,8 +150,8 @@ struct Replica::Components : ReplicaComponents {
 
   /// Returns true if a service needs ticks at the shortest interval, although the control path may not.
   [[nodiscard]] bool has_timed_service() const {
-    return (may_have_readers() && readers.has_due_keepalives(replicator.is_tail_current())) ||
-           (may_have_other_work() && has_timed_background_work());
+    return (group.may_have_readers() && readers.has_due_keepalives(replicator.is_tail_current())) ||
+           (group.may_have_other_work() && has_timed_background_work());
   }
   [[nodiscard]] bool has_timed_background_work() const {
     const PrimaryServices* services = primary.find_services();
@@ -161,43 +160,30 @@ struct Replica::Components : ReplicaComponents {
            (services != nullptr && services->engines.needs_ticks());
   }
 
-  // No event of the commit path adds a reader, a query or background work.
-  [[nodiscard]] bool may_have_readers() const { return has_other_event || had_readers; }
-  [[nodiscard]] bool may_have_other_work() const { return has_other_event || had_other_work; }
+  /// Returns true if a peer's message should count as a sign of life.
+  bool select_message_sample() {
+    return shared_health != nullptr &&
+           (!options.shares_connections || shared_health->select_message_sample(now));
+  }
 
   /// An event that is not on the commit path.
   void record_control_event() {
-    is_control_path_due = true;
+    group.is_control_path_due = true;
     schedule.record_event();
   }
 
   /// Loads what `LocalLog::append_batch` uses.
   void preload_append(Preloader& preloader) const {
-    Preloader::load_objects(membership);
-    Preloader::load_bytes(&scheduler, 18 * sizeof(void*));  // The rest is for reads.
-    Preloader::load_objects(static_cast<const ReplicaEnvironment&>(*this));
+    Preloader::load_objects(membership.spare_epoch);
+    Preloader::load_bytes(&scheduler, 5 * sizeof(void*));  // The rest is for reads.
+    preloader.defer_step([this](Preloader& /*next*/) { scheduler.preload_port(); });
     disk_queue.preload_state(preloader);
     log.preload_append(preloader);
-    preloader.defer_step([this](Preloader& /*next*/) {
-      Preloader::load_objects(storage);
-      if (membership.active && !membership.active->standbys.empty())
-        Preloader::load_objects(membership.active->standbys.front());
-    });
   }
 
-  TickSchedule schedule{options, now};
   bool may_send_reports = false;
   bool was_checkpoint_requested = false;
   TimePoint tick_time;  ///< Of the last tick.
-
-  bool has_other_event = true;  ///< The group is not one of `begin_commit_events`.
-  // At the end of the last group with another event.
-  bool had_readers = false;
-  bool had_other_work = false;  ///< Queries, or `has_timed_background_work`.
-  /// After the last whole group, nothing waited for a flush or an acknowledgment but commits and streams.
-  bool is_steady = false;
-  /// False while the current group has had only commit path events, which are frequent.
-  bool is_control_path_due = true;
 };
 
 Replica::Replica(ReplicaOptions options, ReplicaEnvironment environment)
@@ -225,37 +211,38 @@ void Replica::start(TimePoint now, const StorageState& storage, std::optional<Ta
 
 void Replica::begin_events(TimePoint now) {
   components_->now = now;
-  components_->has_other_event = true;
+  components_->group.has_other_event = true;
 }
 
 void Replica::begin_commit_events(TimePoint now) {
   components_->now = now;
-  components_->has_other_event = false;
+  components_->group.has_other_event = false;
 }
 
 void Replica::finish_events() {
   Components& parts = *components_;
-  if (std::exchange(parts.is_control_path_due, false)) {
-    parts.has_other_event = true;
+  if (std::exchange(parts.group.is_control_path_due, false)) {
+    parts.group.has_other_event = true;
     parts.advance_control_path();
-    parts.is_control_path_due = parts.epoch_change.is_candidate();
+    parts.group.is_control_path_due = parts.epoch_change.is_candidate();
   }
   parts.replicator.advance_follower();
-  if (parts.may_have_other_work()) parts.request_router.serve_queries();
+  if (parts.group.may_have_other_work()) parts.request_router.serve_queries();
   if (Shipper* shipper = parts.replicator.find_shipper())
     parts.primary.advance_commit_path(*shipper, parts.replicator.is_primary());
-  if (parts.may_have_readers()) parts.readers.send_batches(parts.replicator.is_tail_current());
-  if (parts.has_other_event) {
-    parts.had_readers = parts.readers.get_reader_count() > 0;
-    parts.had_other_work = parts.request_router.has_queries() || parts.has_timed_background_work();
+  if (parts.group.may_have_readers()) parts.readers.send_batches(parts.replicator.is_tail_current());
+  if (parts.group.has_other_event) {
+    parts.group.had_readers = parts.readers.get_reader_count() > 0;
+    parts.group.had_other_work = parts.request_router.has_queries() || parts.has_timed_background_work();
   }
-  parts.is_steady = parts.options.sends_reports && parts.schedule.get_activity() == Activity::kSteady &&
-                    get_next_deadline() == TimePoint::max();
+  parts.group.is_steady = parts.options.sends_reports && parts.schedule.get_activity() == Activity::kSteady &&
+                          get_next_deadline() == TimePoint::max();
 }
 
 bool Replica::try_finish_progress() {
   Components& parts = *components_;
-  if (!parts.is_steady || parts.is_control_path_due || parts.replicator.has_sender_work()) return false;
+  if (!parts.group.is_steady || parts.group.is_control_path_due || parts.replicator.has_sender_work())
+    return false;
   parts.replicator.send_acks();
   return true;
 }
@@ -264,7 +251,7 @@ void Replica::set_unix_time_offset(Duration offset) { components_->clock.set_uni
 
 void Replica::handle_tick() {
   Components& parts = *components_;
-  parts.has_other_event = true;
+  parts.group.has_other_event = true;
   parts.tick_time = parts.now;
   parts.peers.refresh_node_times();
   if (!parts.options.sends_reports ||
@@ -286,23 +273,25 @@ void Replica::probe_disk() { components_->disk_queue.submit_command(ProbeDisk{})
 void Replica::handle_message(ConnectionId connection, Message&& message) {
   if (!holds_any_of<GrantReadCredit, LeaseRequest, WatchEngine>(message)) {
     components_->schedule.record_event();
-    components_->is_control_path_due |= needs_control_path(message);
+    components_->group.is_control_path_due |= needs_control_path(message);
   }
-  if (holds_any_of<StreamBatches, StreamAck, Heartbeat, LogProgress>(message))
+  if (holds_any_of<StreamBatches, StreamAck, Heartbeat, LogProgress>(message) &&
+      components_->select_message_sample())
     components_->peers.record_message(connection, message);
+  if (components_->replicator.handle_stream_message(connection, message)) return;
   if (const auto* open = std::get_if<OpenWriter>(&message);
       open != nullptr && !open->name.empty() && !components_->options.shares_connections)
     components_->handshake_priority.record_name_holder(connection);
   if (const auto result = components_->router.route_message(connection, std::move(message)); !result) {
     components_->router.close_connection({connection, result.error()});
-    components_->is_control_path_due = true;
+    components_->group.is_control_path_due = true;
   }
 }
 
 void Replica::handle_disconnect(ConnectionId connection) {
   components_->schedule.record_event();
   components_->request_router.handle_disconnect(connection);
-  components_->is_control_path_due |= components_->router.handle_disconnect(connection);
+  components_->group.is_control_path_due |= components_->router.handle_disconnect(connection);
 }
 
 void Replica::handle_certificate_state(CertificateState state) {
@@ -408,19 +397,19 @@ void Replica::set_departing(bool is_departing) {
 
 void Replica::preload_core(Preloader& preloader) const {
   const Components& parts = *components_;
-  const ReplicaOptions& options = parts.options;
-  Preloader::load_members(parts.peer_router, parts.is_control_path_due);
-  Preloader::load_objects(parts.now, options.failure_timeout, options.max_cache_bytes, options.node_load,
-                          options.max_generation_count, options.sends_reports);
+  Preloader::load_members(parts.options.failure_timeout, parts.group);
+  parts.schedule.preload_state();
   parts.log.preload_positions();
   parts.replicator.preload_state(preloader);
 }
 
 void Replica::preload_message(Preloader& preloader, ConnectionId connection, const Message& message) const {
   const Components& parts = *components_;
-  // The first members of the table decide whether `record_message` does anything.
-  if (holds_any_of<StreamBatches, StreamAck>(message))
-    Preloader::load_bytes(&parts.peers, 11 * sizeof(void*));
+  if (holds_any_of<LogProgress>(message)) {
+    Preloader::load_objects(parts.router, parts.peer_router);
+    parts.clients.preload_connection(preloader, connection);
+    parts.peers.preload_progress(preloader);
+  }
   if (const auto* ack = std::get_if<StreamAck>(&message))
     parts.replicator.preload_ack(preloader, ack->stream_id);
   if (const auto* stream = std::get_if<StreamBatches>(&message)) {
@@ -434,7 +423,7 @@ void Replica::preload_message(Preloader& preloader, ConnectionId connection, con
       parts.log.preload_commit(next, stream->commit_batch_index);
     });
   } else if (holds_any_of<SubmitCommits, GrantReadCredit>(message)) {
-    Preloader::load_objects(parts.client_router);
+    Preloader::load_objects(parts.client_router, parts.router);
     parts.clients.preload_connection(preloader, connection);
     parts.primary.preload_services();
   }
@@ -455,17 +444,14 @@ void Replica::preload_flush_result(Preloader& preloader) const {
 
 void Replica::preload_group_end(Preloader& preloader) const {
   const Components& parts = *components_;
-  Preloader::load_objects(parts.options.random_seed);
   parts.primary.preload_services();
-  if (parts.had_readers) parts.readers.preload_state(preloader);
+  if (parts.group.had_readers) parts.readers.preload_state(preloader);
   const Shipper* shipper = parts.replicator.find_shipper();
   const PrimaryServices* services = shipper != nullptr ? parts.primary.find_services() : nullptr;
   if (services == nullptr) return parts.replicator.preload_relay(preloader);
-  Preloader::load_objects(parts.options.network_thread_count);
   parts.primary.preload_commit_path(preloader, *shipper);
   preloader.defer_step([&parts, services](Preloader& next) {
     if (!services->writers.has_arrivals()) return;
-    Preloader::load_objects(parts.options.max_commit_bytes);
     Preloader::load_bytes(&parts.retention, 3 * sizeof(void*));
     parts.log.preload_space();
     parts.clock.preload_state();
@@ -501,8 +487,8 @@ AddressMap Replica::list_monitored_nodes() const { return components_->peers.lis
 
 TimePoint Replica::get_next_deadline() const {
   const Components& parts = *components_;
-  if ((parts.may_have_readers() && parts.readers.has_ready_reader()) ||
-      (parts.may_have_other_work() && parts.request_router.has_ready_query()))
+  if ((parts.group.may_have_readers() && parts.readers.has_ready_reader()) ||
+      (parts.group.may_have_other_work() && parts.request_router.has_ready_query()))
     return parts.now;
   const PrimaryServices* services = parts.primary.find_services();
   return services != nullptr ? services->writers.get_refusal_time() : TimePoint::max();

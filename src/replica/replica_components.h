@@ -3,8 +3,25 @@
 #include "replica/failover/disk_queue.h"
 #include "replica/routing/message_router.h"
 #include "replica/service/handshake_priority.h"
+#include "replica/tick_schedule.h"
 
 namespace rwal {
+
+/// What the end of a group of events may omit.
+struct GroupState {
+  bool has_other_event = true;  ///< The group is not one of `Replica::begin_commit_events`.
+  // At the end of the last group with another event.
+  bool had_readers = false;
+  bool had_other_work = false;  ///< Queries, or timed background work.
+  /// After the last whole group, nothing waited for a flush or an acknowledgment but commits and streams.
+  bool is_steady = false;
+  /// False while the current group has had only commit path events, which are frequent.
+  bool is_control_path_due = true;
+
+  // No event of the commit path adds a reader, a query or background work.
+  [[nodiscard]] bool may_have_readers() const { return has_other_event || had_readers; }
+  [[nodiscard]] bool may_have_other_work() const { return has_other_event || had_other_work; }
+};
 
 /// Creates and connects the parts of a node. Each receives only parts that are declared before it.
 struct ReplicaComponents : ReplicaEnvironment {
@@ -20,8 +37,12 @@ struct ReplicaComponents : ReplicaEnvironment {
     return options;
   }
 
-  TimePoint now;
   ReplicaOptions options;  ///< Only `Replica` changes it: its placement, and `sends_reports`.
+  // Each event of the commit path uses the end of `options` and the members through `schedule`.
+  TimePoint now;
+  NodeHealth* const shared_health = node_health;
+  GroupState group;
+  TickSchedule schedule{options, now};
   ProblemRegistry problems;
   Membership membership{options.get_self()};
   StorageScheduler scheduler{options, now, membership, storage};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/preloader.h"
 #include "replica/log/node_load.h"
 #include "replica/log/replica_options.h"
 
@@ -43,18 +44,32 @@ class TickSchedule {
   void record_control_tick(const LogPosition& end) {
     record_progress_tick(end);
     control_offset_ = end.offset;
-    const int64_t count = get_progress_tick_count();
+    progress_deadline_ = {};
+    const int64_t max_count = get_progress_tick_count();
+    if (max_count == 0 || !options_.sends_reports) return;
+    // The replicas of a node take turns, also if they have started together.
     const Duration period = options_.get_report_interval();
-    progress_deadline_ = count > 0 ? now_ + count * period + period / 2 : TimePoint{};
+    const auto turn =
+        static_cast<int64_t>(options_.random_seed >> 33U) + period_end_.time_since_epoch() / period;
+    progress_deadline_ =
+        period_end_ - period / 2 + (max_count + 1 - turn % (max_count + 1)) % (max_count + 1) * period;
   }
   void record_progress_tick(const LogPosition& end) {
     control_time_ = now_;
     tick_offset_ = end.offset;
+    if (!options_.sends_reports) return;
+    // A random phase spreads the ticks of the replicas that one failure has woken together.
+    const Duration period = options_.get_report_interval();
+    Duration phase(options_.random_seed % static_cast<uint64_t>(period.count()));
+    if (options_.node_load != nullptr) phase = options_.node_load->align_phase(phase, period);
+    period_end_ = now_ + period - (now_.time_since_epoch() + phase) % period;
   }
   void set_activity(Activity activity) {
     const bool has_recent_event = now_ < event_time_ + options_.get_report_interval();
     change_activity(has_recent_event ? std::min(activity, Activity::kSteady) : activity);
   }
+
+  void preload_state() const { Preloader::load_prefix(*this, period_end_); }
 
   [[nodiscard]] Activity get_activity() const { return activity_; }
   /// Returns true if a tick at this time is a control tick.
@@ -74,18 +89,13 @@ class TickSchedule {
   /// Returns the time of the next control tick, or `TimePoint::max()`.
   [[nodiscard]] TimePoint get_control_time(const LogPosition& end) const {
     if (activity_ == Activity::kIdle) return TimePoint::max();
-    const Duration period = options_.get_report_interval();
     if (end.offset >= control_offset_ + kMaxBytesPerControlTick)
       return control_time_ + options_.get_tick_interval();
-    if (activity_ == Activity::kChanging) {
-      const Duration interval =
-          options_.node_load != nullptr ? options_.node_load->get_min_tick_interval() : Duration{};
-      return control_time_ + std::max(options_.get_tick_interval(), std::min(interval, period));
-    }
-    // A random phase spreads the ticks of the replicas that one failure has woken together.
-    Duration phase(options_.random_seed % static_cast<uint64_t>(period.count()));
-    if (options_.node_load != nullptr) phase = options_.node_load->align_phase(phase, period);
-    return control_time_ + period - (control_time_.time_since_epoch() + phase) % period;
+    if (activity_ == Activity::kSteady) return period_end_;
+    const Duration interval =
+        options_.node_load != nullptr ? options_.node_load->get_min_tick_interval() : Duration{};
+    return control_time_ +
+           std::max(options_.get_tick_interval(), std::min(interval, options_.get_report_interval()));
   }
 
  private:
@@ -113,6 +123,7 @@ class TickSchedule {
   TimePoint control_time_;  ///< Of the last control tick or progress tick.
   uint64_t control_offset_ = 0;
   TimePoint event_time_;
+  TimePoint period_end_;      ///< The time of the next tick of a steady replica.
   uint64_t tick_offset_ = 0;  ///< At `control_time_`.
   TimePoint progress_deadline_;
 };

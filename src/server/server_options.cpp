@@ -33,12 +33,12 @@ ReplicaOptions create_replica_options(const ClusterConfig& config, const NodeCon
                          .rack = node.rack,
                          .random_seed = generate_random_seed(),
                          .unix_time_offset = read_unix_time_offset(),
-                         .failure_timeout = config.failure_timeout,
                          .log_budget = config.log_budget,
-                         .max_commit_bytes = config.max_commit_bytes,
                          .log_name = config.log_name,
                          .record_name = config.log_name,
                          .allows_benchmark = config.allow_benchmark,
+                         .failure_timeout = config.failure_timeout,
+                         .max_commit_bytes = config.max_commit_bytes,
                          .max_cache_bytes = get_cache_bytes(config)};
   options.max_connections = max_connections;
   options.prewrites_on_demand = config.node_budget != 0;

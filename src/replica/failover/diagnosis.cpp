@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "replica/failover/latency_window.h"
+#include "replica/log/node_load.h"
 
 namespace rwal {
 namespace {
 
 /// Each node learns of a new log within a second.
 constexpr Duration kPlacedPairTimeout = std::chrono::seconds(3);
+constexpr Duration kPlacedPairTimeoutPerReplica = std::chrono::milliseconds(6);
 constexpr std::string_view kStalledDescription = "has a stalled disk";
 
 /// The logs that share a link leave it one after another, so that the rest stay once it is fast enough.
@@ -214,7 +216,10 @@ void Diagnosis::check_succession(Duration run_time) {
   if (position == candidates.end() ||
       (!view_.is_complete() && !view_.is_continuous(self) && run_time < 2 * options_.failure_timeout))
     return;
-  const bool awaits_placed_pair = !active && options_.shares_connections && run_time < kPlacedPairTimeout;
+  // Nodes with more replicas take longer to start and connect them.
+  const int64_t replica_count = options_.node_load != nullptr ? options_.node_load->get_replica_count() : 0;
+  const Duration timeout = std::max(kPlacedPairTimeout, replica_count * kPlacedPairTimeoutPerReplica);
+  const bool awaits_placed_pair = !active && options_.shares_connections && run_time < timeout;
   const auto remedy =
       select_pair(view_, options_, {&self, MemberRequirement::kRunning, [&](NodePair pair) {
                                       return !awaits_placed_pair ||

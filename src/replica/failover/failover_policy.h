@@ -56,6 +56,10 @@ class FailoverPolicy {
   [[nodiscard]] bool is_idle() const {
     return !has_remedy_ && switchover_target_.empty() && !restores_preferred_pair_ && !shutdown_deadline_;
   }
+  /// Returns true if a change is pending that nobody has requested.
+  [[nodiscard]] bool has_fault_symptom() const {
+    return has_remedy_ && membership_.active && switchover_target_.empty() && !restores_preferred_pair_;
+  }
   [[nodiscard]] bool is_shutting_down() const { return shutdown_deadline_.has_value(); }
   [[nodiscard]] bool can_exit() const { return can_exit_; }
 

@@ -92,8 +92,10 @@ class PeerTable {
   void handle_tick();
   /// Extends each peer's last report to its node's last heartbeat, without noticing a lost session.
   void refresh_node_times();
-  /// Each message shows that the sender's node runs.
+  /// Each message shows that the sender's node runs. Requires the `NodeHealth`.
   void record_message(ConnectionId connection, const Message& message);
+  /// Loads what the routing of `LogProgress` and `handle_progress` use.
+  void preload_progress(Preloader& preloader) const;
   void handle_progress(ConnectionId connection, const PeerHello& hello, const LogReport& log);
   Result<void> handle_hello(ConnectionId connection, const PeerHello& hello);
   /// Fails while the heartbeats of another process with the sender's name arrive.

@@ -95,8 +95,6 @@ void PeerTable::copy_node_state(const PeerNode& node, Peer& peer) const {
 }
 
 void PeerTable::record_message(ConnectionId connection, const Message& message) {
-  if (node_health_ == nullptr || (options_.shares_connections && !node_health_->select_message_sample(now_)))
-    return;
   const PeerHello* hello = find_hello(connection);
   for (const auto& [name, peer] : peers_) {
     if (hello != nullptr ? hello->sender != peer.member : !peer.has_connection(connection)) continue;
@@ -111,6 +109,18 @@ void PeerTable::record_message(ConnectionId connection, const Message& message) 
     }
     return;
   }
+}
+
+void PeerTable::preload_progress(Preloader& preloader) const {
+  Preloader::load_objects(peers_, hellos_);
+  // A walk through the small maps waits for each node, but the processor overlaps those of several replicas.
+  preloader.defer_step([this](Preloader& /*next*/) {
+    for (const auto& [connection, hello] : hellos_) Preloader::load_objects(connection, hello.sender);
+  });
+  preloader.defer_step([this](Preloader& /*next*/) {
+    for (const auto& [name, peer] : peers_)
+      Preloader::load_objects(name, peer.heartbeat_connection, peer.state.log, peer.receive_time);
+  });
 }
 
 void PeerTable::handle_progress(ConnectionId connection, const PeerHello& hello, const LogReport& log) {

@@ -144,8 +144,12 @@ void LocalLog::preload_commit(Preloader& preloader, BatchIndex batch_index) cons
     const BatchIndex last_index = std::min(batch_index, end_.batch_index);
     const uint64_t generation = get_cache_entry(last_index).generation;
     state_.writers.preload_generation(next, generation);
-    if (const uint64_t first = get_cache_entry(state_.end.batch_index + 1).generation; first != generation)
-      state_.writers.preload_generation(next, first);
+    const BatchIndex first_index = state_.end.batch_index + 1;
+    for (BatchIndex index = first_index; index < std::min(last_index, first_index + kMaxPreloadedBatchCount);
+         index = index + 1) {
+      if (const uint64_t other = get_cache_entry(index).generation; other != generation)
+        return state_.writers.preload_generation(next, other);
+    }
   });
 }
 
@@ -254,7 +258,6 @@ void LocalLog::evict_expired_batches() {
     size_t count = 0;
     for (const CachedBatch& entry : batches) {
       if (!is_expired(entry)) break;
-      Preloader::load_bytes(entry.batch.get_bytes().data(), 1);
       entry.batch.get_bytes().prefetch_owner();
       ++count;
     }

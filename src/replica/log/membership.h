@@ -10,6 +10,7 @@ namespace rwal {
 struct Membership {
   Member self;
   std::optional<ActiveEpoch> active;
+  Epoch spare_epoch{};  ///< The active epoch, or zero if this node is a member. Each append reads it.
 
   [[nodiscard]] Epoch get_active_epoch() const { return active ? active->epoch : Epoch{}; }
   /// Returns true if commits wait for this node, as the primary or the standby.

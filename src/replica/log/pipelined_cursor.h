@@ -20,6 +20,9 @@ class PipelinedCursor {
   /// Moves past `batch`, which `peek_batch` returned.
   Batch take_batch(const Batch& batch);
 
+  /// Returns true if the next batch comes from a read that has started.
+  [[nodiscard]] bool is_reading() const { return !ranges_.empty(); }
+
  private:
   /// A read cannot start at a byte offset, so the log is divided by batch index and average batch size.
   struct Range {

@@ -23,26 +23,20 @@ struct ReplicaOptions {
   uint64_t random_seed = 0;        ///< Differs at each process start. Determines the incarnation.
   Duration unix_time_offset{};     ///< Unix time minus `TimePoint::time_since_epoch()`.
 
-  Duration failure_timeout = std::chrono::milliseconds(250);
   uint64_t log_budget = 0;
-  uint64_t max_commit_bytes = kMiB;
   std::string log_name;
   /// Selects the etcd key: `log_name` for the initial log, and `format_record_name` for a catalog log.
   std::string record_name;
   bool allows_benchmark = false;
   bool has_archive = false;  ///< `Replica` sets it from its environment.
 
-  uint64_t max_intake_bytes = 64 * kMiB;  ///< Received commits that have no lsn yet.
-  uint64_t max_cache_bytes = 96 * kMiB;   ///< Recent batches that are served from memory.
   /// What the replicas of a node share, in addition to the limits above. `Node` sets it. May be null.
   MemoryBudget* memory_budget = nullptr;
-  NodeLoad* node_load = nullptr;            ///< `Node` sets it for catalog logs.
-  const LeaseLinks* lease_links = nullptr;  ///< Likewise.
+  const LeaseLinks* lease_links = nullptr;  ///< `Node` sets it for catalog logs.
   /// Prewrites only the segments that commits may soon need, because the disk is mainly for other logs.
   bool prewrites_on_demand = false;
   /// A stream that always has this much in the network uses several connections.
   uint64_t parallel_stream_bytes = 256 * kKiB;
-  uint64_t max_generation_count = 32768;  ///< Entries of the writer table.
   uint64_t max_connections = 16384;
   uint64_t archive_object_bytes = 16 * kMiB;
   /// Committed commits are uploaded after this time even if they do not fill an object.
@@ -51,23 +45,31 @@ struct ReplicaOptions {
   /// The text of each setting that should be equal on all nodes, by key.
   std::map<std::string, std::string> shared_settings;
 
+  /// A checkpoint needs the `log_id` of its position. False for the initial log, whose programs may store
+  /// only an lsn.
+  bool requires_position_log_id = false;
+  /// An earlier replica on this node has seen this epoch, so a record that precedes it is stale.
+  Epoch min_active_epoch;
+  bool allows_start_without_archive = false;
+  /// The certificate names that may open a writer name, by writer name.
+  std::map<std::string, std::vector<std::string>> writer_certificates{};
+  /// Each this many replicas of the node allow one more progress tick between two control ticks.
+  int64_t replicas_per_progress_tick = 32;
+
+  // The commit path reads only the remaining members, which fill one cache line.
+  Duration failure_timeout = std::chrono::milliseconds(250);
+  uint64_t max_commit_bytes = kMiB;
+  uint64_t max_intake_bytes = 64 * kMiB;  ///< Received commits that have no lsn yet.
+  uint64_t max_cache_bytes = 96 * kMiB;   ///< Recent batches that are served from memory.
+  NodeLoad* node_load = nullptr;          ///< `Node` sets it for catalog logs.
+  uint64_t max_generation_count = 32768;  ///< Entries of the writer table.
+  uint64_t network_thread_count = 1;
   /// Peers and clients use `Network::open_channel`. False for the initial log, which release 0.4 may share.
   bool shares_connections = false;
   /// The node's heartbeats show which peers run, so the replica sends its state only when it changes, and
   /// gets no tick while it is idle. `Replica` sets it for a catalog log whose environment has `node_health`,
   /// and for the initial log in `start_reports`.
   bool sends_reports = false;
-  /// A checkpoint needs the `log_id` of its position. False for the initial log, whose programs may store
-  /// only an lsn.
-  bool requires_position_log_id = false;
-  /// An earlier replica on this node has seen this epoch, so a record that precedes it is stale.
-  Epoch min_active_epoch;
-  uint64_t network_thread_count = 1;
-  bool allows_start_without_archive = false;
-  /// The certificate names that may open a writer name, by writer name.
-  std::map<std::string, std::vector<std::string>> writer_certificates{};
-  /// Each this many replicas of the node allow one more progress tick between two control ticks.
-  int64_t replicas_per_progress_tick = 32;
 
   [[nodiscard]] Member get_self() const { return {node, random_seed | 1U}; }
   [[nodiscard]] std::string get_address() const {

@@ -26,7 +26,7 @@ void StorageScheduler::submit_command(StorageCommand command) {
     const BatchHeader& header = append->batch.get_header();
     if (header.commit_count > 0) interval_commit_bytes_ += header.size;
     // An epoch change waits for the batch that starts its epoch.
-    append->is_background = !membership_.is_member() && header.epoch <= membership_.get_active_epoch();
+    append->is_background = header.epoch <= membership_.spare_epoch;
   }
   disk_.submit_command(std::move(command));
 }

@@ -32,6 +32,8 @@ class StorageScheduler final : public StoragePort {
   void record_transfer(uint64_t byte_count, TimePoint start_time);
   void handle_maintenance_result(bool has_prewritten, const StorageState& state);
 
+  void preload_port() const { Preloader::load_bytes(&disk_, 3 * sizeof(void*)); }
+
   /// Returns the current value for `ReadRequest::max_io_bytes`.
   [[nodiscard]] uint64_t get_io_bytes(ReadPriority priority) const;
 
@@ -59,10 +61,10 @@ class StorageScheduler final : public StoragePort {
   const TimePoint& now_;
   const Membership& membership_;
   DiskPort& disk_;
+  uint64_t interval_commit_bytes_ = 0;
   IoSizePolicy sizes_;
 
   TimePoint interval_start_time_;
-  uint64_t interval_commit_bytes_ = 0;
   double commit_rate_ = 0;  ///< Bytes per second in the previous interval.
   uint64_t missing_bytes_ = 0;
   TimePoint background_end_time_;

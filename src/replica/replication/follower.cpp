@@ -15,10 +15,10 @@ Follower::Follower(const ReplicaOptions& options, Network& network, const Retent
       retention_(retention),
       log_(log),
       connection_(connection),
-      sender_(std::move(sender)),
       epoch_(epoch),
       stream_id_(stream_id),
-      appended_index_(log.get_end().batch_index) {
+      appended_index_(log.get_end().batch_index),
+      sender_(std::move(sender)) {
   network_.send(connection_, StreamStarted{stream_id_, options_.get_self().incarnation, log_.get_end()});
 }
 
@@ -44,6 +44,7 @@ Result<void> Follower::handle_batches(ConnectionId connection, StreamBatches mes
   if (!message.batches.empty() && message.batches.front().get_index() > log_.get_end().batch_index + 1) {
     const BatchIndex first_index = message.batches.front().get_index();
     early_batches_[first_index] = std::move(message.batches);
+    has_early_batches_ = true;
   } else {
     RWAL_RETURN_IF_ERROR(append_batches(message.batches));
   }
@@ -51,8 +52,11 @@ Result<void> Follower::handle_batches(ConnectionId connection, StreamBatches mes
 }
 
 Result<void> Follower::advance_log() {
-  while (!early_batches_.empty() && early_batches_.begin()->first <= log_.get_end().batch_index + 1)
-    RWAL_RETURN_IF_ERROR(append_batches(early_batches_.extract(early_batches_.begin()).mapped()));
+  while (has_early_batches_ && early_batches_.begin()->first <= log_.get_end().batch_index + 1) {
+    auto entry = early_batches_.extract(early_batches_.begin());
+    has_early_batches_ = !early_batches_.empty();
+    RWAL_RETURN_IF_ERROR(append_batches(entry.mapped()));
+  }
   log_.commit_through(commit_index_);
   return {};
 }

@@ -24,7 +24,7 @@ class Follower {
   /// Call when the durable end or the free space may have changed.
   void request_ack() { is_ack_due_ = true; }
 
-  void preload_state() const { Preloader::load_prefix(*this, early_batches_); }
+  void preload_state() const { Preloader::load_prefix(*this, max_transit_); }
   /// Follows `preload_state`.
   void preload_ack(Preloader& preloader) const {
     Preloader::load_objects(space_);
@@ -50,12 +50,12 @@ class Follower {
   const Retention& retention_;
   LocalLog& log_;
   ConnectionId connection_;
-  Member sender_;
   Epoch epoch_;
   uint64_t stream_id_;
   BatchIndex commit_index_;
   uint64_t barrier_ = 0;
   bool is_ack_due_ = true;
+  bool has_early_batches_ = false;
   bool has_new_message_ = false;   ///< Since the last acknowledgment.
   bool is_sender_waiting_ = true;  ///< The last message had a `send_time`.
   uint64_t writable_bytes_ = 0;    ///< Of the last acknowledgment.
@@ -66,9 +66,10 @@ class Follower {
   BatchIndex appended_index_;  ///< The log's end after this stream last changed it.
   /// The highest arrival time minus `send_time` since the last acknowledgment.
   std::optional<Duration> max_transit_;
+  SpaceReport space_;
   /// Messages that have overtaken earlier ones, by first batch. The sender's window bounds them.
   std::map<BatchIndex, std::vector<Batch>> early_batches_;
-  SpaceReport space_;
+  Member sender_;
   std::set<ConnectionId> connections_{connection_};
 };
 

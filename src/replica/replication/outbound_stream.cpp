@@ -15,6 +15,7 @@ constexpr uint64_t kMinMessageBytes = 8 * kKiB;
 /// Each message wakes two threads of a spare, and two more for each of its readers.
 constexpr unsigned kFlushesPerSpareMessage = 4;
 constexpr unsigned kMaxTimeoutDoublings = 4;
+constexpr uint64_t kMaxReservedBatchCount = 64;
 
 }  // namespace
 
@@ -74,6 +75,9 @@ Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
   has_delivered_batch_ |= ack_ && ack_->durable_end != ack.durable_end;
   needs_advance_ |= !ack_ || ack_->barrier != ack.barrier || !boost::pfr::eq_fields(ack_->space, ack.space);
   ack_ = ack;
+  has_ack_ = true;
+  acknowledged_index_ = ack.durable_end.batch_index;
+  free_bytes_ = ack.space.free_bytes;
   if (feed_ == SpareFeed::kRelayed && !has_unacknowledged_batch()) {
     sent_end_ = ack.durable_end;
     cursor_.reset();
@@ -90,7 +94,7 @@ Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
 
 void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
   needs_advance_ = reseed_time_.has_value();
-  if (!ack_) return;
+  if (!has_ack_) return;
   if (reseed_time_) return reseed_if_due(needs_standby);
   if (feed_ != SpareFeed::kDirect) return;
   if (!is_standby_) barrier = 0;
@@ -121,13 +125,11 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
 }
 
 void OutboundStream::preload_batches(Preloader& preloader) const {
-  if (!ack_) return;
-  if (!is_relay_) Preloader::load_members(ack_->space.free_bytes, ack_->space.writable_bytes);
-  if (feed_ != SpareFeed::kDirect) return;
-  Preloader::load_members(epoch_, send_time_);
+  if (!has_ack_ || feed_ != SpareFeed::kDirect) return;
+  Preloader::load_members(reseed_time_, send_time_);
   preloader.defer_step([this](Preloader& next) {
     if (!is_standby_ && is_feed_early()) return;
-    Preloader::load_members(ack_->space, cursor_);
+    Preloader::load_members(ack_, cursor_);
     network_.preload_connection(next, connection_);
     log_.preload_batches(next, sent_end_.batch_index);
   });
@@ -270,7 +272,6 @@ void OutboundStream::send_snapshot() {
 
 std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool needs_standby) {
   std::vector<Batch> batches;
-  if (!cursor_) cursor_.emplace(log_, loader_, sent_end_);
   // A longer queue would outlast a change of the spare's feed.
   const uint64_t window_bytes =
       priority == ReadPriority::kCommitPath
@@ -282,10 +283,10 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool n
   const uint64_t end_offset =
       std::min(sent_end_.offset + std::clamp(bytes_per_tick_, kMinMessageBytes, kTransferBytes),
                ack_->durable_end.offset + std::min(window_bytes, granted_bytes));
+  const LogPosition& limit = is_standby_ ? log_.get_end() : log_.get_committed_end();
   while (sent_end_.offset < end_offset && now_ >= read_retry_time_) {
-    const auto batch = cursor_->peek_batch(
-        is_standby_ ? log_.get_end() : log_.get_committed_end(), priority,
-        options_.shares_connections ? std::min(window_bytes, granted_bytes) : kWindowBytes);
+    const auto batch = peek_batch(
+        limit, priority, options_.shares_connections ? std::min(window_bytes, granted_bytes) : kWindowBytes);
     if (!batch && batch.error().code == ErrorCode::kTrimmed && !is_relay_) {
       schedule_reseed();
     } else if (!batch) {
@@ -301,15 +302,28 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool n
         send_snapshot();
       break;
     }
-    batches.push_back(cursor_->take_batch(**batch));
+    if (batches.empty())
+      batches.reserve(std::min(limit.batch_index - sent_end_.batch_index, kMaxReservedBatchCount));
+    batches.push_back(cursor_ ? cursor_->take_batch(**batch) : **batch);
     sent_end_ = batches.back().get_end();
   }
   return batches;
 }
 
-bool OutboundStream::has_unacknowledged_batch() const {
-  return ack_->durable_end.batch_index < sent_end_.batch_index;
+Result<const Batch*> OutboundStream::peek_batch(const LogPosition& limit, ReadPriority priority,
+                                                uint64_t window_bytes) {
+  if (sent_end_.batch_index >= limit.batch_index) return nullptr;
+  if (!cursor_ || !cursor_->is_reading()) {
+    if (const Batch* batch = log_.find_cached_batch(sent_end_.batch_index + 1)) {
+      cursor_.reset();
+      return batch;
+    }
+  }
+  if (!cursor_) cursor_ = std::make_unique<PipelinedCursor>(log_, loader_, sent_end_);
+  return cursor_->peek_batch(limit, priority, window_bytes);
 }
+
+bool OutboundStream::has_unacknowledged_batch() const { return acknowledged_index_ < sent_end_.batch_index; }
 
 bool OutboundStream::has_space_for(const Batch& batch, bool needs_standby) const {
   if (batch.get_index() <= ack_->durable_end.batch_index) return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "replica/failover/feed_policy.h"
@@ -45,12 +46,9 @@ class OutboundStream {
   Duration take_max_delay() { return std::exchange(max_delay_, {}); }
 
   /// Loads the stream's identity and the follower's durable end. The other two follow it.
-  void preload_state() const {
-    Preloader::load_bytes(this, 12 * sizeof(void*));
-    Preloader::load_presence(ack_);
-  }
+  void preload_state() const { Preloader::load_prefix(*this, reseed_time_); }
   /// Loads what `handle_ack` uses.
-  void preload_ack() const { Preloader::load_members(ack_, rate_sample_time_); }
+  void preload_ack() const { Preloader::load_members(reseed_time_, min_delay_); }
   /// Loads what `send_batches` and the admission of commits use, with the batches that are likely to be sent.
   void preload_batches(Preloader& preloader) const;
 
@@ -69,6 +67,11 @@ class OutboundStream {
     return !ack_ || ack_->durable_end.offset <
                         std::max(initial_offset_, subtract_saturating(log_.get_end().offset, 64 * kMiB));
   }
+  // These three describe `get_ack`, from the first cache line of the stream.
+  [[nodiscard]] bool has_ack() const { return has_ack_; }
+  [[nodiscard]] BatchIndex get_acknowledged_index() const { return acknowledged_index_; }
+  /// Returns `UINT64_MAX` without an acknowledgment.
+  [[nodiscard]] uint64_t get_free_bytes() const { return free_bytes_; }
   [[nodiscard]] const std::optional<StreamAck>& get_ack() const { return ack_; }
   /// A reseed waits briefly for a trim, so that it copies only what is not released.
   [[nodiscard]] const std::optional<LogPosition>& get_awaited_trim() const { return awaited_trim_; }
@@ -89,12 +92,17 @@ class OutboundStream {
   void reseed_if_due(bool needs_standby);
   void send_snapshot();
   std::vector<Batch> collect_batches(ReadPriority priority, bool needs_standby);
+  /// Like `PipelinedCursor::peek_batch`, for the batch after `sent_end_`.
+  Result<const Batch*> peek_batch(const LogPosition& limit, ReadPriority priority, uint64_t window_bytes);
   [[nodiscard]] bool has_unacknowledged_batch() const;
   [[nodiscard]] bool has_space_for(const Batch& batch, bool needs_standby) const;
 
   // A sender reads these members of each stream.
   const ConnectionId connection_;
   const uint64_t id_;
+  BatchIndex acknowledged_index_;
+  uint64_t free_bytes_ = UINT64_MAX;
+  bool has_ack_ = false;
   bool is_standby_ = false;
   bool has_delivered_batch_ = false;
   bool is_started_ = false;  ///< The follower has reported its end.
@@ -102,7 +110,6 @@ class OutboundStream {
   const bool is_relay_;
   SpareFeed feed_ = SpareFeed::kDirect;
   std::optional<TimePoint> reseed_time_;
-  std::optional<StreamAck> ack_;
 
   // Sending batches and handling an acknowledgment also use these.
   const ReplicaOptions& options_;
@@ -116,6 +123,7 @@ class OutboundStream {
   unsigned unsent_flush_count_ = 0;
   uint64_t sent_barrier_ = 0;
   TimePoint send_time_;
+  std::optional<StreamAck> ack_;
   TimePoint commit_index_time_;  ///< When the last message with only a commit index is due.
   TimePoint ack_time_;
   Duration max_delay_{};
@@ -129,7 +137,7 @@ class OutboundStream {
   /// While the stream uses all of `connections_`: the `bytes_per_tick_` at which one was too few.
   std::optional<uint64_t> parallel_rate_;
   size_t connection_index_ = 0;
-  std::optional<PipelinedCursor> cursor_;  ///< At `sent_end_`. Created on demand.
+  std::unique_ptr<PipelinedCursor> cursor_;  ///< At `sent_end_`. Exists only before the cache.
 
   ReplicaObserver& observer_;
   const Retention& retention_;

@@ -43,6 +43,7 @@ void Replicator::raise_fence(Epoch epoch) {
 void Replicator::learn_active_epoch(const std::optional<ActiveEpoch>& active) {
   if (!active || active->epoch <= membership_.get_active_epoch()) return;
   membership_.active = active;
+  membership_.spare_epoch = membership_.is_member() ? Epoch{} : active->epoch;
   observer_.log(Severity::kInfo, "epoch={} is active with primary={} standbys={}", active->epoch,
                 active->primary.node, fmt::join(active->list_standby_names(), ","));
   raise_fence(active->epoch);
@@ -132,9 +133,30 @@ void Replicator::handle_snapshot(const Member& sender, const InstallSnapshot& me
 }
 
 void Replicator::handle_batches(ConnectionId connection, const Member& sender, StreamBatches&& message) {
-  Follower* follower = find_follower(sender, message.stream_id);
-  if (follower == nullptr) return;
-  if (const auto result = follower->handle_batches(connection, std::move(message), now_); !result)
+  if (Follower* follower = find_follower(sender, message.stream_id))
+    pass_batches(*follower, connection, std::move(message));
+}
+
+bool Replicator::handle_stream_message(ConnectionId connection, Message& message) {
+  if (auto* batches = std::get_if<StreamBatches>(&message)) {
+    for (Follower* follower : {follower_.get(), relay_follower_.get()}) {
+      if (follower == nullptr || follower->get_connection() != connection ||
+          follower->get_stream_id() != batches->stream_id)
+        continue;
+      pass_batches(*follower, connection, std::move(*batches));
+      return true;
+    }
+    return false;
+  }
+  const auto* ack = std::get_if<StreamAck>(&message);
+  StreamSet* streams = ack != nullptr ? find_stream_set() : nullptr;
+  if (streams == nullptr || !streams->has_stream(connection)) return false;
+  streams->handle_ack(connection, *ack);
+  return true;
+}
+
+void Replicator::pass_batches(Follower& follower, ConnectionId connection, StreamBatches&& message) {
+  if (const auto result = follower.handle_batches(connection, std::move(message), now_); !result)
     stop_node(result.error().message);
 }
 
@@ -304,13 +326,6 @@ const Peer* Replicator::find_leader() const {
   const bool is_leading = peer != nullptr && peer->state.fence_epoch == fence_ &&
                           (peer->state.role == Role::kPrimary || peer->state.role == Role::kCandidate);
   return is_leading ? peer : nullptr;
-}
-
-const Member* Replicator::find_stream_sender(ConnectionId connection) const {
-  for (const Follower* follower : {follower_.get(), relay_follower_.get()}) {
-    if (follower != nullptr && follower->get_connection() == connection) return &follower->get_sender();
-  }
-  return nullptr;
 }
 
 StreamSet* Replicator::find_stream_set() {

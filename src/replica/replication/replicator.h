@@ -64,6 +64,9 @@ class Replicator {
   void handle_start_relay(ConnectionId connection, const Member& sender, const StartRelay& start);
   void handle_snapshot(const Member& sender, const InstallSnapshot& message);
   void handle_batches(ConnectionId connection, const Member& sender, StreamBatches&& message);
+  /// Returns true if it has handled `message` as one of a current stream, which knows its connection. That
+  /// saves the lookups of the sender.
+  bool handle_stream_message(ConnectionId connection, Message& message);
 
   /// Starts and ends the streams that this node sends. `feeds` applies on the primary.
   void update_streams(const SpareFeeds& feeds);
@@ -106,8 +109,6 @@ class Replicator {
   [[nodiscard]] KnownEpochs get_known_epochs() const;
   [[nodiscard]] std::optional<ActiveEpoch> find_last_stored_epoch() const;
   /// Returns the connected candidate or primary that this node follows, or null.
-  /// Returns null unless a stream to this node was started on `connection`.
-  [[nodiscard]] const Member* find_stream_sender(ConnectionId connection) const;
   [[nodiscard]] const Peer* find_leader() const;
 
   /// Each returns null unless the node has that part.
@@ -124,6 +125,7 @@ class Replicator {
   };
 
   void stop_following();
+  void pass_batches(Follower& follower, ConnectionId connection, StreamBatches&& message);
   [[nodiscard]] StreamSet create_stream_set();
   [[nodiscard]] Follower* find_follower(const Member& sender, uint64_t stream_id);
 

@@ -30,9 +30,9 @@ void Shipper::send_batches(uint64_t barrier) {
 }
 
 BatchIndex Shipper::get_replicated_index() const {
-  const StreamAck* ack = find_standby_ack();
-  return ack != nullptr ? std::min(log_.get_durable_end().batch_index, ack->durable_end.batch_index)
-                        : BatchIndex{};
+  const OutboundStream* stream = find_standby_stream();
+  return stream != nullptr ? std::min(log_.get_durable_end().batch_index, stream->get_acknowledged_index())
+                           : BatchIndex{};
 }
 
 uint64_t Shipper::get_echoed_barrier() const {
@@ -45,9 +45,14 @@ bool Shipper::has_standby_stream() const {
 }
 
 const StreamAck* Shipper::find_standby_ack() const {
+  const OutboundStream* stream = find_standby_stream();
+  return stream != nullptr ? &*stream->get_ack() : nullptr;
+}
+
+const OutboundStream* Shipper::find_standby_stream() const {
   // Only the stream to the epoch's one standby has its incarnation as a target.
   for (const OutboundStream* stream : list_streams()) {
-    if (stream->is_standby() && stream->get_ack()) return &*stream->get_ack();
+    if (stream->is_standby() && stream->has_ack()) return stream;
   }
   return nullptr;
 }

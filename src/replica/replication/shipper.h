@@ -45,6 +45,8 @@ class Shipper {
   [[nodiscard]] const StreamSet& get_stream_set() const { return streams_; }
 
  private:
+  [[nodiscard]] const OutboundStream* find_standby_stream() const;
+
   const LocalLog& log_;
   const Epoch epoch_number_;
   bool is_standby_connected_ = false;

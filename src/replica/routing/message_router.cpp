@@ -5,7 +5,6 @@
 namespace rwal {
 
 Result<void> MessageRouter::route_message(ConnectionId connection, Message&& message) {
-  if (peer_router_.route_stream_message(connection, message)) return {};
   if (ClientConnection* client = clients_.find_connection(connection)) {
     clients_.record_message(*client, message);
     return client_router_.route_message(connection, *client, std::move(message));

@@ -9,20 +9,6 @@ constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
 
 }  // namespace
 
-bool PeerRouter::route_stream_message(ConnectionId connection, Message& message) {
-  if (auto* batches = std::get_if<StreamBatches>(&message)) {
-    const Member* sender = replicator_.find_stream_sender(connection);
-    // The call can destroy the follower, but only after its last use of `sender`.
-    if (sender != nullptr) replicator_.handle_batches(connection, *sender, std::move(*batches));
-    return sender != nullptr;
-  }
-  const auto* ack = std::get_if<StreamAck>(&message);
-  StreamSet* streams = ack != nullptr ? replicator_.find_stream_set() : nullptr;
-  if (streams == nullptr || !streams->has_stream(connection)) return false;
-  streams->handle_ack(connection, *ack);
-  return true;
-}
-
 Result<void> PeerRouter::route_message(ConnectionId connection, const PeerHello& sender, Message&& message) {
   if (auto* batches = std::get_if<StreamBatches>(&message)) {
     replicator_.handle_batches(connection, sender.sender, std::move(*batches));

@@ -18,9 +18,6 @@ class PeerRouter {
         repairer_(repairer) {}
 
   /// For a connection that `sender` has opened. After an error, it must be closed.
-  /// Returns true if it has handled `message` as one of a current stream, which knows its connections. That
-  /// saves the lookups of the sender.
-  bool route_stream_message(ConnectionId connection, Message& message);
   Result<void> route_message(ConnectionId connection, const PeerHello& sender, Message&& message);
   /// For a connection that this node has opened.
   void route_reply(ConnectionId connection, Message&& message);

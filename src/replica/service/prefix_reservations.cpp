@@ -8,6 +8,7 @@
 namespace rwal {
 
 void PrefixReservations::reserve_prefix(const OpenWriter& open, uint64_t generation, TimePoint now) {
+  is_in_use_ = true;
   // The previous reservation would delay the engine's new generation.
   reservations_.erase(open.name);
   if (open.name.empty() || !open.commit_prefix || !open.reservation_duration) return;
@@ -21,8 +22,10 @@ void PrefixReservations::reserve_prefix(const OpenWriter& open, uint64_t generat
 }
 
 void PrefixReservations::delay_runs(std::vector<QueuedCommits>& arrivals, TimePoint now) {
+  if (!is_in_use_) return;
   std::erase_if(reservations_, [now](const auto& entry) { return entry.second.end_time <= now; });
   if (reservations_.empty() && delayed_runs_.empty()) {
+    is_in_use_ = false;
     release_time_ = TimePoint::max();
     return;
   }

@@ -27,6 +27,7 @@ class PrefixReservations {
 
   /// Returns when `delay_runs` may next release a run, or `TimePoint::max()`.
   [[nodiscard]] TimePoint get_release_time() const { return release_time_; }
+  void preload_state() const { Preloader::load_prefix(*this, is_in_use_); }
 
  private:
   struct Reservation {
@@ -44,11 +45,12 @@ class PrefixReservations {
   /// Returns a reservation of another writer whose prefix selects a commit of `run`, or null.
   [[nodiscard]] const Reservation* find_conflict(const CommitRun& run) const;
 
+  TimePoint release_time_ = TimePoint::max();
+  bool is_in_use_ = false;  ///< False if both maps are empty.
   const uint64_t max_bytes_;
   std::map<std::string, Reservation> reservations_;  ///< By engine.
   std::map<uint64_t, DelayedRuns> delayed_runs_;     ///< By generation.
   uint64_t delayed_bytes_ = 0;
-  TimePoint release_time_ = TimePoint::max();
 };
 
 }  // namespace rwal

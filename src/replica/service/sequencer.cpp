@@ -221,9 +221,8 @@ AdmissionLimits Sequencer::get_admission_limits() const {
 
 Result<void> Sequencer::check_log_space(SpaceClass space_class) const {
   uint64_t min_free_bytes = log_.get_storage().free_bytes;
-  for (const OutboundStream* stream : shipper_->list_streams()) {
-    if (const auto& ack = stream->get_ack()) min_free_bytes = std::min(min_free_bytes, ack->space.free_bytes);
-  }
+  for (const OutboundStream* stream : shipper_->list_streams())
+    min_free_bytes = std::min(min_free_bytes, stream->get_free_bytes());
   if (retention_.has_space_for(space_class, min_free_bytes)) return {};
   Result<void> result;
   visit_space_reports([&](const std::string& node, const SpaceReport& space) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <list>
 
 #include "base/compact_queue.h"
 #include "replica/log/batch_cursor.h"
@@ -144,7 +144,7 @@ class Sequencer {
   uint64_t record_count_ = 0;
   /// The log's revision and `record_count_` when `trim_if_requested` last found that no trim is due.
   std::pair<uint64_t, uint64_t> trim_check_state_;
-  std::deque<DeferredAction> deferred_;
+  std::list<DeferredAction> deferred_;
   LogState tail_;
   UncertainPeriodRecorder uncertain_periods_{now_, clock_, tail_.requests};
   std::optional<TrimTimeRead> trim_time_read_;

@@ -107,7 +107,8 @@ void WriterService::preload_commits(Preloader& preloader, const SubmitCommits& c
 }
 
 void WriterService::preload_state(Preloader& preloader) const {
-  Preloader::load_prefix(*this, reservations_);
+  Preloader::load_prefix(*this, unconfirmed_);
+  reservations_.preload_state();
   intake_.preload_state();
   preloader.defer_step([this](Preloader& next) {
     unconfirmed_.preload_ends();

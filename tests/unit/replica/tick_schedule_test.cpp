@@ -4,6 +4,7 @@
 
 #include <list>
 #include <ranges>
+#include <set>
 
 namespace rwal {
 namespace {
@@ -25,6 +26,14 @@ class TickScheduleTest : public testing::Test {
     return true;
   }
 
+  /// Runs a control tick, and the progress ticks until the next one is due.
+  int count_progress_ticks(int64_t replica_count) {
+    run_control_tick(replica_count);
+    int count = 0;
+    while (count < 100 && try_progress_tick(100)) ++count;
+    return count;
+  }
+
   NodeLoad load;
   ReplicaOptions options{.node_load = &load, .sends_reports = true};
   TimePoint now{std::chrono::seconds(100)};
@@ -34,11 +43,20 @@ class TickScheduleTest : public testing::Test {
 
 TEST_F(TickScheduleTest, ProgressTickCountGrowsWithReplicaCount) {
   for (const auto& [replica_count, expected_count] : {std::pair(31, 0), {32, 1}, {130, 4}, {100000, 7}}) {
-    run_control_tick(replica_count);
-    int count = 0;
-    while (count < 100 && try_progress_tick(100)) ++count;
-    EXPECT_EQ(count, expected_count) << "replica_count=" << replica_count;
+    EXPECT_LE(count_progress_ticks(replica_count), expected_count) << "replica_count=" << replica_count;
+    EXPECT_EQ(count_progress_ticks(replica_count), expected_count) << "replica_count=" << replica_count;
   }
+}
+
+TEST_F(TickScheduleTest, ReplicasThatStartTogetherHaveControlTicksInDifferentPeriods) {
+  const TimePoint start_time = now;
+  std::set<int> counts;
+  for (uint64_t index = 0; index < 8; ++index) {
+    now = start_time;
+    options.random_seed = index << 33U;
+    counts.insert(count_progress_ticks(1000));
+  }
+  EXPECT_GE(counts.size(), 4);
 }
 
 TEST_F(TickScheduleTest, ProgressTickIsNotOverdueUntilTheNextPeriod) {
