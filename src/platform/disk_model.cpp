@@ -32,13 +32,25 @@ class DiskModel::ModelledFile final : public File {
   Result<bool> allocate_range(uint64_t offset, uint64_t size) override {
     return file_->allocate_range(offset, size);
   }
-  Result<void> sync() override { return model_.sync(*file_); }
+  Result<void> sync() override {
+    RWAL_ASSIGN_OR_RETURN(const Flush flush, model_.start_sync(*file_));
+    RWAL_RETURN_IF_ERROR(model_.wait_for_sync(flush, TimePoint::max()));
+    return {};
+  }
+  Result<void> start_sync() override {
+    RWAL_ASSIGN_OR_RETURN(started_flush_, model_.start_sync(*file_));
+    return {};
+  }
+  Result<bool> wait_for_sync(TimePoint deadline) override {
+    return model_.wait_for_sync(started_flush_, deadline);
+  }
   Result<uint64_t> get_size() override { return file_->get_size(); }
   Result<bool> is_linked_as(const std::string& name) override { return file_->is_linked_as(name); }
 
  private:
   DiskModel& model_;
   std::shared_ptr<File> file_;
+  Flush started_flush_;
 };
 
 void DiskModel::inject_fault(const InjectFault& fault) {
@@ -89,7 +101,7 @@ Result<void> DiskModel::sync_directory() {
 Result<void> DiskModel::read(File& file, uint64_t offset, std::span<char> buffer) {
   RWAL_RETURN_IF_ERROR(file.read(offset, buffer));
   std::unique_lock lock(mutex_);
-  occupy_device(lock, {}, buffer.size());
+  wait_for_device(lock, reserve_device({}, buffer.size()), TimePoint::max());
   return {};
 }
 
@@ -112,27 +124,37 @@ Result<void> DiskModel::write_ranges(File& file, std::span<const FileWrite> writ
     pending_writes_.push_back({.file = &file,
                                .offset = write.offset,
                                .size = get_total_size(write.parts),
-                               .is_plain = true,
-                               .awaits_sync = true});
+                               .is_plain = true});
   }
   return {};
 }
 
-Result<void> DiskModel::sync(File& file) {
-  std::vector<std::list<PendingWrite>::iterator> covered_writes;
-  uint64_t byte_count = 0;
+Result<DiskModel::Flush> DiskModel::start_sync(File& file) {
+  constexpr Duration kExtraWriteDelay = std::chrono::microseconds(10);
   std::unique_lock lock(mutex_);
-  for (auto write = pending_writes_.begin(); write != pending_writes_.end(); ++write) {
-    if (write->file != &file || !std::exchange(write->awaits_sync, false)) continue;
-    covered_writes.push_back(write);
-    byte_count += write->size;
+  Flush flush{.number = ++sync_count_};
+  uint64_t write_count = 0;
+  for (PendingWrite& write : pending_writes_) {
+    if (write.file != &file || !write.is_plain || write.sync_number != 0) continue;
+    write.sync_number = flush.number;
+    flush.byte_count += write.size;
+    ++write_count;
   }
   lock.unlock();
   RWAL_RETURN_IF_ERROR(file.sync());
   lock.lock();
-  Result<void> result = wait_for_flush(lock, byte_count, std::max<size_t>(covered_writes.size(), 1));
-  for (const auto write : covered_writes) pending_writes_.erase(write);
-  return result;
+  const bool is_enabled = flush_delay_ > Duration{} || bandwidth_ != 0;
+  const Duration write_delay = kExtraWriteDelay * (is_enabled ? subtract_saturating(write_count, 1) : 0);
+  flush.end_time = reserve_device(flush_delay_ + write_delay, flush.byte_count);
+  return flush;
+}
+
+Result<bool> DiskModel::wait_for_sync(const Flush& flush, TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  if (!wait_for_device(lock, flush.end_time, deadline)) return false;
+  pending_writes_.remove_if([&](const PendingWrite& write) { return write.sync_number == flush.number; });
+  RWAL_RETURN_IF_ERROR(check_flush(flush.byte_count));
+  return true;
 }
 
 void DiskModel::discard_pending_writes(const File& file) {
@@ -140,29 +162,34 @@ void DiskModel::discard_pending_writes(const File& file) {
   pending_writes_.remove_if([&](const PendingWrite& write) { return write.file == &file; });
 }
 
-Result<void> DiskModel::wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count,
-                                       size_t write_count) {
-  constexpr Duration kExtraWriteDelay = std::chrono::microseconds(10);
-  const bool is_enabled = flush_delay_ > Duration{} || bandwidth_ != 0;
-  occupy_device(lock, flush_delay_ + kExtraWriteDelay * (is_enabled ? write_count - 1 : 0), byte_count);
-  if (fails_flush_)
-    return make_error(ErrorCode::kIoError, "injected failure of a flush of byte_count={}", byte_count);
-  return {};
+Result<void> DiskModel::wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count) {
+  wait_for_device(lock, reserve_device(flush_delay_, byte_count), TimePoint::max());
+  return check_flush(byte_count);
 }
 
-void DiskModel::occupy_device(std::unique_lock<std::mutex>& lock, Duration delay, uint64_t byte_count) {
+Result<void> DiskModel::check_flush(uint64_t byte_count) const {
+  if (!fails_flush_) return {};
+  return make_error(ErrorCode::kIoError, "injected failure of a flush of byte_count={}", byte_count);
+}
+
+TimePoint DiskModel::reserve_device(Duration delay, uint64_t byte_count) {
   if (bandwidth_ != 0) delay += Duration(byte_count * std::nano::den / bandwidth_);
-  if (delay > Duration{}) {
-    const TimePoint end_time = idle_time_ = std::max(idle_time_, TimePoint::clock::now()) + delay;
+  if (delay == Duration{}) return {};
+  return idle_time_ = std::max(idle_time_, TimePoint::clock::now()) + delay;
+}
+
+bool DiskModel::wait_for_device(std::unique_lock<std::mutex>& lock, TimePoint end_time, TimePoint deadline) {
+  if (TimePoint::clock::now() < std::min(end_time, deadline)) {
     lock.unlock();
     // A sleep overshoots by tens of microseconds, which would make the modelled disk slower than configured.
-    std::this_thread::sleep_until(end_time - std::chrono::microseconds(50));
-    while (TimePoint::clock::now() < end_time) {
+    std::this_thread::sleep_until(deadline < end_time ? deadline : end_time - std::chrono::microseconds(50));
+    while (TimePoint::clock::now() < std::min(end_time, deadline)) {
     }
     lock.lock();
   }
-  while (TimePoint::clock::now() < stall_end_time_)
-    stall_changed_.wait_until(lock, TimePoint(stall_end_time_));
+  while (TimePoint::clock::now() < std::min(stall_end_time_, deadline))
+    stall_changed_.wait_until(lock, TimePoint(std::min(stall_end_time_, deadline)));
+  return TimePoint::clock::now() >= std::max(end_time, stall_end_time_);
 }
 
 }  // namespace rwal

@@ -42,17 +42,29 @@ class DiskModel final : public FileSystem {
     uint64_t offset;
     uint64_t size;
     bool is_plain = false;
-    bool awaits_sync = false;  ///< No started sync covers it.
+    uint64_t sync_number = 0;  ///< Of the started sync that covers it, or 0.
+  };
+  struct Flush {
+    uint64_t number = 0;
+    uint64_t byte_count = 0;
+    TimePoint end_time;  ///< Unless the device stalls.
   };
 
   Result<void> read(File& file, uint64_t offset, std::span<char> buffer);
   Result<void> write(const PendingWrite& range, const std::function<Result<void>()>& write_range);
   Result<void> write_ranges(File& file, std::span<const FileWrite> writes);
-  Result<void> sync(File& file);
+  /// Returns after the real sync.
+  Result<Flush> start_sync(File& file);
+  Result<bool> wait_for_sync(const Flush& flush, TimePoint deadline);
   void discard_pending_writes(const File& file);
-  Result<void> wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count,
-                              size_t write_count = 1);
-  void occupy_device(std::unique_lock<std::mutex>& lock, Duration delay, uint64_t byte_count);
+
+  // These require `mutex_`.
+  Result<void> wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count);
+  [[nodiscard]] Result<void> check_flush(uint64_t byte_count) const;
+  /// Queues an operation, and returns its end.
+  TimePoint reserve_device(Duration delay, uint64_t byte_count);
+  /// Returns false if `deadline` precedes `end_time` or the end of a stall.
+  bool wait_for_device(std::unique_lock<std::mutex>& lock, TimePoint end_time, TimePoint deadline);
 
   const std::unique_ptr<FileSystem> files_;
   std::shared_mutex power_mutex_;  ///< Shared during each real write.
@@ -63,6 +75,7 @@ class DiskModel final : public FileSystem {
   TimePoint idle_time_;
   TimePoint stall_end_time_;
   bool fails_flush_ = false;
+  uint64_t sync_count_ = 0;
   std::list<PendingWrite> pending_writes_;
 };
 

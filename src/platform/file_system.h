@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/types.h"
 
 namespace rwal {
 
@@ -62,6 +63,11 @@ class File {
   virtual Result<bool> allocate_range(uint64_t /*offset*/, uint64_t /*size*/) { return false; }
   /// Makes the completed writes of all threads, and the file's size, durable.
   virtual Result<void> sync() = 0;
+  /// Starts a `sync`, and may return before it ends. `wait_for_sync` must return true before the next call.
+  /// One thread at a time may use these two.
+  virtual Result<void> start_sync() { return sync(); }
+  /// Returns false if the started sync has not ended by `deadline`.
+  virtual Result<bool> wait_for_sync(TimePoint /*deadline*/) { return true; }
   virtual Result<uint64_t> get_size() = 0;
   /// Returns true if opening `name` in the data directory would return this file.
   virtual Result<bool> is_linked_as(const std::string& name) = 0;

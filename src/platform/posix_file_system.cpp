@@ -12,6 +12,7 @@
 #include <climits>
 #include <system_error>
 
+#include "platform/asynchronous_syncer.h"
 #include "platform/concurrent_writer.h"
 #include "platform/polling_writer.h"
 
@@ -141,6 +142,17 @@ class PosixFile final : public File {
     return {};
   }
 
+  Result<void> start_sync() override {
+    if (!is_in_memory_ && syncer_.start_sync(descriptor_)) return {};
+    return sync();
+  }
+
+  Result<bool> wait_for_sync(TimePoint deadline) override {
+    const std::optional<int> number = syncer_.wait_for_sync(deadline);
+    if (number.value_or(0) != 0) return make_system_error("sync", path_, *number);
+    return number.has_value();
+  }
+
   Result<void> sync_inode() {
     if (fsync(descriptor_) != 0) return make_system_error("sync", path_);
     return {};
@@ -192,6 +204,7 @@ class PosixFile final : public File {
 
   std::shared_ptr<PollingWriter> writer_;
   ConcurrentWriter concurrent_writer_;
+  AsynchronousSyncer syncer_;
   bool is_direct_ = false;
   bool is_in_memory_ = false;
   int descriptor_;

@@ -184,7 +184,7 @@ Result<void> VolumeService::open_volume() {
 }
 
 void VolumeService::run_flushes() {
-  for (Work work;; work.commands.clear(), work.tasks.clear()) {
+  while (true) {
     const bool has_work = volume_ && volume_->has_pending_work();
     {
       std::unique_lock lock(mutex_);
@@ -192,39 +192,101 @@ void VolumeService::run_flushes() {
           lock, [&] { return has_work || is_stopped_ || is_flush_due_ || !dispatched_work_.empty(); });
       if (is_stopped_) return;
       is_flush_due_ = false;
-      std::swap(work, dispatched_work_);
+      std::swap(taken_work_, dispatched_work_);
     }
-    if (!work.commands.empty()) volume_->submit_commands(work.commands);
-    for (const Task& task : work.tasks) task();
-    if (volume_) flush_volume(work.commands.empty() ? TimePoint::clock::now() : work.dispatch_time);
+    submit_taken_commands();
+    for (const Task& task : std::exchange(taken_work_.tasks, {})) task();
+    if (volume_) flush_volume();
   }
 }
 
-void VolumeService::flush_volume(TimePoint dispatch_time) {
-  const TimePoint start_time = TimePoint::clock::now();
-  Result<FlushResult> result = volume_->flush(
-      derive_flush_limits(small_flush_duration_, start_time - std::exchange(flush_start_time_, start_time)));
-  const TimePoint end_time = TimePoint::clock::now();
-  if (!result && result.error().code != ErrorCode::kNoSpace)
-    logger_.exit_process(EXIT_FAILURE, "cannot write the volume: " + result.error().message);
-  if (!result) {
-    logger_.log_rate_limited_warning("waiting for disk space: " + result.error().message);
-    std::this_thread::sleep_for(kNoSpaceRetryInterval);
-    result = FlushResult{};
+template <typename Value>
+Value VolumeService::require_success(Result<Value> result) {
+  if (!result) logger_.exit_process(EXIT_FAILURE, "cannot write the volume: " + result.error().message);
+  return std::move(*result);
+}
+
+void VolumeService::flush_volume() {
+  // A flush that follows an idle period will probably have no successor that waits for it.
+  const bool is_busy = TimePoint::clock::now() - finish_time_ < small_flush_duration_ / 2;
+  std::optional<FlushTimes> times = prepare_flush();
+  for (bool is_first = true; times; is_first = false) {
+    const bool overlaps = is_busy && overlap_timer_.should_overlap();
+    times->start_time = TimePoint::clock::now();
+    const StartedFlush flush = require_success(volume_->start_flush(overlaps));
+    std::optional<FlushTimes> next_times;
+    if (flush.byte_count > 0) {
+      if (is_first) overlap_timer_.record_preparation(flush.sync_time - preparation_time_);
+      const TimePoint end_time = overlaps ? overlap_sync(flush, next_times) : TimePoint::clock::now();
+      overlap_timer_.record_sync(flush.byte_count, end_time - flush.sync_time, overlaps);
+    }
+    finish_flush(*std::exchange(times, next_times));
   }
-  const Duration duration = end_time - start_time;
-  const uint64_t written_bytes = result->byte_count + result->growth_bytes;
-  const GrowthPace growth_pace = result->growth_pace;
-  metrics_.record_volume_flush(written_bytes, result->growth_bytes, result->batch_bytes);
+}
+
+void VolumeService::submit_taken_commands() {
+  if (taken_work_.commands.empty()) return;
+  volume_->submit_commands(taken_work_.commands);
+  taken_work_.commands.clear();
+  dispatch_time_ = taken_work_.dispatch_time;
+}
+
+std::optional<VolumeService::FlushTimes> VolumeService::prepare_flush() {
+  const TimePoint now = TimePoint::clock::now();
+  const Result<void> result = volume_->prepare_flush(
+      derive_flush_limits(small_flush_duration_, now - std::exchange(preparation_time_, now)));
+  if (result) {
+    return FlushTimes{.wait_duration = now - std::exchange(dispatch_time_, std::nullopt).value_or(now),
+                      .preparation_duration = TimePoint::clock::now() - now};
+  }
+  if (result.error().code != ErrorCode::kNoSpace)
+    logger_.exit_process(EXIT_FAILURE, "cannot write the volume: " + result.error().message);
+  logger_.log_rate_limited_warning("waiting for disk space: " + result.error().message);
+  std::this_thread::sleep_for(kNoSpaceRetryInterval);
+  return std::nullopt;
+}
+
+TimePoint VolumeService::overlap_sync(const StartedFlush& flush, std::optional<FlushTimes>& next_times) {
+  const TimePoint due_time =
+      std::max(flush.sync_time + overlap_timer_.select_delay(flush.byte_count), TimePoint::clock::now());
+  if (!require_success(volume_->wait_for_flush(due_time)) && take_overlapping_work()) {
+    submit_taken_commands();
+    next_times = prepare_flush();
+    const TimePoint now = TimePoint::clock::now();
+    overlap_timer_.record_preparation(now - due_time);
+    // The sync may have ended at any time during the preparation.
+    if (require_success(volume_->wait_for_flush(now))) return now - (now - preparation_time_) / 2;
+  }
+  require_success(volume_->wait_for_flush(TimePoint::max()));
+  return TimePoint::clock::now();
+}
+
+bool VolumeService::take_overlapping_work() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopped_ || !dispatched_work_.tasks.empty()) return false;
+    is_flush_due_ = false;
+    std::swap(taken_work_, dispatched_work_);
+  }
+  return !taken_work_.commands.empty() || volume_->has_pending_work();
+}
+
+void VolumeService::finish_flush(const FlushTimes& times) {
+  FlushResult result = require_success(volume_->finish_flush());
+  const TimePoint end_time = finish_time_ = TimePoint::clock::now();
+  const Duration duration = times.preparation_duration + (end_time - times.start_time);
+  const uint64_t written_bytes = result.byte_count + result.growth_bytes;
+  const GrowthPace growth_pace = result.growth_pace;
+  metrics_.record_volume_flush(written_bytes, result.growth_bytes, result.batch_bytes);
   if (written_bytes > 0 && written_bytes <= 64 * kKiB)
     update_moving_average(small_flush_duration_, duration, 1.0 / (duration < small_flush_duration_ ? 2 : 32));
   std::vector<Completion> completions;
-  for (; completions.size() < result->change_count; completions_.pop_front())
+  for (; completions.size() < result.change_count; completions_.pop_front())
     completions.push_back(std::move(completions_.front()));
-  if (!result->stores.empty() || !result->advances.empty() || !completions.empty()) {
-    driver_.post_event([=, this, flush = std::move(*result)](Node& node) mutable {
+  if (!result.stores.empty() || !result.advances.empty() || !completions.empty()) {
+    driver_.post_event([=, this, flush = std::move(result)](Node& node) mutable {
       if (flush.byte_count > 0) {
-        metrics_.record_stage(CommitStage::kFlushWait, start_time - dispatch_time);
+        metrics_.record_stage(CommitStage::kFlushWait, times.wait_duration);
         metrics_.record_flush(duration);
         metrics_.record_stage(CommitStage::kFlushToHandler, TimePoint::clock::now() - end_time);
       }

@@ -8,6 +8,7 @@
 #include "server/metrics.h"
 #include "server/node_driver.h"
 #include "server/node_space.h"
+#include "server/volume_overlap_timer.h"
 #include "storage/volume/volume.h"
 
 namespace rwal {
@@ -48,6 +49,12 @@ class VolumeService final : public VolumePort {
     [[nodiscard]] bool empty() const { return commands.empty() && tasks.empty(); }
   };
 
+  struct FlushTimes {
+    Duration wait_duration{};  ///< Of the first command, until the preparation.
+    Duration preparation_duration{};
+    TimePoint start_time;
+  };
+
   /// Thread-safe.
   void submit_task(Task task);
   void read_batches(ReplicaId replica, uint64_t read_id, ReadRequest request);
@@ -57,7 +64,19 @@ class VolumeService final : public VolumePort {
   /// Creates the volume if necessary.
   Result<void> open_volume();
   void run_flushes();
-  void flush_volume(TimePoint dispatch_time);
+  /// Runs flushes for as long as each is prepared during the previous sync.
+  void flush_volume();
+  /// Submits the commands of `taken_work_`.
+  void submit_taken_commands();
+  /// Returns nothing after an error that a later attempt may not have.
+  std::optional<FlushTimes> prepare_flush();
+  /// Waits for the sync, and returns its estimated end. Sets `next_times` if it prepares the next flush.
+  TimePoint overlap_sync(const StartedFlush& flush, std::optional<FlushTimes>& next_times);
+  /// Returns false if the next flush has no work, or must not overlap the current one.
+  bool take_overlapping_work();
+  void finish_flush(const FlushTimes& times);
+  template <typename Value>
+  Value require_success(Result<Value> result);
 
   void run_maintenance();
   void scrub_volume();
@@ -82,7 +101,11 @@ class VolumeService final : public VolumePort {
   // Only for the flush thread.
   std::deque<Completion> completions_;  ///< One for each pending change of the volume.
   Duration small_flush_duration_{};     ///< Follows the shortest recent ones.
-  TimePoint flush_start_time_;
+  TimePoint preparation_time_;
+  TimePoint finish_time_;
+  Work taken_work_;
+  std::optional<TimePoint> dispatch_time_;  ///< Of the first command since the last preparation.
+  VolumeOverlapTimer overlap_timer_;
 
   std::mutex mutex_;  ///< Guards the next four members.
   Work dispatched_work_;

@@ -132,7 +132,7 @@ Result<RecoveredJournal> recover_journal(File& file, const JournalLayout& layout
     const auto header = ring.find_header(offset);
     if (!header || header->flush_number < start.flush_number) continue;
     headers.push_back(*header);
-    // A flush starts only after the previous one is durable.
+    // An entry is written only after the previous flush is durable.
     durable_flush_number = std::max(durable_flush_number, header->flush_number - 1);
     journal.end = {std::max(journal.end.flush_number, header->flush_number + 1),
                    std::max(journal.end.offset, header->get_end_offset())};

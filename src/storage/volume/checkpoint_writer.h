@@ -32,8 +32,8 @@ class CheckpointWriter {
   [[nodiscard]] bool is_table_written() const { return next_ && table_.empty(); }
   /// Requires `is_table_written`, and that all write-backs are in the flushes through `durable_flush_number`.
   void write_next_superblock(uint64_t durable_flush_number, WriteSet& writes);
-  /// Call when the writes are durable. Appends the extents of replaced tables to `released`, and releases the
-  /// journal when the checkpoint is complete.
+  /// Call when the writes have returned; those of the next step must wait for their sync. Appends the extents
+  /// of replaced tables to `released`, and releases the journal when the checkpoint is complete.
   void complete_flush(Journal& journal, std::vector<ExtentNumber>& released);
 
  private:

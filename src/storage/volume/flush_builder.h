@@ -26,7 +26,7 @@ class FlushBuilder {
   /// is durable. Later writes may be lost without effect on the records. The entry includes `summary`, which
   /// is then replaced by its own.
   void finish_entry(Journal& journal, std::optional<PreviousEntry>& summary);
-  /// Call when the flush is durable. Returns the released extents. It skips each `AddExtent`, which the
+  /// Call when the flush is written. Returns the released extents. It skips each `AddExtent`, which the
   /// caller has applied before it wrote to that extent.
   std::vector<ExtentNumber> apply_records(VolumeTable& table) const;
 

@@ -46,6 +46,7 @@ bool Volume::FlushPlanner::plan_flush() {
   if (!has_work_) return false;
 
   const uint64_t entry_offset = volume_.journal_.get_end().offset;
+  early_write_count_ = get_writes().get_writes().size();
   builder_.finish_entry(volume_.journal_, volume_.entry_summary_);
   add_repairs();
   if (checkpoint_writer.is_table_written() && write_backs.empty())
@@ -308,6 +309,10 @@ void Volume::FlushPlanner::add_repairs() {
 void Volume::FlushPlanner::complete_flush(FlushResult& result) {
   result.byte_count = get_writes().get_byte_count();
   result.growth_bytes = growth_bytes_;
+  for (const Turn& turn : turns_) {
+    turn.session->written_flush_number = flush_number_;
+    turn.session->previous_end = turn.session->get_end();
+  }
   std::vector<ExtentNumber> released = builder_.apply_records(volume_.table_);
   volume_.checkpoint_writer_.complete_flush(volume_.journal_, released);
   volume_.allocator_.complete_flush(std::move(released));

@@ -4,17 +4,23 @@
 
 namespace rwal {
 
-/// Selects the content of one flush, and updates the volume when that is durable. Both require the volume's
+/// Selects the content of one flush, and updates the volume when that is written. Both require the volume's
 /// mutex.
 ///
-/// Each store has at most one *turn* in a flush, which is planned against its durable state.
+/// Each store has at most one *turn* in a flush, which is planned against its state after the previous one.
 class Volume::FlushPlanner {
  public:
   FlushPlanner(Volume& volume, const FlushLimits& limits);
 
   /// Returns false if there is nothing to write.
   bool plan_flush();
-  [[nodiscard]] const WriteSet& get_writes() { return builder_.get_writes(); }
+  /// Returns the writes that precede the journal entry. No recovery reads their blocks without that entry.
+  std::span<const FileWrite> take_early_writes() {
+    return get_writes().get_writes().first(taken_write_count_ = early_write_count_);
+  }
+  [[nodiscard]] std::span<const FileWrite> get_remaining_writes() {
+    return get_writes().get_writes().subspan(taken_write_count_);
+  }
   /// Sets the counts of `result`.
   void complete_flush(FlushResult& result);
 
@@ -31,6 +37,7 @@ class Volume::FlushPlanner {
     bool discards_tail = false;
   };
 
+  [[nodiscard]] const WriteSet& get_writes() { return builder_.get_writes(); }
   void start_checkpoint_if_due();
   void add_pending_changes();
   void add_turns();
@@ -69,6 +76,8 @@ class Volume::FlushPlanner {
   uint64_t write_back_ratio_ = 0;  ///< What each journaled byte adds to that share.
   bool has_work_ = false;
   size_t change_count_ = 0;
+  size_t early_write_count_ = 0;
+  size_t taken_write_count_ = 0;
   std::vector<Turn> turns_;
   std::vector<Batch*> batches_;
   std::vector<std::pair<StoreSession*, uint64_t>> repaired_chunks_;  ///< With their offsets.

@@ -60,6 +60,8 @@ struct StoreSession {
   uint64_t pending_urgent_count = 0;  ///< See `is_urgent_command`.
   uint64_t charged_bytes = 0;         ///< See `FlushShares`.
   uint64_t turn_flush_number = 0;     ///< The last flush in which the store had its turn.
+  uint64_t written_flush_number = 0;  ///< The last such flush that the store includes,
+  LogPosition previous_end;           ///< and `get_end` before it.
   uint64_t flush_count = 0;
   uint64_t completed_count = 0;  ///< Since the last report.
   bool is_started = false;

@@ -7,6 +7,7 @@
 #include "base/preloader.h"
 #include "storage/log/file_access.h"
 #include "storage/log/metadata_files.h"
+#include "storage/volume/flush_planner.h"
 
 namespace rwal {
 namespace {
@@ -50,6 +51,8 @@ Volume::Volume(std::shared_ptr<File> file, const VolumeOptions& options, Recover
   for (const auto& [number, store] : table_.stores) store_numbers_[store.description.log_id] = number;
   space_.measure_table(table_);
 }
+
+Volume::~Volume() = default;
 
 Result<bool> Volume::exists(FileSystem& files) { return files.has_file(kVolumeName); }
 

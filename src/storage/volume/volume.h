@@ -42,6 +42,11 @@ struct StoreAdvance {
   DurableProgress progress;
 };
 
+struct StartedFlush {
+  uint64_t byte_count = 0;  ///< What the sync covers, or zero if there is no sync.
+  TimePoint sync_time;      ///< When the last write had returned. No decision of the volume depends on it.
+};
+
 struct FlushResult {
   uint64_t byte_count = 0;    ///< Zero if there was nothing to write.
   uint64_t growth_bytes = 0;  ///< The prewrites that the flush has synced, which are not in `byte_count`.
@@ -60,6 +65,7 @@ class Volume {
   /// Recovers the volume of a data directory, or creates it. `files` must outlive the result.
   static Result<std::unique_ptr<Volume>> open(FileSystem& files, const VolumeOptions& options);
   static Result<bool> exists(FileSystem& files);
+  ~Volume();
 
   // Flushing.
 
@@ -83,6 +89,20 @@ class Volume {
   /// whose state has changed. After an error the process must end, except that after kNoSpace the call may be
   /// repeated.
   Result<FlushResult> flush(const FlushLimits& limits = {});
+
+  // The steps of `flush`, with its errors. See journal/volume-overlap.md. While a flush syncs, from
+  // `start_flush` to `finish_flush`, the caller may submit commands and then prepare the next one. It may use
+  // the other methods of this group only while no flush is prepared or started.
+
+  /// Selects the content. During the previous sync, it also writes what precedes the journal entry.
+  Result<void> prepare_flush(const FlushLimits& limits);
+  /// Writes the rest, and syncs. With `is_asynchronous` it only starts the sync, which costs a real disk a
+  /// hand-off between threads.
+  Result<StartedFlush> start_flush(bool is_asynchronous);
+  /// Returns false if the started flush is not durable by `deadline`.
+  Result<bool> wait_for_flush(TimePoint deadline);
+  /// Waits until the started flush is durable.
+  Result<FlushResult> finish_flush();
 
   // Any number of threads may use these.
 
@@ -124,7 +144,7 @@ class Volume {
   /// Finds the free extents, and starts an empty journal.
   Result<void> prepare_file(const std::vector<ExtentNumber>& used_extents);
   Result<void> write_and_sync(const WriteSet& writes);
-  Result<void> check_attachment(uint64_t min_file_bytes);
+  Result<void> check_attachment();
   Result<std::vector<Batch>> read_chunks(std::unique_lock<std::mutex>& lock, StoreHandle handle,
                                          const ReadRequest& request, bool& is_outdated);
   /// Returns nothing if both copies are damaged.
@@ -141,6 +161,8 @@ class Volume {
   void request_report(StoreSession& session);
   void queue_report(StoreSession& session);
   [[nodiscard]] bool is_busy() const;
+  /// Omits the batches of the flush that syncs.
+  [[nodiscard]] LogPosition get_readable_end(const StoreSession& session) const;
   void review_space();
   StorageState create_state(StoreSession& session);
   void take_reports(FlushResult& result);
@@ -150,8 +172,12 @@ class Volume {
   const VolumeLayout layout_;
   const bool was_journal_damaged_;  ///< A store that is missing may have been lost.
 
+  // Only for the flushing thread.
+  std::unique_ptr<FlushPlanner> prepared_flush_;  ///< Null if it has nothing to write.
+  FlushResult started_result_;
+
   /// Guards the members below it. Only `write_blocking_checkpoint` holds it during I/O. Only the flushing
-  /// thread changes `table_`.
+  /// thread changes `table_`, which includes the flush that syncs.
   mutable std::mutex mutex_;
   VolumeTable table_;
   Journal journal_;
@@ -161,6 +187,7 @@ class Volume {
   FlushShares shares_;
   std::optional<PreviousEntry> entry_summary_;  ///< Of the last journal entry.
   uint64_t file_bytes_ = 0;
+  uint64_t syncing_flush_number_ = 0;  ///< Or 0. Only the flushing thread changes it.
   std::map<LogId, StoreNumber> store_numbers_;  ///< Without the stores whose deletion is pending.
   boost::unordered_flat_map<StoreHandle, std::unique_ptr<StoreSession>> sessions_;
   std::map<StoreNumber, StoreSession*> store_sessions_;

@@ -2,21 +2,52 @@
 #include "storage/volume/flush_planner.h"
 
 namespace rwal {
+namespace {
+
+/// A failed flush is never repeated, even if a copy-on-write file system reported ENOSPC for it.
+template <typename Value>
+Result<Value> make_failure_fatal(Result<Value> result) {
+  if (!result) result.error().code = ErrorCode::kIoError;
+  return result;
+}
+
+}  // namespace
 
 Result<FlushResult> Volume::flush(const FlushLimits& limits) {
-  std::unique_lock lock(mutex_);
+  RWAL_RETURN_IF_ERROR(prepare_flush(limits));
+  RWAL_RETURN_IF_ERROR(start_flush(/*is_asynchronous=*/false));
+  return finish_flush();
+}
+
+Result<void> Volume::prepare_flush(const FlushLimits& limits) {
   // The records of one flush take less than a quarter of the journal.
-  if (journal_.get_used_bytes() > layout_.journal_bytes * 3 / 4)
-    RWAL_RETURN_IF_ERROR(write_blocking_checkpoint());
-  FlushResult result;
-  FlushPlanner planner(*this, limits);
-  if (planner.plan_flush()) {
-    const uint64_t file_bytes = file_bytes_;
-    lock.unlock();
-    RWAL_RETURN_IF_ERROR(write_and_sync(planner.get_writes()));
-    RWAL_RETURN_IF_ERROR(check_attachment(file_bytes));
-    lock.lock();
-    planner.complete_flush(result);
+  const bool is_journal_full = journal_.get_used_bytes() > layout_.journal_bytes * 3 / 4;
+  if (is_journal_full) RWAL_RETURN_IF_ERROR(wait_for_flush(TimePoint::max()));
+  std::unique_lock lock(mutex_);
+  if (is_journal_full) RWAL_RETURN_IF_ERROR(write_blocking_checkpoint());
+  prepared_flush_ = std::make_unique<FlushPlanner>(*this, limits);
+  if (!prepared_flush_->plan_flush()) prepared_flush_.reset();
+  if (!prepared_flush_ || syncing_flush_number_ == 0 || allocator_.is_sync_required()) return {};
+  lock.unlock();
+  return make_failure_fatal(file_->write_ranges(prepared_flush_->take_early_writes()));
+}
+
+Result<StartedFlush> Volume::start_flush(bool is_asynchronous) {
+  RWAL_ASSERT(syncing_flush_number_ == 0, "flush_number={} is not finished", syncing_flush_number_);
+  const std::unique_ptr<FlushPlanner> planner = std::move(prepared_flush_);
+  TimePoint sync_time;
+  if (planner) {
+    RWAL_RETURN_IF_ERROR(make_failure_fatal(file_->write_ranges(planner->get_remaining_writes())));
+    sync_time = TimePoint::clock::now();
+    RWAL_RETURN_IF_ERROR(make_failure_fatal(is_asynchronous ? file_->start_sync() : file_->sync()));
+    if (!is_asynchronous) RWAL_RETURN_IF_ERROR(check_attachment());
+  }
+  FlushResult& result = started_result_ = {};
+  const std::lock_guard lock(mutex_);
+  if (planner) {
+    planner->complete_flush(result);
+    if (is_asynchronous) syncing_flush_number_ = journal_.get_end().flush_number - 1;
+    if (!is_asynchronous) allocator_.confirm_flush();
   }
   review_space();
   take_reports(result);
@@ -27,18 +58,32 @@ Result<FlushResult> Volume::flush(const FlushLimits& limits) {
       (result.byte_count > 0 &&
        (!queue_.empty() || !pending_changes_.empty() || is_checkpoint_requested_ ||
         allocator_.get_released_count() > 0 || checkpoint_writer_.find_journal_start() != nullptr));
-  return result;
+  return StartedFlush{result.byte_count + result.growth_bytes, sync_time};
+}
+
+Result<bool> Volume::wait_for_flush(TimePoint deadline) {
+  if (syncing_flush_number_ == 0) return true;
+  RWAL_ASSIGN_OR_RETURN(const bool is_durable, make_failure_fatal(file_->wait_for_sync(deadline)));
+  if (!is_durable) return false;
+  RWAL_RETURN_IF_ERROR(check_attachment());
+  const std::lock_guard lock(mutex_);
+  syncing_flush_number_ = 0;
+  allocator_.confirm_flush();
+  return true;
+}
+
+Result<FlushResult> Volume::finish_flush() {
+  RWAL_RETURN_IF_ERROR(wait_for_flush(TimePoint::max()));
+  return std::exchange(started_result_, {});
 }
 
 Result<void> Volume::write_and_sync(const WriteSet& writes) {
-  Result<void> result = file_->write_ranges(writes.get_writes());
-  if (result) result = file_->sync();
-  // A failed flush is never repeated, even if a copy-on-write file system reported ENOSPC for it.
-  if (!result) result.error().code = ErrorCode::kIoError;
-  return result;
+  RWAL_RETURN_IF_ERROR(make_failure_fatal(file_->write_ranges(writes.get_writes())));
+  return make_failure_fatal(file_->sync());
 }
 
-Result<void> Volume::check_attachment(uint64_t min_file_bytes) {
+Result<void> Volume::check_attachment() {
+  const uint64_t min_file_bytes = get_file_bytes();
   RWAL_ASSIGN_OR_RETURN(const uint64_t file_bytes, file_->get_size());
   RWAL_ASSIGN_OR_RETURN(const bool is_linked, file_->is_linked_as(kVolumeName));
   if (is_linked && file_bytes >= min_file_bytes) return {};
@@ -71,6 +116,7 @@ Result<void> Volume::write_blocking_checkpoint() {
   // The journal is empty, so no flush remains that a recovery would verify.
   allocator_.complete_flush(std::move(released));
   allocator_.complete_flush({});
+  allocator_.confirm_flush();
   return {};
 }
 

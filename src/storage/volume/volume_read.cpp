@@ -7,6 +7,10 @@ namespace {
 /// The chunks of a volume with the smallest extents are below this, unless one batch is larger.
 constexpr uint64_t kMinCachedChunkBytes = 768 * kKiB;
 
+void erase_batches_after(std::vector<Batch>& batches, BatchIndex end_index) {
+  while (!batches.empty() && batches.back().get_index() > end_index) batches.pop_back();
+}
+
 /// Removes the batches before `request.start` and beyond `request.max_bytes`. They occupy `buffer_bytes`.
 Result<std::vector<Batch>> select_requested_batches(std::vector<Batch> batches, const ReadRequest& request,
                                                     uint64_t buffer_bytes) {
@@ -40,15 +44,22 @@ tl::unexpected<Error> make_closed_store_error() {
 
 }  // namespace
 
+LogPosition Volume::get_readable_end(const StoreSession& session) const {
+  const bool is_syncing = syncing_flush_number_ != 0 && session.written_flush_number == syncing_flush_number_;
+  return is_syncing ? select_earlier(session.previous_end, session.get_end()) : session.get_end();
+}
+
 Result<std::vector<Batch>> Volume::read_batches(StoreHandle handle, const ReadRequest& request) {
   // The loop repeats if the store was trimmed, truncated or repaired during a read that failed.
   for (std::unique_lock lock(mutex_);;) {
     const StoreSession* session = find_session(handle);
     if (session == nullptr) return make_closed_store_error();
     const StoreState& store = session->store;
-    if (const LogPosition& end = session->get_end(); !is_within(request.start, end))
+    const LogPosition end = get_readable_end(*session);
+    if (!is_within(request.start, end)) {
       return make_error(ErrorCode::kNotFound, "the durable log ends at batch_index={} lsn={}",
                         end.batch_index, end.lsn);
+    }
     if (const LogPosition trimmed = store.get_trimmed(); is_within(request.start, trimmed)) {
       return make_error(ErrorCode::kTrimmed, "the requested batch has been recycled: first_batch_index={}",
                         trimmed.batch_index + 1);
@@ -56,6 +67,7 @@ Result<std::vector<Batch>> Volume::read_batches(StoreHandle handle, const ReadRe
     if (!is_within(request.start, store.written_end)) {
       std::vector<Batch> batches = store.journaled_batches;
       lock.unlock();
+      erase_batches_after(batches, end.batch_index);
       return select_requested_batches(std::move(batches), request, /*buffer_bytes=*/0);
     }
     bool is_outdated = false;
@@ -68,7 +80,7 @@ Result<std::vector<Batch>> Volume::read_chunks(std::unique_lock<std::mutex>& loc
                                                const ReadRequest& request, bool& is_outdated) {
   StoreSession* session = find_session(handle);
   const uint64_t version = session->store.version;
-  const BatchIndex end_index = session->get_end().batch_index;
+  const BatchIndex end_index = get_readable_end(*session).batch_index;
   const std::vector<ChunkBounds> chunks = select_chunks(layout_, *session, request);
   const bool uses_cache = request.max_bytes > 0 &&
                           chunks.front().byte_count > std::max(request.max_bytes, kMinCachedChunkBytes) &&
@@ -76,6 +88,7 @@ Result<std::vector<Batch>> Volume::read_chunks(std::unique_lock<std::mutex>& loc
   if (const std::vector<Batch>* cached = uses_cache ? chunk_cache_.find_batches(chunks.front()) : nullptr) {
     std::vector<Batch> batches = *cached;
     lock.unlock();
+    erase_batches_after(batches, end_index);
     return select_requested_batches(std::move(batches), request, chunks.front().byte_count);
   }
   const uint64_t start_offset = chunks.front().offset;
@@ -107,7 +120,7 @@ Result<std::vector<Batch>> Volume::read_chunks(std::unique_lock<std::mutex>& loc
     const std::lock_guard cache_lock(mutex_);
     chunk_cache_.add_batches(chunks.front(), batches);
   }
-  std::erase_if(batches, [&](const Batch& batch) { return batch.get_index() > end_index; });
+  erase_batches_after(batches, end_index);
   if (!batches.empty() && is_within(request.start, batches.back().get_end()))
     return select_requested_batches(std::move(batches), request, size);
   return make_error(result.error().code, "cannot read batch_index={} to {} from the volume: {}",

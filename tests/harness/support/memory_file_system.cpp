@@ -47,6 +47,18 @@ class MemoryFileSystem::MemoryFile final : public File {
     files_.sync_content(content_);
     return {};
   }
+  Result<void> start_sync() override {
+    for (UnsyncedWrite& write : files_.unsynced_writes_) write.is_syncing |= write.content == content_;
+    return {};
+  }
+  /// Only a call without a deadline ends the sync.
+  Result<bool> wait_for_sync(TimePoint deadline) override {
+    if (deadline != TimePoint::max()) return false;
+    RWAL_RETURN_IF_ERROR(files_.begin_operation());
+    std::erase_if(files_.unsynced_writes_,
+                  [&](const UnsyncedWrite& write) { return write.content == content_ && write.is_syncing; });
+    return true;
+  }
   Result<uint64_t> get_size() override { return content_->size(); }
   Result<bool> is_linked_as(const std::string& name) override {
     const auto entry = files_.names_.back().find(name);
