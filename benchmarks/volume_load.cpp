@@ -144,6 +144,8 @@ class VolumeLoadCommand : public Command {
     options.add_option("--zipf-exponent", zipf_exponent_, "0 spreads --rate evenly");
     options.add_option("--stall-duration", stall_duration_, "The disk pauses this long once a second");
     options.add_option("--hot-log-rate", hot_rate_, "Further commits per second on the coldest log");
+    options.add_option("--feed-interval", feed_interval_,
+                       "Every third log is a spare, fed at this interval; its latency is not counted");
     options.add_flag("--bulk-log", has_bulk_log_,
                      "Add a log that writes as much as its grant allows; its latency is not counted");
     options.add_option("--duration", duration_, "In simulated time");
@@ -217,6 +219,10 @@ class VolumeLoadCommand : public Command {
     return {};
   }
 
+  [[nodiscard]] bool is_spare(StoreHandle handle) const {
+    return feed_interval_ > Duration{} && handle % 3 == 2 && handle + 1 < log_count_;
+  }
+
   void add_bulk_commits(Duration now) {
     LoadedLog& log = logs_.back();
     const uint64_t window_count = std::min(log.state.get_writable_bytes() / 4, 8 * kMiB) / kKiB;
@@ -227,6 +233,12 @@ class VolumeLoadCommand : public Command {
     constexpr size_t kMaxCommitCount = 80;
     LoadedLog& log = logs_[handle];
     if (log.unsealed_times.empty()) return;
+    if (is_spare(handle)) {
+      // The spares of one primary are fed together.
+      const Duration phase = feed_interval_ * static_cast<int>(handle % 4) / 4;
+      const Duration feed_time = now - (now + phase) % feed_interval_;
+      if (log.unsealed_times.front() > feed_time && log.unsealed_times.size() < kMaxCommitCount) return;
+    }
     for (size_t index = 0; index < log.unsealed_times.size(); index += kMaxCommitCount) {
       const size_t commit_count = std::min(kMaxCommitCount, log.unsealed_times.size() - index);
       const SharedBytes& body = get_commits(commit_count);
@@ -236,7 +248,7 @@ class VolumeLoadCommand : public Command {
       log.end = batch.get_end();
       stored_bytes_ += batch.size();
       ++batch_count_;
-      commands_.push_back({handle, AppendBatch{batch}});
+      commands_.push_back({handle, AppendBatch{batch, is_spare(handle)}});
     }
     log.pending_times.insert(log.pending_times.end(), log.unsealed_times.begin(), log.unsealed_times.end());
     log.unsealed_times.clear();
@@ -283,7 +295,9 @@ class VolumeLoadCommand : public Command {
     std::vector<Duration> all;
     std::vector<Duration> pool;
     double worst_p99_ms = 0;
-    for (const LoadedLog& log : std::span(logs_).first(log_count_)) {
+    for (StoreHandle handle = 0; handle < log_count_; ++handle) {
+      if (is_spare(handle)) continue;
+      const LoadedLog& log = logs_[handle];
       all.insert(all.end(), log.latencies.begin(), log.latencies.end());
       pool.insert(pool.end(), log.latencies.begin(), log.latencies.end());
       if (pool.size() < kMinPoolSize) continue;
@@ -312,6 +326,7 @@ class VolumeLoadCommand : public Command {
   double rate_ = 87'500;
   double zipf_exponent_ = 1;
   double hot_rate_ = 0;
+  Duration feed_interval_{};
   Duration stall_duration_{};
   Duration stall_time_{};
   bool has_bulk_log_ = false;

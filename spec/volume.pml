@@ -2,7 +2,8 @@
  *
  * Batches are numbered in the order of their creation, and a set of them is a bit mask. An extent holds one run.
  * A flush has one journal entry and at most one write to an extent. A power loss can end any state, and keeps,
- * drops or tears each write of the flush in progress. The search then checks what a recovery would find.
+ * drops or tears each write of the flush in progress. The next flush may already have written to an extent. The
+ * search then checks what a recovery would find.
  */
 
 hidden byte bug;
@@ -19,6 +20,8 @@ hidden byte bug;
 #define BUG_READ_OMITS_JOURNALED 11
 #define BUG_DAMAGE_IS_THE_END 12
 #define BUG_VOLUME_BEFORE_IDENTITY 13
+#define BUG_OVERLAP_REUSES_EXTENT 14
+#define BUG_OVERLAP_WRITES_ENTRY 15
 
 #define EXTENT_COUNT 2
 #define RING_SIZE 3
@@ -72,6 +75,7 @@ hidden byte keeps_acknowledged, is_readable, reports_damage, reports_no_false_da
 #define check(property, condition) property = (condition); assert(property)
 #define SLOT(n) ring[(n) % RING_SIZE]
 #define IS_FREE(x) (table.owner[x] == 0 && (!is_released[x] || bug == BUG_EXTENT_REUSED_AT_ONCE))
+#define CAN_OVERLAP(x) (flush.extent != x && (IS_FREE(x) || (table.owner[x] == 0 && bug == BUG_OVERLAP_REUSES_EXTENT)))
 #define LAST_BATCH(mask) (mask & 4 -> 4 : (mask & 2 -> 2 : 1))
 
 inline copy_entry(to, from) {
@@ -203,7 +207,14 @@ active proctype run_volume() {
             if :: flush.extent != NO_EXTENT -> content[flush.extent] = flush.batches :: else fi;
             copy_entry(SLOT(flush_number), flush); apply_entry(flush, false); check_reads();
             acknowledged[flush.log] = attempted[flush.log]; flush_number++; copy_entry(flush, no_flush) }
-       :: /* A power loss. */
+       :: /* A power loss. The next flush writes to an extent that is free both before and after this one. */
+          if
+          :: CAN_OVERLAP(0) -> content[0] = TORN
+          :: CAN_OVERLAP(1) -> content[1] = TORN
+          :: bug == BUG_OVERLAP_WRITES_ENTRY && flush_number + 1 < journal_start + RING_SIZE ->
+             d_step { copy_entry(SLOT(flush_number + 1), no_flush); SLOT(flush_number + 1).flush_id = flush_number + 1 }
+          :: skip
+          fi;
           if
           :: flush.extent != NO_EXTENT -> content[flush.extent] = flush.batches
           :: flush.extent != NO_EXTENT -> content[flush.extent] = TORN

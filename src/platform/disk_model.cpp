@@ -1,5 +1,7 @@
 #include "platform/disk_model.h"
 
+#include <atomic>
+#include <boost/icl/interval_set.hpp>
 #include <csignal>
 #include <cstring>
 #include <random>
@@ -19,26 +21,40 @@ class DiskModel::ModelledFile final : public File {
     return model_.read(*file_, offset, buffer);
   }
   Result<void> write_durably(uint64_t offset, std::string_view bytes) override {
-    return model_.write({file_.get(), offset, bytes.size()},
+    return model_.write(create_write(offset, bytes.size()),
                         [&] { return file_->write_durably(offset, bytes); });
   }
   Result<void> write_parts_durably(uint64_t offset, std::span<const std::string_view> parts) override {
-    return model_.write({file_.get(), offset, get_total_size(parts)},
+    return model_.write(create_write(offset, get_total_size(parts)),
                         [&] { return file_->write_parts_durably(offset, parts); });
   }
   Result<void> write_ranges(std::span<const FileWrite> writes) override {
-    return model_.write_ranges(*file_, writes);
+    const std::shared_lock power_lock(model_.power_mutex_);
+    RWAL_RETURN_IF_ERROR(file_->write_ranges(writes));
+    std::list<PendingWrite> pending_writes;
+    for (const FileWrite& write : writes)
+      pending_writes.emplace_back(create_write(write.offset, get_total_size(write.parts))).is_plain = true;
+    const std::lock_guard lock(model_.mutex_);
+    model_.pending_writes_.splice(model_.pending_writes_.end(), pending_writes);
+    return {};
   }
   Result<bool> allocate_range(uint64_t offset, uint64_t size) override {
-    return file_->allocate_range(offset, size);
+    RWAL_ASSIGN_OR_RETURN(const bool is_allocated, file_->allocate_range(offset, size));
+    if (!is_allocated) return false;
+    const std::lock_guard lock(mutex_);
+    unwritten_ranges_ += boost::icl::interval<uint64_t>::right_open(offset, offset + size);
+    has_unsynced_allocation_ = true;
+    return true;
   }
   Result<void> sync() override {
-    RWAL_ASSIGN_OR_RETURN(const Flush flush, model_.start_sync(*file_));
+    RWAL_ASSIGN_OR_RETURN(const Flush flush,
+                          model_.start_sync(*file_, has_unsynced_allocation_.exchange(false)));
     RWAL_RETURN_IF_ERROR(model_.wait_for_sync(flush, TimePoint::max()));
     return {};
   }
   Result<void> start_sync() override {
-    RWAL_ASSIGN_OR_RETURN(started_flush_, model_.start_sync(*file_));
+    RWAL_ASSIGN_OR_RETURN(started_flush_,
+                          model_.start_sync(*file_, has_unsynced_allocation_.exchange(false)));
     return {};
   }
   Result<bool> wait_for_sync(TimePoint deadline) override {
@@ -48,9 +64,20 @@ class DiskModel::ModelledFile final : public File {
   Result<bool> is_linked_as(const std::string& name) override { return file_->is_linked_as(name); }
 
  private:
+  PendingWrite create_write(uint64_t offset, uint64_t size) {
+    const auto range = boost::icl::interval<uint64_t>::right_open(offset, offset + size);
+    const std::lock_guard lock(mutex_);
+    const bool is_first_write = boost::icl::intersects(unwritten_ranges_, range);
+    if (is_first_write) unwritten_ranges_ -= range;
+    return {.file = file_.get(), .offset = offset, .size = size, .changes_metadata = is_first_write};
+  }
+
   DiskModel& model_;
   std::shared_ptr<File> file_;
   Flush started_flush_;
+  std::atomic<bool> has_unsynced_allocation_ = false;
+  std::mutex mutex_;
+  boost::icl::interval_set<uint64_t> unwritten_ranges_;  ///< Allocated through this object.
 };
 
 void DiskModel::inject_fault(const InjectFault& fault) {
@@ -111,25 +138,12 @@ Result<void> DiskModel::write(const PendingWrite& range, const std::function<Res
   std::unique_lock lock(mutex_);
   const auto pending = pending_writes_.insert(pending_writes_.end(), range);
   power_lock.unlock();
-  Result<void> result = wait_for_flush(lock, pending->size);
+  Result<void> result = wait_for_flush(lock, pending->size, pending->changes_metadata);
   pending_writes_.erase(pending);
   return result;
 }
 
-Result<void> DiskModel::write_ranges(File& file, std::span<const FileWrite> writes) {
-  const std::shared_lock power_lock(power_mutex_);
-  RWAL_RETURN_IF_ERROR(file.write_ranges(writes));
-  const std::lock_guard lock(mutex_);
-  for (const FileWrite& write : writes) {
-    pending_writes_.push_back({.file = &file,
-                               .offset = write.offset,
-                               .size = get_total_size(write.parts),
-                               .is_plain = true});
-  }
-  return {};
-}
-
-Result<DiskModel::Flush> DiskModel::start_sync(File& file) {
+Result<DiskModel::Flush> DiskModel::start_sync(File& file, bool changes_metadata) {
   constexpr Duration kExtraWriteDelay = std::chrono::microseconds(10);
   std::unique_lock lock(mutex_);
   Flush flush{.number = ++sync_count_};
@@ -138,6 +152,7 @@ Result<DiskModel::Flush> DiskModel::start_sync(File& file) {
     if (write.file != &file || !write.is_plain || write.sync_number != 0) continue;
     write.sync_number = flush.number;
     flush.byte_count += write.size;
+    changes_metadata |= write.changes_metadata;
     ++write_count;
   }
   lock.unlock();
@@ -145,7 +160,7 @@ Result<DiskModel::Flush> DiskModel::start_sync(File& file) {
   lock.lock();
   const bool is_enabled = flush_delay_ > Duration{} || bandwidth_ != 0;
   const Duration write_delay = kExtraWriteDelay * (is_enabled ? subtract_saturating(write_count, 1) : 0);
-  flush.end_time = reserve_device(flush_delay_ + write_delay, flush.byte_count);
+  flush.end_time = reserve_device(get_flush_delay(changes_metadata) + write_delay, flush.byte_count);
   return flush;
 }
 
@@ -162,8 +177,9 @@ void DiskModel::discard_pending_writes(const File& file) {
   pending_writes_.remove_if([&](const PendingWrite& write) { return write.file == &file; });
 }
 
-Result<void> DiskModel::wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count) {
-  wait_for_device(lock, reserve_device(flush_delay_, byte_count), TimePoint::max());
+Result<void> DiskModel::wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count,
+                                       bool changes_metadata) {
+  wait_for_device(lock, reserve_device(get_flush_delay(changes_metadata), byte_count), TimePoint::max());
   return check_flush(byte_count);
 }
 

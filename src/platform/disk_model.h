@@ -13,7 +13,9 @@ namespace rwal {
 
 /// Wraps real file I/O and models one serial device. A flush of n bytes starts when its real write has
 /// returned and the device is free, and takes `flush_delay + n / bandwidth`. A sync is one flush of all plain
-/// writes to its file, and each of them after the first adds 10 us. Thread-safe. It must outlive its files.
+/// writes to its file, and each of them after the first adds 10 us. A flush that follows
+/// `File::allocate_range`, or that first writes to such a range, has a second `flush_delay` for the file
+/// system's metadata. Thread-safe. It must outlive its files.
 class DiskModel final : public FileSystem {
  public:
   /// `bandwidth` is in bytes per second; 0 is unlimited.
@@ -41,6 +43,7 @@ class DiskModel final : public FileSystem {
     File* file;
     uint64_t offset;
     uint64_t size;
+    bool changes_metadata = false;
     bool is_plain = false;
     uint64_t sync_number = 0;  ///< Of the started sync that covers it, or 0.
   };
@@ -52,14 +55,17 @@ class DiskModel final : public FileSystem {
 
   Result<void> read(File& file, uint64_t offset, std::span<char> buffer);
   Result<void> write(const PendingWrite& range, const std::function<Result<void>()>& write_range);
-  Result<void> write_ranges(File& file, std::span<const FileWrite> writes);
   /// Returns after the real sync.
-  Result<Flush> start_sync(File& file);
+  Result<Flush> start_sync(File& file, bool changes_metadata);
   Result<bool> wait_for_sync(const Flush& flush, TimePoint deadline);
   void discard_pending_writes(const File& file);
 
   // These require `mutex_`.
-  Result<void> wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count);
+  Result<void> wait_for_flush(std::unique_lock<std::mutex>& lock, uint64_t byte_count,
+                              bool changes_metadata = false);
+  [[nodiscard]] Duration get_flush_delay(bool changes_metadata) const {
+    return flush_delay_ * (changes_metadata ? 2 : 1);
+  }
   [[nodiscard]] Result<void> check_flush(uint64_t byte_count) const;
   /// Queues an operation, and returns its end.
   TimePoint reserve_device(Duration delay, uint64_t byte_count);

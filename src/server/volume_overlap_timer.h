@@ -15,7 +15,8 @@ class VolumeOverlapTimer {
   [[nodiscard]] bool should_overlap() const {
     // On a disk without a volatile cache the writes take the time, so two groups of them take twice as long.
     return preparation_duration_ >= kMinPreparationDuration &&
-           blocking_sync_duration_ >= preparation_duration_ * 3 / 2 && asynchronous_count_ < kMaxAsynchronousCount;
+           blocking_sync_duration_ >= preparation_duration_ * 3 / 2 &&
+           asynchronous_count_ < kMaxAsynchronousCount;
   }
 
   /// Returns the time from the start of a sync of `byte_count` to that of the preparation.
@@ -26,7 +27,8 @@ class VolumeOverlapTimer {
   void record_sync(uint64_t byte_count, Duration duration, bool is_asynchronous) {
     asynchronous_count_ = is_asynchronous ? asynchronous_count_ + 1 : 0;
     if (!is_asynchronous)
-      update_moving_average(blocking_sync_duration_, limit_sample(duration, blocking_sync_duration_), 1.0 / 4);
+      update_moving_average(blocking_sync_duration_, limit_sample(duration, blocking_sync_duration_),
+                            1.0 / 4);
     const double bytes_deviation = static_cast<double>(byte_count) - mean_bytes_;
     const Duration sample = limit_sample(duration, predict_sync_duration(byte_count));
     covariance_ += kWeight * (bytes_deviation * to_seconds(sample - mean_sync_duration_) - covariance_);

@@ -11,6 +11,10 @@ constexpr Duration kVolumeScrubInterval = std::chrono::milliseconds(200);
 /// Bounds how long damage to the journal, the table or a superblock can stay on the disk.
 constexpr Duration kVolumeCheckpointInterval = std::chrono::minutes(1);
 
+/// Beside commits of 20 MB/s, slow growth gains little, and each step would make 1% of them wait longer.
+constexpr uint64_t kMaxQuietBytes = 4 * kMiB;
+constexpr Duration kLoadedGrowthInterval = 16 * kVolumeScrubInterval;
+
 /// `flush_period` is the time since the previous flush started. See journal/volume-flushes.md.
 FlushLimits derive_flush_limits(Duration small_flush_duration, Duration flush_period) {
   // The fixed cost of such a flush is a fifth of its time, at 1000 MB/s.
@@ -278,6 +282,7 @@ void VolumeService::finish_flush(const FlushTimes& times) {
   const uint64_t written_bytes = result.byte_count + result.growth_bytes;
   const GrowthPace growth_pace = result.growth_pace;
   metrics_.record_volume_flush(written_bytes, result.growth_bytes, result.batch_bytes);
+  recent_batch_bytes_ += result.batch_bytes;
   if (written_bytes > 0 && written_bytes <= 64 * kKiB)
     update_moving_average(small_flush_duration_, duration, 1.0 / (duration < small_flush_duration_ ? 2 : 32));
   std::vector<Completion> completions;
@@ -305,14 +310,17 @@ void VolumeService::finish_flush(const FlushTimes& times) {
 void VolumeService::run_maintenance() {
   TimePoint scrub_time = TimePoint::clock::now() + kVolumeScrubInterval;
   TimePoint checkpoint_time = scrub_time + kVolumeCheckpointInterval;
-  for (TimePoint growth_time;; check_pending_work()) {
+  for (TimePoint growth_time, loaded_growth_time;; check_pending_work()) {
     std::unique_lock lock(mutex_);
     // Each flush allows one step of growth, so the steps never make one flush large.
     maintenance_condition_.wait_until(lock, scrub_time, [&] { return is_stopped_ || is_growth_due_; });
     if (is_stopped_) return;
     const TimePoint now = TimePoint::clock::now();
-    // Slow growth has one step for each step of the scrub.
-    const bool grows = (std::exchange(is_growth_due_, false) || now >= scrub_time) && now >= growth_time;
+    // Slow growth has at most one step for each step of the scrub.
+    const bool is_slow_step_due =
+        now >= scrub_time && (recent_batch_bytes_.exchange(0) < kMaxQuietBytes || now >= loaded_growth_time);
+    if (is_slow_step_due) loaded_growth_time = now + kLoadedGrowthInterval;
+    const bool grows = (std::exchange(is_growth_due_, false) || is_slow_step_due) && now >= growth_time;
     lock.unlock();
     if (grows && !grow_volume()) growth_time = now + kNoSpaceRetryInterval;
     if (now < scrub_time) continue;

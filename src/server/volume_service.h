@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 
 #include "node/volume_port.h"
@@ -106,6 +107,8 @@ class VolumeService final : public VolumePort {
   Work taken_work_;
   std::optional<TimePoint> dispatch_time_;  ///< Of the first command since the last preparation.
   VolumeOverlapTimer overlap_timer_;
+
+  std::atomic<uint64_t> recent_batch_bytes_ = 0;  ///< Since the last step of the scrub.
 
   std::mutex mutex_;  ///< Guards the next four members.
   Work dispatched_work_;

@@ -20,7 +20,7 @@ Volume::FlushPlanner::FlushPlanner(Volume& volume, const FlushLimits& limits)
       growth_bytes_(std::exchange(volume.unsynced_growth_bytes_, 0)),
       max_record_bytes_(layout_.journal_bytes / 16),
       builder_(layout_, flush_number_),
-      write_back_share_(max_bytes_ / 32) {
+      deferral_budget_(volume.deferral_budget_) {
   volume.shares_.start_flush(flush_number_, limits);
 }
 
@@ -34,6 +34,7 @@ bool Volume::FlushPlanner::plan_flush() {
     write_backs.pop_back();
   has_work_ = growth_bytes_ > 0 || checkpoint_writer.find_journal_start() != nullptr;
 
+  start_deferral_budget();
   add_pending_changes();
   // A store's first record precedes its commands.
   if (change_count_ == volume_.pending_changes_.size()) add_turns();
@@ -54,8 +55,11 @@ bool Volume::FlushPlanner::plan_flush() {
   // Even a large table is complete before the journal has grown by a quarter.
   const uint64_t due_bytes = checkpoint_writer.get_table_bytes() *
                              (volume_.journal_.get_end().offset - entry_offset) / (layout_.journal_bytes / 4);
-  checkpoint_writer.write_table_part(std::max(max_bytes_ / 32, round_up_to_block(due_bytes + 1)),
+  const uint64_t old_byte_count = get_writes().get_byte_count();
+  const uint64_t part_bytes = std::min(deferral_budget_.get_remaining_bytes(), max_bytes_ / 32);
+  checkpoint_writer.write_table_part(round_up_to_block(std::max(part_bytes, due_bytes + 1)),
                                      builder_.get_writes());
+  deferral_budget_.charge_bytes(get_writes().get_byte_count() - old_byte_count);
   return true;
 }
 
@@ -82,6 +86,22 @@ void Volume::FlushPlanner::add_pending_changes() {
   }
 }
 
+void Volume::FlushPlanner::start_deferral_budget() {
+  DeferralBudget::Demand demand{.journal_fraction = static_cast<double>(volume_.journal_.get_used_bytes()) /
+                                                    static_cast<double>(layout_.journal_bytes),
+                                .has_recent_commits = volume_.shares_.has_recent_commits()};
+  for (const StoreSession* session : volume_.queue_) {
+    if (session->pending_urgent_count == 0) {
+      demand.background_bytes += session->pending_bytes;
+    } else {
+      demand.urgent_bytes +=
+          std::min(session->pending_bytes, volume_.shares_.get_max_turn_bytes(session->charged_bytes));
+    }
+  }
+  demand.urgent_bytes += growth_bytes_;
+  deferral_budget_.start_flush(demand, max_bytes_);
+}
+
 void Volume::FlushPlanner::add_turns() {
   const uint64_t max_small_bytes = std::min(max_bytes_ / 2, max_record_bytes_);
   const bool defers_background = volume_.shares_.has_recent_commits();
@@ -89,19 +109,9 @@ void Volume::FlushPlanner::add_turns() {
   builder_.reserve_batches(2 * volume_.queue_.size());
   std::vector<StoreSession*> large_sessions;
   std::vector<StoreSession*> background_sessions;
-  uint64_t backlog_bytes = 0;
-  uint64_t urgent_bytes = 0;
-  for (const StoreSession* session : volume_.queue_)
-    urgent_bytes += session->pending_urgent_count > 0 ? session->pending_bytes : 0;
-  // Write-backs keep up with the journal, except during a burst. They must overtake it before a blocking
-  // checkpoint is due.
-  write_back_ratio_ = std::max<uint64_t>(
-      volume_.shares_.record_demand(urgent_bytes) ? 0 : 1,
-      subtract_saturating(16 * volume_.journal_.get_used_bytes() / layout_.journal_bytes, 6));
   for (StoreSession* session : volume_.queue_) {
     if (defers_background && session->pending_urgent_count == 0) {
       background_sessions.push_back(session);
-      backlog_bytes += session->pending_bytes;
     } else if (session->pending_bytes >= std::min(16 * kKiB, max_record_bytes_ / 2) ||
                session->pending_edit_count > 0) {
       large_sessions.push_back(session);
@@ -109,11 +119,9 @@ void Volume::FlushPlanner::add_turns() {
       add_turn(*session, UINT64_MAX);
     }
   }
-  // Spares get their batches in bursts, which this spreads over several flushes. The upper bound exceeds a
-  // member's share, so that a spare keeps up.
-  const uint64_t background_bytes = std::clamp(backlog_bytes / 4, max_bytes_ / 16, max_bytes_ / 4);
-  add_large_turns(large_sessions, growth_bytes_ + std::min(background_bytes, backlog_bytes));
-  add_background_turns(background_sessions, background_bytes);
+  add_large_turns(large_sessions,
+                  growth_bytes_ + (background_sessions.empty() ? 0 : deferral_budget_.get_remaining_bytes()));
+  add_background_turns(background_sessions);
 }
 
 void Volume::FlushPlanner::add_large_turns(std::vector<StoreSession*>& sessions, uint64_t reserved_bytes) {
@@ -136,18 +144,20 @@ void Volume::FlushPlanner::add_large_turns(std::vector<StoreSession*>& sessions,
   }
 }
 
-void Volume::FlushPlanner::add_background_turns(std::span<StoreSession* const> sessions, uint64_t max_bytes) {
+void Volume::FlushPlanner::add_background_turns(std::span<StoreSession* const> sessions) {
   const auto get_cost_bytes = [this] {
     return builder_.get_byte_count() + get_writes().get_writes().size() * kWriteCostBytes;
   };
-  const uint64_t end_bytes = get_cost_bytes() + max_bytes;
-  const size_t old_turn_count = turns_.size();
   for (StoreSession* session : sessions) {
-    const uint64_t remaining_bytes = subtract_saturating(end_bytes, get_cost_bytes());
-    if (turns_.size() > old_turn_count &&
-        (remaining_bytes == 0 || builder_.get_record_bytes() >= 3 * max_record_bytes_ / 2))
+    const uint64_t remaining_bytes = deferral_budget_.get_remaining_bytes();
+    if (!turns_.empty() && (remaining_bytes == 0 || builder_.get_record_bytes() >= 3 * max_record_bytes_ / 2))
       break;
+    // The turn's cost includes its write-back.
+    const uint64_t old_cost_bytes = get_cost_bytes();
+    const uint64_t old_charged_bytes = charged_write_back_bytes_;
     add_turn(*session, std::max(remaining_bytes, kMinTurnBytes));
+    deferral_budget_.charge_bytes(subtract_saturating(get_cost_bytes() - old_cost_bytes,
+                                                      charged_write_back_bytes_ - old_charged_bytes));
   }
 }
 
@@ -161,10 +171,11 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
     volume_.shares_.charge_turn(session.number, turn.batch_bytes, session.charged_bytes);
   if (turn.snapshot != nullptr || turn.truncation != nullptr || turn.discards_tail ||
       select_direct_write(store, turn.batch_bytes)) {
+    if (store.journaled_bytes > 0) charge_write_back(store);
     builder_.write_runs(session.number, store, batches_, session.is_last_chunk_damaged());
   } else {
     for (Batch* batch : batches_) builder_.add_batch(session.number, store, *batch);
-    write_back_share_ += turn.batch_bytes * write_back_ratio_;
+    deferral_budget_.record_journaled_bytes(turn.batch_bytes);
   }
   if (turn.snapshot != nullptr) add_snapshot(session.number, *turn.snapshot);
   if (turn.truncation != nullptr) builder_.add_record(session.number, TruncateStore{turn.truncation->end});
@@ -183,7 +194,7 @@ bool Volume::FlushPlanner::select_direct_write(const StoreState& store, uint64_t
       (is_large && store.journaled_bytes <= batch_bytes / 2))
     return true;
   return (is_large || holds_journal(store) || store.journaled_bytes + batch_bytes >= write_back_bytes) &&
-         charge_write_back(store);
+         deferral_budget_.get_remaining_bytes() > 0;
 }
 
 Volume::FlushPlanner::Turn Volume::FlushPlanner::select_commands(StoreSession& session, uint64_t max_bytes) {
@@ -271,7 +282,8 @@ void Volume::FlushPlanner::add_write_backs() {
     const bool is_deleted = current == volume_.store_numbers_.end() || current->second != *number;
     const StoreSession* session = volume_.find_store_session(*number);
     if (is_deleted || (session != nullptr && session->turn_flush_number == flush_number_)) continue;
-    if (!charge_write_back(store)) break;
+    if (deferral_budget_.get_remaining_bytes() == 0) break;
+    charge_write_back(store);
     builder_.write_runs(*number, store, {}, session != nullptr && session->is_last_chunk_damaged());
   }
 }
@@ -281,10 +293,9 @@ bool Volume::FlushPlanner::holds_journal(const StoreState& store) const {
   return start != nullptr && store.journaled_bytes > 0 && store.journaled_flush_number < start->flush_number;
 }
 
-bool Volume::FlushPlanner::charge_write_back(const StoreState& store) {
-  if (write_back_bytes_ >= write_back_share_) return false;
-  write_back_bytes_ += store.journaled_bytes + kWriteCostBytes;
-  return true;
+void Volume::FlushPlanner::charge_write_back(const StoreState& store) {
+  charged_write_back_bytes_ += store.journaled_bytes + kWriteCostBytes;
+  deferral_budget_.charge_bytes(store.journaled_bytes + kWriteCostBytes);
 }
 
 void Volume::FlushPlanner::add_repairs() {

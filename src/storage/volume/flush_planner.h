@@ -40,9 +40,10 @@ class Volume::FlushPlanner {
   [[nodiscard]] const WriteSet& get_writes() { return builder_.get_writes(); }
   void start_checkpoint_if_due();
   void add_pending_changes();
+  void start_deferral_budget();
   void add_turns();
   void add_large_turns(std::vector<StoreSession*>& sessions, uint64_t reserved_bytes);
-  void add_background_turns(std::span<StoreSession* const> sessions, uint64_t max_bytes);
+  void add_background_turns(std::span<StoreSession* const> sessions);
   /// Takes batches up to `max_bytes`, but at least one.
   void add_turn(StoreSession& session, uint64_t max_bytes);
   /// Returns false if the batches go to the journal.
@@ -59,8 +60,7 @@ class Volume::FlushPlanner {
   void add_write_backs();
   /// Returns true if the checkpoint in progress waits for a write-back of `store`.
   [[nodiscard]] bool holds_journal(const StoreState& store) const;
-  /// Returns true and counts the write-back if the flush has room for it.
-  bool charge_write_back(const StoreState& store);
+  void charge_write_back(const StoreState& store);
   void add_repairs();
   void complete_turn(const Turn& turn);
 
@@ -71,9 +71,8 @@ class Volume::FlushPlanner {
   const uint64_t growth_bytes_;  ///< Prewrites that this flush syncs.
   const uint64_t max_record_bytes_;
   FlushBuilder builder_;
-  uint64_t write_back_share_;  ///< No write-back starts once `write_back_bytes_` has reached it.
-  uint64_t write_back_bytes_ = 0;
-  uint64_t write_back_ratio_ = 0;  ///< What each journaled byte adds to that share.
+  DeferralBudget& deferral_budget_;
+  uint64_t charged_write_back_bytes_ = 0;
   bool has_work_ = false;
   size_t change_count_ = 0;
   size_t early_write_count_ = 0;

@@ -28,12 +28,6 @@ class FlushShares {
   /// Returns true if a recent flush had batches that commits waited for.
   [[nodiscard]] bool has_recent_commits() const { return is_recent(commit_flush_number_); }
 
-  /// Call once for each flush, with the pending bytes that commits wait for. Returns true during a burst.
-  bool record_demand(uint64_t byte_count) {
-    mean_demand_bytes_ = (31 * mean_demand_bytes_ + byte_count) / 32;
-    return byte_count > std::max(3 * mean_demand_bytes_ / 2, 128 * kKiB);
-  }
-
   /// `charged_bytes` is the store's bucket.
   [[nodiscard]] uint64_t get_max_turn_bytes(uint64_t charged_bytes) const {
     return is_recent(shared_flush_number_) ? get_token_bytes(charged_bytes) : UINT64_MAX;
@@ -59,7 +53,6 @@ class FlushShares {
   uint64_t flush_number_ = 0;
   uint64_t issued_bytes_ = kGiB;  ///< To each bucket, which starts full.
   uint64_t burst_bytes_ = 0;
-  uint64_t mean_demand_bytes_ = 0;
   StoreNumber last_store_ = 0;
   uint64_t commit_flush_number_ = 0;
   uint64_t shared_flush_number_ = 0;  ///< The last flush whose commits followed those of another store.

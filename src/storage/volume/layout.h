@@ -33,7 +33,7 @@ struct VolumeLayout {
     return (byte_count + extent_bytes - 1) / extent_bytes;
   }
   /// A store's batches are written back when they have this size.
-  [[nodiscard]] uint64_t get_write_back_bytes() const { return std::min(extent_bytes, 128 * kKiB); }
+  [[nodiscard]] uint64_t get_write_back_bytes() const { return std::min(extent_bytes, 64 * kKiB); }
   /// A chunk is closed when it has this size.
   [[nodiscard]] uint64_t get_chunk_bytes() const { return 2 * extent_bytes; }
   /// Returns the parts of the file that hold `size` bytes at `offset` in the concatenation of `extents`.

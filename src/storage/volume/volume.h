@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "storage/volume/chunk_cache.h"
+#include "storage/volume/deferral_budget.h"
 #include "storage/volume/flush_builder.h"
 #include "storage/volume/flush_shares.h"
 #include "storage/volume/store_session.h"
@@ -172,6 +173,9 @@ class Volume {
   const VolumeLayout layout_;
   const bool was_journal_damaged_;  ///< A store that is missing may have been lost.
 
+  /// A flush waits for each read in front of it, so beside commits the reads that can wait take turns.
+  std::mutex read_mutex_;
+
   // Only for the flushing thread.
   std::unique_ptr<FlushPlanner> prepared_flush_;  ///< Null if it has nothing to write.
   FlushResult started_result_;
@@ -185,9 +189,10 @@ class Volume {
   CheckpointWriter checkpoint_writer_;
   SpaceManager space_;
   FlushShares shares_;
+  DeferralBudget deferral_budget_;
   std::optional<PreviousEntry> entry_summary_;  ///< Of the last journal entry.
   uint64_t file_bytes_ = 0;
-  uint64_t syncing_flush_number_ = 0;  ///< Or 0. Only the flushing thread changes it.
+  uint64_t syncing_flush_number_ = 0;           ///< Or 0. Only the flushing thread changes it.
   std::map<LogId, StoreNumber> store_numbers_;  ///< Without the stores whose deletion is pending.
   boost::unordered_flat_map<StoreHandle, std::unique_ptr<StoreSession>> sessions_;
   std::map<StoreNumber, StoreSession*> store_sessions_;

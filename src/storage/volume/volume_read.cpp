@@ -96,11 +96,15 @@ Result<std::vector<Batch>> Volume::read_chunks(std::unique_lock<std::mutex>& loc
   const std::vector<FileRange> ranges = session->store.map_range(layout_, start_offset, size);
   const std::vector<FileRange> first_ranges =
       session->store.map_range(layout_, start_offset, chunks.front().byte_count);
+  const bool takes_turn = request.priority != ReadPriority::kCommitPath && session->is_started && is_busy();
   lock.unlock();
 
+  std::unique_lock read_lock(read_mutex_, std::defer_lock);
+  if (takes_turn) read_lock.lock();
   Result<SharedBytes> bytes = read_ranges(*file_, ranges, request.max_io_bytes);
   // The first chunk may be intact.
   if (!bytes && chunks.size() > 1) bytes = read_ranges(*file_, first_ranges, request.max_io_bytes);
+  if (takes_turn) read_lock.unlock();
   Result<void> result = bytes ? Result<void>() : make_error(bytes.error());
   std::vector<Batch> batches;
   auto chunk = chunks.begin();

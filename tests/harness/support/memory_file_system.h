@@ -59,7 +59,7 @@ class MemoryFileSystem final : public FileSystem {
     std::shared_ptr<std::string> content;
     uint64_t offset = 0;
     uint64_t size = 0;
-    std::string old_bytes;  ///< Shorter than `size` if the write has grown the file.
+    std::string old_bytes;    ///< Shorter than `size` if the write has grown the file.
     bool is_syncing = false;  ///< A `start_sync` covers it.
   };
 

@@ -101,6 +101,16 @@ TEST_F(PosixFileSystemTest, WritesMoreRangesThanOneQueueHolds) {
     EXPECT_EQ(read_first_byte(*file, index).value(), index % 2 == 0 ? 'a' : '\0');
 }
 
+TEST_F(PosixFileSystemTest, EachStartedSyncEndsAlsoAfterATimeout) {
+  const auto file = files_->open_file("file").value();
+  for (const Duration timeout : {Duration{}, Duration(10us), Duration(1h)}) {
+    ASSERT_TRUE(write_scattered_blocks(*file, 8, 'a') && file->start_sync());
+    if (!file->wait_for_sync(TimePoint::clock::now() + timeout).value()) {
+      EXPECT_TRUE(file->wait_for_sync(TimePoint::max()).value());
+    }
+  }
+}
+
 TEST_F(PosixFileSystemTest, NeitherCreatesNorWritesInReadOnlyMode) {
   ASSERT_TRUE(write_block(*files_->open_file("file").value(), 0, 'a'));
   files_.reset();
@@ -154,6 +164,32 @@ TEST_F(DiskModelTest, ASyncTakesTheTimeOfAllItsWrites) {
   EXPECT_GE(TimePoint::clock::now() - start_time, 20ms + 20ms + 1000 * 10us);
 }
 
+TEST_F(DiskModelTest, AnAllocationAndEachFirstWriteToItCostASecondFlushDelay) {
+  if (!file_->allocate_range(0, kMiB).value()) GTEST_SKIP() << "the file system has no fallocate";
+  model_.inject_fault({.flush_delay = 20ms});
+  const TimePoint start_time = TimePoint::clock::now();
+  ASSERT_TRUE(file_->sync() && write_block(*file_, 1, 'a'));
+  ASSERT_TRUE(write_scattered_blocks(*file_, 1, 'b') && file_->sync());
+  EXPECT_GE(TimePoint::clock::now() - start_time, 3 * 2 * 20ms);
+}
+
+TEST_F(DiskModelTest, AStartedSyncEndsNoEarlierThanABlockingOneAndCoversNoLaterWrite) {
+  model_.inject_fault({.flush_delay = 20ms, .stall = 1h});
+  ASSERT_TRUE(write_scattered_blocks(*file_, 1, 'a'));
+  const TimePoint start_time = TimePoint::clock::now();
+  ASSERT_TRUE(file_->start_sync());
+  EXPECT_FALSE(file_->wait_for_sync(start_time + 1ms).value());
+  const std::string block(kBlockBytes, 'b');
+  const FileWrite later_write{kBlockBytes, {block}};
+  ASSERT_TRUE(file_->write_ranges({&later_write, 1}));
+  model_.inject_fault({.stall = 0s});
+  EXPECT_TRUE(file_->wait_for_sync(TimePoint::max()).value());
+  EXPECT_GE(TimePoint::clock::now() - start_time, 20ms);
+  EXPECT_EXIT(model_.lose_power(), testing::KilledBySignal(SIGKILL), "");
+  EXPECT_EQ(read_first_byte(*file_, 0).value(), 'a');
+  EXPECT_EQ(read_first_byte(*file_, 1).value(), '\0');
+}
+
 TEST_F(DiskModelTest, PowerLossDropsASubsetOfTheWritesSinceTheLastSync) {
   ASSERT_TRUE(write_block(*file_, 1, 'a'));
   const std::string block(kBlockBytes, 'a');
@@ -182,6 +218,7 @@ TEST_F(DiskModelTest, FailsEveryFlushAfterInjectedFailure) {
   EXPECT_FALSE(write_block(*file_, 0, 'a'));
   EXPECT_FALSE(model_.sync_directory());
   EXPECT_FALSE(file_->sync());
+  EXPECT_FALSE(file_->start_sync() && file_->wait_for_sync(TimePoint::max()));
 }
 
 TEST_F(DiskModelTest, PowerLossDropsOnlyIncompleteFlushAndEndsProcess) {

@@ -10,14 +10,17 @@ constexpr uint64_t kCrashLogCount = 4;
 /// Drives a `VolumeModel` with seeded commands.
 class RandomWorkload {
  public:
-  RandomWorkload(VolumeModel& model, uint64_t seed) : model_(model), random_(seed) {}
+  /// With `overlaps`, each step leaves a flush that syncs.
+  RandomWorkload(VolumeModel& model, uint64_t seed, bool overlaps = false)
+      : model_(model), random_(seed), overlaps_(overlaps) {}
 
   /// Submits a few commands to several logs, and flushes once. Returns false after an I/O error.
   bool run_step() {
     for (uint64_t count = draw(8); count > 0; --count) submit_command(1 + draw(kCrashLogCount));
     if (draw(40) == 0) model_.volume->request_checkpoint();
     if (draw(2) == 0 && !model_.volume->grow_file()) return false;
-    return model_.flush_once(draw(2) == 0 ? 256 * kKiB : 16 * kKiB);
+    const uint64_t max_bytes = draw(2) == 0 ? 256 * kKiB : 16 * kKiB;
+    return overlaps_ ? model_.overlap_flush(max_bytes) : model_.flush_once(max_bytes);
   }
 
   uint64_t draw(uint64_t count) { return random_() % count; }
@@ -39,7 +42,7 @@ class RandomWorkload {
     if (choice < 14)
       return model_.save_snapshot(id, std::max(end, applied) + 4, std::max(end, applied) + 1 + draw(4));
     if (choice < 17) return model_.probe_disk(id);
-    if (choice < 18) {
+    if (choice < 18 && !overlaps_) {
       model_.close_log(id);
       EXPECT_TRUE(model_.open_log(id));
       return;
@@ -51,13 +54,14 @@ class RandomWorkload {
 
   VolumeModel& model_;
   std::mt19937_64 random_;
+  const bool overlaps_;
 };
 
 void create_crash_logs(VolumeModel& model) {
   for (uint64_t id = 1; id <= kCrashLogCount; ++id) model.logs[id];
 }
 
-TEST(VolumeCrashTest, KeepsEveryCompletedCommandWhenPowerIsLostAtEachOperation) {
+void lose_power_at_each_operation(bool overlaps) {
   for (uint64_t operation_count = 0, step_count = 0; step_count < 70; ++operation_count) {
     SCOPED_TRACE(fmt::format("operation_count={}", operation_count));
     VolumeModel model(operation_count);
@@ -65,11 +69,19 @@ TEST(VolumeCrashTest, KeepsEveryCompletedCommandWhenPowerIsLostAtEachOperation) 
     model.files.fail_after(operation_count);
     if (model.open_volume()) {
       for (const auto& [id, log] : model.logs) ASSERT_TRUE(model.open_log(id));
-      RandomWorkload workload(model, 7);
+      RandomWorkload workload(model, 7, overlaps);
       for (step_count = 0; step_count < 70 && workload.run_step();) ++step_count;
     }
     ASSERT_NO_FATAL_FAILURE(model.expect_power_loss_recovery());
   }
+}
+
+TEST(VolumeCrashTest, KeepsEveryCompletedCommandWhenPowerIsLostAtEachOperation) {
+  lose_power_at_each_operation(/*overlaps=*/false);
+}
+
+TEST(VolumeCrashTest, KeepsEveryCompletedCommandWhenPowerIsLostAtEachOperationOfOverlappingFlushes) {
+  lose_power_at_each_operation(/*overlaps=*/true);
 }
 
 class RandomVolumeTest : public testing::TestWithParam<uint64_t> {};
@@ -94,6 +106,21 @@ TEST_P(RandomVolumeTest, MatchesTheModelThroughCrashesAlsoDuringRecovery) {
       model.files.fail_after(workload.draw(16));
       is_open = model.open_volume().has_value();
       ASSERT_TRUE(is_open || model.files.has_failed());
+    }
+    ASSERT_NO_FATAL_FAILURE(model.expect_power_loss_recovery());
+  }
+}
+
+TEST_P(RandomVolumeTest, MatchesTheModelThroughCrashesOfOverlappingFlushes) {
+  // The smaller volume lacks free extents.
+  VolumeModel model(GetParam(), GetParam() % 2 == 0 ? 8 * kMiB : 5 * kMiB);
+  create_crash_logs(model);
+  ASSERT_NO_FATAL_FAILURE(model.expect_recovery());
+  RandomWorkload workload(model, GetParam(), /*overlaps=*/true);
+  for (int crash_count = 0; crash_count < 60; ++crash_count) {
+    SCOPED_TRACE(fmt::format("crash_count={}", crash_count));
+    model.files.fail_after(workload.draw(workload.draw(4) == 0 ? 600 : 60));
+    while (workload.run_step()) {
     }
     ASSERT_NO_FATAL_FAILURE(model.expect_power_loss_recovery());
   }

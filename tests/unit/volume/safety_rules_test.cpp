@@ -103,6 +103,63 @@ TEST_F(VolumeRulesTest, ReusesAnExtentOnlyAfterTheFlushThatFollowsItsRelease) {
   expect_recovery();
 }
 
+TEST_F(VolumeRulesTest, OnlyWritesToExtentsOverlapThePreviousSync) {
+  append_batch(1);
+  ASSERT_TRUE(overlap_flush());
+  const std::string old_content = get_file();
+  append_batch(1, kDirectBytes);
+  append_batch(2);
+  volume->request_checkpoint();
+  ASSERT_TRUE(volume->prepare_flush({}));
+  const size_t offset = round_down_to_block(find_batch(1, 2).at(0));
+  EXPECT_EQ(list_changed_blocks(old_content), (std::vector{offset, offset + kBlockBytes}));
+  expect_power_loss_recovery();
+}
+
+TEST_F(VolumeRulesTest, AnOverlappingWriteNeverReachesAnExtentThatARecoveryVerifies) {
+  append_batch(1, 60'000);
+  save_snapshot(1, 1, 1);
+  ASSERT_TRUE(flush_once());
+  const JournalLayout journal = read_stored_volume().layout.get_journal();
+  const std::string ring = get_file().substr(journal.file_offset, journal.ring_bytes);
+  append_batch(3);
+  ASSERT_TRUE(overlap_flush());
+  append_batch(2, 100'000);
+  ASSERT_TRUE(volume->prepare_flush({}));
+  get_file().replace(journal.file_offset, journal.ring_bytes, ring);
+  expect_recovery();
+}
+
+TEST_F(VolumeRulesTest, AFlushThatNeedsTheExtentsOfTheSyncingOneWritesNothingBeforeThatEnds) {
+  append_batch(1, 500'000);
+  ASSERT_TRUE(flush_all());
+  save_snapshot(1, 1, 1);
+  ASSERT_TRUE(flush_once());
+  for (const uint64_t id : {1, 3}) close_log(id);  // This returns their grants.
+  append_batch(2);
+  ASSERT_TRUE(overlap_flush());
+  const std::string old_content = get_file();
+  for (size_t count = 0; count < old_content.size() / 15'000; ++count) append_batch(2, 15'000);
+  ASSERT_TRUE(volume->prepare_flush({64 * kMiB}));
+  EXPECT_TRUE(list_changed_blocks(old_content).empty());
+  ASSERT_TRUE(finish_flush() && volume->start_flush(/*is_asynchronous=*/true) && finish_flush());
+  EXPECT_GT(get_end_index(2), 1);
+  expect_power_loss_recovery();
+}
+
+TEST_F(VolumeRulesTest, ReadsOmitTheBatchesOfAFlushThatSyncs) {
+  for (const size_t record_bytes : {size_t{100}, kDirectBytes}) {
+    append_batch(1, record_bytes);
+    ASSERT_TRUE(flush_once());
+    append_batch(1, record_bytes);
+    ASSERT_TRUE(overlap_flush());
+    ASSERT_NO_FATAL_FAILURE(expect_batches(1));
+    ASSERT_TRUE(finish_flush());
+    ASSERT_NO_FATAL_FAILURE(expect_batches(1));
+  }
+  EXPECT_EQ(get_end_index(1), 4);
+}
+
 TEST_F(VolumeRulesTest, EntriesOfAnEarlierPassOfTheJournalDoNotValidate) {
   // Each entry takes one block, so the next one would be where an old one still is.
   for (int count = 0; count < 150; ++count) {

@@ -158,7 +158,19 @@ ModelLog& VolumeModel::complete_commands(StoreHandle handle, uint64_t count, con
 }
 
 bool VolumeModel::flush_once(uint64_t max_bytes, uint64_t share_bytes) {
-  Result<FlushResult> result = volume->flush({max_bytes, share_bytes});
+  return handle_flush_result(volume->flush({max_bytes, share_bytes}));
+}
+
+bool VolumeModel::overlap_flush(uint64_t max_bytes) {
+  const bool is_started =
+      volume->prepare_flush({max_bytes}) && finish_flush() && volume->start_flush(/*is_asynchronous=*/true);
+  EXPECT_TRUE(is_started || files.has_failed());
+  return is_started;
+}
+
+bool VolumeModel::finish_flush() { return handle_flush_result(volume->finish_flush()); }
+
+bool VolumeModel::handle_flush_result(Result<FlushResult> result) {
   if (!result) {
     EXPECT_TRUE(files.has_failed()) << result.error().message;
     return false;

@@ -66,6 +66,10 @@ class VolumeModel {
   void probe_disk(uint64_t id);
 
   bool flush_once(uint64_t max_bytes = 256 * kKiB, uint64_t share_bytes = UINT64_MAX);
+  /// Prepares a flush while the previous one syncs, finishes that, and starts the new one.
+  bool overlap_flush(uint64_t max_bytes = 256 * kKiB);
+  /// Has no effect without a started flush.
+  bool finish_flush();
   /// Grows and flushes until the volume has no work that it can do.
   bool flush_all();
   /// Repairs each range that is reported as damaged, and returns their number.
@@ -87,6 +91,7 @@ class VolumeModel {
 
  private:
   Batch create_next_batch(ModelLog& log, const LogPosition& previous, size_t record_bytes);
+  bool handle_flush_result(Result<FlushResult> result);
   ModelLog& complete_commands(StoreHandle handle, uint64_t count, const LogPosition& durable_end);
   void submit_command(ModelLog& log, StorageCommand command, ModelLog::Version result);
 
