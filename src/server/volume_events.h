@@ -22,6 +22,23 @@ inline Result<VolumeContents> read_volume_contents(const Volume& volume) {
   return contents;
 }
 
+/// A node learns the duration of a flush from the commands that it completes. A stall may hit a flush without
+/// any, so the next flush with a command reports that too.
+class FlushDurationReporter {
+ public:
+  Duration select_duration(const FlushResult& flush, Duration duration) {
+    const auto has_commands = [](const auto& store) { return store.command_count > 0; };
+    duration = std::max(duration, std::exchange(unreported_duration_, {}));
+    if (std::ranges::none_of(flush.advances, has_commands) &&
+        std::ranges::none_of(flush.stores, has_commands))
+      unreported_duration_ = duration;
+    return duration;
+  }
+
+ private:
+  Duration unreported_duration_{};
+};
+
 /// Calls `deliver(store)` for each of `stores`. It returns false if the store has no replica.
 template <typename Store>
 void visit_store_replicas(Node& node, std::vector<Store>& stores, const auto& deliver) {

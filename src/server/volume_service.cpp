@@ -2,7 +2,6 @@
 
 #include "base/moving_average.h"
 #include "base/trace.h"
-#include "server/volume_events.h"
 
 namespace rwal {
 namespace {
@@ -285,6 +284,7 @@ void VolumeService::finish_flush(const FlushTimes& times) {
   recent_batch_bytes_ += result.batch_bytes;
   if (written_bytes > 0 && written_bytes <= 64 * kKiB)
     update_moving_average(small_flush_duration_, duration, 1.0 / (duration < small_flush_duration_ ? 2 : 32));
+  const Duration reported_duration = duration_reporter_.select_duration(result, duration);
   std::vector<Completion> completions;
   for (; completions.size() < result.change_count; completions_.pop_front())
     completions.push_back(std::move(completions_.front()));
@@ -295,7 +295,7 @@ void VolumeService::finish_flush(const FlushTimes& times) {
         metrics_.record_flush(duration);
         metrics_.record_stage(CommitStage::kFlushToHandler, TimePoint::clock::now() - end_time);
       }
-      deliver_store_progress(node, flush, duration);
+      deliver_store_progress(node, flush, reported_duration);
       for (const Completion& handle_result : completions) handle_result({});
     });
   }

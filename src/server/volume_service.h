@@ -9,6 +9,7 @@
 #include "server/metrics.h"
 #include "server/node_driver.h"
 #include "server/node_space.h"
+#include "server/volume_events.h"
 #include "server/volume_overlap_timer.h"
 #include "storage/volume/volume.h"
 
@@ -107,6 +108,7 @@ class VolumeService final : public VolumePort {
   Work taken_work_;
   std::optional<TimePoint> dispatch_time_;  ///< Of the first command since the last preparation.
   VolumeOverlapTimer overlap_timer_;
+  FlushDurationReporter duration_reporter_;
 
   std::atomic<uint64_t> recent_batch_bytes_ = 0;  ///< Since the last step of the scrub.
 

@@ -1,6 +1,5 @@
 #include "simulation/volume_driver.h"
 
-#include "server/volume_events.h"
 #include "simulation/describe.h"
 
 namespace rwal::simulation {
@@ -190,12 +189,12 @@ void VolumeDriver::finish_flush(TimePoint start_time) {
             "volume: node={} reports damage on an intact disk", name_);
     record_durable_end(store.handle, store.state.durable_end);
   }
-  process_.post_event(
-      [this, flush = std::move(*result), duration = world_.get_time() - start_time]() mutable {
-        deliver_store_progress(node_, flush, duration);
-        for (uint64_t index = 0; index < flush.change_count; ++index, completions_.pop_front())
-          completions_.front()({});
-      });
+  const Duration duration = duration_reporter_.select_duration(*result, world_.get_time() - start_time);
+  process_.post_event([this, flush = std::move(*result), duration]() mutable {
+    deliver_store_progress(node_, flush, duration);
+    for (uint64_t index = 0; index < flush.change_count; ++index, completions_.pop_front())
+      completions_.front()({});
+  });
   dispatch_commands();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/node.h"
+#include "server/volume_events.h"
 #include "simulation/simulated_disk.h"
 #include "storage/volume/volume.h"
 
@@ -51,6 +51,7 @@ class VolumeDriver final : public VolumePort {
   std::vector<StoreCommand> commands_;
   std::vector<Action> tasks_;  ///< They run before the next flush, after `commands_` are submitted.
   std::deque<Completion> completions_;
+  FlushDurationReporter duration_reporter_;
   bool is_flushing_ = false;
   bool is_growing_ = false;
 };
