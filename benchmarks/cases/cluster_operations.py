@@ -9,7 +9,9 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -19,14 +21,16 @@ from statistics import mean, median
 
 from cases.many_logs import HOT_LOG_RATE, ZIPF_RATE
 from deployment import Deployment, JsonObject, wait_until
+from epoch_changes import EpochChange, list_quantiles, read_epoch_changes
 from etcd_control import run_etcdctl
 from many_logs import (add_node, append_to_log, create_logs, get_cluster_status, list_catalog_keys, list_logs,
                        replace_etcd_member)
-from measurements import (REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics, start_reference_cluster,
-                          summarize_load)
-from timeline import get_latency_ms
+from measurements import (REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics, format_metric,
+                          start_reference_cluster, summarize_load)
+from timeline import get_latency_ms, list_p99_latencies, select_intervals
 
 RETENTION_SECONDS = 22  # Of a node among twelve.
+BASELINE_SECONDS = 4
 POLL_SECONDS = 0.5
 REPLACEMENT_DELAY_SECONDS = 5
 # The rates in the status cover up to 10 s.
@@ -196,6 +200,19 @@ def read_report(bench: subprocess.Popen[str]) -> JsonObject:
     return report
 
 
+def print_timeline(report: JsonObject, start_time: float, end_time: float, changes: list[EpochChange]) -> None:
+    """Prints each second's p99 and slowest commit, and the number, duration and causes of epoch changes."""
+    intervals = select_intervals(report, start_time, end_time)
+    counts = Counter(int(change.phase_ends_ms[-1] // 1000) for change in changes)
+    print("p99/max/epoch_changes:", *(
+        f"{get_latency_ms(interval, 'p99'):.1f}/{get_latency_ms(interval, 'max'):.0f}/{counts[index]}"
+        for index, interval in enumerate(intervals) if interval["offered_per_second"]), file=sys.stderr)
+    if changes:
+        durations = list_quantiles([change.phase_ends_ms[-1] - change.phase_ends_ms[0] for change in changes])
+        print(f"change_ms={format_metric(durations)}", dict(Counter(change.cause for change in changes)),
+              file=sys.stderr)
+
+
 def measure_task(options: MeasurementOptions, task: Callable[[LoadedCluster], Metrics], hot_log_rate: int,
                  node_count: int = 12, retains_commits: bool = True) -> Metrics:
     log_count = options.scale_value(1000)
@@ -216,12 +233,17 @@ def measure_task(options: MeasurementOptions, task: Callable[[LoadedCluster], Me
         logs = list_logs(deployment)
         busiest_log = max(logs, key=lambda name: float(logs[name]["bytes_per_second"]))
         hot_log = busiest_log if hot_log_rate else None
+        start_time = time.time()
         metrics = task(LoadedCluster(deployment, options, logs, hot_log))
+        end_time = time.time()
         bench.send_signal(signal.SIGINT)
         report = read_report(bench)
+        changes = read_epoch_changes(deployment, start_time, end_time)
+    print_timeline(report, start_time, end_time, changes)
+    baseline = select_intervals(report, start_time - BASELINE_SECONDS, start_time)
     return metrics | summarize_load(report) | {
         "worst_log_p99": report["worst_log_p99_ms"] or float("inf"), "max": get_latency_ms(report, "max"),
-        "epoch_changes": report["epoch_change_count"]}
+        "p99_before": median(list_p99_latencies(baseline)), "epoch_changes": len(changes)}
 
 
 def measure_log_churn(options: MeasurementOptions) -> Metrics:

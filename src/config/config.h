@@ -47,6 +47,7 @@ struct ClusterConfig {
   Duration poll_duration{};
   Duration failure_timeout = std::chrono::milliseconds(250);
   Duration replacement_delay = std::chrono::minutes(10);
+  uint64_t catch_up_rate = 200'000'000;  ///< In bytes per second.
   std::string archive_url;  ///< As written, so that nodes can compare it. See `resolve_url_paths`.
   std::filesystem::path base_directory;  ///< The directory of the file.
   Duration min_archive_retention = std::chrono::days(30);

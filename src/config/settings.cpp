@@ -119,6 +119,7 @@ std::vector<Setting> bind_cluster_settings(ClusterConfig& config, const path& ba
       bind_duration("poll_duration", config.poll_duration, 0ms, 10ms),
       bind_duration("failure_timeout", config.failure_timeout, 10ms, 1h),
       bind_duration("replacement_delay", config.replacement_delay, 1s, std::chrono::days(36500)),
+      bind_size("catch_up_rate", config.catch_up_rate, kMiB, 1024 * kGiB),
       bind_string("archive_url", config.archive_url, validate_archive_url),
       bind_duration("min_archive_retention", config.min_archive_retention, 0s, std::chrono::days(36500)),
       bind_boolean("allow_insecure_network", config.allow_insecure_network),

@@ -67,7 +67,7 @@ CatalogStore::CatalogStore(const EtcdStore& etcd, const std::string& cluster_nam
       key_prefix_(fmt::format("{}{}/", kCatalogKeyRoot, cluster_name)),
       catalog_(std::make_shared<Catalog>(Catalog{.cluster_name = cluster_name})) {}
 
-Result<void> CatalogStore::refresh_catalog() {
+Result<void> CatalogStore::refresh_catalog(const std::function<void(const CatalogHead&)>& handle_head) {
   RWAL_ASSIGN_OR_RETURN(
       const CatalogResponse response,
       post_catalog_request(session_, "/v3/kv/range", {{"key", encode_base64(get_head_key())}}));
@@ -77,6 +77,7 @@ Result<void> CatalogStore::refresh_catalog() {
   const Result<CatalogHead> head =
       response.entries.empty() ? CatalogHead{} : decode_catalog_head(stored.value);
   if (!head) return make_error(head.error().code, "etcd key {}: {}", stored.key, head.error().message);
+  if (handle_head) handle_head(*head);
   Catalog catalog{catalog_->cluster_name, head->generation, head->nodes, {}, head->tombstones};
   const auto matches_head = [&] { return compute_logs_checksum(catalog.logs) == head->checksum; };
   // The changed keys do not suffice after a deletion, or if etcd was restored from a backup.
@@ -85,11 +86,12 @@ Result<void> CatalogStore::refresh_catalog() {
     catalog.logs = catalog_->logs;
     RWAL_RETURN_IF_ERROR(read_logs(head_revision_, response.revision, catalog));
   }
-  if (!reads_changes || !matches_head()) {
+  const bool is_complete = reads_changes && matches_head();
+  if (!is_complete) {
     catalog.logs.clear();
     RWAL_RETURN_IF_ERROR(read_logs(0, response.revision, catalog));
   }
-  has_valid_checksum_ = matches_head();
+  has_valid_checksum_ = is_complete || matches_head();
   catalog_ = std::make_shared<Catalog>(std::move(catalog));
   head_text_ = stored.value;
   head_revision_ = stored.revision;

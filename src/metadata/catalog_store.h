@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -28,8 +29,9 @@ class CatalogStore {
   /// Has its own connections, so another thread than that of `etcd` may use it.
   CatalogStore(const EtcdStore& etcd, const std::string& cluster_name);
 
-  /// Makes the copy current, linearizably. An unchanged catalog costs the read of one key.
-  Result<void> refresh_catalog();
+  /// Makes the copy current, linearizably. An unchanged catalog costs the read of one key. A changed head
+  /// goes to `handle_head`, if any, before the logs are read.
+  Result<void> refresh_catalog(const std::function<void(const CatalogHead&)>& handle_head = {});
   /// Stores the nodes of `target`, and the first `kMaxLogsPerSwap` of its logs that differ, as the next
   /// generation. The same transaction creates the epoch record of each new log, and deletes that of each
   /// missing one. If etcd no longer has the copy, it only refreshes that. The caller then computes its

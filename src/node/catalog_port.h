@@ -7,12 +7,19 @@
 
 namespace rwal {
 
+/// From this many active logs on, work in the background can delay their commits.
+inline constexpr int64_t kMinBusyLogCount = 16;
+
 /// The settings of a node that concern the catalog.
 struct ClusterOptions {
   std::map<std::string, CatalogNode> configured_nodes;  ///< The first catalog has them.
   uint64_t node_budget = 0;
   uint64_t max_replicas_per_node = UINT64_MAX;
   Duration replacement_delay = std::chrono::minutes(10);
+  uint64_t store_budget = 0;             ///< The part of `node_budget` for replicas. Zero if it is unknown.
+  uint64_t catch_up_rate = 200'000'000;  ///< See `CatchUpPacer`.
+  int64_t min_paced_log_count =
+      kMinBusyLogCount;  ///< With fewer active logs, `catch_up_rate` does not apply.
 };
 
 struct CatalogRequest {
@@ -32,6 +39,10 @@ struct CatalogResult {
   Result<void> read_status;      ///< Succeeds if `catalog` is the result of a linearizable read.
   Result<void> change_status;    ///< Includes `read_status`. After kUnavailable the change may still happen.
   RecordResults records;         ///< Those of `record_names`, if `read_status` is a success.
+  /// If not null, `changed_logs` is `list_changed_logs` of this and `catalog`, which saves the node that
+  /// work.
+  std::shared_ptr<const Catalog> previous_catalog{};
+  std::vector<std::string> changed_logs{};
 };
 
 /// The catalog in etcd. Requests run in order, and each ends in `Node::handle_catalog_result`.

@@ -69,7 +69,9 @@ void CatalogTracker::handle_result(const CatalogResult& result) {
     const bool has_deletion = std::ranges::any_of(result.catalog->tombstones, [&](const auto& tombstone) {
       return !context_.catalog->tombstones.contains(tombstone.first);
     });
-    handle_catalog_(result.catalog);
+    handle_catalog_(result.catalog, result.previous_catalog == context_.catalog
+                                        ? result.changed_logs
+                                        : list_changed_logs(*context_.catalog, *result.catalog));
     if (has_deletion) lease_.start_revocation();
   }
   update_problem(result);

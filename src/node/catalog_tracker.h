@@ -16,8 +16,8 @@ class CatalogTracker {
  public:
   using Callback = std::function<void(const Result<void>&)>;
   using ResultHandler = std::function<void(const CatalogResult&)>;
-  /// Makes the catalog that of `NodeContext`.
-  using CatalogHandler = std::function<void(std::shared_ptr<const Catalog>)>;
+  /// Makes the catalog that of `NodeContext`. Also gets the result of `list_changed_logs`.
+  using CatalogHandler = std::function<void(std::shared_ptr<const Catalog>, std::span<const std::string>)>;
 
   CatalogTracker(const NodeContext& context, CatalogHandler handle_catalog)
       : context_(context), handle_catalog_(std::move(handle_catalog)) {}
@@ -31,6 +31,8 @@ class CatalogTracker {
   void submit_request(CatalogRequest request, ResultHandler handle_result);
   /// Another node has the catalog of `generation`.
   void handle_peer_generation(uint64_t generation);
+  /// etcd has answered the current request with `generation`, and with the nodes of this node's catalog.
+  void handle_etcd_generation(uint64_t generation) { etcd_generation_ = generation; }
   void handle_result(const CatalogResult& result);
 
   void advance();

@@ -172,7 +172,8 @@ Result<void> ClusterService::start_call(const Call& call, const GetNodeSummary& 
   if (request.is_traffic_report) {
     if (!call.sender.has_role(AccessRole::kNode))
       RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
-    finish_call(call, NodeSummary{.node = context_.options.node, .traffic = create_traffic_report(context_)});
+    finish_call(call, NodeSummary{.node = context_.options.node,
+                                  .traffic = create_traffic_report(context_, options_)});
     return {};
   }
   if (request.requires_all_logs || (request.includes_catalog && context_.catalog->generation > 0))

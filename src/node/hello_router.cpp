@@ -93,11 +93,19 @@ Result<HostedReplica*> HelloRouter::select_replica(const Message& hello) const {
     // Without an entry, the replica's own list of nodes applies. A member stays until it has handed its role
     // over.
     const auto log = context_.catalog->logs.find(log_name);
-    if (log != context_.catalog->logs.end() && !log->second.has_replica(peer->sender.node) &&
-        !(replica->is_started() && replica->get_replica().is_member(peer->sender.node))) {
-      return make_error(ErrorCode::kNotFound,
-                        "the catalog of node={} has no replica of log_name={} on node={}", node, log_name,
-                        peer->sender.node);
+    const std::string& sender = peer->sender.node;
+    if (log != context_.catalog->logs.end() &&
+        !(replica->is_started() && replica->get_replica().is_member(sender))) {
+      if (!log->second.has_replica(sender)) {
+        return make_error(ErrorCode::kNotFound,
+                          "the catalog of node={} has no replica of log_name={} on node={}", node, log_name,
+                          sender);
+      }
+      if (launcher_.is_peer_pending(log->second, sender)) {
+        return make_error(ErrorCode::kUnavailable,
+                          "node={} has not started the move of log_name={} to node={}", node, log_name,
+                          sender);
+      }
     }
   }
   // A client without a log_id binds to the first replica that answers. An operator must reach each node.

@@ -4,6 +4,7 @@
 
 #include "node/catalog_tracker.h"
 #include "node/node_service.h"
+#include "node/replica_launcher.h"
 
 namespace rwal {
 
@@ -15,9 +16,9 @@ class HelloRouter final : public ConnectionOwner {
  public:
   static constexpr Duration kMaxParkingTime = std::chrono::milliseconds(250);
 
-  HelloRouter(const NodeContext& context, const CatalogTracker& tracker,
+  HelloRouter(const NodeContext& context, const CatalogTracker& tracker, const ReplicaLauncher& launcher,
               const std::vector<NodeService*>& services)
-      : context_(context), tracker_(tracker), services_(services) {}
+      : context_(context), tracker_(tracker), launcher_(launcher), services_(services) {}
 
   void route_hello(ConnectionId connection, Message hello);
   /// Call it when a replica has started, or the catalog has changed.
@@ -47,6 +48,7 @@ class HelloRouter final : public ConnectionOwner {
 
   const NodeContext& context_;
   const CatalogTracker& tracker_;
+  const ReplicaLauncher& launcher_;
   const std::vector<NodeService*>& services_;
   std::map<ConnectionId, ParkedConnection> parked_;
   TimePoint expiry_time_;  ///< At most that of each parked connection.

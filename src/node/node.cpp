@@ -30,7 +30,7 @@ Node::~Node() = default;
 void Node::finish_events() {
   inbox_.deliver_messages();
   connections_.notify_output_space();
-  launcher_.advance();
+  if (launcher_.advance()) hello_router_.request_retry();
   hello_router_.advance();
   for (NodeService* service : services_) service->advance();
   replicas_.finish_events();
@@ -87,9 +87,10 @@ void Node::handle_store_opened(ReplicaId id, const Result<OpenedStore>& store) {
   hello_router_.request_retry();
 }
 
-void Node::handle_catalog(std::shared_ptr<const Catalog> catalog) {
-  catalog_ = std::move(catalog);
-  launcher_.apply_catalog();
+void Node::apply_catalog(std::shared_ptr<const Catalog> catalog, std::span<const std::string> changed_logs) {
+  const std::shared_ptr<const Catalog> previous = std::exchange(catalog_, std::move(catalog));
+  launcher_.handle_catalog(*previous, changed_logs);
+  placement_.handle_changed_logs(*previous, changed_logs);
   for (NodeService* service : services_) service->handle_catalog();
   hello_router_.request_retry();
 }

@@ -50,7 +50,11 @@ class Node {
   /// Starts the replica. The store of the initial log must not fail.
   void handle_store_opened(ReplicaId id, const Result<OpenedStore>& store);
   /// Creates the replicas that `catalog` places on this node. A missing entry stops nothing.
-  void handle_catalog(std::shared_ptr<const Catalog> catalog);
+  void handle_catalog(const std::shared_ptr<const Catalog>& catalog) {
+    apply_catalog(catalog, list_changed_logs(*catalog_, *catalog));
+  }
+  /// See `CatalogTracker::handle_etcd_generation`.
+  void handle_etcd_generation(uint64_t generation) { catalog_tracker_.handle_etcd_generation(generation); }
   void handle_catalog_result(const CatalogResult& result) { catalog_tracker_.handle_result(result); }
   void handle_certificate_state(CertificateState state);
   /// Starts to hand over the roles of all replicas. The process may exit once `can_exit` is true.
@@ -72,6 +76,7 @@ class Node {
 
  private:
   void handle_hello(ConnectionId connection, Message&& message);
+  void apply_catalog(std::shared_ptr<const Catalog> catalog, std::span<const std::string> changed_logs);
 
   MemoryBudget memory_;
   const ReplicaOptions options_;
@@ -87,8 +92,8 @@ class Node {
   ReplicaTable replicas_{now_, connections_, environment_, health_};
   const NodeContext context_{options_,  now_,      environment_, connections_,
                              metadata_, replicas_, catalog_,     certificates_};
-  ReplicaLauncher launcher_{context_};
-  CatalogTracker catalog_tracker_{context_, std::bind_front(&Node::handle_catalog, this)};
+  ReplicaLauncher launcher_{context_, cluster_options_};
+  CatalogTracker catalog_tracker_{context_, std::bind_front(&Node::apply_catalog, this)};
   ReplicaSummarizer summarizer_{context_, cluster_options_};
   PlacementService placement_{context_, cluster_options_, catalog_tracker_, launcher_};
   ReplicaRemover remover_{context_, catalog_tracker_, launcher_};
@@ -100,7 +105,7 @@ class Node {
   /// Each service is a member above this line, and an element here.
   const std::vector<NodeService*> services_{&health_monitor_, &cluster_service_, &placement_,
                                             &remover_,        &stopped_stores_,  &archive_scrubber_};
-  HelloRouter hello_router_{context_, catalog_tracker_, services_};
+  HelloRouter hello_router_{context_, catalog_tracker_, launcher_, services_};
   HostedReplica& initial_replica_;
 };
 

@@ -15,6 +15,8 @@ struct NodeContext {
   ReplicaTable& replicas;
   const std::shared_ptr<const Catalog>& catalog;  ///< The latest one. Never null.
   const CertificateState& certificates;           ///< The latest one.
+
+  [[nodiscard]] bool is_busy() const { return replicas.get_active_count() >= kMinBusyLogCount; }
 };
 
 /// Returns the nodes of `log.replicas` that `catalog` has.
@@ -33,7 +35,7 @@ class NodeService : public ConnectionOwner {
   /// Returns true to own the accepted connection whose first message is `hello`. `handle_message` then
   /// receives that message too.
   [[nodiscard]] virtual bool accepts_hello(const Message& hello) const = 0;
-  /// `NodeContext::catalog` has changed, and its new replicas exist.
+  /// `NodeContext::catalog` has changed.
   virtual void handle_catalog() {}
   /// `NodeContext::certificates` has been reloaded.
   virtual void handle_certificate_state() {}

@@ -12,30 +12,46 @@ constexpr Duration kPlacementInterval = std::chrono::milliseconds(250);
 constexpr Duration kMinChangeInterval = std::chrono::milliseconds(150);
 /// While replicas move to this node.
 constexpr Duration kMoveCheckInterval = std::chrono::milliseconds(50);
+constexpr Duration kRoleRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kPlacementRetryDelay = std::chrono::seconds(1);
 constexpr Duration kUnreachableSilence = std::chrono::seconds(1);
 
 }  // namespace
 
-void PlacementService::handle_catalog() {
-  incoming_logs_.clear();
-  for (const auto& [log_name, log] : context_.catalog->logs) {
+void PlacementService::handle_changed_logs(const Catalog& previous, std::span<const std::string> log_names) {
+  for (const std::string& log_name : log_names) {
+    const auto before = previous.logs.find(log_name);
+    const auto after = context_.catalog->logs.find(log_name);
+    incoming_logs_.erase(log_name);
+    if (before != previous.logs.end() && before->second.move &&
+        --move_counts_[before->second.move->target] == 0)
+      move_counts_.erase(before->second.move->target);
+    if (after == context_.catalog->logs.end()) continue;
+    const CatalogLog& log = after->second;
+    if (log.move) ++move_counts_[log.move->target];
     if (log.move && log.move->target == context_.options.node) incoming_logs_[log_name] = log.log_id;
+    if (before != previous.logs.end() && roles_.handle_changed_log(before->second, log))
+      role_time_ = context_.now;
   }
+  launcher_.get_catch_up_pacer().set_move_counts(move_counts_);
   evaluation_time_ = context_.now;
-  if (roles_.handle_catalog()) role_time_ = context_.now;
+  // A busy node also waits after the changes of other nodes, but not indefinitely.
+  if (context_.is_busy() && !is_change_pending_) {
+    min_change_time_ = std::max(
+        min_change_time_, std::min(context_.now + kMinChangeInterval, change_time_ + 4 * kMinChangeInterval));
+  }
 }
 
 void PlacementService::advance() {
   if (const auto generation = launcher_.find_awaited_generation();
       generation && tracker_.has_quorum(*generation))
     launcher_.handle_replicated_generation(*generation);
-  if (context_.now < get_next_deadline()) return;
+  if (!has_catalog()) return;
+  // A replica must know its new placement first.
+  if (context_.now >= role_time_)
+    role_time_ = context_.now + (launcher_.has_pending_logs() ? kRoleRetryDelay : roles_.restore_roles());
+  if (is_change_pending_ || context_.now < evaluation_time_) return;
   evaluation_time_ = context_.now + (incoming_logs_.empty() ? kPlacementInterval : kMoveCheckInterval);
-  if (context_.now >= role_time_) {
-    role_time_ = context_.now + kPlacementInterval;
-    roles_.restore_roles();
-  }
   if (context_.now < min_change_time_) {
     evaluation_time_ = min_change_time_;
     return;
@@ -48,6 +64,7 @@ void PlacementService::advance() {
   if (finished_logs.empty() && deleted_ids.empty() && !controller_step) return;
 
   is_change_pending_ = true;
+  change_time_ = context_.now;
   min_change_time_ = context_.now + kMinChangeInterval;
   const auto change = [node = context_.options.node, finished_logs = std::move(finished_logs),
                        deleted_ids = std::move(deleted_ids),
@@ -75,8 +92,10 @@ CatalogChange PlacementService::create_controller_step() {
     traffic_.close_connections();
     return {};
   }
-  if (!load_model_) load_model_ = std::make_shared<LoadModel>();
   std::optional<TrafficCollector::Reports> reports = traffic_.collect_reports();
+  // The first reports show which nodes have space.
+  if (!load_model_ && !reports) return {};
+  if (!load_model_) load_model_ = std::make_shared<LoadModel>();
   const bool has_new_input = std::exchange(planned_input_, input) != input;
   const uint64_t generation = context_.catalog->generation;
   if (std::exchange(planned_generation_, generation) == generation && !has_new_input && !reports) return {};
@@ -94,8 +113,8 @@ CatalogChange PlacementService::create_controller_step() {
 }
 
 TimePoint PlacementService::get_next_deadline() const {
-  const bool has_work = context_.environment.catalog != nullptr && context_.catalog->generation > 0;
-  return has_work && !is_change_pending_ ? evaluation_time_ : TimePoint::max();
+  if (!has_catalog()) return TimePoint::max();
+  return std::min(role_time_, is_change_pending_ ? TimePoint::max() : evaluation_time_);
 }
 
 ControllerInput PlacementService::observe_nodes() {
@@ -133,7 +152,7 @@ std::map<std::string, LogId> PlacementService::list_synchronized_targets() const
   for (const auto& [log_name, log_id] : incoming_logs_) {
     HostedReplica* hosted = context_.replicas.find_by_name(log_name);
     if (hosted != nullptr && hosted->is_started() && hosted->get_log_id() == log_id &&
-        context_.replicas.wake_replica(*hosted).is_synchronized())
+        hosted->get_replica().is_synchronized() && context_.replicas.wake_replica(*hosted).is_synchronized())
       logs.emplace(log_name, log_id);
   }
   return logs;

@@ -26,7 +26,8 @@ class PlacementService final : public NodeService {
   void handle_message(ConnectionId /*connection*/, Message /*message*/) override {}
   void handle_disconnect(ConnectionId /*connection*/) override {}
 
-  void handle_catalog() override;
+  /// `log_names` differ between `previous` and `NodeContext::catalog`.
+  void handle_changed_logs(const Catalog& previous, std::span<const std::string> log_names);
   void advance() override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   [[nodiscard]] ControllerInput observe_nodes();
@@ -40,6 +41,9 @@ class PlacementService final : public NodeService {
 
   /// Returns the controller's part of a change of the catalog, or nothing if it has no new input.
   CatalogChange create_controller_step();
+  [[nodiscard]] bool has_catalog() const {
+    return context_.environment.catalog != nullptr && context_.catalog->generation > 0;
+  }
   [[nodiscard]] bool is_elected(const ControllerInput& input) const;
   [[nodiscard]] std::map<std::string, LogId> list_synchronized_targets() const;
   [[nodiscard]] std::vector<LogId> list_applied_tombstones() const;
@@ -52,10 +56,12 @@ class PlacementService final : public NodeService {
   TimePoint role_time_;
   std::map<std::string, Contact> contacts_;
   std::map<std::string, LogId> incoming_logs_;  ///< Those with a move to this node, by name.
+  std::map<std::string, int64_t> move_counts_;  ///< By target.
   TimePoint evaluation_time_;
+  TimePoint change_time_;  ///< Of this node's last request for a change.
   TimePoint min_change_time_;
   bool is_change_pending_ = false;
-  TrafficCollector traffic_{context_};
+  TrafficCollector traffic_{context_, options_};
   /// Null unless this node is elected. Only the changes of the catalog use it, on their thread.
   std::shared_ptr<LoadModel> load_model_;
   /// The arguments of the last run of the controller.

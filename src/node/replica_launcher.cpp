@@ -8,61 +8,116 @@ namespace rwal {
 namespace {
 
 constexpr Duration kOpenRetryInterval = std::chrono::seconds(5);
+constexpr Duration kLaunchStepInterval = std::chrono::milliseconds(2);
 /// A property of the volume, followed by a `log_id`. Its value is the last epoch of a deleted replica.
 constexpr std::string_view kRemovedEpochPrefix = "removed/";
 
 }  // namespace
 
-void ReplicaLauncher::apply_catalog() {
+void ReplicaLauncher::handle_catalog(const Catalog& previous, std::span<const std::string> changed_logs) {
   if (context_.environment.volume == nullptr) return;
   if (!std::exchange(has_volume_contents_, true)) load_volume_contents();
   const Catalog& catalog = *context_.catalog;
-  std::erase_if(open_errors_, [&](const auto& entry) { return !catalog.logs.contains(entry.first); });
-  const bool have_nodes_changed = std::exchange(known_nodes_, catalog.nodes) != catalog.nodes;
-  // With another address, this process may belong to a copy of the cluster.
-  const bool creates_replicas = !is_shutting_down_ && !find_foreign_address();
-  if (creates_replicas) apply_tombstones();
-  stop_excluded_replicas();
-  update_orphans();
-  const auto move_generations = std::exchange(move_generations_, {});
-  for (const auto& [log_name, log] : catalog.logs) {
-    // The other replicas wait too, because their hello would make the target create its replica.
-    if (log.move && log.has_replica(context_.options.node)) {
-      const std::pair move(log.log_id, log.move->target);
-      const auto known = move_generations.find(move);
-      const uint64_t generation = known != move_generations.end() ? known->second : catalog.generation;
-      move_generations_[move] = generation;
-      if (generation > replicated_generation_) continue;
+  if (previous.generation == 0 || previous.nodes != catalog.nodes ||
+      previous.tombstones != catalog.tombstones)
+    return review_all_logs();
+  review_logs(changed_logs);
+}
+
+void ReplicaLauncher::review_all_logs() {
+  if (may_create_replicas()) apply_tombstones();
+  std::set<std::string> log_names;
+  for (const auto& [log_name, log] : context_.catalog->logs) log_names.insert(log_names.end(), log_name);
+  for (const auto& [log_id, log_name] : stored_names_) log_names.insert(log_name);
+  for (const auto& [log_name, error] : open_errors_) log_names.insert(log_name);
+  for (const auto& [log_name, move] : moves_) log_names.insert(log_name);
+  review_logs(std::vector(log_names.begin(), log_names.end()));
+}
+
+void ReplicaLauncher::review_logs(std::span<const std::string> log_names) {
+  for (const std::string& log_name : log_names) {
+    const auto entry = context_.catalog->logs.find(log_name);
+    const CatalogLog* log = entry != context_.catalog->logs.end() ? &entry->second : nullptr;
+    record_move(log_name, log);
+    if (log == nullptr) {
+      open_errors_.erase(log_name);
+      continue;
     }
-    if (const auto replica = replicas_.find(log.log_id); replica != replicas_.end()) {
-      update_replica(replica->second, log, have_nodes_changed);
-    } else if (creates_replicas && log_name != context_.options.log_name &&
-               !suspended_ids_.contains(log.log_id) && !log.is_stopped_on(context_.options.node) &&
-               context_.replicas.find_by_name(log_name) == nullptr &&
-               (log.has_replica(context_.options.node) || stored_ids_.contains(log.log_id))) {
-      create_replica(log);
+    const HostedReplica* hosted = context_.replicas.find_by_name(log_name);
+    if (hosted != nullptr && hosted->get_id() != kInitialReplicaId && hosted->is_started() &&
+        is_excluded(replicas_.at(hosted->get_log_id()).log)) {
+      context_.environment.observer.log(Severity::kInfo, "log_name={}: stopped the replica", log_name);
+      stop_replica(hosted->get_log_id());
     }
+    if (log->has_replica(context_.options.node) || stored_ids_.contains(log->log_id))
+      pending_logs_.insert(log_name);
   }
+  update_orphans(log_names);
+}
+
+void ReplicaLauncher::record_move(const std::string& log_name, const CatalogLog* log) {
+  // The other replicas wait too, because their hello would make the target create its replica.
+  if (log == nullptr || !log->move || !log->has_replica(context_.options.node)) {
+    moves_.erase(log_name);
+    awaited_generations_.erase(log_name);
+  } else if (const std::pair move(log->log_id, log->move->target);
+             std::exchange(moves_[log_name], move) != move) {
+    awaited_generations_[log_name] = context_.catalog->generation;
+  }
+}
+
+void ReplicaLauncher::apply_pending_logs() {
+  // A step takes about 0.2 ms of the handler's time. Larger ones end any backlog within about 100 ms.
+  constexpr size_t kMinStepCost = 4;
+  constexpr size_t kMaxStepCount = 32;
+  step_cost_ = std::max({step_cost_, kMinStepCost, pending_logs_.size() / kMaxStepCount});
+  for (size_t cost = 0; cost < step_cost_ && !pending_logs_.empty();)
+    cost += apply_log(pending_logs_.extract(pending_logs_.begin()).value());
+  if (pending_logs_.empty()) step_cost_ = 0;
+  step_time_ = context_.now + kLaunchStepInterval;
+}
+
+size_t ReplicaLauncher::apply_log(const std::string& log_name) {
+  const auto entry = context_.catalog->logs.find(log_name);
+  if (entry == context_.catalog->logs.end() || awaited_generations_.contains(log_name)) return 0;
+  const CatalogLog& log = entry->second;
+  if (const auto replica = replicas_.find(log.log_id); replica != replicas_.end())
+    return update_replica(replica->second, log) ? 1 : 0;
+  if (!may_create_replicas() || log_name == context_.options.log_name ||
+      suspended_ids_.contains(log.log_id) || log.is_stopped_on(context_.options.node) ||
+      context_.replicas.find_by_name(log_name) != nullptr ||
+      (!log.has_replica(context_.options.node) && !stored_ids_.contains(log.log_id)))
+    return 0;
+  // `reopenings_` paces the stores that the volume had at the start.
+  const size_t cost = unopened_ids_.contains(log.log_id) ? 0 : 2;
+  create_replica(log);
+  return cost;
 }
 
 void ReplicaLauncher::handle_peer_hello(const PeerHello& hello) {
   const CatalogLog* log = context_.catalog->find_log(hello.log_name, hello.log_id);
   if (log != nullptr && log->has_replica(hello.sender.node) && !removed_epochs_.contains(log->log_id) &&
       stored_ids_.insert(log->log_id).second)
-    retry_time_ = context_.now;
+    pending_logs_.insert(log->log_name);
+}
+
+bool ReplicaLauncher::is_peer_pending(const CatalogLog& log, const std::string& node) const {
+  const auto replica = replicas_.find(log.log_id);
+  return replica != replicas_.end() && log.has_replica(node) && !replica->second.log.has_replica(node);
 }
 
 std::optional<uint64_t> ReplicaLauncher::find_awaited_generation() const {
   std::optional<uint64_t> lowest;
-  for (const auto& [move, generation] : move_generations_) {
-    if (generation > replicated_generation_) lowest = std::min(generation, lowest.value_or(generation));
-  }
+  for (const auto& [log_name, generation] : awaited_generations_)
+    lowest = std::min(generation, lowest.value_or(generation));
   return lowest;
 }
 
 void ReplicaLauncher::handle_replicated_generation(uint64_t generation) {
-  replicated_generation_ = generation;
-  retry_time_ = context_.now;
+  std::erase_if(awaited_generations_, [&](const auto& entry) {
+    if (entry.second <= generation) pending_logs_.insert(entry.first);
+    return entry.second <= generation;
+  });
 }
 
 void ReplicaLauncher::load_volume_contents() {
@@ -93,15 +148,16 @@ void ReplicaLauncher::apply_tombstones() {
   }
 }
 
-void ReplicaLauncher::update_orphans() {
-  const std::set<LogId> previous_ids = std::exchange(orphaned_ids_, {});
+void ReplicaLauncher::update_orphans(std::span<const std::string> log_names) {
   for (const auto& [log_id, log_name] : stored_names_) {
-    if (!is_orphaned(log_name, log_id)) continue;
-    orphaned_ids_.insert(log_id);
-    if (previous_ids.contains(log_id)) continue;
-    context_.environment.observer.log(
-        Severity::kWarning, "log_name={}: keeping the replica of log_id={:016x}, which the catalog lacks",
-        log_name, log_id);
+    if (!std::ranges::binary_search(log_names, log_name)) continue;
+    if (!is_orphaned(log_name, log_id)) {
+      orphaned_ids_.erase(log_id);
+    } else if (orphaned_ids_.insert(log_id).second) {
+      context_.environment.observer.log(
+          Severity::kWarning, "log_name={}: keeping the replica of log_id={:016x}, which the catalog lacks",
+          log_name, log_id);
+    }
   }
 }
 
@@ -128,16 +184,6 @@ Result<void> ReplicaLauncher::delete_orphan(const std::string& log_name, LogId l
     return make_error(ErrorCode::kUnavailable, "node={} is using its store of log_id={:016x}", node, log_id);
   removed_epochs_.erase(log_id);
   return {};
-}
-
-void ReplicaLauncher::stop_excluded_replicas() {
-  for (auto entry = replicas_.begin(); entry != replicas_.end();) {
-    const LaunchedReplica& replica = (entry++)->second;
-    if (!is_excluded(replica.log) || !context_.replicas.find_replica(replica.id)->is_started()) continue;
-    context_.environment.observer.log(Severity::kInfo, "log_name={}: stopped the replica",
-                                      replica.log.log_name);
-    stop_replica(replica.log.log_id);
-  }
 }
 
 bool ReplicaLauncher::is_excluded(const CatalogLog& log) const {
@@ -182,8 +228,7 @@ void ReplicaLauncher::open_store(ReplicaId id) {
                                           hosted.get_recovery_handler());
 }
 
-void ReplicaLauncher::update_replica(LaunchedReplica& replica, const CatalogLog& log,
-                                     bool have_nodes_changed) {
+bool ReplicaLauncher::update_replica(LaunchedReplica& replica, const CatalogLog& log) {
   // Also for an equal entry: the catalog may have changed and changed back while the store was being opened.
   const bool is_listed = log.has_replica(context_.options.node);
   if (is_listed) {
@@ -191,14 +236,15 @@ void ReplicaLauncher::update_replica(LaunchedReplica& replica, const CatalogLog&
   } else {
     unlisted_replicas_[log.log_id] = replica.id;
   }
-  if (replica.log == log && (!have_nodes_changed || replica.nodes == list_nodes(log))) return;
+  if (replica.log == log && replica.nodes == list_nodes(log)) return false;
   HostedReplica& hosted = *context_.replicas.find_replica(replica.id);
-  if (!hosted.is_started()) return;
+  if (!hosted.is_started()) return false;
   if (std::exchange(replica.log, log) != log) context_.environment.volume->update_store(replica.id, log);
   replica.nodes = list_nodes(log);
   Replica& running = context_.replicas.request_tick(hosted);
   running.update_placement(replica.nodes, log.settings.log_budget);
   if (is_listed && !is_shutting_down_) running.set_departing(false);
+  return true;
 }
 
 ReplicaOptions ReplicaLauncher::create_options(const CatalogLog& log) {
@@ -208,6 +254,7 @@ ReplicaOptions ReplicaLauncher::create_options(const CatalogLog& log) {
   options.record_name = format_record_name(context_.catalog->cluster_name, log.log_name);
   options.log_budget = log.settings.log_budget;
   options.shares_connections = true;
+  options.catch_up_pacer = &catch_up_pacer_;
   options.requires_position_log_id = true;
   // With one incarnation for the process, a replica that is created again on an empty store would count as
   // continuous.
@@ -249,7 +296,7 @@ HostedReplica* ReplicaLauncher::handle_store_opened(ReplicaId id, const Result<O
     // The catalog may have changed while the store was being opened.
     if (const CatalogLog* log = context_.catalog->find_log(hosted.get_log_name(), hosted.get_log_id());
         log != nullptr && id != kInitialReplicaId)
-      update_replica(replicas_.at(log->log_id), *log, /*have_nodes_changed=*/true);
+      update_replica(replicas_.at(log->log_id), *log);
     if (context_.catalog->tombstones.contains(hosted.get_log_id()) ||
         (id != kInitialReplicaId && is_excluded(replicas_.at(hosted.get_log_id()).log)))
       retry_time_ = context_.now;
@@ -291,19 +338,45 @@ void ReplicaLauncher::delete_store(const std::string& description, LogId log_id,
   NodeProperties properties{{std::string(kRemovedEpochPrefix) + format_log_id(log_id), removed_epoch}};
   const auto handle_result = [this, description, log_id](const Result<void>& result) {
     suspended_ids_.erase(log_id);
-    retry_time_ = std::min(retry_time_, context_.now + (result ? Duration{} : kOpenRetryInterval));
-    if (result) stored_names_.erase(log_id);
-    if (result && stored_ids_.erase(log_id) > 0)
+    if (!result) {
+      retry_time_ = std::min(retry_time_, context_.now + kOpenRetryInterval);
+      return;
+    }
+    orphaned_ids_.erase(log_id);
+    // The catalog may have placed the log on this node again, or have deleted it.
+    if (const auto name = stored_names_.extract(log_id);
+        name && !context_.catalog->tombstones.contains(log_id)) {
+      pending_logs_.insert(name.mapped());
+    } else {
+      retry_time_ = context_.now;
+    }
+    if (stored_ids_.erase(log_id) > 0)
       context_.environment.observer.log(Severity::kInfo, "{}: deleted the replica", description);
   };
   context_.environment.volume->delete_store(log_id, std::move(properties), handle_result);
 }
 
-void ReplicaLauncher::advance() {
+bool ReplicaLauncher::advance() {
   for (const ReplicaId id : reopenings_.take_due_replicas()) open_store(id);
-  if (context_.now < retry_time_) return;
-  retry_time_ = TimePoint::max();
-  apply_catalog();
+  catch_up_pacer_.set_enabled(context_.replicas.get_active_count() >= min_paced_log_count_);
+  for (const LogId log_id : catch_up_pacer_.take_due_logs(context_.now)) {
+    const auto replica = replicas_.find(log_id);
+    HostedReplica* hosted =
+        replica != replicas_.end() ? context_.replicas.find_replica(replica->second.id) : nullptr;
+    if (hosted != nullptr && hosted->is_started()) context_.replicas.wake_replica(*hosted);
+  }
+  if (context_.now >= retry_time_) {
+    retry_time_ = TimePoint::max();
+    review_all_logs();
+  }
+  if (pending_logs_.empty() || context_.now < step_time_) return false;
+  apply_pending_logs();
+  return true;
+}
+
+TimePoint ReplicaLauncher::get_next_deadline() const {
+  return std::min({retry_time_, reopenings_.get_deadline(), catch_up_pacer_.get_deadline(),
+                   pending_logs_.empty() ? TimePoint::max() : std::max(step_time_, context_.now)});
 }
 
 void ReplicaLauncher::add_problems(std::vector<Problem>& problems) const {

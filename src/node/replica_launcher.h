@@ -5,22 +5,29 @@
 
 #include "node/node_service.h"
 #include "node/replica_pacer.h"
+#include "replica/log/catch_up_pacer.h"
 
 namespace rwal {
 
 /// Creates, updates, stops and deletes the replicas of catalog logs.
 class ReplicaLauncher {
  public:
-  explicit ReplicaLauncher(const NodeContext& context)
-      : context_(context), random_(context.options.random_seed) {}
+  ReplicaLauncher(const NodeContext& context, const ClusterOptions& options)
+      : context_(context),
+        random_(context.options.random_seed),
+        catch_up_pacer_(options.catch_up_rate),
+        min_paced_log_count_(options.min_paced_log_count) {}
 
-  /// Creates each replica that the catalog places on this node, or whose data this node has, and passes
-  /// changed entries to the existing ones. Stops those that the catalog stops or replaces, and deletes only
-  /// those with a tombstone.
-  void apply_catalog();
+  /// Stops the replicas that the catalog stops or replaces, and deletes only those with a tombstone.
+  /// `advance` then creates each that the catalog places on this node, or whose data this node has, and
+  /// passes changed entries to the existing ones, a few in each step. `changed_logs` is the result of
+  /// `list_changed_logs`.
+  void handle_catalog(const Catalog& previous, std::span<const std::string> changed_logs);
   /// Creates an empty replica if a peer expects one that the catalog has moved and this node has not deleted.
   /// This node has then lost its disk before it handed its role over, and the next epoch may need its reply.
   void handle_peer_hello(const PeerHello& hello);
+  /// Returns true if `log` lists `node`, but this node's replica has not learned that yet.
+  [[nodiscard]] bool is_peer_pending(const CatalogLog& log, const std::string& node) const;
   /// Returns the lowest generation that a move of a log of this node waits for.
   [[nodiscard]] std::optional<uint64_t> find_awaited_generation() const;
   /// A quorum has stored `generation`, so its moves can start.
@@ -51,11 +58,12 @@ class ReplicaLauncher {
     return stored_ids_.contains(log_id) || suspended_ids_.contains(log_id) || find_foreign_address();
   }
 
-  /// Opens the stores that wait for their turn, and retries those that could not be opened.
-  void advance();
-  [[nodiscard]] TimePoint get_next_deadline() const {
-    return std::min(retry_time_, reopenings_.get_deadline());
-  }
+  /// Also opens the stores and wakes the catch-ups whose turn has come, and retries what has failed. Returns
+  /// true if a placement may have changed.
+  bool advance();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool has_pending_logs() const { return !pending_logs_.empty(); }
+  [[nodiscard]] CatchUpPacer& get_catch_up_pacer() { return catch_up_pacer_; }
   void add_problems(std::vector<Problem>& problems) const;
 
  private:
@@ -67,15 +75,25 @@ class ReplicaLauncher {
 
   void load_volume_contents();
   void apply_tombstones();
-  void update_orphans();
+  void review_all_logs();
+  /// `log_names` is sorted.
+  void review_logs(std::span<const std::string> log_names);
+  /// `log` is null if the catalog lacks it.
+  void record_move(const std::string& log_name, const CatalogLog* log);
+  void apply_pending_logs();
+  /// Creates or updates the replica. Returns the cost of that, which is 1 for an update.
+  size_t apply_log(const std::string& log_name);
+  /// With another address, this process may belong to a copy of the cluster.
+  [[nodiscard]] bool may_create_replicas() const { return !is_shutting_down_ && !find_foreign_address(); }
+  void update_orphans(std::span<const std::string> log_names);
   [[nodiscard]] bool is_orphaned(const std::string& log_name, LogId log_id) const;
-  void stop_excluded_replicas();
   /// Returns true if the catalog has stopped `log` on this node, or has another log of its name.
   [[nodiscard]] bool is_excluded(const CatalogLog& log) const;
   void delete_store(const std::string& description, LogId log_id, const std::string& removed_epoch);
   void create_replica(const CatalogLog& log);
   void open_store(ReplicaId id);
-  void update_replica(LaunchedReplica& replica, const CatalogLog& log, bool have_nodes_changed);
+  /// Returns true if the running replica has changed.
+  bool update_replica(LaunchedReplica& replica, const CatalogLog& log);
   void stop_replica(LogId log_id);
   [[nodiscard]] ReplicaOptions create_options(const CatalogLog& log);
   /// Includes this node, also if `log` does not list it.
@@ -85,6 +103,8 @@ class ReplicaLauncher {
 
   const NodeContext& context_;
   std::mt19937_64 random_;
+  CatchUpPacer catch_up_pacer_;
+  const int64_t min_paced_log_count_;
   std::map<LogId, LaunchedReplica> replicas_;
   std::map<LogId, ReplicaId> unlisted_replicas_;
   std::set<LogId> suspended_ids_;
@@ -92,11 +112,13 @@ class ReplicaLauncher {
   std::map<LogId, Epoch> removed_epochs_;      ///< Of the replicas that this node has deleted.
   std::map<LogId, std::string> stored_names_;  ///< Of those of `stored_ids_` that a replica has opened.
   std::set<LogId> orphaned_ids_;
-  std::map<std::string, CatalogNode> known_nodes_;
-  std::map<std::string, Error> open_errors_;  ///< By `log_name`, until the store opens.
-  /// By log and target: the generation at which this node learned of that move.
-  std::map<std::pair<LogId, std::string>, uint64_t> move_generations_;
-  uint64_t replicated_generation_ = 0;
+  std::map<std::string, Error> open_errors_;                    ///< By `log_name`, until the store opens.
+  std::map<std::string, std::pair<LogId, std::string>> moves_;  ///< By `log_name`: its identity and target.
+  /// By `log_name`: the generation at which this node learned of its move, until a quorum has stored that.
+  std::map<std::string, uint64_t> awaited_generations_;
+  std::set<std::string> pending_logs_;  ///< Those that wait for `apply_log`.
+  size_t step_cost_ = 0;
+  TimePoint step_time_;
   std::set<LogId> unopened_ids_;  ///< Those of `stored_ids_` at the start that have had no replica since.
   ReplicaPacer reopenings_{context_.now, std::chrono::milliseconds(3)};
   TimePoint retry_time_ = TimePoint::max();

@@ -15,6 +15,10 @@ constexpr Duration kMemberQueryTimeout = std::chrono::seconds(1);
 /// For a slower epoch change, the fence only anticipates that of its candidate.
 constexpr Duration kReservationTimeout = std::chrono::seconds(2);
 constexpr Duration kRemovalWarningDelay = std::chrono::seconds(5);
+/// For this long, a member leaves its role to `RoleBalancer`, which needs the fewest epoch changes.
+constexpr Duration kPlannedHandoverTimeout = std::chrono::seconds(2);
+/// Each is destroyed, or hands its role over, in one round of the handler.
+constexpr size_t kMaxBusyCandidateCount = 8;
 
 }  // namespace
 
@@ -41,6 +45,7 @@ void ReplicaRemover::start_check() {
   std::erase_if(failures_, [&](const auto& entry) {
     return !unlisted.contains(entry.first) && !candidates_.contains(entry.first);
   });
+  std::erase_if(unlisting_times_, [&](const auto& entry) { return !unlisted.contains(entry.first); });
   if (!launcher_.is_shutting_down()) add_running_candidates();
   step_deadline_ = unlisted.empty() ? TimePoint::max() : context_.now + kMinRemovalDelay;
   if (candidates_.empty()) return;
@@ -55,12 +60,18 @@ void ReplicaRemover::add_running_candidates() {
   const std::map<LogId, ReplicaId>& unlisted = launcher_.get_unlisted_replicas();
   // The checks take turns, so that replicas whose check keeps failing hold up no other.
   auto entry = unlisted.upper_bound(last_checked_id_);
-  for (size_t count = 0; count < unlisted.size() && candidates_.size() < kMaxRecordOperationCount;
+  const size_t max_count = context_.is_busy() ? candidates_.size() + kMaxBusyCandidateCount : SIZE_MAX;
+  for (size_t count = 0;
+       count < unlisted.size() && candidates_.size() < std::min(max_count, kMaxRecordOperationCount);
        ++count, ++entry) {
     if (entry == unlisted.end()) entry = unlisted.begin();
     last_checked_id_ = entry->first;
     HostedReplica& hosted = *context_.replicas.find_replica(entry->second);
     if (!hosted.is_started()) continue;
+    const TimePoint unlisting_time = unlisting_times_.try_emplace(entry->first, context_.now).first->second;
+    if (context_.now < unlisting_time + kPlannedHandoverTimeout &&
+        hosted.get_replica().is_member(context_.options.node))
+      continue;
     Replica& replica = context_.replicas.request_tick(hosted);
     // Without a primary, the log may need this member as its candidate.
     replica.set_departing(replica.is_synchronized() || !replica.is_member(context_.options.node));
@@ -117,6 +128,11 @@ void ReplicaRemover::finish_check() {
   for (auto entry = candidates_.begin(); entry != candidates_.end();)
     entry = conclude_candidate(entry->first, entry->second) ? std::next(entry) : candidates_.erase(entry);
   step_ = Step::kIdle;
+  const std::map<LogId, ReplicaId>& unlisted = launcher_.get_unlisted_replicas();
+  const bool has_unchecked_replica = std::ranges::any_of(unlisted, [&](const auto& entry) {
+    return !failures_.contains(entry.first) && context_.replicas.find_replica(entry.second)->is_started();
+  });
+  if (has_unchecked_replica && !launcher_.is_shutting_down()) retry_delay_ = {};
   retry_delay_ =
       candidates_.empty() ? std::clamp(2 * retry_delay_, kMinRemovalDelay, kMaxRemovalDelay) : Duration{};
   step_deadline_ = context_.now + retry_delay_;

@@ -63,6 +63,7 @@ class ReplicaRemover final : public NodeService {
   LogId last_checked_id_;
   std::map<LogId, Candidate> candidates_;
   std::map<LogId, Failure> failures_;
+  std::map<LogId, TimePoint> unlisting_times_;  ///< When a check first found each replica unlisted.
 };
 
 }  // namespace rwal

@@ -12,7 +12,14 @@ constexpr Duration kReassignmentTimeout = std::chrono::minutes(1);
 /// For this long, a log lacks its preferred pair only because that is new.
 constexpr Duration kReassignmentDuration = std::chrono::seconds(2);
 constexpr size_t kMaxToleratedLogCount = 2;
-constexpr size_t kMaxRestorationsPerCall = 8;
+constexpr size_t kMaxRestorationsPerCall = 4;
+constexpr Duration kRoleCheckInterval = std::chrono::milliseconds(250);
+/// While roles are changing.
+constexpr Duration kRoleStepDelay = std::chrono::milliseconds(50);
+
+Epoch get_active_epoch(const HostedReplica& hosted) {
+  return hosted.get_replica().get_removal_state().known_epochs.active_epoch;
+}
 
 }  // namespace
 
@@ -22,27 +29,21 @@ void RoleBalancer::Delay::restart_delay(TimePoint now, Duration min_duration) {
   end_time = now + duration;
 }
 
-bool RoleBalancer::handle_catalog() {
-  const std::shared_ptr<const Catalog> previous = std::exchange(known_catalog_, context_.catalog);
-  if (!previous) return false;
-  bool has_new_pair = false;
-  auto before = previous->logs.begin();
-  for (const auto& [log_name, log] : known_catalog_->logs) {
-    while (before != previous->logs.end() && before->first < log_name) ++before;
-    if (before == previous->logs.end() || before->second.log_id != log.log_id || log.replicas.size() < 2 ||
-        before->second.replicas.size() < 2 ||
-        std::equal(log.replicas.begin(), log.replicas.begin() + 2, before->second.replicas.begin()) ||
-        !log.has_replica(context_.options.node))
-      continue;
-    reassignment_times_[log.log_id] = context_.now;
-    has_new_pair = true;
-  }
-  return has_new_pair;
+bool RoleBalancer::handle_changed_log(const CatalogLog& before, const CatalogLog& log) {
+  if (before.log_id != log.log_id || log.replicas.size() < 2 || before.replicas.size() < 2 ||
+      std::equal(log.replicas.begin(), log.replicas.begin() + 2, before.replicas.begin()) ||
+      (!before.has_replica(context_.options.node) && !log.has_replica(context_.options.node)))
+    return false;
+  const HostedReplica* hosted = context_.replicas.find_by_name(log.log_name);
+  reassignments_[log.log_id] = {
+      context_.now, hosted != nullptr && hosted->is_started() ? get_active_epoch(*hosted) : Epoch{},
+      before.move ? before.move->target : ""};
+  return true;
 }
 
-void RoleBalancer::restore_roles() {
-  std::erase_if(reassignment_times_,
-                [&](const auto& entry) { return context_.now - entry.second > kReassignmentTimeout; });
+Duration RoleBalancer::restore_roles() {
+  std::erase_if(reassignments_,
+                [&](const auto& entry) { return context_.now - entry.second.time > kReassignmentTimeout; });
   update_sessions();
   std::erase_if(retry_delays_,
                 [&](const auto& entry) { return context_.now - entry.second.end_time > kMaxRoleDelay; });
@@ -52,28 +53,33 @@ void RoleBalancer::restore_roles() {
     const CatalogLog* log = find_displaced_log(*hosted);
     if (log == nullptr) continue;
     displaced.emplace_back(hosted.get(), log);
-    const Epoch epoch = hosted->get_replica().get_removal_state().known_epochs.active_epoch;
+    const Epoch epoch = get_active_epoch(*hosted);
     displaced_epochs_[log->log_id] = epoch;
     // With two more epochs, the log has had its preferred pair since the last call, and has lost it again.
     const auto previous = previous_epochs.find(log->log_id);
     if (previous == previous_epochs.end() || epoch > previous->second + 1) record_displacement(*hosted, *log);
   }
   std::erase_if(displaced, [&](const auto& entry) {
-    return !is_node_stable(entry.second->replicas[0]) || !is_node_stable(entry.second->replicas[1]);
+    const auto& [hosted, log] = entry;
+    return !may_take_role(*hosted, log->replicas[0]) || !may_take_role(*hosted, log->replicas[1]);
   });
   is_restoring_ = displaced.size() > (is_restoring_ ? 0 : kMaxToleratedLogCount);
   size_t restoration_count = 0;
   for (const auto& [hosted, log] : displaced) {
     const bool lacks_rack =
         !log->settings.primary_rack.empty() && log->settings.primary_rack != context_.options.rack;
-    if (!is_restoring_ && !lacks_rack && !reassignment_times_.contains(log->log_id)) continue;
+    if (!is_restoring_ && !lacks_rack && !reassignments_.contains(log->log_id)) continue;
     Delay& delay = retry_delays_[log->log_id];
     if (context_.now < delay.end_time) continue;
     // The failover policy may know better, and then must not be overruled again and again.
     delay.restart_delay(context_.now, kMinRoleRetryDelay);
     std::ignore = context_.replicas.request_tick(*hosted).restore_preferred_pair();
-    if (++restoration_count == kMaxRestorationsPerCall) return;
+    if (++restoration_count == kMaxRestorationsPerCall) break;
   }
+  const bool has_recent_reassignment = std::ranges::any_of(reassignments_, [&](const auto& entry) {
+    return context_.now - entry.second.time < kReassignmentDuration;
+  });
+  return restoration_count > 0 || has_recent_reassignment ? kRoleStepDelay : kRoleCheckInterval;
 }
 
 void RoleBalancer::update_sessions() {
@@ -87,11 +93,17 @@ void RoleBalancer::update_sessions() {
   }
 }
 
-bool RoleBalancer::is_node_stable(const std::string& node) const {
+bool RoleBalancer::may_take_role(const HostedReplica& hosted, const std::string& node) const {
   if (node == context_.options.node) return true;
   if (const auto loss = role_loss_delays_.find(node);
       loss != role_loss_delays_.end() && context_.now < loss->second.end_time)
     return false;
+  // The target of a move has just copied the log, and the source must leave anyway.
+  if (const auto reassignment = reassignments_.find(hosted.get_log_id());
+      reassignment != reassignments_.end() && !reassignment->second.move_target.empty() &&
+      (reassignment->second.move_target == node || hosted.get_replica().is_member(node)) &&
+      context_.now - reassignment->second.time < kMinStableDuration)
+    return true;
   const auto session = sessions_.find(node);
   return session != sessions_.end() && session->second.session_id != 0 &&
          context_.now >= session->second.delay.end_time;
@@ -107,9 +119,11 @@ const CatalogLog* RoleBalancer::find_displaced_log(const HostedReplica& hosted) 
 }
 
 void RoleBalancer::record_displacement(const HostedReplica& hosted, const CatalogLog& log) {
-  if (const auto reassignment = reassignment_times_.find(log.log_id);
-      reassignment != reassignment_times_.end() &&
-      context_.now - reassignment->second < kReassignmentDuration)
+  // A new primary first becomes the standby.
+  if (const auto reassignment = reassignments_.find(log.log_id);
+      reassignment != reassignments_.end() &&
+      (context_.now - reassignment->second.time < kReassignmentDuration ||
+       get_active_epoch(hosted) <= reassignment->second.epoch + 1))
     return;
   const bool has_standby = hosted.get_replica().is_member(log.replicas[1]);
   Delay& delay = role_loss_delays_[log.replicas[has_standby ? 0 : 1]];

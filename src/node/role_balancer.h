@@ -13,10 +13,10 @@ class RoleBalancer {
  public:
   explicit RoleBalancer(const NodeContext& context) : context_(context) {}
 
-  /// Returns true if the catalog has a new preferred pair for a replica of this node.
-  bool handle_catalog();
-  /// Call it periodically.
-  void restore_roles();
+  /// Returns true if `log` has a new preferred pair, and has or had a replica on this node.
+  bool handle_changed_log(const CatalogLog& before, const CatalogLog& log);
+  /// Starts a few epoch changes. Returns the delay until the next call.
+  Duration restore_roles();
 
  private:
   /// A delay that doubles with each restart, and returns to its minimum after a long time without one.
@@ -32,8 +32,16 @@ class RoleBalancer {
     Delay delay;  ///< Until the node gets roles.
   };
 
+  /// A change of a log's preferred pair in the catalog.
+  struct Reassignment {
+    TimePoint time;
+    Epoch epoch;              ///< The active one at `time`.
+    std::string move_target;  ///< Empty unless the change has ended a move.
+  };
+
   void update_sessions();
-  [[nodiscard]] bool is_node_stable(const std::string& node) const;
+  /// Returns false while `node` may fail again.
+  [[nodiscard]] bool may_take_role(const HostedReplica& hosted, const std::string& node) const;
   /// Returns null unless the replica is the primary of another pair than the preferred one.
   [[nodiscard]] const CatalogLog* find_displaced_log(const HostedReplica& hosted) const;
   /// Delays the return of roles to the node that `log` has just left, unless the catalog has caused that.
@@ -44,8 +52,7 @@ class RoleBalancer {
   std::map<std::string, Delay> role_loss_delays_;  ///< By node. Until it gets roles again.
   std::map<LogId, Epoch> displaced_epochs_;        ///< At the last call.
   std::map<LogId, Delay> retry_delays_;
-  std::shared_ptr<const Catalog> known_catalog_;
-  std::map<LogId, TimePoint> reassignment_times_;  ///< When the catalog changed the log's preferred pair.
+  std::map<LogId, Reassignment> reassignments_;
   bool is_restoring_ = false;
 };
 

@@ -7,12 +7,13 @@ constexpr Duration kTrafficReportInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-TrafficReport create_traffic_report(const NodeContext& context) {
-  TrafficReport report{context.now.time_since_epoch()};
+TrafficReport create_traffic_report(const NodeContext& context, const ClusterOptions& options) {
+  TrafficReport report{.time = context.now.time_since_epoch(), .store_budget = options.store_budget};
   for (const auto& [id, hosted] : context.replicas.get_replicas()) {
-    const TrafficTotals totals = hosted->get_traffic().get_totals();
-    if (totals.batch_count > 0 && hosted->get_replica().get_role() == Role::kPrimary)
+    if (!hosted->is_started() || hosted->get_replica().get_role() != Role::kPrimary) continue;
+    if (const TrafficTotals totals = hosted->get_traffic().get_totals(); totals.batch_count > 0)
       report.primaries[hosted->get_log_id()] = totals;
+    report.held_bytes[hosted->get_log_id()] = hosted->get_replica().get_held_bytes();
   }
   return report;
 }
@@ -27,7 +28,7 @@ std::optional<TrafficCollector::Reports> TrafficCollector::collect_reports() {
 void TrafficCollector::start_round() {
   round_time_ = context_.now + kTrafficReportInterval;
   caller_.cancel_requests();
-  reports_ = {{context_.options.node, create_traffic_report(context_)}};
+  reports_ = {{context_.options.node, create_traffic_report(context_, options_)}};
   for (const auto& [node, entry] : context_.catalog->nodes)
     caller_.send_request(node, GetNodeSummary{.is_traffic_report = true});
 }

@@ -6,14 +6,15 @@
 namespace rwal {
 
 /// Returns the report of this node. It wakes no replica.
-TrafficReport create_traffic_report(const NodeContext& context);
+TrafficReport create_traffic_report(const NodeContext& context, const ClusterOptions& options);
 
 /// Asks all nodes for their `TrafficReport` once a second, for the controller.
 class TrafficCollector {
  public:
   using Reports = std::map<std::string, TrafficReport>;
 
-  explicit TrafficCollector(const NodeContext& context) : context_(context) {}
+  TrafficCollector(const NodeContext& context, const ClusterOptions& options)
+      : context_(context), options_(options) {}
 
   /// Call it periodically. Returns the reports of a round, by node, once that has ended.
   std::optional<Reports> collect_reports();
@@ -24,6 +25,7 @@ class TrafficCollector {
   void handle_response(const std::string& node, ResponseBody body);
 
   const NodeContext& context_;
+  const ClusterOptions& options_;
   NodeCaller caller_{context_, std::bind_front(&TrafficCollector::handle_response, this)};
   std::optional<Reports> reports_;  ///< Of the current round.
   TimePoint round_time_;            ///< The start of the next one.

@@ -32,6 +32,19 @@ Result<void> check_no_superseded_replica(const Catalog& catalog, const std::stri
 
 }  // namespace
 
+std::vector<std::string> list_changed_logs(const Catalog& before, const Catalog& after) {
+  std::vector<std::string> log_names;
+  auto old_entry = before.logs.begin();
+  for (const auto& [log_name, log] : after.logs) {
+    for (; old_entry != before.logs.end() && old_entry->first < log_name; ++old_entry)
+      log_names.push_back(old_entry->first);
+    if (old_entry == before.logs.end() || old_entry->first != log_name || (old_entry++)->second != log)
+      log_names.push_back(log_name);
+  }
+  for (; old_entry != before.logs.end(); ++old_entry) log_names.push_back(old_entry->first);
+  return log_names;
+}
+
 Result<void> add_logs(Catalog& catalog, const std::vector<CatalogLog>& logs, const PlacementLimits& limits) {
   std::set<std::string_view> names;
   ReplicaPlacer placer(catalog, limits);
@@ -172,24 +185,28 @@ Result<void> add_node(Catalog& catalog, const std::string& name, const std::stri
 }
 
 Result<void> set_node_state(Catalog& catalog, const std::string& name, NodeState state,
-                            const PlacementLimits& limits) {
+                            const PlacementLimits& limits, const ClusterLoad& load) {
   const auto node = catalog.nodes.find(name);
   if (node == catalog.nodes.end())
     return make_error(ErrorCode::kNotFound, "the cluster has no node={:?}", name);
   if (std::exchange(node->second.state, state) == state || state == NodeState::kActive) return {};
-  ReplicaPlacer placer(catalog, limits);
+  ReplicaPlacer placer(catalog, limits, load);
+  std::multimap<uint64_t, CatalogLog, std::greater<>> logs;
   for (const auto& [log_name, log] : catalog.logs) {
-    const CatalogLog moved{.settings = log.settings, .replicas = log.list_final_replicas()};
-    if (!moved.has_replica(name)) continue;
-    const std::optional<std::string> target = placer.select_target(moved, name);
+    CatalogLog moved{log_name, log.log_id, log.settings, log.list_final_replicas()};
+    if (moved.has_replica(name)) logs.emplace(placer.get_held_bytes(log), std::move(moved));
+  }
+  for (const auto& [held_bytes, log] : logs) {
+    const std::optional<std::string> target = placer.select_target(log, name);
     if (!target) {
       return make_error(
           ErrorCode::kNoSpace,
           "no reachable node can take the replica of log_name={} from node={} without leaving that log "
-          "in fewer racks or exceeding its node_budget; add a node in rack={} first",
-          log_name, name, node->second.rack);
+          "in fewer racks or exceeding its node_budget{}; add a node in rack={} first",
+          log.log_name, name, held_bytes > 0 ? fmt::format(" with held_bytes={}", held_bytes) : "",
+          node->second.rack);
     }
-    placer.count_move(moved, {name, *target});
+    placer.count_move(log, {name, *target});
   }
   return {};
 }

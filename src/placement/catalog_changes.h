@@ -9,6 +9,9 @@
 
 namespace rwal {
 
+/// Returns the sorted names of the logs that only one of the catalogs has, or whose entries differ.
+std::vector<std::string> list_changed_logs(const Catalog& before, const Catalog& after);
+
 inline constexpr size_t kMaxLogCount = 100'000;
 
 using CatalogChange = std::function<Result<void>(Catalog&)>;
@@ -38,9 +41,9 @@ void acknowledge_tombstones(Catalog& catalog, const std::string& node, const std
 /// Adds a node, or changes its address or rack. An existing node keeps its rack if `rack` is empty.
 Result<void> add_node(Catalog& catalog, const std::string& name, const std::string& rack,
                       const std::string& address);
-/// Fails with kNoSpace if a drain could not move each replica of the node.
+/// Fails with kNoSpace if a drain could not move each replica of the node. Only `load` has their bytes.
 Result<void> set_node_state(Catalog& catalog, const std::string& name, NodeState state,
-                            const PlacementLimits& limits);
+                            const PlacementLimits& limits, const ClusterLoad& load = {});
 /// Fails with kInvalidArgument while the node has a replica, or, without `abandons_superseded`, one of a
 /// superseded log.
 Result<void> remove_node(Catalog& catalog, const std::string& name, bool abandons_superseded = false);

@@ -30,6 +30,8 @@ struct ClusterLoad {
   /// The nodes whose logs have been much slower than the others for seconds, and that have more work.
   std::set<std::string> congested_nodes;
   TrafficBalancing balancing = TrafficBalancing::kNone;
+  std::map<LogId, uint64_t> held_bytes{};           ///< As last reported. No trim can free these.
+  std::map<std::string, uint64_t> store_budgets{};  ///< By node. Any other counts as unlimited.
 
   [[nodiscard]] LogLoad get_log_load(LogId log_id) const {
     const auto log = logs.find(log_id);

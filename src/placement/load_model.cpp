@@ -84,6 +84,10 @@ void LoadModel::record_reports(const Catalog& catalog, const std::map<std::strin
       1 - std::exp(-to_seconds(now - report_time_.value_or(now)) / to_seconds(kAveragingTime));
   report_time_ = now;
   const std::map<LogId, Sample> samples = extract_samples(reports);
+  for (const auto& [node, report] : reports) {
+    if (report.store_budget > 0) load_.store_budgets[node] = report.store_budget;
+    for (const auto& [log_id, byte_count] : report.held_bytes) load_.held_bytes[log_id] = byte_count;
+  }
   record_catalog(catalog, now);
   for (const auto& [log_id, sample] : samples) {
     const auto history = logs_.find(log_id);
@@ -196,6 +200,7 @@ void LoadModel::record_catalog(const Catalog& catalog, TimePoint now) {
     }
     if (log.move && log.move->reason == MoveReason::kBalance) join_time_ = now;
   }
+  std::erase_if(load_.held_bytes, [&](const auto& entry) { return !logs_.contains(entry.first); });
   std::erase_if(load_.logs, [&](const auto& entry) {
     const auto history = logs_.find(entry.first);
     return history == logs_.end() || !is_within(history->second.sample_time, now, kSampleTimeout);

@@ -32,7 +32,7 @@ bool has_clearly_more_replicas(const auto& node, const auto& other) {
 }  // namespace
 
 ReplicaPlacer::ReplicaPlacer(const Catalog& catalog, PlacementLimits limits, const ClusterLoad& load)
-    : limits_(std::move(limits)) {
+    : limits_(std::move(limits)), held_bytes_(load.held_bytes) {
   for (const auto& [name, node] : catalog.nodes) {
     nodes_[name] = {.name = name,
                     .rack = node.rack,
@@ -42,6 +42,33 @@ ReplicaPlacer::ReplicaPlacer(const Catalog& catalog, PlacementLimits limits, con
   assign_groups();
   for (const auto& [log_name, log] : catalog.logs) count_log(find_nodes(log.list_final_replicas()));
   count_heavy_logs(catalog, load);
+  count_held_bytes(catalog, load);
+}
+
+void ReplicaPlacer::count_held_bytes(const Catalog& catalog, const ClusterLoad& load) {
+  for (auto& [name, node] : nodes_) {
+    if (const auto budget = load.store_budgets.find(name); budget != load.store_budgets.end())
+      node.store_budget = budget->second;
+  }
+  for (const auto& [log_name, log] : catalog.logs) {
+    const uint64_t held_bytes = get_held_bytes(log);
+    if (held_bytes == 0) continue;
+    // The source of a move frees its space only afterwards.
+    for (NodeLoad* node : find_nodes(log.replicas)) node->held_bytes += held_bytes;
+  }
+}
+
+uint64_t ReplicaPlacer::get_held_bytes(const CatalogLog& log) const {
+  const auto entry = held_bytes_.find(log.log_id);
+  return entry != held_bytes_.end() ? entry->second : 0;
+}
+
+ReplicaPlacer::Space ReplicaPlacer::rate_space(const NodeLoad& node, const CatalogLog& log) const {
+  // A volume refuses the commits of a log that holds four times its free space.
+  const uint64_t held_bytes = get_held_bytes(log);
+  const uint64_t required_bytes = node.held_bytes + held_bytes + held_bytes / 4;
+  if (required_bytes > node.store_budget) return Space::kInsufficient;
+  return required_bytes > node.store_budget - node.store_budget / 4 ? Space::kSufficient : Space::kAmple;
 }
 
 void ReplicaPlacer::count_heavy_logs(const Catalog& catalog, const ClusterLoad& load) {
@@ -151,7 +178,7 @@ std::optional<std::string> ReplicaPlacer::select_target(const CatalogLog& log,
   const bool is_heavy = get_heavy_rate(log) > 0;
   std::map<std::string_view, std::pair<size_t, bool>> rack_ratings;
   const NodeLoad* best = nullptr;
-  std::tuple<std::pair<size_t, bool>, double, int64_t> best_rank;
+  std::tuple<std::pair<size_t, bool>, Space, double, int64_t> best_rank;
   const auto count_partners = [&](const NodeLoad& target) {
     return std::ranges::count_if(log.replicas, [&](const std::string& other) {
       return nodes_.contains(other) && target.shared_log_counts.contains(&nodes_.at(other));
@@ -159,9 +186,12 @@ std::optional<std::string> ReplicaPlacer::select_target(const CatalogLog& log,
   };
   for (const auto& [name, node] : nodes_) {
     if (!accepts_replica(node) || !node.is_reachable || log.has_replica(name)) continue;
+    const Space space = rate_space(node, log);
+    if (space == Space::kInsufficient) continue;
     const auto [rating, is_new] = rack_ratings.try_emplace(node.rack);
     if (is_new) rating->second = rate_racks(log, source, name);
-    const std::tuple rank(rating->second, is_heavy || is_filled_by_heavy_logs(node) ? -node.heavy_rate : 0,
+    const std::tuple rank(rating->second, space,
+                          is_heavy || is_filled_by_heavy_logs(node) ? -node.heavy_rate : 0,
                           -static_cast<int64_t>(node.replica_count));
     if (rating->second.first < min_rack_count ||
         (best != nullptr &&
@@ -179,6 +209,7 @@ void ReplicaPlacer::count_move(const CatalogLog& log, const ReplicaMove& move) {
     source->second.heavy_rate -= get_heavy_rate(log);
   }
   ++nodes_.at(move.target).replica_count;
+  nodes_.at(move.target).held_bytes += get_held_bytes(log);
   nodes_.at(move.target).heavy_rate += get_heavy_rate(log);
 }
 
@@ -191,7 +222,7 @@ bool ReplicaPlacer::can_move(const CatalogLog& log, const std::string& source,
                              const std::string& target) const {
   const NodeLoad& node = nodes_.at(target);
   return accepts_replica(node) && node.is_reachable && !log.has_replica(target) &&
-         rate_racks(log, source, target) >= rate_racks(log);
+         rate_space(node, log) == Space::kAmple && rate_racks(log, source, target) >= rate_racks(log);
 }
 
 bool ReplicaPlacer::is_misplaced(const CatalogLog& log) const {
@@ -217,7 +248,8 @@ bool ReplicaPlacer::is_improvement(const CatalogLog& log, const std::string& sou
   return next != current
              ? next > current
              : get_heavy_rate(log) == 0 && !is_filled_by_heavy_logs(nodes_.at(target)) &&
-                   nodes_.contains(source) && has_clearly_more_replicas(nodes_.at(source), nodes_.at(target));
+                   rate_space(nodes_.at(target), log) == Space::kAmple && nodes_.contains(source) &&
+                   has_clearly_more_replicas(nodes_.at(source), nodes_.at(target));
 }
 
 std::pair<size_t, bool> ReplicaPlacer::rate_racks(const CatalogLog& log, const std::string& source,

@@ -36,13 +36,14 @@ class ReplicaPlacer {
   Result<std::vector<std::string>> place_log(const LogSettings& settings);
 
   /// Returns the best reachable node to take the replica of `log` on `source`, or with an empty `source` to
-  /// get a further one. The log keeps at least its number of racks.
+  /// get a further one. The log keeps at least its number of racks, and the node has space for it.
   [[nodiscard]] std::optional<std::string> select_target(const CatalogLog& log,
                                                          const std::string& source) const;
   void count_move(const CatalogLog& log, const ReplicaMove& move);
+  [[nodiscard]] uint64_t get_held_bytes(const CatalogLog& log) const;
   /// Returns zero unless `log` is heavy.
   [[nodiscard]] double get_heavy_rate(const CatalogLog& log) const;
-  /// Returns true if `target` can take that replica, and the log keeps its racks.
+  /// Returns true if `target` can take that replica with ample space, and the log keeps its racks.
   [[nodiscard]] bool can_move(const CatalogLog& log, const std::string& source,
                               const std::string& target) const;
   [[nodiscard]] size_t get_rack_count() const { return rack_count_; }
@@ -63,14 +64,20 @@ class ReplicaPlacer {
     bool is_active = true;
     bool is_reachable = true;
     uint64_t replica_count = 0;
+    uint64_t held_bytes = 0;
+    uint64_t store_budget = UINT64_MAX;
     double heavy_rate = 0;                              ///< In bytes per second.
     std::array<uint64_t, kReplicaCount> role_counts{};  ///< As primary, standby and spare.
     std::map<const NodeLoad*, uint64_t> shared_log_counts;
   };
+  /// What a node has after it has taken a log.
+  enum class Space : uint8_t { kInsufficient, kSufficient, kAmple };
   using NodeList = std::vector<NodeLoad*>;
 
   void assign_groups();
   void count_heavy_logs(const Catalog& catalog, const ClusterLoad& load);
+  void count_held_bytes(const Catalog& catalog, const ClusterLoad& load);
+  [[nodiscard]] Space rate_space(const NodeLoad& node, const CatalogLog& log) const;
   /// Returns the best node to join `selected`, or null. A nonempty `rack` restricts the choice.
   [[nodiscard]] NodeLoad* select_node(const NodeList& selected, const std::string& rack);
   static NodeList assign_roles(NodeList nodes, const std::string& primary_rack);
@@ -90,6 +97,7 @@ class ReplicaPlacer {
   PlacementLimits limits_;
   std::map<std::string, NodeLoad> nodes_;
   std::map<LogId, double> heavy_rates_;
+  std::map<LogId, uint64_t> held_bytes_;
   double mean_rate_ = 0;  ///< Of the active nodes, with all logs.
   size_t active_node_count_ = 0;
   size_t rack_count_ = 0;  ///< Of the active nodes.

@@ -37,7 +37,7 @@ RWAL_DEFINE_FIELDS(LinkMeasurements, (1, round_trip), (2, stream_delay), (3, los
 RWAL_DEFINE_FIELDS(NodeMeasurements, (1, flush_latency), (2, stall_duration), (3, scheduling_delay),
                    (4, is_overloaded), (5, links));
 RWAL_DEFINE_FIELDS(TrafficTotals, (1, byte_count), (2, batch_count), (3, latency_sum));
-RWAL_DEFINE_FIELDS(TrafficReport, (1, time), (2, primaries));
+RWAL_DEFINE_FIELDS(TrafficReport, (1, time), (2, primaries), (3, store_budget), (4, held_bytes));
 RWAL_DEFINE_FIELDS(NodeSummary, (1, node), (2, rack), (3, catalog_generation), (4, node_budget),
                    (5, replicas), (6, used_bytes), (7, encoded_catalog), (8, highest_generation),
                    (340, measurements), (341, traffic));

@@ -17,6 +17,8 @@ struct TrafficTotals {
 struct TrafficReport {
   Duration time{};                           ///< On the node's monotonic clock.
   std::map<LogId, TrafficTotals> primaries;  ///< Omits the logs that have confirmed nothing.
+  uint64_t store_budget = 0;               ///< The bytes that its replicas may hold. Zero if that is unknown.
+  std::map<LogId, uint64_t> held_bytes{};  ///< Of the logs whose primary it is.
 };
 
 }  // namespace rwal

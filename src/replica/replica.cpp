@@ -511,6 +511,11 @@ bool Replica::is_member(const std::string& node) const {
 
 bool Replica::is_synchronized() const { return components_->replicator.is_synchronized(); }
 
+uint64_t Replica::get_held_bytes() const {
+  const Retention& retention = components_->retention;
+  return retention.get_bytes_after(retention.get_released_lsn(components_->log.get_state()));
+}
+
 bool Replica::is_sealed() const {
   return components_->log.get_state().sealed_log_id == components_->options.log_id;
 }

@@ -106,6 +106,8 @@ class Replica {
   /// Returns true if `node` is a member of the last active epoch that this replica knows.
   [[nodiscard]] bool is_member(const std::string& node) const;
   [[nodiscard]] bool is_synchronized() const;
+  /// See `NodeStatus::held_bytes`.
+  [[nodiscard]] uint64_t get_held_bytes() const;
   /// Returns true if a `SealRecord` of this log is committed.
   [[nodiscard]] bool is_sealed() const;
   [[nodiscard]] RemovalState get_removal_state() const;

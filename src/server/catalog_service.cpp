@@ -21,7 +21,13 @@ void CatalogService::submit_request(CatalogRequest request) {
 
 CatalogResult CatalogService::execute_request(const CatalogRequest& request) {
   if (!catalog_) load_stored_catalog();
-  CatalogResult result{.read_status = store_.refresh_catalog()};
+  // Epoch changes wait for etcd's generation. With other nodes, they also wait for the new quorum.
+  const auto report_generation = [this](const CatalogHead& head) {
+    if (reported_catalog_ == nullptr || head.nodes != reported_catalog_->nodes) return;
+    driver_.post_event(
+        [generation = head.generation](Node& node) { node.handle_etcd_generation(generation); });
+  };
+  CatalogResult result{.read_status = store_.refresh_catalog(report_generation)};
   const bool has_answer = result.read_status.has_value();
   if (has_answer) {
     result.read_status = check_generation(request.min_generation);
@@ -38,7 +44,16 @@ CatalogResult CatalogService::execute_request(const CatalogRequest& request) {
   if (settings_archiver_) settings_archiver_->handle_catalog(catalog_);
   result.catalog = catalog_;
   result.is_stored = catalog_->generation == stored_generation_;
+  add_changed_logs(result);
   return result;
+}
+
+void CatalogService::add_changed_logs(CatalogResult& result) {
+  std::erase_if(replaced_catalogs_, [](const auto& catalog) { return catalog.use_count() == 1; });
+  std::shared_ptr<const Catalog> previous = std::exchange(reported_catalog_, result.catalog);
+  if (previous == nullptr || previous == result.catalog) return;
+  result.changed_logs = list_changed_logs(*previous, *result.catalog);
+  result.previous_catalog = replaced_catalogs_.emplace_back(std::move(previous));
 }
 
 Result<void> CatalogService::apply_change(const CatalogChange& change, uint64_t min_generation) {

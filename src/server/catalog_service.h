@@ -34,6 +34,7 @@ class CatalogService final : public CatalogPort {
 
  private:
   CatalogResult execute_request(const CatalogRequest& request);
+  void add_changed_logs(CatalogResult& result);
   Result<void> apply_change(const CatalogChange& change, uint64_t min_generation);
   /// Fails if the copy of `store_` is older than `min_generation` or than `catalog_`.
   [[nodiscard]] Result<void> check_generation(uint64_t min_generation) const;
@@ -48,7 +49,10 @@ class CatalogService final : public CatalogPort {
   LogId initial_log_id_;
   NodeDriver& driver_;
   Logger& logger_;
-  std::shared_ptr<const Catalog> catalog_;  ///< The newest. Null before the first request.
+  std::shared_ptr<const Catalog> catalog_;           ///< The newest. Null before the first request.
+  std::shared_ptr<const Catalog> reported_catalog_;  ///< Of the last result.
+  /// Until the node has released them, so that their destruction takes none of the handler's time.
+  std::vector<std::shared_ptr<const Catalog>> replaced_catalogs_;
   uint64_t stored_generation_ = 0;
   std::optional<SettingsArchiver> settings_archiver_;
   PrestartedWorkerPool thread_{"rwal-catalog"};

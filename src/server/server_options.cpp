@@ -59,7 +59,9 @@ ClusterOptions create_cluster_options(const ClusterConfig& config) {
   const uint64_t node_budget = get_node_budget(config);
   ClusterOptions options{.node_budget = node_budget,
                          .max_replicas_per_node = get_store_budget(node_budget) / kMinStoreBytes,
-                         .replacement_delay = config.replacement_delay};
+                         .replacement_delay = config.replacement_delay,
+                         .store_budget = get_store_budget(node_budget),
+                         .catch_up_rate = config.catch_up_rate};
   for (const NodeConfig& node : config.nodes) options.configured_nodes[node.name] = {node.rack, node.address};
   return options;
 }

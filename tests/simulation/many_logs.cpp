@@ -84,6 +84,7 @@ Scenario draw_move_scenario(uint64_t seed) {
   const uint64_t node_count = random.draw_integer(4, 6);
   add_nodes(scenario, node_count, random.draw_integer(3, node_count));
   scenario.replacement_delay = random.draw_element<Duration>({1s, 2s, 600s});
+  if (random.draw_bool(0.5)) scenario.catch_up_rate = random.draw_integer(kMiB, 16 * kMiB);
   return scenario;
 }
 

@@ -6,6 +6,18 @@
 namespace rwal::simulation {
 namespace {
 
+ClusterOptions create_cluster_options(const Scenario& scenario) {
+  ClusterOptions options{.replacement_delay = scenario.replacement_delay.value_or(Duration{})};
+  if (scenario.catch_up_rate) {
+    options.catch_up_rate = *scenario.catch_up_rate;
+    options.min_paced_log_count = 0;
+  }
+  return options;
+}
+
+}  // namespace
+namespace {
+
 bool is_idle(const HostedReplica& hosted) {
   return hosted.is_started() && hosted.get_replica().get_tick_delay() == Duration::max();
 }
@@ -22,8 +34,7 @@ NodeProcess::NodeProcess(World& world, size_t host_index, const ReplicaOptions& 
       archive_({world, *this, node_}, options, std::bind_front(&StorageDriver::read_store, &storage_)),
       volume_(world, *this, node_, name_, disk, handle_exit),
       catalog_(world, *this, node_, name_),
-      node_(options, create_environment(),
-            {.replacement_delay = world.scenario.replacement_delay.value_or(Duration{})}) {}
+      node_(options, create_environment(), create_cluster_options(world.scenario)) {}
 
 NodeEnvironment NodeProcess::create_environment() {
   const bool has_archive = world_.has_archive_url && name_ != world_.scenario.node_without_archive;

@@ -25,6 +25,8 @@ struct Scenario {
   VolumeOptions volume_options;  ///< Without a `node_budget`, the nodes host only the initial log.
   /// If it is set, the nodes read and change the catalog, so that their controller moves replicas.
   std::optional<Duration> replacement_delay;
+  /// If it is set, it limits the catch-ups of catalog logs, however few logs are active.
+  std::optional<uint64_t> catch_up_rate;
 
   Duration network_latency{};
   Duration flush_latency{};

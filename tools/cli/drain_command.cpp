@@ -1,9 +1,9 @@
 #include <algorithm>
-#include <set>
 #include <thread>
 
 #include "cli/cluster_survey.h"
 #include "cli/command.h"
+#include "placement/catalog_changes.h"
 #include "storage/volume/space_manager.h"
 
 namespace rwal {
@@ -11,36 +11,28 @@ namespace {
 
 constexpr Duration kDrainSurveyTimeout = std::chrono::milliseconds(500);
 
-/// The catalog counts replicas, and only the nodes know their bytes.
-Result<void> check_drain_space(const ClusterSurvey& survey, const SurveyedNode& drained) {
-  uint64_t required_bytes = 0;
-  for (const SurveyedLog& log : survey.logs) {
-    if (log.location.shares_connections &&
-        std::ranges::count(log.location.replicas, drained.identity.node, &NodeAddress::node) > 0)
-      required_bytes += log.summary.held_bytes;
-  }
-  std::set<std::string> racks;
-  for (const SurveyedNode& node : survey.nodes) racks.insert(node.rack);
-  uint64_t free_bytes = 0;
-  bool has_target = false;
+/// Plans the drain as the controller would. The node that executes the request knows no log's bytes.
+Result<void> check_drain_space(const ClusterSurvey& survey, const std::string& drained_node) {
+  Catalog catalog;
+  ClusterLoad load;
   for (const SurveyedNode& node : survey.nodes) {
-    // With three racks, each replica stays in its rack.
-    if (!node.summary || node.is_draining || &node == &drained ||
-        (racks.size() == 3 && node.rack != drained.rack))
-      continue;
-    has_target = true;
-    uint64_t held_bytes = 0;
-    for (const ReplicaSummary& replica : node.summary->replicas)
-      held_bytes += replica.is_initial_log ? 0 : replica.held_bytes;
-    free_bytes += subtract_saturating(get_store_budget(node.summary->node_budget), held_bytes);
+    const std::string& name = node.identity.node;
+    catalog.nodes[name] = {node.rack, node.identity.address,
+                           node.is_draining ? NodeState::kDraining : NodeState::kActive};
+    if (node.summary) load.store_budgets[name] = get_store_budget(node.summary->node_budget);
   }
-  // Without a target, the node's refusal names the rack.
-  if (!has_target || required_bytes <= free_bytes) return {};
-  return make_error(
-      ErrorCode::kNoSpace,
-      "the logs of node={} hold byte_count={}, but the nodes that could take them have free_bytes={}; "
-      "add a node in rack={}, or let logs checkpoint",
-      drained.identity.node, required_bytes, free_bytes, drained.rack);
+  for (const SurveyedLog& surveyed : survey.logs) {
+    const LogLocation& location = surveyed.location;
+    if (!location.shares_connections) continue;
+    CatalogLog& log = catalog.logs[location.log_name] = {
+        location.log_name, location.log_id, {location.log_budget, location.primary_rack}};
+    for (const NodeAddress& replica : location.replicas) log.replicas.push_back(replica.node);
+    if (!location.move_target.empty()) log.move = {location.move_source, location.move_target};
+    load.held_bytes[log.log_id] = surveyed.summary.held_bytes;
+  }
+  return catalog.nodes.contains(drained_node)
+             ? set_node_state(catalog, drained_node, NodeState::kDraining, {}, load)
+             : Result<void>();
 }
 
 /// Counts the replicas that the catalog places on `node`, and those that it has not deleted yet.
@@ -88,10 +80,7 @@ class DrainNodeCommand : public NodeStateCommand {
     RWAL_ASSIGN_OR_RETURN(Cluster cluster, connect_operator_cluster(connection_));
     AdminCluster admin(std::move(cluster));
     RWAL_ASSIGN_OR_RETURN(const ClusterSurvey survey, survey_cluster(admin, {}, kDrainSurveyTimeout));
-    for (const SurveyedNode& node : survey.nodes) {
-      if (node.identity.node == node_ && !node.is_draining)
-        RWAL_RETURN_IF_ERROR(check_drain_space(survey, node));
-    }
+    RWAL_RETURN_IF_ERROR(check_drain_space(survey, node_));
     RWAL_RETURN_IF_ERROR(
         admin.call_any_node(SetNodeState{node_, /*is_draining=*/true}, connection_.get_timeout()));
     RWAL_RETURN_IF_ERROR(write_output(fmt::format("draining node {}, which has replica_count={}\n", node_,

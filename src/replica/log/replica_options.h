@@ -8,6 +8,7 @@
 
 namespace rwal {
 
+class CatchUpPacer;
 class LeaseLinks;
 class MemoryBudget;
 class NodeLoad;
@@ -50,6 +51,7 @@ struct ReplicaOptions {
   bool requires_position_log_id = false;
   /// An earlier replica on this node has seen this epoch, so a record that precedes it is stale.
   Epoch min_active_epoch;
+  CatchUpPacer* catch_up_pacer = nullptr;  ///< `Node` sets it for catalog logs.
   bool allows_start_without_archive = false;
   /// The certificate names that may open a writer name, by writer name.
   std::map<std::string, std::vector<std::string>> writer_certificates{};

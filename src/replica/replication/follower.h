@@ -34,6 +34,8 @@ class Follower {
   [[nodiscard]] ConnectionId get_connection() const { return connection_; }
   [[nodiscard]] uint64_t get_stream_id() const { return stream_id_; }
   [[nodiscard]] const Member& get_sender() const { return sender_; }
+  /// Returns true if the sender had more committed batches than the log has received.
+  [[nodiscard]] bool is_behind_sender() const { return log_.get_end().batch_index < commit_index_; }
 
  private:
   /// Moves them.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/pfr/ops_fields.hpp>
 
+#include "replica/log/catch_up_pacer.h"
 #include "replica/log/node_load.h"
 
 namespace rwal {
@@ -35,7 +36,9 @@ OutboundStream::OutboundStream(const ReplicaOptions& options, const TimePoint& n
       observer_(observer),
       retention_(retention),
       loader_(loader),
-      standby_incarnation_(target.standby_incarnation) {
+      standby_incarnation_(target.standby_incarnation),
+      lagging_node_(target.lagging_node) {
+  has_backlog_ = options.catch_up_pacer != nullptr && !lagging_node_.empty();
   network_.send(connection_, is_relay_ ? Message(StartRelay{epoch_, id_})
                                        : Message(StartStream{epoch_, id_, log_.list_epoch_boundaries()}));
 }
@@ -100,6 +103,7 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
   if (!is_standby_) barrier = 0;
   const bool is_urgent = is_standby_ || needs_standby;
   const BatchIndex commit_index = log_.get_committed_end().batch_index;
+  if (has_backlog_ && !is_urgent && is_paced()) return send_paced_batches();
   if (!is_urgent && should_collect_more(commit_index)) return;
   // Under load the commit index travels with the next batch.
   const bool is_commit_due =
@@ -121,6 +125,37 @@ void OutboundStream::send_batches(uint64_t barrier, bool needs_standby) {
     send_time_ = now_;
     unsent_flush_count_ = 0;
     needs_advance_ = reseed_time_.has_value();
+  }
+}
+
+bool OutboundStream::is_paced() {
+  backlog_bytes_ =
+      std::min(backlog_bytes_, subtract_saturating(log_.get_committed_end().offset, sent_end_.offset));
+  has_backlog_ = backlog_bytes_ > 0;
+  return has_backlog_ && options_.catch_up_pacer->is_enabled();
+}
+
+void OutboundStream::send_paced_batches() {
+  constexpr uint64_t kTurnBytes = CatchUpPacer::kTurnBytes;
+  const LogPosition& end = log_.get_committed_end();
+  const auto reserve_turn = [&](uint64_t byte_count, uint64_t batch_count) {
+    turn_time_ = options_.catch_up_pacer->reserve_turn(options_.log_id, lagging_node_, byte_count,
+                                                       batch_count, turn_time_, now_);
+  };
+  // Many streams start at once, and the first turn of each reads ahead.
+  if (turn_time_ == TimePoint{}) reserve_turn(std::min(backlog_bytes_, kTurnBytes), /*batch_count=*/0);
+  needs_advance_ = true;
+  while (is_paced() && (now_ >= turn_time_ || end.offset - sent_end_.offset >= backlog_bytes_ + kTurnBytes)) {
+    const ConnectionId connection = select_connection();
+    if (connection == 0) return;
+    const uint64_t start_offset = sent_end_.offset;
+    std::vector<Batch> batches = collect_batches(ReadPriority::kCatchUp, /*needs_standby=*/false, kTurnBytes);
+    if (batches.empty()) return;
+    if (const uint64_t gained_bytes = subtract_saturating(backlog_bytes_, end.offset - sent_end_.offset))
+      reserve_turn(gained_bytes, batches.size() * gained_bytes / (sent_end_.offset - start_offset));
+    send_message(connection, {id_, end.batch_index, /*barrier=*/0, std::move(batches)}, /*is_urgent=*/false);
+    sent_commit_index_ = end.batch_index;
+    send_time_ = now_;
   }
 }
 
@@ -270,7 +305,8 @@ void OutboundStream::send_snapshot() {
   if (sent_end_.batch_index < sent_trim_index_) start_at(snapshot.trimmed);
 }
 
-std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool needs_standby) {
+std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool needs_standby,
+                                                   uint64_t max_bytes) {
   std::vector<Batch> batches;
   // A longer queue would outlast a change of the spare's feed.
   const uint64_t window_bytes =
@@ -281,7 +317,7 @@ std::vector<Batch> OutboundStream::collect_batches(ReadPriority priority, bool n
   const uint64_t granted_bytes =
       options_.shares_connections ? std::max(ack_->space.writable_bytes, kTransferBytes) : kWindowBytes;
   const uint64_t end_offset =
-      std::min(sent_end_.offset + std::clamp(bytes_per_tick_, kMinMessageBytes, kTransferBytes),
+      std::min(sent_end_.offset + std::clamp(bytes_per_tick_, kMinMessageBytes, max_bytes),
                ack_->durable_end.offset + std::min(window_bytes, granted_bytes));
   const LogPosition& limit = is_standby_ ? log_.get_end() : log_.get_committed_end();
   while (sent_end_.offset < end_offset && now_ >= read_retry_time_) {

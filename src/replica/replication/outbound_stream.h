@@ -15,6 +15,8 @@ struct StreamTarget {
   /// spare, and receives them once they are committed.
   uint64_t standby_incarnation = 0;
   bool is_relay = false;  ///< The sender is the standby. It leaves matching and reseeding to the primary.
+  /// Not empty if the follower is not synchronized. `CatchUpPacer` then limits the stream.
+  std::string lagging_node{};
 };
 
 /// The sending end of one stream: brings one follower up to date and keeps it there.
@@ -91,9 +93,14 @@ class OutboundStream {
   void schedule_reseed();
   void reseed_if_due(bool needs_standby);
   void send_snapshot();
-  std::vector<Batch> collect_batches(ReadPriority priority, bool needs_standby);
   /// Like `PipelinedCursor::peek_batch`, for the batch after `sent_end_`.
   Result<const Batch*> peek_batch(const LogPosition& limit, ReadPriority priority, uint64_t window_bytes);
+  /// Returns true if `CatchUpPacer` limits the stream.
+  bool is_paced();
+  /// Sends the turns that are due, and as many bytes as the log has grown by.
+  void send_paced_batches();
+  std::vector<Batch> collect_batches(ReadPriority priority, bool needs_standby,
+                                     uint64_t max_bytes = kTransferBytes);
   [[nodiscard]] bool has_unacknowledged_batch() const;
   [[nodiscard]] bool has_space_for(const Batch& batch, bool needs_standby) const;
 
@@ -109,6 +116,7 @@ class OutboundStream {
   bool needs_advance_ = true;
   const bool is_relay_;
   SpareFeed feed_ = SpareFeed::kDirect;
+  bool has_backlog_ = false;  ///< `backlog_bytes_` is above zero.
   std::optional<TimePoint> reseed_time_;
 
   // Sending batches and handling an acknowledgment also use these.
@@ -148,6 +156,10 @@ class OutboundStream {
   std::vector<ConnectionId> connections_{connection_};  ///< Those that carry batches.
   std::optional<LogPosition> awaited_trim_;
   BatchIndex sent_trim_index_;
+  const std::string lagging_node_;
+  /// The smallest distance so far between `sent_end_` and the committed end.
+  uint64_t backlog_bytes_ = UINT64_MAX;
+  TimePoint turn_time_;
 };
 
 }  // namespace rwal

@@ -205,7 +205,11 @@ void Replicator::update_synchronization() {
     const BatchIndex reached_index =
         select_earlier(log_.get_durable_end(), log_.get_committed_end()).batch_index;
     if (!catch_up_target_ || reached_index >= latest_target.batch_index) catch_up_target_ = latest_target;
-    if (reached_index >= catch_up_target_->batch_index) {
+    // The tolerance is for a spare that has caught up. In a paced catch-up it would hide a second of the log.
+    const bool is_catching_up =
+        options_.catch_up_pacer != nullptr && !is_synchronized() &&
+        (follower_->is_behind_sender() || (relay_follower_ && relay_follower_->is_behind_sender()));
+    if (reached_index >= catch_up_target_->batch_index && !is_catching_up) {
       synchronized_until_ = std::max(synchronized_until_, catch_up_target_->arrival_time + tolerance);
       tail_current_until_ = std::max(tail_current_until_, catch_up_target_->current_time + tolerance);
       catch_up_target_ = latest_target;

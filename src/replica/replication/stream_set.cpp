@@ -35,9 +35,10 @@ void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(con
       observer_.log(Severity::kWarning, "node={} does not answer on its stream; reconnecting", node);
       peers_.close_stream_connection(node);
       streams_.erase(stream);
-    } else if (const StreamTarget target = select_target(peer); target.connection != 0 && peer.is_connected &&
-                                                                peer.state.fence_epoch <= epoch &&
-                                                                peer.state.role != Role::kStopped) {
+    } else if (StreamTarget target = select_target(peer); target.connection != 0 && peer.is_connected &&
+                                                          peer.state.fence_epoch <= epoch &&
+                                                          peer.state.role != Role::kStopped) {
+      if (!peer.state.is_synchronized) target.lagging_node = node;
       streams_.try_emplace(node, options_, now_, network_, observer_, retention_, last_stream_id_, log_,
                            loader_, target);
     }

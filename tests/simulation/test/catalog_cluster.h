@@ -8,7 +8,9 @@ namespace rwal::simulation {
 /// Nodes in three racks that run the controller, without faults. RWAL_TRACE prints their events.
 struct CatalogCluster {
   CatalogCluster(size_t node_count, Duration replacement_delay)
-      : world(1, HealthyCluster::create_trace_sink(), create_scenario(node_count, replacement_delay)) {
+      : CatalogCluster(create_scenario(node_count, replacement_delay)) {}
+  explicit CatalogCluster(const Scenario& scenario)
+      : world(1, HealthyCluster::create_trace_sink(), scenario) {
     prepare_world(world);
     cluster.emplace(world);
     cluster->consumer.set_enabled(false);

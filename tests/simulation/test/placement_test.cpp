@@ -79,6 +79,51 @@ TEST(SimulatedPlacementTest, RestartsWithinReplacementDelayMoveNothing) {
   EXPECT_EQ(world.catalog->generation, generation);
 }
 
+TEST(SimulatedPlacementTest, DrainChangesEpochOnceForStandbyAndTwiceForPrimary) {
+  CatalogCluster simulation(/*node_count=*/4, /*replacement_delay=*/3600s);
+  World& world = simulation.world;
+  std::deque<SteadyWriter> writers;
+  const std::array logs{&simulation.create_log({"n2", "n3", "n4"}),
+                        &simulation.create_log({"n3", "n4", "n2"}),
+                        &simulation.create_log({"n4", "n2", "n3"})};
+  for (SimulatedLog* log : logs) writers.emplace_back(world, /*interval=*/5ms, /*record_bytes=*/20, log);
+  world.scheduler.run_for(1s);
+  ASSERT_TRUE(change_catalog(
+      world, [](Catalog& catalog) { return set_node_state(catalog, "n4", NodeState::kDraining, {}); }));
+  world.scheduler.run_for(4s);
+  for (size_t index = 0; index < logs.size(); ++index) {
+    const ActiveEpoch active = world.etcd.get_record(logs[index]->record_name).active.value_or(ActiveEpoch{});
+    EXPECT_EQ(active.epoch, Epoch{1 + index});
+    EXPECT_EQ(active.primary.node, logs[index]->entry.replicas.front());
+    EXPECT_EQ(simulation.cluster->get_host("n4").get_status(*logs[index]).log_id, LogId{});
+  }
+}
+
+TEST(SimulatedPlacementTest, MoveGainsOnFasterLogAtCatchUpRateAndEndsOnlyWhenCaughtUp) {
+  Scenario scenario = CatalogCluster::create_scenario(/*node_count=*/4, /*replacement_delay=*/3600s);
+  scenario.catch_up_rate = 300'000;
+  CatalogCluster simulation(scenario);
+  World& world = simulation.world;
+  SimulatedLog& log = create_catalog_log(world, {"n2", "n3", "n4"}, 8 * kMiB);
+  simulation.cluster->wait_until("the log has no primary",
+                                 [&] { return simulation.get_status(log).is_writable; });
+  // 400 kB/s, in 100 commits.
+  const SteadyWriter writer(world, /*interval=*/10ms, /*record_bytes=*/4000, &log);
+  world.scheduler.run_for(3s);
+  ASSERT_TRUE(change_catalog(
+      world, [](Catalog& catalog) { return set_node_state(catalog, "n4", NodeState::kDraining, {}); }));
+  const auto count_missing_commits = [&] {
+    return simulation.get_status(log).commit_lsn.value -
+           simulation.cluster->get_host("n1").get_status(log).durable_lsn.value;
+  };
+  world.scheduler.run_for(3s);
+  EXPECT_GT(count_missing_commits(), 80);
+  EXPECT_LT(count_missing_commits(), 250);
+  simulation.cluster->wait_until(
+      "the move does not end", [&] { return !log.has_replica("n4"); }, 5s);
+  EXPECT_LT(count_missing_commits(), 10);
+}
+
 TEST(SimulatedPlacementTest, SourceDeletesReplicaAfterAbandonedReservation) {
   CatalogCluster simulation(/*node_count=*/4, /*replacement_delay=*/3600s);
   World& world = simulation.world;

@@ -150,6 +150,50 @@ TEST_F(ControllerTest, LightLogsMoveBesideFewHeavyOnes) {
   EXPECT_EQ(move_counts[false], kMaxMovesPerTarget - kMaxHeavyMovesPerTarget);
 }
 
+TEST_F(ControllerTest, TargetsHaveSpaceForTheirLogs) {
+  create_logs(9, 30);
+  ClusterLoad load{.store_budgets = {{"n4", 1150}, {"n7", 1700}}};
+  for (const auto& [name, log] : catalog_.logs) load.held_bytes[log.log_id] = 100;
+  lose_node("n1");
+  plan_moves(catalog_, input_, load);
+  // Each has 10 replicas at first, and keeps a quarter of its last one free.
+  EXPECT_EQ(count_replicas("n4"), 11);
+  EXPECT_EQ(count_replicas("n7"), 16);
+}
+
+TEST_F(ControllerTest, BalancingLeavesQuarterOfTargetFree) {
+  create_logs(3, 30);
+  ASSERT_TRUE(add_node(catalog_, "n4", "r0", "host:4"));
+  ClusterLoad load{.store_budgets = {{"n4", 1000}}};
+  for (const auto& [name, log] : catalog_.logs) load.held_bytes[log.log_id] = 100;
+  plan_moves(catalog_, input_, load);
+  EXPECT_EQ(count_replicas("n4"), 7);
+}
+
+TEST_F(ControllerTest, RefusesDrainOfLogThatFitsNoSingleNode) {
+  create_logs(3, 1);
+  ASSERT_TRUE(add_node(catalog_, "n4", "r0", "host:4"));
+  ASSERT_TRUE(add_node(catalog_, "n7", "r0", "host:7"));
+  ClusterLoad load{.held_bytes = {{LogId{1}, 1000}}, .store_budgets = {{"n4", 900}, {"n7", 900}}};
+  Catalog refused = catalog_;
+  EXPECT_EQ(get_error_code(set_node_state(refused, "n1", NodeState::kDraining, {}, load)),
+            ErrorCode::kNoSpace);
+  load.store_budgets["n7"] = 1250;
+  EXPECT_TRUE(set_node_state(catalog_, "n1", NodeState::kDraining, {}, load));
+}
+
+TEST_F(ControllerTest, ListsAddedChangedAndRemovedLogs) {
+  create_logs(3, 8);
+  Catalog changed = catalog_;
+  EXPECT_THAT(list_changed_logs(catalog_, changed), testing::IsEmpty());
+  for (const char* log_name : {"log-1", "log-4", "log-8"}) changed.logs.erase(log_name);
+  changed.logs["log-3"].replicas.pop_back();
+  changed.logs["log-55"].log_name = "log-55";
+  const auto has_all_changes = testing::ElementsAre("log-1", "log-3", "log-4", "log-55", "log-8");
+  EXPECT_THAT(list_changed_logs(catalog_, changed), has_all_changes);
+  EXPECT_THAT(list_changed_logs(changed, catalog_), has_all_changes);
+}
+
 TEST_F(ControllerTest, UnavailableLogsDoNotHoldUpOthers) {
   create_logs(6, 200);
   lose_node("n1");
