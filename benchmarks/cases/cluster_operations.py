@@ -200,7 +200,8 @@ def read_report(bench: subprocess.Popen[str]) -> JsonObject:
     return report
 
 
-def print_timeline(report: JsonObject, start_time: float, end_time: float, changes: list[EpochChange]) -> None:
+def print_timeline(report: JsonObject, start_time: float, end_time: float,
+                   changes: list[EpochChange]) -> None:
     """Prints each second's p99 and slowest commit, and the number, duration and causes of epoch changes."""
     intervals = select_intervals(report, start_time, end_time)
     counts = Counter(int(change.phase_ends_ms[-1] // 1000) for change in changes)
