@@ -20,7 +20,8 @@ MAX_NODE_COUNT = 12
 TIMELINE_INTERVAL_MS = 10
 # SIGTERM ends the load earlier.
 MAX_LOAD_SECONDS = 900
-SWITCHOVER_JOB_COUNT = 16
+# `rwal switchover` mostly waits.
+SWITCHOVER_JOB_COUNT = 96
 
 
 def list_node_names(node_count: int) -> list[str]:
@@ -95,8 +96,8 @@ class FailoverCluster:
         if self.load.log_count:
             wait_for_logs(self.deployment, lambda log: log["can_fail_over"])
 
-    def restore_roles(self) -> None:
-        """The nodes would do that too, but only long after a failure. A node without roles fails cheaply."""
+    def restore_roles(self) -> dict[str, JsonObject]:
+        """Returns the logs. The nodes would restore the roles later. A node without any fails cheaply."""
         def restore_pair(log: JsonObject) -> None:
             primary, standby = log["replicas"][:2]
             for node in [primary] if log["primary"] == standby else [standby, primary]:
@@ -105,11 +106,12 @@ class FailoverCluster:
 
         self.wait_until_synchronized()
         if not self.load.log_count:
-            return
+            return self.list_logs()
         with ThreadPoolExecutor(SWITCHOVER_JOB_COUNT) as executor:
             list(executor.map(restore_pair, (log for log in self.list_logs().values()
                                              if list_members(log) != log["replicas"][:2])))
         self.wait_until_synchronized()
+        return self.list_logs()
 
     @contextmanager
     def run_load(self, *options: str) -> Iterator[LoadRun]:

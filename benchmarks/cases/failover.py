@@ -15,6 +15,7 @@ from failover_cluster import (MAX_NODE_COUNT, RACK_COUNT, FailoverCluster, Load,
                               start_failover_cluster)
 from failover_faults import FAULTS, FailoverTrial, Fault
 from measurements import PEAK_RATE, Case, MeasurementOptions, Metric, Metrics, format_metrics, summarize_load
+from steal_meter import StealMeter
 from timeline import get_latency_ms, select_intervals
 
 LOADS = {"one-log": Load(RACK_COUNT, 0, PEAK_RATE),
@@ -42,24 +43,26 @@ def measure_latencies(report: JsonObject, trial: FailoverTrial) -> Metrics:
 
 
 def run_trial(cluster: FailoverCluster, fault: Fault, seed: int, fails_standby: bool) -> Metrics:
-    cluster.restore_roles()
-    logs = cluster.list_logs()
+    setup_time = time.time()
+    logs = cluster.restore_roles()
     warmup_ms = round(1000 * (LEAD_SECONDS + (fault.warmup_seconds or 0)))
     with cluster.run_load(f"--seed={seed}", f"--warmup={warmup_ms}ms") as run:
         node, partner = list_members(logs[run.busiest_log])[::-1 if fails_standby else 1]
         trial = FailoverTrial(cluster, logs, node, partner, random.Random(seed))
         time.sleep(max(0, run.start_time + LEAD_SECONDS - time.time()))
+        steal_meter = StealMeter()
         fault.inject(trial)
+        trial.metrics["steal_cores"] = steal_meter.measure_cores()
     metrics = measure_latencies(run.report, trial) | trial.metrics
     if fault.warmup_seconds is not None:
         metrics["worst_log_p99"] = run.report.get("worst_log_p99_ms") or get_latency_ms(run.report, "p99")
         metrics["p99.9"] = get_latency_ms(run.report, "p99.9")
     changes = [change for change in read_epoch_changes(cluster.deployment, trial.start_time, trial.end_time)
                if not cluster.load.log_count or change.log_name != "default"]
-    phases, causes = summarize_changes(changes, trial.list_affected_logs())
+    phases, causes = summarize_changes(changes, trial.list_affected_logs(), run.busiest_log)
     if causes:
         print(f"other_changes: {causes}", file=sys.stderr)
-    return metrics | phases
+    return metrics | phases | {"trial_s": time.time() - setup_time}
 
 
 def select_worst(values: Sequence[Metric]) -> Metric:

@@ -34,7 +34,8 @@ def wait_for_logs(deployment: Deployment, predicate: Callable[[JsonObject], obje
     try:
         wait_until(accepts_logs)
     except AssertionError as error:
-        raise AssertionError([log for log in logs.values() if not predicate(log)][:5]) from error
+        status = deployment.run_command("cluster", "status", expected_status=None)
+        raise AssertionError([log for log in logs.values() if not predicate(log)][:5], status) from error
     return logs
 
 
