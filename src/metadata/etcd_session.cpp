@@ -72,6 +72,17 @@ Result<std::string> EtcdSession::post_request(std::string_view path, const std::
   return response;
 }
 
+void EtcdSession::enable_grpc(Duration timeout) {
+  uses_grpc_ = config_.tls.has_value();
+  std::ignore = post_grpc_transaction({}, timeout, {.min_attempt_interval = timeout / 4});
+}
+
+std::optional<int64_t> EtcdSession::post_grpc_transaction(const std::string& message, Duration timeout,
+                                                          EtcdRequestOptions options) {
+  options.token = get_token();
+  return uses_grpc_ ? transport_.post_grpc_transaction(message, timeout, options) : std::nullopt;
+}
+
 std::string EtcdSession::get_token() const {
   const std::lock_guard lock(token_->mutex);
   return token_->value;

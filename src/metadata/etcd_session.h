@@ -30,6 +30,13 @@ class EtcdSession {
     return post_request(path, body, timeout, EtcdRequestOptions{.expects_key = expects_key});
   }
 
+  /// Opens the connection of `post_grpc_transaction`, which makes no attempt before this call.
+  void enable_grpc(Duration timeout);
+  /// See `EtcdTransport::post_grpc_transaction`.
+  std::optional<int64_t> post_grpc_transaction(const std::string& message, Duration timeout,
+                                               EtcdRequestOptions options);
+
+  [[nodiscard]] bool uses_grpc() const { return uses_grpc_; }
   [[nodiscard]] const EtcdConfig& get_config() const { return config_; }
   [[nodiscard]] const std::shared_ptr<EtcdClusterSelector>& get_selector() const {
     return transport_.get_selector();
@@ -59,6 +66,7 @@ class EtcdSession {
   EtcdTransport transport_;
   std::shared_ptr<SharedToken> token_ = std::make_shared<SharedToken>();
   bool is_for_checks_ = false;
+  bool uses_grpc_ = false;
   Denial denial_;
   std::string unanswered_token_;  ///< That of the last request, if it timed out.
 };

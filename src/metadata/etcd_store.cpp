@@ -71,6 +71,8 @@ RecordResults EtcdStore::execute_operations(std::span<const RecordOperation> ope
   return execute_record_operations(*session_, operations, timeout);
 }
 
+void EtcdStore::enable_grpc() { session_->enable_grpc(kEtcdTimeout); }
+
 Result<RecordChanges> EtcdStore::poll_records(const RecordPoll& poll, Duration timeout) {
   return execute_record_poll(*session_, poll, timeout);
 }

@@ -59,6 +59,8 @@ class EtcdStore {
   /// Acts on the records of any logs. See `execute_record_operations`.
   RecordResults execute_operations(std::span<const RecordOperation> operations,
                                    Duration timeout = kEtcdTimeout);
+  /// With TLS, later swaps try gRPC before the gateway. Opens the connection for that.
+  void enable_grpc();
   /// `timeout` applies to each of its requests. See `execute_record_poll`.
   Result<RecordChanges> poll_records(const RecordPoll& poll, Duration timeout = kEtcdTimeout);
   /// Searches etcd's uncompacted revisions for the last record of this key that had an active epoch. It can

@@ -1,16 +1,13 @@
 #include "metadata/etcd_transport.h"
 
-#include <curl/curl.h>
-
 #include <algorithm>
 #include <array>
-#include <climits>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "config/units.h"
-#include "net/resolve_entry.h"
+#include "metadata/etcd_http_request.h"
 #include "pki/certificate_store.h"
 
 namespace rwal {
@@ -18,7 +15,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kMaxResponseBytes = 4 * kMiB;
 constexpr std::string_view kMemberListPath = "/v3/cluster/member/list";
 constexpr long kInspectionIntervalSeconds = 30;
 
@@ -121,71 +117,24 @@ EndpointState apply_member_list(EndpointState state, const std::string& member_l
   return state;
 }
 
-/// Returns the last known addresses of `endpoint` for CURLOPT_RESOLVE, so that a failover waits for no name
-/// lookup. The result is empty for a numeric host, and until the first lookup has succeeded.
-std::string format_known_addresses(const std::string& endpoint) {
-  const auto [host, port] = split_address(endpoint.substr(endpoint.find("//") + 2));
-  return format_resolve_entry(host, port,
-                              Resolver::get_default()->get_addresses(host).value_or(HostAddresses()));
-}
-
-/// One HTTP request in progress. Destroying it aborts the request.
-class Attempt {
+/// A request to the JSON gateway.
+class Attempt : public EtcdHttpRequest {
  public:
-  Attempt(CURLM* multi_handle, const EtcdConfig& config, const PemFiles* certificates, size_t endpoint_index,
-          std::string_view path, const std::string& body, const std::string& token)
-      : multi_handle_(multi_handle), handle_(curl_easy_init()), endpoint_index_(endpoint_index) {
-    RWAL_ASSERT(handle_ != nullptr, "curl_easy_init failed");
-    curl_easy_setopt(handle_, CURLOPT_URL, (config.endpoints[endpoint_index] + std::string(path)).c_str());
-    curl_easy_setopt(handle_, CURLOPT_POSTFIELDS, body.c_str());
-    curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, append_response);
-    curl_easy_setopt(handle_, CURLOPT_WRITEDATA, &response_);
-    curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_text_.data());
-    curl_easy_setopt(handle_, CURLOPT_PROXY, "");
-    curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
-    curl_easy_setopt(handle_, CURLOPT_QUICK_EXIT, 1L);  // An abort does not wait for name resolution.
-    // With HTTP/2, all attempts at an endpoint would share one connection, which may be the broken part.
-    curl_easy_setopt(handle_, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-    curl_easy_setopt(handle_, CURLOPT_TCP_KEEPALIVE, 1L);
-    curl_easy_setopt(handle_, CURLOPT_MAXAGE_CONN, long{INT_MAX});
-    if (const std::string entry = format_known_addresses(config.endpoints[endpoint_index]); !entry.empty())
-      addresses_ = curl_slist_append(nullptr, entry.c_str());
-    curl_easy_setopt(handle_, CURLOPT_RESOLVE, addresses_);
-    if (!token.empty()) {
-      headers_ = curl_slist_append(nullptr, ("Authorization: " + token).c_str());
-      curl_easy_setopt(handle_, CURLOPT_HTTPHEADER, headers_);
-    }
-    if (certificates != nullptr) {
-      set_blob(CURLOPT_CAINFO_BLOB, certificates->authorities);
-      curl_easy_setopt(handle_, CURLOPT_CAINFO, nullptr);
-      curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);       // Do not trust the system's authorities.
-      curl_easy_setopt(handle_, CURLOPT_CA_CACHE_TIMEOUT, 0L);  // The authorities can change.
-      set_blob(CURLOPT_SSLCERT_BLOB, certificates->certificate);
-      set_blob(CURLOPT_SSLKEY_BLOB, certificates->key);
-    }
-    curl_multi_add_handle(multi_handle_, handle_);
-  }
-  Attempt(const Attempt&) = delete;
-  Attempt& operator=(const Attempt&) = delete;
-  ~Attempt() {
-    curl_multi_remove_handle(multi_handle_, handle_);
-    curl_easy_cleanup(handle_);
-    curl_slist_free_all(headers_);
-    curl_slist_free_all(addresses_);
-  }
+  using EtcdHttpRequest::EtcdHttpRequest;
 
   void set_certificate_inspection(bool is_enabled) {
     if (!is_enabled) return;
-    curl_easy_setopt(handle_, CURLOPT_CERTINFO, 1L);
-    curl_easy_setopt(handle_, CURLOPT_SSL_SESSIONID_CACHE, 0L);  // A resumed session presents no certificate.
-    curl_easy_setopt(handle_, CURLOPT_MAXLIFETIME_CONN, kInspectionIntervalSeconds);
+    curl_easy_setopt(get_handle(), CURLOPT_CERTINFO, 1L);
+    curl_easy_setopt(get_handle(), CURLOPT_SSL_SESSIONID_CACHE,
+                     0L);  // A resumed session presents no certificate.
+    curl_easy_setopt(get_handle(), CURLOPT_MAXLIFETIME_CONN, kInspectionIntervalSeconds);
   }
 
   /// Returns nothing unless this attempt has inspected a handshake.
   [[nodiscard]] std::optional<int64_t> find_certificate_expiry_time() const {
     constexpr std::string_view kPrefix = "Expire date:";
     curl_certinfo* chain = nullptr;
-    curl_easy_getinfo(handle_, CURLINFO_CERTINFO, &chain);
+    curl_easy_getinfo(get_handle(), CURLINFO_CERTINFO, &chain);
     std::optional<int64_t> expiry_time;
     for (int index = 0; index < chain->num_of_certs; ++index) {
       for (const curl_slist* field = chain->certinfo[index]; field != nullptr; field = field->next) {
@@ -201,9 +150,6 @@ class Attempt {
     if (const std::optional<int64_t> found_time = find_certificate_expiry_time()) expiry_time = found_time;
   }
 
-  [[nodiscard]] CURL* get_handle() const { return handle_; }
-  [[nodiscard]] size_t get_endpoint_index() const { return endpoint_index_; }
-
   /// Makes this attempt, which lists the members, complete with the state of an earlier one.
   void set_pending_state(const EndpointState& state) { pending_state_ = state; }
 
@@ -215,24 +161,20 @@ class Attempt {
       checked_term = state.member_count > 1 ? state.term : "";
       return false;
     }
-    long connect_count = 0;
-    curl_easy_getinfo(handle_, CURLINFO_NUM_CONNECTS, &connect_count);
-    if (connect_count > 0) checked_term.clear();
+    if (has_new_connection()) checked_term.clear();
     return state.response && state.term != checked_term;
   }
 
   /// Returns a state with a response if the request that completed with `code` succeeded.
   [[nodiscard]] EndpointState classify_completion(CURLcode code, bool expects_key) const {
-    if (code != CURLE_OK)
-      return {append_setting_hint(error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code)),
-              true};
-    long status = 0;
-    curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &status);
+    if (code != CURLE_OK) return {append_setting_hint(describe_error(code)), true};
+    const std::string& response = get_response();
+    const long status = get_status();
     if (status == 200) {
-      if (pending_state_) return apply_member_list(*pending_state_, response_);
-      const bool lacks_key = expects_key && response_.find(R"("kvs")") == std::string::npos &&
-                             response_.find(R"("response_put")") == std::string::npos;
-      const std::string header = extract_header(response_);
+      if (pending_state_) return apply_member_list(*pending_state_, response);
+      const bool lacks_key = expects_key && response.find(R"("kvs")") == std::string::npos &&
+                             response.find(R"("response_put")") == std::string::npos;
+      const std::string header = extract_header(response);
       const std::string cluster_id = extract_value(header, "/cluster_id");
       if (cluster_id.empty()) return {"the response has no cluster_id", true};
       return {
@@ -241,37 +183,20 @@ class Attempt {
                                lacks_key ? "lacks the key" : "answers", cluster_id),
           .has_failed = true,
           .lacks_key = lacks_key,
-          .response = response_,
+          .response = response,
           .cluster_id = cluster_id,
           .term = cluster_id + "/" + extract_value(header, "/raft_term")};
     }
-    const std::string message = extract_error_message(response_).substr(0, 200);
+    const std::string message = extract_error_message(response).substr(0, 200);
     const bool is_transient = status >= 500 || status == 408 || status == 429;
     const std::string error = fmt::format("HTTP status {} {:?}", status, message);
     return {
         pending_state_ && !is_transient ? describe_member_list_failure(error) : append_setting_hint(error),
-        !is_transient, classify_response(status, response_)};
+        !is_transient, classify_response(status, response)};
   }
 
  private:
-  void set_blob(CURLoption option, std::string bytes) {
-    curl_blob blob{bytes.data(), bytes.size(), CURL_BLOB_COPY};
-    curl_easy_setopt(handle_, option, &blob);
-  }
-
-  static size_t append_response(char* bytes, size_t /*item_size*/, size_t size, void* context) {
-    const std::string& response = static_cast<std::string*>(context)->append(bytes, size);
-    return response.size() <= kMaxResponseBytes ? size : 0;
-  }
-
-  CURLM* multi_handle_;
-  CURL* handle_;
-  curl_slist* headers_ = nullptr;
-  curl_slist* addresses_ = nullptr;
-  size_t endpoint_index_;
-  std::string response_;
   std::optional<EndpointState> pending_state_;
-  std::array<char, CURL_ERROR_SIZE> error_text_{};
 };
 
 Error describe_failure(const EtcdConfig& config, const EndpointStates& states) {
@@ -288,12 +213,13 @@ Error describe_failure(const EtcdConfig& config, const EndpointStates& states) {
 /// Decides the result of one request from the states of the endpoints.
 class ResponseCollector {
  public:
-  /// A result sets `preferred_index` to the endpoint that has given it.
+  /// A result sets `preferred_index` to the endpoint that has given it, and a response sets `accepted_term`.
   ResponseCollector(const EtcdConfig& config, EtcdClusterSelector& selector, size_t& preferred_index,
-                    Duration timeout)
+                    std::string& accepted_term, Duration timeout)
       : config_(config),
         selector_(selector),
         preferred_index_(preferred_index),
+        accepted_term_(accepted_term),
         states_(config.endpoints.size(), {"no response in " + format_duration(timeout)}) {}
 
   /// Returns the result of the request if `state` decides it.
@@ -356,23 +282,53 @@ class ResponseCollector {
 
   Result<std::string> accept_response(size_t index) {
     preferred_index_ = index;
+    accepted_term_ = states_[index].term;
     return *states_[index].response;
   }
 
   const EtcdConfig& config_;
   EtcdClusterSelector& selector_;
   size_t& preferred_index_;
+  std::string& accepted_term_;
   EndpointStates states_;
 };
 
 }  // namespace
 
 EtcdTransport::EtcdTransport(EtcdConfig config, bool inspects_certificates)
-    : config_(std::move(config)), inspects_certificates_(inspects_certificates) {
-  static const CURLcode kInitializationResult = curl_global_init(CURL_GLOBAL_DEFAULT);
-  multi_handle_.reset(curl_multi_init(), curl_multi_cleanup);
-  RWAL_ASSERT(kInitializationResult == CURLE_OK && multi_handle_ != nullptr, "libcurl initialization failed");
-  curl_multi_setopt(multi_handle_.get(), CURLMOPT_MAXCONNECTS, 32L);
+    : config_(std::move(config)),
+      inspects_certificates_(inspects_certificates),
+      multi_handle_(create_multi_handle()) {}
+
+std::optional<int64_t> EtcdTransport::post_grpc_transaction(const std::string& message, Duration timeout,
+                                                            const EtcdRequestOptions& options) {
+  if (!can_use_grpc()) return std::nullopt;
+  const size_t index = preferred_endpoint_index_;
+  const TimePoint deadline = Clock::now() + timeout;
+  const Result<GrpcTransactionResponse> response =
+      grpc_client_.execute_transaction(config_, *certificates_->get_context().files, index, message,
+                                       options.token, std::min(timeout, options.min_attempt_interval));
+  if (!response && response.error().code == ErrorCode::kUnavailable) {
+    preferred_endpoint_index_ = (index + 1) % config_.endpoints.size();
+    accepted_term_.clear();
+  }
+  if (!response || !response->has_succeeded) return std::nullopt;
+  // The gateway's path has the checks of a member that may have restarted.
+  const std::string term = fmt::format(R"("{}"/"{}")", response->cluster_id, response->raft_term);
+  if (response->has_new_connection || term != accepted_term_) {
+    checked_terms_[index].clear();
+    std::ignore = post_request("/v3/kv/txn", "{}", deadline - Clock::now(), {.token = options.token});
+  }
+  const bool is_accepted = term == accepted_term_ && index == preferred_endpoint_index_ &&
+                           selector_->get_cluster_id() &&
+                           !selector_->is_foreign_endpoint(config_.endpoints[index]);
+  return is_accepted ? std::optional(response->revision) : std::nullopt;
+}
+
+bool EtcdTransport::can_use_grpc() const {
+  // Without TLS, libcurl 7.88 cannot reuse a connection with HTTP/2.
+  return certificates_ && grpc_client_.is_available() && selector_->get_endpoints() == config_.endpoints &&
+         preferred_endpoint_index_ < config_.endpoints.size();
 }
 
 Result<std::string> EtcdTransport::post_request(std::string_view path, const std::string& body,
@@ -392,7 +348,8 @@ Result<std::string> EtcdTransport::post_request(std::string_view path, const std
   CURLM* multi_handle = multi_handle_.get();
   const TimePoint start_time = Clock::now();
   TimePoint deadline = start_time + timeout;
-  ResponseCollector collector(config_, *selector_, preferred_endpoint_index_, timeout);
+  ResponseCollector collector(config_, *selector_, preferred_endpoint_index_, accepted_term_, timeout);
+  accepted_term_.clear();
   const std::string empty_body = "{}";
   std::list<Attempt> attempts;
   size_t next_endpoint_index = preferred_endpoint_index_;

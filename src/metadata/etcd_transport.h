@@ -5,6 +5,7 @@
 
 #include "config/config.h"
 #include "metadata/etcd_cluster_selector.h"
+#include "metadata/etcd_grpc_client.h"
 
 namespace rwal {
 
@@ -32,6 +33,11 @@ class EtcdTransport {
   /// goes to a majority of the endpoints.
   Result<std::string> post_request(std::string_view path, const std::string& body, Duration timeout,
                                    const EtcdRequestOptions& options = {});
+  /// Makes one attempt by gRPC, at the endpoint that answered last. Returns etcd's revision if the
+  /// transaction has succeeded in the selected cluster. Otherwise its outcome is unknown, and `post_request`
+  /// must decide it.
+  std::optional<int64_t> post_grpc_transaction(const std::string& message, Duration timeout,
+                                               const EtcdRequestOptions& options);
   /// With `inspects_certificates`: the Unix time at which the chain of the last handshake expires.
   [[nodiscard]] std::optional<int64_t> get_certificate_expiry_time() const {
     return certificate_expiry_time_;
@@ -43,12 +49,16 @@ class EtcdTransport {
   void enable_member_lists() { lists_members_ = true; }
 
  private:
+  [[nodiscard]] bool can_use_grpc() const;
+
   EtcdConfig config_;
   bool inspects_certificates_;
   std::optional<int64_t> certificate_expiry_time_;
   std::shared_ptr<CertificateStore> certificates_;  ///< The first request with TLS opens it.
   std::shared_ptr<void> multi_handle_;              ///< The CURLM, which owns the idle connections.
   size_t preferred_endpoint_index_ = 0;
+  std::string accepted_term_;  ///< Empty unless that endpoint's response was the result of the last request.
+  EtcdGrpcClient grpc_client_;
   bool lists_members_ = config_.endpoints.size() > 1;
   std::vector<std::string> checked_terms_ = std::vector<std::string>(config_.endpoints.size());
   std::shared_ptr<EtcdClusterSelector> selector_ = std::make_shared<EtcdClusterSelector>(config_.endpoints);

@@ -16,13 +16,10 @@ namespace {
 constexpr Duration kAttemptIntervalPerOperation = std::chrono::microseconds(500);
 constexpr size_t kMaxListedChangeCount = 4096;
 
-/// One operation, with its parts of a request. They contain only digits and base64, so nothing is escaped.
+/// One operation, with the value that its swap stores.
 struct EncodedOperation {
   const RecordOperation& operation;
   Result<MetadataReply>& result;
-  std::string range;
-  std::string comparison{};  ///< Empty for a read.
-  std::string put{};
   std::string value{};
   /// The transport may send a transaction several times, and the response may be that of a duplicate whose
   /// comparison failed. The stored write_id shows whether any of them succeeded. The record itself cannot:
@@ -31,41 +28,38 @@ struct EncodedOperation {
 };
 
 EncodedOperation encode_operation(const RecordOperation& operation, Result<MetadataReply>& result) {
-  const std::string key = encode_record_key(operation.record_name);
-  EncodedOperation encoded{operation, result, fmt::format(R"({{"request_range":{{"key":"{}"}}}})", key)};
-  if (!operation.swap) return encoded;
-  const RecordSwap& swap = *operation.swap;
-  encoded.write_id = generate_identifier();
-  encoded.value = encode_stored_record({swap.record, *encoded.write_id});
-  encoded.put =
-      fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", key, encode_base64(encoded.value));
-  encoded.comparison =
-      swap.expected_record
-          ? fmt::format(R"({{"key":"{}","target":"VALUE","value":"{}"}})", key,
-                        encode_base64(swap.expected_record->stored_json))
-          : fmt::format(R"({{"key":"{}","target":"MOD","mod_revision":"{}"}})", key, swap.expected_revision);
-  return encoded;
+  if (!operation.swap) return {operation, result};
+  const uint64_t write_id = generate_identifier();
+  return {operation, result, encode_stored_record({operation.swap->record, write_id}), write_id};
 }
 
-std::string format_transaction(std::span<const std::string_view> comparisons,
-                               std::span<const std::string_view> success,
-                               std::span<const std::string_view> failure) {
-  return fmt::format(R"({{"compare":[{}],"success":[{}],"failure":[{}]}})", fmt::join(comparisons, ","),
-                     fmt::join(success, ","), fmt::join(failure, ","));
+std::string format_comparison(const std::string& key, const RecordSwap& swap) {
+  if (!swap.expected_record)
+    return fmt::format(R"({{"key":"{}","target":"MOD","mod_revision":"{}"}})", key, swap.expected_revision);
+  return fmt::format(R"({{"key":"{}","target":"VALUE","value":"{}"}})", key,
+                     encode_base64(swap.expected_record->stored_json));
 }
 
-/// All swaps succeed or none does. etcd executes this form faster than nested transactions.
+/// All swaps succeed or none does. etcd executes this form faster than nested transactions. Its parts contain
+/// only digits and base64, so nothing is escaped.
 std::string format_flat_transaction(std::span<const EncodedOperation> operations) {
-  std::vector<std::string_view> comparisons;
-  std::vector<std::string_view> success;
-  std::vector<std::string_view> failure;
-  for (const EncodedOperation& operation : operations) {
-    success.emplace_back(operation.write_id ? operation.put : operation.range);
-    failure.emplace_back(operation.range);
-    if (operation.write_id) comparisons.emplace_back(operation.comparison);
+  std::vector<std::string> comparisons;
+  std::vector<std::string> success;
+  std::vector<std::string> failure;
+  for (const EncodedOperation& encoded : operations) {
+    const std::string key = encode_record_key(encoded.operation.record_name);
+    failure.push_back(fmt::format(R"({{"request_range":{{"key":"{}"}}}})", key));
+    if (const std::optional<RecordSwap>& swap = encoded.operation.swap) {
+      comparisons.push_back(format_comparison(key, *swap));
+      success.push_back(
+          fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", key, encode_base64(encoded.value)));
+    } else {
+      success.push_back(failure.back());
+    }
   }
   if (comparisons.empty()) failure.clear();
-  return format_transaction(comparisons, success, failure);
+  return fmt::format(R"({{"compare":[{}],"success":[{}],"failure":[{}]}})", fmt::join(comparisons, ","),
+                     fmt::join(success, ","), fmt::join(failure, ","));
 }
 
 std::string format_nested_transactions(std::span<const EncodedOperation> swaps) {
@@ -75,16 +69,18 @@ std::string format_nested_transactions(std::span<const EncodedOperation> swaps) 
   return fmt::format(R"({{"success":[{}]}})", fmt::join(transactions, ","));
 }
 
+MetadataReply create_swapped_reply(const EncodedOperation& encoded, int64_t revision) {
+  MetadataReply reply{encoded.operation.swap.value().record, revision, /*is_swapped=*/true};
+  reply.record.stored_json = encoded.value;
+  return reply;
+}
+
 /// `revision` is that of the transaction.
 Result<MetadataReply> decode_response(const EncodedOperation& encoded, const nlohmann::json& response,
                                       int64_t revision) {
   if (response.contains("response_txn"))
     return decode_response(encoded, response.at("response_txn").at("responses").at(0), revision);
-  if (response.contains("response_put")) {
-    MetadataReply reply{encoded.operation.swap.value().record, revision, /*is_swapped=*/true};
-    reply.record.stored_json = encoded.value;
-    return reply;
-  }
+  if (response.contains("response_put")) return create_swapped_reply(encoded, revision);
   const nlohmann::json& range = response.at("response_range");
   if (range.contains("kvs")) return decode_record_entry(range.at("kvs").at(0), encoded.write_id);
   return make_error(
@@ -94,14 +90,41 @@ Result<MetadataReply> decode_response(const EncodedOperation& encoded, const nlo
       kRecordKeyPrefix, encoded.operation.record_name);
 }
 
+EtcdRequestOptions create_request_options(std::span<const EncodedOperation> operations) {
+  EtcdRequestOptions options{.expects_key = true};
+  options.min_attempt_interval += (std::ssize(operations) - 1) * kAttemptIntervalPerOperation;
+  return options;
+}
+
+/// Returns true, and sets the results, if all operations are swaps and have succeeded.
+bool try_grpc_swaps(EtcdSession& session, std::span<const EncodedOperation> operations, Duration timeout) {
+  GrpcTransactionBuilder builder;
+  for (const EncodedOperation& encoded : operations) {
+    const std::optional<RecordSwap>& swap = encoded.operation.swap;
+    if (!swap) return false;
+    const std::string key = std::string(kRecordKeyPrefix) + encoded.operation.record_name;
+    if (swap->expected_record) {
+      builder.add_value_comparison(key, swap->expected_record->stored_json);
+    } else {
+      builder.add_revision_comparison(key, swap->expected_revision);
+    }
+    builder.add_put(key, encoded.value);
+  }
+  const std::optional<int64_t> revision =
+      session.post_grpc_transaction(builder.get_message(), timeout, create_request_options(operations));
+  if (!revision) return false;
+  for (const EncodedOperation& encoded : operations)
+    encoded.result = create_swapped_reply(encoded, *revision);
+  return true;
+}
+
 /// Sets the result of each operation. Returns etcd's revision, or the error that all of them have got.
 Result<int64_t> send_transaction(EtcdSession& session, const std::string& body,
                                  std::span<const EncodedOperation> operations, Duration timeout) {
   const auto revision = [&]() -> Result<int64_t> {
-    EtcdRequestOptions options{.expects_key = true};
-    options.min_attempt_interval += (std::ssize(operations) - 1) * kAttemptIntervalPerOperation;
-    RWAL_ASSIGN_OR_RETURN(const std::string response,
-                          session.post_request("/v3/kv/txn", body, timeout, options));
+    RWAL_ASSIGN_OR_RETURN(
+        const std::string response,
+        session.post_request("/v3/kv/txn", body, timeout, create_request_options(operations)));
     try {
       const auto document = nlohmann::json::parse(response);
       const int64_t store_revision = std::stoll(document.at("header").at("revision").get<std::string>());
@@ -166,6 +189,7 @@ RecordResults execute_record_operations(EtcdSession& session, std::span<const Re
   std::vector<EncodedOperation> encoded;
   for (const RecordOperation& operation : operations)
     encoded.push_back(encode_operation(operation, results[encoded.size()]));
+  if (session.uses_grpc() && try_grpc_swaps(session, encoded, timeout / 3)) return results;
   if (!send_transaction(session, format_flat_transaction(encoded), encoded, timeout)) return results;
   std::vector<EncodedOperation> undecided;
   std::ranges::copy_if(encoded, std::back_inserter(undecided), is_swap_undecided);

@@ -39,6 +39,11 @@ void MetadataService::execute_operations(size_t lane, std::vector<RecordOperatio
 }
 
 void MetadataService::poll_records(RecordPoll poll) {
+  // Only a node with several logs has a cursor. Each poll prepares one lane, which spreads the handshakes.
+  if (poll.cursor && grpc_lane_count_ < kRecordCheckLane) {
+    Lane& lane = lanes_[grpc_lane_count_++];
+    lane.thread.submit_task([&lane] { lane.etcd.enable_grpc(); });
+  }
   if (!is_member_check_running_.exchange(true)) {
     member_thread_.submit_task([this] {
       members_.check_next_member(kEtcdTimeout);

@@ -41,6 +41,7 @@ class MetadataService final : public RecordStorePort {
   std::vector<std::string> configured_endpoints_ = members_.get_endpoints();
   std::atomic<bool> is_member_check_running_ = false;
   std::deque<Lane> lanes_;
+  size_t grpc_lane_count_ = 0;
   PrestartedWorkerPool member_thread_{"rwal-etcd-probe"};
   PrestartedWorkerPool mark_threads_{"rwal-mark-check", /*max_thread_count=*/4};
 };

@@ -13,7 +13,7 @@
 #include "dev_cluster/child_processes.h"
 #include "metadata/etcd_cluster_selector.h"
 #include "metadata/etcd_member_monitor.h"
-#include "metadata/etcd_transport.h"
+#include "metadata/etcd_session.h"
 #include "net/base64.h"
 #include "net/resolver.h"
 #include "support/error_code.h"
@@ -568,6 +568,68 @@ TEST_F(EtcdStoreTest, AuthenticatesBothSidesWithTls) {
   EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kUnavailable);
   config.etcd.tls = {trusted.ca_file, other.certificate_file, other.key_file};
   EXPECT_EQ(get_error_code(open_store(config).read_record(kTestTimeout)), ErrorCode::kUnavailable);
+}
+
+TEST_F(EtcdStoreTest, GrpcTransactionSucceedsOnlyIfAllComparisonsDo) {
+  EtcdSession session(start_etcd(3, create_certificate("trusted")).etcd);
+  ASSERT_TRUE(session.post_request("/v3/kv/txn", "{}", kTestTimeout));
+  session.enable_grpc(kTestTimeout);
+  const auto swap_value = [&](int64_t expected_revision, std::string_view expected_value) {
+    GrpcTransactionBuilder builder;
+    builder.add_revision_comparison("a", expected_revision);
+    if (!expected_value.empty()) builder.add_value_comparison("b", expected_value);
+    builder.add_put("a", std::string(200 * kKiB, 'a'));
+    builder.add_put("b", "value");
+    return session.post_grpc_transaction(builder.get_message(), kTestTimeout,
+                                         {.min_attempt_interval = kTestTimeout});
+  };
+  const std::optional<int64_t> revision = swap_value(0, "");
+  ASSERT_TRUE(revision);
+  EXPECT_EQ(swap_value(0, "value"), std::nullopt);
+  EXPECT_EQ(swap_value(*revision, "other"), std::nullopt);
+  EXPECT_EQ(swap_value(*revision, "value"), *revision + 1);
+}
+
+TEST_F(EtcdStoreTest, SwapsWithGrpcHaveTheirOwnResultsAndBypassASilentMember) {
+  EtcdStore store = open_store(start_etcd(3, create_certificate("trusted")));
+  const MetadataReply created = store.create_record(make_record(1), kTestTimeout).value();
+  store.enable_grpc();
+  const std::vector<RecordOperation> operations{{"default", RecordSwap{0, make_record(2), created.record}},
+                                                {"other", RecordSwap{0, make_record(3)}}};
+  const RecordResults results = store.execute_operations(operations, kTestTimeout);
+  ASSERT_TRUE(results[0].value().is_swapped && results[1].value().is_swapped);
+  const MetadataReply stored = store.read_record(kTestTimeout).value();
+  EXPECT_EQ(stored.revision, results[0]->revision);
+  EXPECT_EQ(stored.record.stored_json, results[0]->record.stored_json);
+  EXPECT_FALSE(store.execute_operations(operations, kTestTimeout)[0].value().is_swapped);
+
+  int64_t revision = stored.revision;
+  for (size_t index = 0; index < 3; ++index) {
+    signal_member(index, SIGSTOP);
+    const MetadataReply reply = store.swap_record(revision, make_record(index), kTestTimeout).value();
+    EXPECT_TRUE(reply.is_swapped);
+    revision = reply.revision;
+    signal_member(index, SIGCONT);
+  }
+}
+
+TEST_F(EtcdStoreTest, RejectsGrpcResponseOfMemberThatIsForcedToBeClusterOfItsOwn) {
+  ClusterConfig config = start_etcd(3, create_certificate("trusted"));
+  EtcdStore store = open_store(config);
+  const MetadataReply created = store.create_record(make_record(0), kTestTimeout).value();
+  config.etcd.endpoints.resize(1);
+  // The store must prefer the first member.
+  signal_member(1, SIGSTOP);
+  ASSERT_TRUE(store.read_record(kTestTimeout));
+  signal_member(1, SIGCONT);
+  signal_member(2, SIGSTOP);
+  ASSERT_TRUE(store.read_record(kTestTimeout));
+  store.enable_grpc();
+  ASSERT_TRUE(open_store(config).read_record(kTestTimeout));
+  signal_member(1, SIGSTOP);
+  force_new_cluster();
+  ASSERT_TRUE(wait_until([&] { return open_store(config).read_record().has_value(); }));
+  EXPECT_EQ(get_error_code(store.swap_record(created.revision, make_record(1), 1s)), ErrorCode::kUnavailable);
 }
 
 TEST_F(EtcdStoreTest, RequiresEndpointsAndTls) {
