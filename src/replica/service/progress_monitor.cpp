@@ -33,13 +33,16 @@ void ProgressMonitor::handle_tick(bool is_synchronized, bool is_commit_waiting) 
 }
 
 bool ProgressMonitor::are_commits_stalled(Duration time_without_flush) const {
-  return std::max(now_ - commit_wait_time_.value_or(now_), time_without_flush) >=
-         std::min(4 * options_.failure_timeout, kMaxCommitWait);
+  // The last tick of a steady log can be seconds ago.
+  const bool has_advanced = log_.get_state().end.batch_index != commit_index_;
+  const Duration wait_time = has_advanced ? Duration{} : now_ - commit_wait_time_.value_or(now_);
+  return std::max(wait_time, time_without_flush) >= std::min(4 * options_.failure_timeout, kMaxCommitWait);
 }
 
 bool ProgressMonitor::is_archive_stalled() const {
   // An upload starts after one interval.
-  return now_ - archive_wait_time_.value_or(now_) >= 2 * options_.archive_interval;
+  return log_.get_state().archived.lsn == archived_lsn_ &&
+         now_ - archive_wait_time_.value_or(now_) >= 2 * options_.archive_interval;
 }
 
 void ProgressMonitor::sample_space(bool is_synchronized) {
