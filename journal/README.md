@@ -41,6 +41,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Batched epoch changes](batched-epoch-changes.md)
 - [The tail of the key number](key-number-tail.md)
+- [The phases of a failover of many logs](failover-phases.md)
 - [Selecting the pair](pair-selection.md)
 - [Protocol model](protocol-model.md)
 - [The model's nine bugs in the C++ code](seeded-bugs.md)

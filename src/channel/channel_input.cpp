@@ -98,6 +98,7 @@ bool ChannelMultiplexer::route_socket_event(Group& group, NetworkEvent& event) {
   const bool awaits_conversion =
       group.is_outgoing() && group.get_hello().role == SocketRole::kDedicated && !group.is_known_remotely;
   if (const auto* probe = std::get_if<SocketProbe>(&*event.message)) {
+    group.is_known_remotely |= group.get_hello().role == SocketRole::kShared;
     group.handle_probe(socket, *probe);
     update_group(group);
   } else if (std::holds_alternative<SocketHello>(*event.message) && group.is_outgoing() &&

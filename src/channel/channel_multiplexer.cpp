@@ -84,6 +84,15 @@ void ChannelMultiplexer::close(ConnectionId id) {
   remove_channel(*channel);
 }
 
+void ChannelMultiplexer::prepare_for_backlog(ConnectionId id) {
+  const Channel* channel = find_channel(id);
+  if (channel == nullptr || !channel->group->is_outgoing() || !channel->group->require_bulk_socket()) return;
+  Group& group = get_group(*channel);
+  // The accepting end of an unused stream sends nothing by itself.
+  if (!group.is_known_remotely) sockets_.send(group.get_main_socket(), SocketProbe{});
+  update_group(group);
+}
+
 bool ChannelMultiplexer::has_output_space(ConnectionId id) {
   Channel* channel = find_channel(id);
   return channel != nullptr ? channel->group->has_output_space(*channel) : sockets_.has_output_space(id);

@@ -26,6 +26,7 @@ class ChannelMultiplexer final : public Network {
   void send_with_priority(ConnectionId id, const Message& message, SendPriority priority) override;
   void send_deferrable(ConnectionId id, const Message& message, Duration delay) override;
   void close(ConnectionId id) override;
+  void prepare_for_backlog(ConnectionId id) override;
   bool has_output_space(ConnectionId id) override;
   uint64_t get_unacknowledged_bytes(ConnectionId id) override;
   SegmentCounts get_segment_counts(ConnectionId id) override;

@@ -92,10 +92,12 @@ void LoopBalancer::place_sockets(std::span<SocketLoad> sockets, std::vector<doub
     // A shared socket can be heavy for a moment, and then carries the commits of light logs again.
     const bool has_become_light =
         is_paced_ && !socket.is_dedicated_to_writers && socket.load < kMinSocketLoad / 2;
-    if (socket.home_index == 0 && (!is_offloading_ || has_become_light)) {
+    // The backlog of a failover would occupy a paced handler before any measurement shows it.
+    const bool awaits_backlog = is_paced_ && socket.is_bulk && first_background_index_ > 1;
+    if (socket.home_index == 0 && !awaits_backlog && (!is_offloading_ || has_become_light)) {
       move_load(socket, 0, loop_loads);
     } else if (index == 0) {
-      if (socket.is_dedicated_to_writers || socket.load >= kMinSocketLoad)
+      if (awaits_backlog || socket.is_dedicated_to_writers || socket.load >= kMinSocketLoad)
         move_load(socket, select_loop(loop_loads, 1, first_background_index_, socket.load), loop_loads);
     } else if (loop_loads[index] > kTargetLoopLoad && socket.load >= kMinSocketLoad / 16) {
       const size_t target = index < first_background_index_

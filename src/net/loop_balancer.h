@@ -24,6 +24,7 @@ class LoopBalancer {
     double load = 0;
     /// Its own load may be low, but the system calls of many such sockets add up.
     bool is_dedicated_to_writers = false;
+    bool is_bulk = false;
   };
 
   /// Describes the last interval.

@@ -118,7 +118,8 @@ void SocketRouter::place_sockets(TimePoint now, std::vector<double> loop_loads) 
     Route& route = routes_.at(id);
     if (!route.is_established || transfers_.contains(id)) continue;
     sockets.push_back({id, route.home_index, route.loop_index, route.load,
-                       route.is_client && !route.role && route.purpose == ConnectionPurpose::kCommits});
+                       route.is_client && !route.role && route.purpose == ConnectionPurpose::kCommits,
+                       route.role == SocketRole::kBulk});
     if (route.destination && !needs_bulk_sockets(id, route)) route.light_time = now;
     if (route.destination && now - route.light_time >= kMinConversionDuration &&
         route.gauge->protocol_version >= kChannelProtocolVersion)

@@ -47,6 +47,7 @@ class TcpTransport final : public Transport, private EventGroup {
     schedule_channels();
   }
   void close(ConnectionId id) override { channels_.close(id); }
+  void prepare_for_backlog(ConnectionId id) override { channels_.prepare_for_backlog(id); }
   bool has_output_space(ConnectionId id) override { return channels_.has_output_space(id); }
   uint64_t get_unacknowledged_bytes(ConnectionId id) override {
     return channels_.get_unacknowledged_bytes(id);

@@ -82,6 +82,7 @@ class OwnerNetwork final : public Network {
     network_.send_deferrable(connection, message, delay);
   }
   void close(ConnectionId connection) override { table_.close_connection(connection); }
+  void prepare_for_backlog(ConnectionId connection) override { network_.prepare_for_backlog(connection); }
   bool has_output_space(ConnectionId connection) override { return table_.check_output_space(connection); }
   uint64_t get_unacknowledged_bytes(ConnectionId connection) override {
     return network_.get_unacknowledged_bytes(connection);

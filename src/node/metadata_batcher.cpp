@@ -104,22 +104,32 @@ void MetadataBatcher::dispatch_requests() {
 }
 
 void MetadataBatcher::dispatch_epoch_requests() {
-  size_t idle_count = std::ranges::count_if(std::span(lanes_).first(kRecordCheckLane),
+  size_t idle_count = std::ranges::count_if(std::span(lanes_).first(kHeavyLogLane),
                                             [](const auto& lane) { return lane.empty(); });
-  for (size_t lane = 0; lane < kRecordCheckLane; ++lane) {
+  if (lanes_[kHeavyLogLane].empty()) {
+    std::vector<Port*> queue = list_due_requests();
+    std::erase_if(queue, [](const Port* port) { return port->priority < kMinHeavyLogBytesPerSecond; });
+    if (!queue.empty()) send_batch(kHeavyLogLane, queue, kMinSplitOperationCount);
+  }
+  for (size_t lane = 0; lane < kHeavyLogLane; ++lane) {
     if (!lanes_[lane].empty()) continue;
-    std::vector<Port*> queue = list_ports(queued_requests_);
-    if (holds_catalog_swaps_)
-      std::erase_if(queue, [](const Port* port) { return port->swap && port->replica != kInitialReplicaId; });
+    const std::vector<Port*> queue = list_due_requests();
     if (queue.empty()) break;
-    // Commits wait for swaps, and seldom for reads.
-    std::ranges::stable_sort(queue, std::greater(), [](const Port* port) {
-      return std::pair(port->swap.has_value(), port->priority);
-    });
     send_batch(
         lane, queue,
         std::clamp((queue.size() - 1) / idle_count-- + 1, kMinSplitOperationCount, kMaxRecordOperationCount));
   }
+}
+
+std::vector<MetadataBatcher::Port*> MetadataBatcher::list_due_requests() const {
+  std::vector<Port*> queue = list_ports(queued_requests_);
+  if (holds_catalog_swaps_)
+    std::erase_if(queue, [](const Port* port) { return port->swap && port->replica != kInitialReplicaId; });
+  // Commits wait for swaps, and seldom for reads.
+  std::ranges::stable_sort(queue, std::greater(), [](const Port* port) {
+    return std::pair(port->swap.has_value(), port->priority);
+  });
+  return queue;
 }
 
 void MetadataBatcher::send_batch(size_t lane, const std::vector<Port*>& queue, size_t max_count) {

@@ -42,6 +42,8 @@ class MetadataBatcher {
 
   /// Divides `queued_requests_` among the idle lanes.
   void dispatch_epoch_requests();
+  /// Returns those of `queued_requests_` that are not held, the most urgent first.
+  [[nodiscard]] std::vector<Port*> list_due_requests() const;
   /// Sends the operations of the first `max_count` ports of `queue`.
   void send_batch(size_t lane, const std::vector<Port*>& queue, size_t max_count);
   void start_poll();

@@ -14,9 +14,11 @@ namespace rwal {
 /// The replica of the log that `rwal init` created.
 inline constexpr ReplicaId kInitialReplicaId = 1;
 
-/// A lane runs one request to etcd at a time. Epoch changes use the lanes below this one, so a background
-/// check never delays them.
-inline constexpr size_t kRecordCheckLane = 4;
+/// A lane runs one request to etcd at a time. All epoch changes use the lanes below this one, which only
+/// those of heavy logs use.
+inline constexpr size_t kHeavyLogLane = 4;
+/// For the background checks, which therefore delay no epoch change.
+inline constexpr size_t kRecordCheckLane = kHeavyLogLane + 1;
 inline constexpr size_t kRecordLaneCount = kRecordCheckLane + 1;
 
 /// The epoch records of all logs. Each request ends within a timeout.

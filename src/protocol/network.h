@@ -19,6 +19,9 @@ enum class SendPriority : uint8_t {
 /// A channel sends a background message of this size without waiting for others.
 inline constexpr uint64_t kMinUnheldFrameBytes = 64 * kKiB;
 
+/// From this rate on, the backlog of a failover is too large to share a socket or a request to etcd.
+inline constexpr uint64_t kMinHeavyLogBytesPerSecond = 4 * kMiB;
+
 /// TCP segments with data since a connection was opened. The counters wrap around.
 struct SegmentCounts {
   uint32_t sent_count = 0;
@@ -75,6 +78,10 @@ class Network {
   [[nodiscard]] virtual bool is_host_responsive(ConnectionId /*connection*/, Duration /*duration*/) {
     return false;
   }
+
+  /// A failover may send a large backlog on this outgoing channel, or on another of its socket. Opens now
+  /// what that needs, because a TLS handshake takes tens of milliseconds then.
+  virtual void prepare_for_backlog(ConnectionId /*connection*/) {}
 
   /// A message may be sent on `connection` in this round.
   virtual void preload_connection(Preloader& /*preloader*/, ConnectionId /*connection*/) const {}

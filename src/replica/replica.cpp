@@ -36,6 +36,9 @@ struct Replica::Components : ReplicaComponents {
     policy.evaluate(publisher.create_view());
     epoch_change.advance(policy.get_plan());
     replicator.update_streams(policy.get_spare_feeds());
+    if (options.shares_connections && policy.get_recent_rate() >= kMinHeavyLogBytesPerSecond) {
+      for (const auto& [node, peer] : peers.get_peers()) network.prepare_for_backlog(peer.stream_connection);
+    }
     repairer.advance();
     archiver.advance(epoch_change.get_role(), replicator.find_leader());
     retention.set_archive_health(archiver.get_coordinator().evaluate_health());

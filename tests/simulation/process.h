@@ -25,6 +25,7 @@ class Process : public Network {
   void send_deferrable(ConnectionId connection, const Message& message, Duration delay) override {
     channels_.send_deferrable(connection, message, delay);
   }
+  void prepare_for_backlog(ConnectionId connection) override { channels_.prepare_for_backlog(connection); }
   SegmentCounts get_segment_counts(ConnectionId connection) override {
     return channels_.get_segment_counts(connection);
   }

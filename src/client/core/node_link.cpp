@@ -26,6 +26,8 @@ NodeLink::~NodeLink() {
   if (connection_ != 0) loop_.close_connection(connection_);
 }
 
+void NodeLink::prepare_for_backlog() { loop_.get_network().prepare_for_backlog(connection_); }
+
 std::shared_ptr<uint64_t> NodeLink::acquire_lease_token() {
   std::shared_ptr<uint64_t> token = lease_token_.lock();
   if (token && *token != 0) return token;

@@ -28,6 +28,9 @@ class NodeLink final : public ClientTask, private ConnectionHandler {
   /// Returns true from a timeout or a failed connection until the node answers, also with a rejection.
   [[nodiscard]] bool is_unreachable() const { return is_unreachable_; }
 
+  /// See `Network::prepare_for_backlog`.
+  void prepare_for_backlog();
+
   /// Returns the token of the `RenewLeases` that the link sends while anyone holds the result. Anyone may set
   /// it to zero, which stops them. The link does so when its connection fails.
   std::shared_ptr<uint64_t> acquire_lease_token();

@@ -8,9 +8,10 @@ namespace {
 constexpr RetryPolicy kStandbyPolicy{.max_backoff = std::chrono::seconds(1),
                                      .receive_timeout = std::chrono::seconds(1),
                                      .purpose = ConnectionPurpose::kCommits};
-/// The handshakes then compete neither with a failover's backlog nor with the start of many clients, and a
-/// short-lived writer makes none.
+/// The handshakes then do not compete with the start of many clients, and a short-lived writer makes none.
 constexpr Duration kStandbyConnectDelay = std::chrono::seconds(1);
+/// After the backlog of a failover, and before the next step of a rolling restart.
+constexpr Duration kStandbyReconnectDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -18,8 +19,8 @@ StandbyConnection::StandbyConnection(ClientCore& core) : Session(core, kStandbyP
 
 void StandbyConnection::set_primary_address(std::string primary_address) {
   if (primary_address == primary_address_) return;
-  primary_address_ = std::move(primary_address);
-  postpone_connection();
+  const bool is_first = std::exchange(primary_address_, std::move(primary_address)).empty();
+  postpone_connection(is_first ? kStandbyConnectDelay : kStandbyReconnectDelay);
   schedule_advance();
 }
 
@@ -27,8 +28,12 @@ void StandbyConnection::hand_over(const NodeAddress& primary, Session& session) 
   if (is_connected() && get_peer() == primary) transfer_connection(session);
 }
 
-void StandbyConnection::postpone_connection() {
-  connect_time_ = get_time() + apply_jitter(kStandbyConnectDelay, loop_.generate_random());
+void StandbyConnection::handle_connection_failure(const Error& /*cause*/) {
+  postpone_connection(kStandbyConnectDelay);
+}
+
+void StandbyConnection::postpone_connection(Duration delay) {
+  connect_time_ = get_time() + apply_jitter(delay, loop_.generate_random());
   has_reserved_time_ = false;
 }
 
@@ -41,7 +46,7 @@ bool StandbyConnection::is_useful(const std::string& address) const {
 TimePoint StandbyConnection::advance() {
   if (is_connected() && !is_useful(get_peer().address)) {
     disconnect();
-    postpone_connection();
+    postpone_connection(kStandbyReconnectDelay);
   }
   if (is_connected() || primary_address_.empty()) return kNoDeadline;
   if (get_time() >= connect_time_ && !std::exchange(has_reserved_time_, true))

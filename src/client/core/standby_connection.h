@@ -17,10 +17,10 @@ class StandbyConnection final : public Session {
 
  private:
   void handle_message(Message& message) override { fail_on_unexpected_message(message); }
-  void handle_connection_failure(const Error& /*cause*/) override { postpone_connection(); }
+  void handle_connection_failure(const Error& cause) override;
   TimePoint advance() override;
 
-  void postpone_connection();
+  void postpone_connection(Duration delay);
   /// Returns true if the node at `address` is a member, or is about to become the primary.
   [[nodiscard]] bool is_useful(const std::string& address) const;
 

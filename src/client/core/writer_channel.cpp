@@ -160,7 +160,8 @@ void WriterChannel::send_runs() {
     if (!runs.empty()) send(frame);
     runs.clear();
   };
-  for (size_t byte_count = 0; byte_count < kTargetFrameBytes && has_sending_writer();) {
+  size_t byte_count = 0;
+  while (byte_count < kTargetFrameBytes && has_sending_writer()) {
     std::optional<CommitRun> run = take_sending_writer().take_run();
     if (!run) continue;
     // The largest commit fills a frame by itself.
@@ -169,6 +170,15 @@ void WriterChannel::send_runs() {
     runs.push_back(std::move(*run));
   }
   send_frame();
+  record_sent_bytes(byte_count);
+}
+
+void WriterChannel::record_sent_bytes(uint64_t byte_count) {
+  sample_bytes_ += byte_count;
+  if (sample_bytes_ < kMinHeavyLogBytesPerSecond) return;
+  sample_bytes_ = 0;
+  if (get_time() - std::exchange(sample_time_, get_time()) > std::chrono::seconds(1)) return;
+  for (const std::shared_ptr<NodeLink>& link : replica_links_) link->prepare_for_backlog();
 }
 
 }  // namespace rwal

@@ -60,6 +60,8 @@ class WriterChannel final : public Session {
   }
   WriterSession& take_sending_writer();
   void send_runs();
+  /// While the channel is heavy, prepares the links to all replicas for the backlog of a failover.
+  void record_sent_bytes(uint64_t byte_count);
   /// Keeps a shared socket open to each replica, so that a failover needs no handshake.
   void update_replica_links();
 
@@ -70,6 +72,8 @@ class WriterChannel final : public Session {
   boost::intrusive::list<SendingWriter, boost::intrusive::constant_time_size<false>> sending_writers_;
   std::vector<std::shared_ptr<NodeLink>> replica_links_;
   uint64_t latency_period_index_ = 0;
+  uint64_t sample_bytes_ = 0;  ///< Sent since `sample_time_`.
+  TimePoint sample_time_;
   int waiting_count_ = 0;
   bool is_connection_requested_ = false;
   StandbyConnection standby_{core_};  ///< Last, because commits do not use it.

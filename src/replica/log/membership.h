@@ -10,7 +10,8 @@ namespace rwal {
 struct Membership {
   Member self;
   std::optional<ActiveEpoch> active;
-  Epoch spare_epoch{};  ///< The active epoch, or zero if this node is a member. Each append reads it.
+  /// The active epoch, or zero if this node is a member or the standby of a candidate. Each append reads it.
+  Epoch spare_epoch{};
 
   [[nodiscard]] Epoch get_active_epoch() const { return active ? active->epoch : Epoch{}; }
   /// Returns true if commits wait for this node, as the primary or the standby.

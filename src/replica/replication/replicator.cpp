@@ -114,6 +114,7 @@ void Replicator::handle_start_stream(ConnectionId connection, const Member& lead
   if (shipper_ || (follower_ && start.stream_id <= follower_->get_stream_id())) return;
   if (const auto result = log_.truncate_to_match(start.history); !result)
     return stop_node(result.error().message);
+  if (start.epoch > membership_.get_active_epoch()) membership_.spare_epoch = {};
   follower_ = std::make_unique<Follower>(options_, network_, retention_, log_, connection, leader,
                                          start.epoch, start.stream_id);
 }

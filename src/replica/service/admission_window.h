@@ -33,6 +33,11 @@ class AdmissionWindow {
     if (scale < 1 || drain_rate_ > 0) drain_rate_ = std::max(rate, scale < 1 ? drain_rate_ / 2 : drain_rate_);
   }
 
+  /// Reports the time for which uncommitted bytes waited until the commit position advanced.
+  void record_progress(Duration wait_time) {
+    usual_wait_time_ = std::max(wait_time, usual_wait_time_ * 7 / 8);
+  }
+
   /// `latency` is what the members' flushes and their round trip take. The window may cover that much.
   void set_pair_latency(Duration latency) { max_base_latency_ = kMaxUnexplainedLatency + latency; }
 
@@ -44,6 +49,12 @@ class AdmissionWindow {
   }
 
   [[nodiscard]] uint64_t get_bytes() const { return std::max(bytes_, rate_bytes_); }
+  /// Returns the window if the commit position has not advanced for `wait_time`. A member may have failed
+  /// then, and the oldest commit would wait until the next standby has copied everything that was admitted.
+  [[nodiscard]] uint64_t get_bytes_after_wait(Duration wait_time) const {
+    const bool is_stalled = wait_time > kMinStallTime + 2 * usual_wait_time_;
+    return is_stalled ? std::min(get_bytes(), kMaxStalledBytes) : get_bytes();
+  }
 
   /// Returns zero until a queue has drained too slowly, because smaller ones do not show the bandwidth.
   [[nodiscard]] Duration estimate_drain_time(uint64_t byte_count) const {
@@ -55,6 +66,9 @@ class AdmissionWindow {
  private:
   static constexpr Duration kTargetQueueTime = std::chrono::milliseconds(20);
   static constexpr Duration kSharedQueueTime = std::chrono::milliseconds(60);
+  static constexpr Duration kMinStallTime = std::chrono::milliseconds(5);
+  /// About one flush of a standby.
+  static constexpr uint64_t kMaxStalledBytes = kMiB;
   /// A longer drain of the smallest window shows a lack of bandwidth, unless the pair's latency explains it.
   static constexpr Duration kMaxUnexplainedLatency = std::chrono::milliseconds(100);
   static constexpr Duration kMinLatency = std::chrono::microseconds(1);
@@ -67,6 +81,7 @@ class AdmissionWindow {
   const uint64_t min_bytes_;
   uint64_t bytes_;
   uint64_t rate_bytes_ = 0;
+  Duration usual_wait_time_{};  ///< The decaying maximum of `record_progress`.
   /// The latency without queueing. A disk or network with a long latency needs a larger window.
   Duration base_latency_{};
   Duration max_base_latency_ = kMaxUnexplainedLatency;

@@ -187,6 +187,8 @@ Result<void> Sequencer::check_deferral_limit() const {
 void Sequencer::handle_commit_progress() {
   const BatchIndex commit_index = log_.get_committed_end().batch_index;
   node_usage_.set_bytes(log_.get_uncommitted_bytes());
+  if (!uncommitted_.empty() && uncommitted_.front().index <= commit_index)
+    window_.record_progress(now_ - drain_start_time_);
   for (; !uncommitted_.empty() && uncommitted_.front().index <= commit_index; uncommitted_.pop_front()) {
     const UncommittedBatch& batch = uncommitted_.front();
     // An earlier batch shared its flush with bytes that it does not count.
@@ -214,7 +216,9 @@ AdmissionLimits Sequencer::get_admission_limits() const {
   const auto compute_limit = [&](uint64_t max_bytes) {
     return std::min(subtract_saturating(max_bytes, log_.get_uncommitted_bytes()), space_bytes);
   };
-  const uint64_t window_bytes = std::min(window_.get_bytes(), node_usage_.compute_limit());
+  const Duration wait_time = uncommitted_.empty() ? Duration{} : now_ - drain_start_time_;
+  const uint64_t window_bytes =
+      std::min(window_.get_bytes_after_wait(wait_time), node_usage_.compute_limit());
   const uint64_t reserve_bytes = std::min(window_bytes, kMaxLightWriterReserveBytes);
   return {compute_limit(window_bytes), compute_limit(window_bytes + reserve_bytes)};
 }

@@ -306,6 +306,21 @@ TEST_F(ChannelTest, BoundsHeavyBytesAheadOfLightChannelUntilBulkSocketIsReady) {
   EXPECT_EQ(events.size() + server_->take_events().size(), 101);
 }
 
+TEST_F(ChannelTest, SendsBacklogOnPreparedBulkSocketAlthoughTheOtherEndHasSentNothing) {
+  const ConnectionId idle_id = start_channel(client_, ConnectionPurpose::kCommits, "n2:1");
+  for (int count = 0; count < 2; ++count) {
+    get_client().prepare_for_backlog(idle_id);
+    deliver_frames();
+  }
+  const std::vector<ConnectionId> sockets = list_open_sockets();
+  ASSERT_EQ(sockets.size(), 2);
+  server_->take_events();
+  const Ends moved = finish_opening(start_channel(client_, ConnectionPurpose::kCommits, "n2:1"));
+  get_client().send(moved.client, make_message(0, 512 * kKiB));
+  EXPECT_EQ(client_.get_sockets()[sockets.front()].frames.size(), 0);
+  EXPECT_EQ(client_.get_sockets()[sockets.back()].frames.size(), 1);
+}
+
 TEST_F(ChannelTest, SpreadsReaderOverSeveralSocketsOnlyOnLongPath) {
   const Ends ends = open_channel(ConnectionPurpose::kReads);
   send_heavy_traffic(get_server(), ends.server, /*interval=*/4ms);

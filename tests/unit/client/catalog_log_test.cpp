@@ -43,6 +43,8 @@ class CatalogLogTest : public testing::Test, public Network {
 
   void close(ConnectionId id) override { connections.erase(id); }
 
+  void prepare_for_backlog(ConnectionId id) override { prepared_nodes.insert(connections.at(id).address); }
+
   /// Adds the log to the catalog, and opens it as `Cluster::open_log` does.
   ClientCore& open_log(const std::string& log_name, const std::vector<std::string>& replicas) {
     catalog[log_name] = {LogId{catalog.size() + 1}, replicas};
@@ -84,6 +86,7 @@ class CatalogLogTest : public testing::Test, public Network {
   const std::vector<std::string> nodes{"n1", "n2", "n3", "n4", "n5", "n6"};
   std::map<std::string, Log> catalog;
   std::set<std::string> silent_nodes;
+  std::set<std::string> prepared_nodes;
   std::map<ConnectionId, Connection> connections;
   ConnectionId connection_count = 0;
   std::deque<std::pair<ConnectionId, Message>> sent_messages;
@@ -125,7 +128,8 @@ class CatalogLogTest : public testing::Test, public Network {
       return {ConnectionRejected{{ErrorCode::kUnavailable, "no such replica"}, /*has_other_log_name=*/true}};
     const Log& log = entry->second;
     if (const auto* open = std::get_if<OpenWriter>(&message))
-      return {WriterOpened{.writer_id = 1, .generation = 1, .open_token = open->open_token}};
+      return {WriterOpened{
+          .writer_id = 1, .generation = 1, .window_bytes = kGiB, .open_token = open->open_token}};
     if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
       EXPECT_TRUE(subscribe->omits_idle_keepalives);
       return {SubscriptionStarted{subscribe->from_lsn}, ReadBatches{.is_synchronized = true}};
@@ -190,6 +194,22 @@ TEST_F(CatalogLogTest, IdleLogsWithWritersAndReadersSendNoMessage) {
   EXPECT_THAT(cluster_requests, testing::IsEmpty());
   EXPECT_TRUE(std::ranges::all_of(readers, &ReaderSession::is_at_tail));
   EXPECT_THAT(list_connected_nodes(ConnectionPurpose::kCommits), testing::ElementsAre("n1", "n2", "n3"));
+}
+
+TEST_F(CatalogLogTest, OnlyHeavyWriterPreparesTheLinksToAllReplicasForABacklog) {
+  BufferBudget budget(kGiB);
+  ClientCore& log = open_log("a", {"n1", "n2", "n3"});
+  WriterChannel channel(log);
+  WriterSession writer(log, channel, budget, "");
+  const std::string payload(128 * kKiB, 'x');
+  const auto submit_commits = [&](Duration interval) {
+    for (int count = 0; count < 100; ++count, advance_time(interval))
+      writer.get_buffer().submit_commit(std::array{Record(payload)}, now, now + 1h, /*may_block=*/false, {});
+  };
+  submit_commits(100ms);
+  EXPECT_THAT(prepared_nodes, testing::IsEmpty());
+  submit_commits(10ms);
+  EXPECT_THAT(prepared_nodes, testing::ElementsAre("n1", "n2", "n3"));
 }
 
 TEST_F(CatalogLogTest, IdleReaderLeavesSilentNode) {

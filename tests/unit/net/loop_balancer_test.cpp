@@ -98,6 +98,14 @@ TEST_F(LoopBalancerTest, PacedHandlerOffloadsOnlyHeavyLogAndDoesNotTakeItBack) {
   EXPECT_FALSE(balancer_.is_offloading());
 }
 
+TEST_F(LoopBalancerTest, PacedHandlerKeepsIdleBulkSocketOnSocketLoop) {
+  sockets_ = {{.load = 1e6}, {.is_bulk = true}};
+  record_load({});
+  EXPECT_THAT(place_sockets(), ElementsAre(0, 0));
+  ASSERT_FALSE(record_load({.is_paced = true}));
+  for (int count = 0; count < 2; ++count) EXPECT_THAT(place_sockets(), ElementsAre(0, 1));
+}
+
 TEST_F(LoopBalancerTest, NeverOffloadsWithoutSocketLoop) {
   EXPECT_FALSE(LoopBalancer(0, 1).record_interval({4ms, 1, 1, 900e6, 0, /*is_saturated=*/true}));
 }

@@ -103,7 +103,20 @@ TEST_F(MetadataBatcherTest, DividesTheSwapsOfAFailoverAmongTheIdleLanes) {
   for (ReplicaId id = 17; id <= 80; ++id) entries_.at(id).port->swap_record(9, {});
   batcher_.dispatch_requests();
   using testing::SizeIs;
-  EXPECT_THAT(operations_, testing::ElementsAre(SizeIs(16), SizeIs(22), SizeIs(21), SizeIs(21), SizeIs(0)));
+  EXPECT_THAT(operations_,
+              testing::ElementsAre(SizeIs(16), SizeIs(22), SizeIs(21), SizeIs(21), SizeIs(0), SizeIs(0)));
+}
+
+TEST_F(MetadataBatcherTest, HeavyLogHasItsOwnRequestWhileAllOtherLanesAreBusy) {
+  start_replicas(600);
+  for (ReplicaId id = 2; id <= 600; ++id) entries_.at(id).port->swap_record(9, {});
+  batcher_.dispatch_requests();
+  EXPECT_TRUE(operations_[kHeavyLogLane].empty());
+  entries_.at(1).port->set_priority(kMinHeavyLogBytesPerSecond);
+  entries_.at(1).port->swap_record(9, {});
+  batcher_.dispatch_requests();
+  ASSERT_EQ(operations_[kHeavyLogLane].size(), 1);
+  EXPECT_EQ(operations_[kHeavyLogLane].front().record_name, "log-1");
 }
 
 TEST_F(MetadataBatcherTest, NewReplicaOfALogStartsOnlyFromAReadThatBeganAfterItsCreation) {

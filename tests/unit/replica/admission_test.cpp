@@ -168,6 +168,17 @@ TEST(AdmissionWindowTest, CoversTheRecentRateOfASharedLogThroughADelay) {
   EXPECT_GE(window.get_bytes(), 10'000'000U);
 }
 
+TEST(AdmissionWindowTest, AdmitsLittleOnceTheCommitPositionHasWaitedUnusuallyLong) {
+  AdmissionWindow window(4 * kGiB);
+  window.set_recent_rate(200e6);
+  window.record_progress(milliseconds(1));
+  EXPECT_EQ(window.get_bytes_after_wait(milliseconds(5)), window.get_bytes());
+  EXPECT_EQ(window.get_bytes_after_wait(milliseconds(10)), kMiB);
+  window.record_progress(milliseconds(150));
+  window.record_progress(milliseconds(1));
+  EXPECT_EQ(window.get_bytes_after_wait(milliseconds(200)), window.get_bytes());
+}
+
 TEST(AdmissionWindowTest, GrowsForAHighLatencyDisk) {
   for (const int latency_ms : {21, 40})
     EXPECT_GT(saturate_window(milliseconds(latency_ms), 1000e6).second, 300e6);
