@@ -1,6 +1,7 @@
 #include "server/storage_service.h"
 
 #include "base/trace.h"
+#include "storage/log/staging_sync.h"
 
 namespace rwal {
 namespace {
@@ -9,7 +10,8 @@ using Clock = std::chrono::steady_clock;
 
 }  // namespace
 
-Result<void> StorageService::recover_log(FileSystem& files, const LogStoreOptions& options) {
+Result<void> StorageService::recover_log(FileSystem& files, LogStoreOptions options) {
+  options.staging_sync = std::bind_front(&sync_while_staging, [this] { return list_queued_batches(); });
   RWAL_ASSIGN_OR_RETURN(store_, LogStore::open(files, options, driver_.get_recovery_handler()));
   min_writable_bytes_ = options.reserve.min_free_bytes;
   // The volume opens next, and must know the size of these files.
@@ -115,6 +117,14 @@ size_t StorageService::execute_commands(std::span<StorageCommand> commands) {
     node.handle_storage_progress(count, get_state(), end_time - start_time);
   });
   return *command_count;
+}
+
+std::vector<Batch> StorageService::list_queued_batches() {
+  std::vector<Batch> batches;
+  flush_thread_.visit_queued_items([&](const StorageCommand& command) {
+    if (const auto* append = std::get_if<AppendBatch>(&command)) batches.push_back(append->batch);
+  });
+  return batches;
 }
 
 void StorageService::record_flush(size_t command_count, TimePoint start_time, TimePoint end_time) {

@@ -22,7 +22,7 @@ class StorageService final : public DiskPort {
       : driver_(driver), logger_(logger), metrics_(metrics), space_(space) {}
 
   /// Opens the store and replays it into the node. This and `start_node` precede all other calls.
-  Result<void> recover_log(FileSystem& files, const LogStoreOptions& options);
+  Result<void> recover_log(FileSystem& files, LogStoreOptions options);
   void start_node();
   /// Blocks. Thread-safe.
   Result<std::vector<Batch>> read_store(const ReadRequest& request);
@@ -42,6 +42,7 @@ class StorageService final : public DiskPort {
   /// Returns the store's state within the node's budget. Thread-safe.
   [[nodiscard]] StorageState get_state() const;
   size_t execute_commands(std::span<StorageCommand> commands);
+  [[nodiscard]] std::vector<Batch> list_queued_batches();
   /// Only on the node's loop.
   void record_flush(size_t command_count, TimePoint start_time, TimePoint end_time);
   void report_progress(uint64_t command_count);

@@ -46,6 +46,12 @@ class WorkerThread {
     condition_.notify_one();
   }
 
+  /// Calls `visit` for each item that arrived during the current call of the function. Thread-safe.
+  void visit_queued_items(const std::invocable<const Item&> auto& visit) {
+    const std::lock_guard lock(mutex_);
+    for (const Item& item : items_) visit(item);
+  }
+
  private:
   bool take_items(std::vector<Item>& items) {
     std::unique_lock lock(mutex_);

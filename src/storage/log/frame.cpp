@@ -64,27 +64,39 @@ uint64_t get_flush_size(std::span<const SegmentFrame> flush) {
   return flush.back().header.get_next_offset() - flush.front().header.file_offset;
 }
 
-Result<void> write_flush_part(File& file, std::span<const SegmentFrame> flush, uint64_t offset,
-                              uint64_t size) {
-  static constexpr std::array<char, kBlockBytes> kPadding{};
-  std::vector<std::string_view> parts;
-  auto add_bytes = [&, skipped_bytes = offset](std::string_view bytes) mutable {
-    const std::string_view part = bytes.substr(std::min(skipped_bytes, bytes.size()), size);
-    skipped_bytes = subtract_saturating(skipped_bytes, bytes.size());
-    size -= part.size();
-    if (!part.empty()) parts.push_back(part);
-  };
-  std::vector<std::string> headers;
-  headers.reserve(flush.size());
+EncodedFlush::EncodedFlush(std::span<const SegmentFrame> flush) : flush_(flush) {
+  headers_.reserve(flush.size());
   for (const SegmentFrame& frame : flush) {
     const std::string header = encode_value(frame.header);
     RWAL_ASSERT(kChecksumBytes + header.size() == kFrameHeaderSize, "frame header has size={}",
                 header.size());
-    add_bytes(headers.emplace_back(encode_value(compute_crc32c(header)) + header));
-    for (const Batch& batch : frame.batches) add_bytes(batch.get_bytes().view());
+    headers_.push_back(encode_value(compute_crc32c(header)) + header);
+  }
+}
+
+FileWrite EncodedFlush::select_range(uint64_t start_offset, uint64_t end_offset) const {
+  static constexpr std::array<char, kBlockBytes> kPadding{};
+  FileWrite write{.offset = start_offset, .parts = {}};
+  uint64_t skipped_bytes = start_offset - flush_.front().header.file_offset;
+  uint64_t size = end_offset - start_offset;
+  const auto add_bytes = [&](std::string_view bytes) {
+    const std::string_view part = bytes.substr(std::min(skipped_bytes, bytes.size()), size);
+    skipped_bytes = subtract_saturating(skipped_bytes, bytes.size());
+    size -= part.size();
+    if (!part.empty()) write.parts.push_back(part);
+  };
+  for (size_t index = 0; index < flush_.size(); ++index) {
+    add_bytes(headers_[index]);
+    for (const Batch& batch : flush_[index].batches) add_bytes(batch.get_bytes().view());
   }
   add_bytes({kPadding.data(), kPadding.size()});
-  return file.write_parts_durably(flush.front().header.file_offset + offset, parts);
+  return write;
+}
+
+Result<void> write_flush_part(File& file, std::span<const SegmentFrame> flush, uint64_t offset,
+                              uint64_t size) {
+  const uint64_t file_offset = flush.front().header.file_offset + offset;
+  return file.write_parts_durably(file_offset, EncodedFlush(flush).select_range(file_offset, file_offset + size).parts);
 }
 
 Result<void> check_storage_version(uint32_t version) {

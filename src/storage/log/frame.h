@@ -35,7 +35,7 @@ struct FrameHeader {
   uint32_t version = kStorageFormatVersion;
   SegmentId segment;
   uint64_t file_offset = 0;
-  uint64_t flush_offset = 0;  ///< Of the flush's first frame. All earlier flushes were durable.
+  uint64_t flush_offset = 0;  ///< Of the flush's first frame, which proves all earlier flushes durable.
   /// The batches continue the log from here. A position before the log's end truncates the log.
   LogPosition start;
   uint32_t payload_bytes = 0;
@@ -60,6 +60,20 @@ struct SegmentFrame {
 std::vector<SegmentFrame> plan_flush(const SegmentId& segment, uint64_t file_offset, uint64_t max_bytes,
                                      const LogPosition& start, std::span<const Batch> batches);
 uint64_t get_flush_size(std::span<const SegmentFrame> flush);
+
+/// The bytes of a flush, which refer to its batches.
+class EncodedFlush {
+ public:
+  explicit EncodedFlush(std::span<const SegmentFrame> flush);
+
+  /// Takes file offsets. The result refers to this object.
+  [[nodiscard]] FileWrite select_range(uint64_t start_offset, uint64_t end_offset) const;
+
+ private:
+  std::span<const SegmentFrame> flush_;
+  std::vector<std::string> headers_;
+};
+
 /// Durably writes the `size` bytes of `flush` that start `offset` bytes into it.
 Result<void> write_flush_part(File& file, std::span<const SegmentFrame> flush, uint64_t offset,
                               uint64_t size);

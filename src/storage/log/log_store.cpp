@@ -1,36 +1,11 @@
 #include "storage/log/log_store.h"
 
 #include <algorithm>
-#include <future>
 
 #include "storage/log/file_access.h"
 
 namespace rwal {
 namespace {
-
-/// Large enough that the fixed cost of a flush takes only a few percent of a disk's bandwidth.
-constexpr uint64_t kMaxFlushBytes = 16 * kMiB;
-
-/// Writes `flush` from `offset` on as `part_count` concurrent parts, each twice as large as the previous one.
-Result<void> write_flush_parts(File& file, std::span<const SegmentFrame> flush, uint64_t offset,
-                               unsigned part_count) {
-  const uint64_t size = get_flush_size(flush) - offset;
-  if (part_count == 1) return write_flush_part(file, flush, offset, size);
-  const uint64_t first_size = round_down_to_block(size / ((uint64_t{1} << part_count) - 1));
-  // At the thread limit, the other parts are deferred.
-  auto others = std::async(std::launch::async | std::launch::deferred, [&] {
-    return write_flush_parts(file, flush, offset + first_size, part_count - 1);
-  });
-  RWAL_RETURN_IF_ERROR(write_flush_part(file, flush, offset, first_size));
-  return others.get();
-}
-
-/// The device works on one part of a large flush while the next is copied, which can take half as long.
-/// Recovery accepts only whole flushes, so their order does not matter.
-Result<void> write_whole_flush(File& file, std::span<const SegmentFrame> flush) {
-  const uint64_t size = get_flush_size(flush);
-  return write_flush_parts(file, flush, 0, 1 + (size >= 4 * kMiB ? 1 : 0) + (size >= 7 * kMiB ? 1 : 0));
-}
 
 /// Keeps the caller of `execute_commands` from repeating the call, which kNoSpace would allow.
 Result<void> make_error_fatal(Result<void> result) {
@@ -121,6 +96,7 @@ LogStore::LogStore(FileSystem& files, const LogStoreOptions& options, uint64_t s
       max_extra_segment_count_(derive_max_extra_count(options, segment_bytes)),
       pool_(files, segment_bytes, budget_segment_count_),
       random_(options.random_seed),
+      flush_writer_(segment_bytes, options.staging_sync),
       snapshot_files_(derive_snapshot_file_bytes(options.log_budget)) {}
 
 Result<std::unique_ptr<LogStore>> LogStore::open(FileSystem& files, const LogStoreOptions& options,
@@ -266,8 +242,9 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
 
 Result<std::optional<size_t>> LogStore::try_write_flush(LogPosition start, std::span<const Batch> batches) {
   const auto plan_in = [&](const Segment& segment) {
-    return plan_flush(segment.id, segment.end_offset,
-                      std::min(kMaxFlushBytes, segment_bytes_ - segment.end_offset), start, batches);
+    const uint64_t max_bytes =
+        flush_writer_.get_max_flush_bytes(segment.id, segment.end_offset, batches.empty() ? 0 : batches[0].size());
+    return plan_flush(segment.id, segment.end_offset, max_bytes, start, batches);
   };
   std::vector<SegmentFrame> flush;
   if (!segments_.empty() && segments_.back().start.batch_index <= start.batch_index &&
@@ -285,7 +262,7 @@ Result<std::optional<size_t>> LogStore::try_write_flush(LogPosition start, std::
   Segment& segment = new_segment ? *new_segment : segments_.back();
   // A failed flush is never repeated, even if a copy-on-write file system reported ENOSPC for it.
   const SegmentPool::Entry entry{segment.file_number, segment.file};
-  const Result<bool> is_stored = write_attached_file(entry, flush);
+  const Result<bool> is_stored = write_attached_file(entry, flush, batches.subspan(flush.back().get_end().batch_index - start.batch_index));
   if (!is_stored) return make_error({ErrorCode::kIoError, is_stored.error().message});
   if (!*is_stored) {
     RWAL_RETURN_IF_ERROR(discard_detached_file(entry));
@@ -303,12 +280,12 @@ Result<std::optional<size_t>> LogStore::try_write_flush(LogPosition start, std::
 }
 
 Result<bool> LogStore::write_attached_file(const SegmentPool::Entry& entry,
-                                           std::span<const SegmentFrame> flush) const {
+                                           std::span<const SegmentFrame> flush, std::span<const Batch> later_batches) {
   // A recovery would take a short file with a segment's header for a lost part of the log.
   if (flush.front().header.flush_offset == 0) {
     if (Result<bool> is_usable = is_attached(entry); !is_usable || !*is_usable) return is_usable;
   }
-  RWAL_RETURN_IF_ERROR(write_whole_flush(*entry.file, flush));
+  RWAL_RETURN_IF_ERROR(flush_writer_.write_flush(entry.file, flush, later_batches));
   return is_attached(entry);
 }
 

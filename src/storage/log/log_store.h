@@ -7,6 +7,7 @@
 #include <random>
 #include <span>
 
+#include "storage/log/flush_writer.h"
 #include "storage/log/segment_pool.h"
 
 namespace rwal {
@@ -18,6 +19,7 @@ struct LogStoreOptions {
   uint64_t segment_bytes = 0;
   uint64_t random_seed = 0;  ///< Differs at each process start.
   SpaceReserve reserve;
+  StagingSync staging_sync{};  ///< See `FlushWriter`.
 };
 
 /// Returns the space that a new data directory has for the commits of another node.
@@ -84,7 +86,7 @@ class LogStore {
   Result<std::optional<size_t>> try_write_flush(LogPosition start, std::span<const Batch> batches);
   /// Returns false unless the file is attached after the write.
   Result<bool> write_attached_file(const SegmentPool::Entry& entry,
-                                   std::span<const SegmentFrame> flush) const;
+                                   std::span<const SegmentFrame> flush, std::span<const Batch> later_batches);
   [[nodiscard]] Result<bool> has_full_size(File& file) const;
   /// Returns false if the file was deleted, replaced or shortened, so that a recovery would not read it.
   [[nodiscard]] Result<bool> is_attached(const SegmentPool::Entry& entry) const;
@@ -164,6 +166,7 @@ class LogStore {
   /// Held during a command, and while a repair replaces a file. Guards the members below it.
   std::mutex write_mutex_;
   std::mt19937_64 random_;
+  FlushWriter flush_writer_;
   SnapshotFiles snapshot_files_;
   std::optional<Snapshot> snapshot_;
   std::shared_ptr<File> probe_file_;
