@@ -27,6 +27,7 @@ struct SegmentCounts {
   uint32_t sent_count = 0;
   uint32_t lost_count = 0;
   uint32_t max_segment_bytes = 0;
+  Duration queueing_delay{};  ///< How far the smoothed round trip exceeds the shortest one.
 };
 
 /// The network as the node and client state machines see it: ordered, reliable connections that may break.

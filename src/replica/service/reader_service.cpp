@@ -16,6 +16,8 @@ constexpr size_t kOutputChecksPerRound = 16;
 constexpr uint64_t kTotalReadBytes = kMaxStartedReads * kMaxIoBytes;
 /// Bounds the sum of one message for each reader, by which they can exceed the network's output space.
 constexpr uint64_t kTotalMessageBytes = 64 * kMiB;
+/// A reader leaves a node that sends it no batch for 1.5 s.
+constexpr Duration kMaxTurnWait = std::chrono::seconds(1);
 
 /// A client of release 0.2, which sends no `min_run_lsn`, ends a range of times within the first run.
 Result<void> check_single_run(const TimeRuns& time_runs, const TimeRun& selected, Duration unix_time) {
@@ -105,7 +107,14 @@ void ReaderService::handle_read_completion(const BatchLoader::PendingRead& read)
 void ReaderService::handle_tick() {
   ready_.splice(ready_.end(), commit_waiters_);
   ready_.splice(ready_.end(), output_waiters_);
-  for (auto& [connection, subscription] : subscriptions_) mark_ready(subscription);
+  ReaderTurns::LaggingReaders lagging_readers;
+  for (auto& [connection, subscription] : subscriptions_) {
+    mark_ready(subscription);
+    // The channels of a process share their sockets anyway.
+    if (subscription.is_lagging && subscription.can_receive() && !options_.shares_connections)
+      lagging_readers[subscription.process_hash].push_back({connection, subscription.sent_bytes, &subscription.lost_count});
+  }
+  turns_.handle_tick(now_, lagging_readers);
 }
 
 void ReaderService::mark_ready(Subscription& subscription) {
@@ -189,13 +198,14 @@ Result<uint64_t> ReaderService::serve_subscription(Subscription& subscription, b
   std::vector<Batch> batches;
   if (subscription.search) {
     wait_for_batches(subscription);
-  } else if (subscription.sent_bytes < subscription.credit_bytes &&
-             subscription.sent_lsn < subscription.to_lsn) {
-    RWAL_ASSIGN_OR_RETURN(batches, take_batches(subscription));
+  } else if (const uint64_t max_bytes = get_max_message_bytes(subscription); max_bytes > 0) {
+    RWAL_ASSIGN_OR_RETURN(batches, take_batches(subscription, max_bytes));
     if (batches.empty()) {
       wait_for_batches(subscription);
     } else {
       subscription.sent_lsn = batches.back().get_end().lsn;
+      subscription.is_lagging = subscription.sent_lsn < commit_lsn_;
+      subscription.batch_time = now_;
       // One batch always remains: it shows a reader without `from_lsn` where the log starts.
       while (batches.size() > 1 && batches.back().get_header().first_lsn > subscription.to_lsn)
         batches.pop_back();
@@ -222,16 +232,23 @@ Result<uint64_t> ReaderService::serve_subscription(Subscription& subscription, b
   return work_bytes;
 }
 
-Result<std::vector<Batch>> ReaderService::take_batches(Subscription& subscription) {
+uint64_t ReaderService::get_max_message_bytes(const Subscription& subscription) const {
+  if (!subscription.can_receive()) return 0;
+  if (!subscription.is_lagging || turns_.may_send(subscription.process_hash, subscription.connection))
+    return std::min(kTransferBytes, kTotalMessageBytes / subscriptions_.size());
+  // The smallest message has one batch.
+  return now_ - subscription.batch_time >= kMaxTurnWait ? 1 : 0;
+}
+
+Result<std::vector<Batch>> ReaderService::take_batches(Subscription& subscription, uint64_t max_bytes) {
   BatchCursor& cursor = subscription.cursor;
   if (subscription.is_replaying) --replaying_count_;
-  const uint64_t message_bytes = std::min(kTransferBytes, kTotalMessageBytes / subscriptions_.size());
   const uint64_t read_bytes =
       std::clamp(kTotalReadBytes / (replaying_count_ + 1), kTotalMessageBytes / kMaxReaderCount, kMaxIoBytes);
   cursor.set_read_bytes(read_bytes);
   cursor.set_process_hash(subscription.process_hash);
   auto batches =
-      cursor.take_transfer(log_.get_committed_end(), message_bytes, kRoundWorkBytes / kLookupWorkBytes);
+      cursor.take_transfer(log_.get_committed_end(), max_bytes, kRoundWorkBytes / kLookupWorkBytes);
   // More readers keep the disk busy without it.
   if (read_bytes == kMaxIoBytes) cursor.read_ahead(log_.get_committed_end());
   subscription.is_replaying =

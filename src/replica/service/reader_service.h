@@ -6,6 +6,7 @@
 
 #include "replica/log/time_search.h"
 #include "replica/service/client_table.h"
+#include "replica/service/reader_turns.h"
 
 namespace rwal {
 
@@ -49,7 +50,7 @@ class ReaderService {
   [[nodiscard]] uint64_t get_reader_count() const { return subscriptions_.size(); }
 
  private:
-  /// Is in at most one queue, and in none while it waits for credit or for a read.
+  /// Is in at most one queue, and in none while it waits for credit, for a read or for its turn.
   struct Subscription
       : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     ConnectionId connection = 0;
@@ -61,6 +62,9 @@ class ReaderService {
     Lsn search_end_lsn;                ///< The commit_lsn at the start of `search`.
     BatchLoader::PendingRead awaited_read;
     bool is_replaying = false;  ///< From a read of the store or the archive until the tail.
+    bool is_lagging = false;    ///< Its last batches did not reach the tail.
+    TimePoint batch_time;  ///< When its last batches were sent.
+    uint32_t lost_count = 0;    ///< For `ReaderTurns`.
     Lsn to_lsn{UINT64_MAX};
     size_t process_hash = 0;
     Lsn sent_lsn;  ///< Of the last commit that `cursor` has returned.
@@ -68,6 +72,8 @@ class ReaderService {
     bool omits_idle_keepalives = false;
     /// With `omits_idle_keepalives`: the last message has shown the reader that this lsn is the tail.
     std::optional<Lsn> idle_lsn;
+
+    [[nodiscard]] bool can_receive() const { return sent_bytes < credit_bytes && sent_lsn < to_lsn; }
   };
   using Queue = boost::intrusive::list<Subscription, boost::intrusive::constant_time_size<false>>;
 
@@ -81,7 +87,9 @@ class ReaderService {
   void mark_ready(Subscription& subscription);
   /// Sends at most one message. Returns the work, in bytes.
   Result<uint64_t> serve_subscription(Subscription& subscription, bool is_synchronized);
-  Result<std::vector<Batch>> take_batches(Subscription& subscription);
+  Result<std::vector<Batch>> take_batches(Subscription& subscription, uint64_t max_bytes);
+  /// Returns 0 if the reader must wait for credit or for its turn.
+  [[nodiscard]] uint64_t get_max_message_bytes(const Subscription& subscription) const;
   void assign_pending_read(const Subscription& subscription);
   /// Waits for the subscription's pending read or, if it has none, for the next commit.
   void wait_for_batches(Subscription& subscription);
@@ -102,6 +110,7 @@ class ReaderService {
   std::map<ConnectionId, Subscription> subscriptions_;
   std::unordered_map<BatchLoader::PendingRead, Subscription*> read_waiters_;
   SharedLimit limit_{kMaxReaderCount, /*min_share=*/1};
+  ReaderTurns turns_{network_};
 };
 
 }  // namespace rwal
