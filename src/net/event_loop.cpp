@@ -12,8 +12,6 @@ namespace rwal {
 namespace {
 
 constexpr uint64_t kWakeupKey = 0;
-/// Covers the intervals between the messages of a heavy log.
-constexpr Duration kAutomaticPollDuration = std::chrono::microseconds(300);
 
 /// A sample counts for at most twice the mean, so that one preemption has little effect.
 void update_mean(Duration& mean, Duration sample) {
@@ -48,8 +46,8 @@ EventLoop::EventLoop(Duration poll_duration)
       task_epoll_(check_descriptor(epoll_create1(EPOLL_CLOEXEC))),
       wakeup_event_(check_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
       has_poll_duration_(poll_duration > Duration{}),
-      may_poll_(has_poll_duration_),
-      poll_policy_(has_poll_duration_ ? poll_duration : kAutomaticPollDuration) {
+      poll_duration_(poll_duration),
+      poll_policy_(poll_duration) {
   // Each write is an edge, so the counter is never read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kWakeupKey}};
   for (const int epoll : {epoll_.get(), task_epoll_.get()}) {
@@ -126,7 +124,7 @@ void EventLoop::run_rounds(const RoundHandler& handler) {
     const Duration duration = TimePoint::clock::now() - start_time;
     busy_time_.store(get_busy_time() + duration, std::memory_order_relaxed);
     if (due_event_.defers_input && !ready_.empty()) work_time_ += duration;
-    if (may_poll_) poll_policy_.record_work(start_time);
+    if (poll_policy_.is_enabled()) poll_policy_.record_work(start_time);
   }
 }
 
@@ -154,7 +152,8 @@ bool EventLoop::wait_for_input_time(TimePoint deadline) {
 
 bool EventLoop::wait_for_work(TimePoint deadline) {
   if (input_time_ != TimePoint{} && !wait_for_input_time(deadline)) return false;
-  const bool should_poll = may_poll_ && poll_policy_.should_poll();
+  poll_policy_.set_max_duration(poll_duration_.load(std::memory_order_relaxed));
+  const bool should_poll = poll_policy_.is_enabled() && poll_policy_.should_poll();
   bool is_event_imminent = false;
   bool defers_input = false;
   if (const TimePoint now = TimePoint::clock::now();

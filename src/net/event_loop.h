@@ -47,9 +47,9 @@ class EventLoop {
   /// run first. `task` returns the time by which the next round must run. Not on the loop's thread.
   bool try_run_task(const std::function<TimePoint()>& task);
 
-  /// Lets a loop without a `poll_duration` poll briefly before it blocks. Thread-safe.
-  void set_polling(bool is_enabled) {
-    may_poll_.store(is_enabled || has_poll_duration_, std::memory_order_relaxed);
+  /// Lets a loop without a `poll_duration` poll for `duration` before it blocks. Thread-safe.
+  void set_polling(Duration duration) {
+    if (!has_poll_duration_) poll_duration_.store(duration, std::memory_order_relaxed);
   }
   /// Only on the loop's thread. Replaces the previous event.
   void expect_event(const DueEvent& event);
@@ -82,7 +82,7 @@ class EventLoop {
   const FileDescriptor task_epoll_;  ///< Has only `wakeup_event_`.
   const FileDescriptor wakeup_event_;
   const bool has_poll_duration_;
-  std::atomic<bool> may_poll_;
+  std::atomic<Duration> poll_duration_;
   /// The thread that causes a due event needs a core, and so does the thread that receives the result.
   const bool has_core_for_polling_ = get_core_count() > 2;
   PollPolicy poll_policy_;

@@ -28,6 +28,18 @@ constexpr double kMinBurstCount = 3;
 constexpr Duration kHoldTime = std::chrono::seconds(1);
 /// About a third of a core. Fuller loops need fewer wake-ups, and emptier ones drain a burst sooner.
 constexpr double kTargetLoopLoad = 350e6;
+/// Covers the intervals between the messages of a heavy log.
+constexpr Duration kHeavyPollDuration = std::chrono::microseconds(300);
+/// Likewise for large frames. A blocked receiver often starts only after the sender has written a whole one.
+constexpr Duration kLargeFramePollDuration = std::chrono::milliseconds(25);
+constexpr Duration kLargeFrameAveragingTime = std::chrono::milliseconds(250);
+constexpr double kMinLargeFrameLoad = 64e6;
+/// Beyond these, large frames wait for each other on one thread.
+constexpr double kMaxLargeFrameLoad = 600e6;
+constexpr double kMaxLargeFrameDemand = 0.7;
+/// A stream leaves the handler if that is still this full after the writers' sockets have left.
+constexpr double kMinStreamOffloadShare = 0.8;
+constexpr Duration kStreamOffloadDelay = 2 * kAveragingTime;
 
 using SocketLoad = LoopBalancer::SocketLoad;
 
@@ -80,9 +92,36 @@ bool LoopBalancer::record_interval(const HandlerLoad& handler) {
       is_paced_ ? remaining_paced_time_ > Duration{}
                 : has_load && (has_long_rounds || (is_offloading_ && demand_ >= kMaxReturnUtilization));
   const bool was_offloading = is_offloading_;
-  is_offloading_ = first_background_index_ > 1 &&
+  const bool has_large_frames = record_large_frames(handler);
+  polls_for_large_frames_ = has_large_frames && handler.may_poll;
+  is_offloading_ = first_background_index_ > 1 && !has_large_frames &&
                    (handler.is_saturated || needs_relief || remaining_burst_time_ > Duration{});
+  update_stream_offloading(handler);
   return is_offloading_ && !was_offloading;
+}
+
+bool LoopBalancer::record_large_frames(const HandlerLoad& handler) {
+  const double weight = std::min(1.0, to_seconds(handler.duration) / to_seconds(kLargeFrameAveragingTime));
+  lasting_load_ = std::lerp(lasting_load_, handler.load, weight);
+  lasting_demand_ = std::lerp(lasting_demand_, demand_, weight);
+  large_frame_load_ = std::lerp(large_frame_load_, handler.large_frame_load, weight);
+  return !handler.is_paced && large_frame_load_ >= std::max(kMinLargeFrameLoad, 0.75 * lasting_load_) &&
+         std::max(lasting_load_, load_ / 2) < kMaxLargeFrameLoad && lasting_demand_ < kMaxLargeFrameDemand;
+}
+
+void LoopBalancer::update_stream_offloading(const HandlerLoad& handler) {
+  // Each commit passes the stream twice, so it would wait twice behind the rounds of many writers' sockets.
+  offloading_time_ = is_offloading_ ? offloading_time_ + handler.duration : Duration{};
+  const bool needs_relief =
+      is_paced_ || heavy_load_ >= kMinPollingLoad || remaining_burst_time_ > Duration{} ||
+      (offloading_time_ >= kStreamOffloadDelay && long_round_share_ >= kMinStreamOffloadShare);
+  remaining_stream_time_ = needs_relief ? kHoldTime : remaining_stream_time_ - handler.duration;
+  if (!is_offloading_ || remaining_stream_time_ < Duration{}) remaining_stream_time_ = {};
+}
+
+Duration LoopBalancer::get_poll_duration() const {
+  if (polls_for_large_frames_) return kLargeFramePollDuration;
+  return remaining_polling_time_ > Duration{} ? kHeavyPollDuration : Duration{};
 }
 
 void LoopBalancer::place_sockets(std::span<SocketLoad> sockets, std::vector<double> loop_loads) const {
@@ -94,7 +133,8 @@ void LoopBalancer::place_sockets(std::span<SocketLoad> sockets, std::vector<doub
         is_paced_ && !socket.is_dedicated_to_writers && socket.load < kMinSocketLoad / 2;
     // The backlog of a failover would occupy a paced handler before any measurement shows it.
     const bool awaits_backlog = is_paced_ && socket.is_bulk && first_background_index_ > 1;
-    if (socket.home_index == 0 && !awaits_backlog && (!is_offloading_ || has_become_light)) {
+    const bool may_leave = socket.is_stream ? remaining_stream_time_ > Duration{} : is_offloading_;
+    if (socket.home_index == 0 && !awaits_backlog && (!may_leave || has_become_light)) {
       move_load(socket, 0, loop_loads);
     } else if (index == 0) {
       if (awaits_backlog || socket.is_dedicated_to_writers || socket.load >= kMinSocketLoad)

@@ -16,6 +16,8 @@ class LoopBalancer {
   static constexpr Duration kLongRoundDuration = std::chrono::microseconds(250);
   /// A lighter socket stays with the handler, so that its messages need no hand-off.
   static constexpr double kMinSocketLoad = 32e6;
+  /// Takes a thread about half a millisecond, wherever its socket is.
+  static constexpr uint64_t kMinLargeFrameBytes = 512 * kKiB;
 
   struct SocketLoad {
     ConnectionId id = 0;
@@ -25,6 +27,7 @@ class LoopBalancer {
     /// Its own load may be low, but the system calls of many such sockets add up.
     bool is_dedicated_to_writers = false;
     bool is_bulk = false;
+    bool is_stream = false;  ///< Between the members of a log.
   };
 
   /// Describes the last interval.
@@ -39,6 +42,7 @@ class LoopBalancer {
     double heavy_load = 0;
     bool may_poll = false;
     bool is_paced = false;  ///< The handler serves many logs.
+    double large_frame_load = 0;  ///< The part of `load` in frames of at least kMinLargeFrameBytes.
   };
 
   LoopBalancer(size_t socket_loop_count, size_t background_loop_count)
@@ -48,14 +52,23 @@ class LoopBalancer {
   /// Decides whether the socket loops relieve the handler. Returns true if that starts now.
   bool record_interval(const HandlerLoad& handler);
   [[nodiscard]] bool is_offloading() const { return is_offloading_; }
-  /// Returns true while the handler and the socket loops should poll before they block.
-  [[nodiscard]] bool is_polling() const { return remaining_polling_time_ > Duration{}; }
+  /// Returns how long the handler and the socket loops should poll before they block.
+  [[nodiscard]] Duration get_poll_duration() const;
+  [[nodiscard]] bool is_polling() const { return get_poll_duration() > Duration{}; }
 
   /// Changes the `loop_index` of the sockets that should move. `loop_loads` also counts other sockets.
   void place_sockets(std::span<SocketLoad> sockets, std::vector<double> loop_loads) const;
 
  private:
+  /// Returns true while most bytes are in large frames, and the handler has time for them.
+  bool record_large_frames(const HandlerLoad& handler);
+  /// Decides whether streams leave the handler with the other sockets.
+  void update_stream_offloading(const HandlerLoad& handler);
+
   bool is_offloading_ = false;
+  bool polls_for_large_frames_ = false;
+  Duration offloading_time_{};
+  Duration remaining_stream_time_{};
   bool is_paced_ = false;
   Duration remaining_paced_time_{};
   Duration remaining_polling_time_{};
@@ -67,6 +80,10 @@ class LoopBalancer {
   double long_round_share_ = 0;
   double load_ = 0;
   double demand_ = 0;  ///< The utilization that the handler would have with all its sockets.
+  // Over a longer time, because few large frames arrive in an interval.
+  double lasting_load_ = 0;
+  double lasting_demand_ = 0;
+  double large_frame_load_ = 0;
 
   const size_t first_background_index_;
   const size_t loop_count_;

@@ -22,6 +22,7 @@ Duration read_thread_cpu_time() {
 }  // namespace
 
 void SocketRouter::record_frames(ConnectionId id, Route& route, uint64_t byte_count) {
+  if (route.home_index == 0 && byte_count >= LoopBalancer::kMinLargeFrameBytes) large_frame_bytes_ += byte_count;
   if (!route.role) byte_count += kDedicatedFrameBytes;
   loops_[route.loop_index].interval_bytes += byte_count;
   // The selector spreads such connections by their number, which can be in the thousands.
@@ -92,7 +93,7 @@ void SocketRouter::balance_loops(TimePoint now) {
           utilization * to_seconds(std::exchange(long_round_time_, {})) / to_seconds(busy_time),
       .is_saturated = is_saturated,
       .may_poll = options_.has_spare_cores && has_one_active_log_ && !is_background_thread(),
-      .is_paced = is_pacing_};
+      .is_paced = is_pacing_, .large_frame_load = static_cast<double>(std::exchange(large_frame_bytes_, 0)) / seconds};
   measure_sockets(handler);
   std::vector<double> loop_loads;
   loop_loads.reserve(loops_.size());
@@ -107,7 +108,7 @@ void SocketRouter::balance_loops(TimePoint now) {
   }
   place_sockets(now, std::move(loop_loads));
   for (const LoopSlot& slot : std::span(loops_).first(1 + options_.socket_loop_count)) {
-    if (slot.loop) slot.loop->thread.set_polling(balancer_.is_polling());
+    if (slot.loop) slot.loop->thread.set_polling(balancer_.get_poll_duration());
   }
 }
 
@@ -119,7 +120,7 @@ void SocketRouter::place_sockets(TimePoint now, std::vector<double> loop_loads) 
     if (!route.is_established || transfers_.contains(id)) continue;
     sockets.push_back({id, route.home_index, route.loop_index, route.load,
                        route.is_client && !route.role && route.purpose == ConnectionPurpose::kCommits,
-                       route.role == SocketRole::kBulk});
+                       route.role == SocketRole::kBulk, route.purpose == ConnectionPurpose::kStream});
     if (route.destination && !needs_bulk_sockets(id, route)) route.light_time = now;
     if (route.destination && now - route.light_time >= kMinConversionDuration &&
         route.gauge->protocol_version >= kChannelProtocolVersion)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <thread>
+#include <utility>
 
 #include "base/moving_average.h"
 #include "base/types.h"
@@ -13,6 +14,12 @@ namespace rwal {
 class PollPolicy {
  public:
   explicit PollPolicy(Duration max_duration) : max_duration_(max_duration) {}
+
+  /// Zero disables polling.
+  void set_max_duration(Duration max_duration) {
+    if (std::exchange(max_duration_, max_duration) != max_duration) mean_idle_time_ = 4 * max_duration;
+  }
+  [[nodiscard]] bool is_enabled() const { return max_duration_ > Duration{}; }
 
   /// Reports work that began at `start_time` and ends now.
   void record_work(TimePoint start_time) {
@@ -47,7 +54,7 @@ class PollPolicy {
   static constexpr uint64_t kContentionStep = 256;
   static constexpr uint64_t kMaxContention = 32 * kContentionStep;
 
-  const Duration max_duration_;
+  Duration max_duration_;
   TimePoint work_end_time_;
   Duration mean_idle_time_ = 4 * max_duration_;
   uint64_t contention_ = 0;

@@ -106,6 +106,40 @@ TEST_F(LoopBalancerTest, PacedHandlerKeepsIdleBulkSocketOnSocketLoop) {
   for (int count = 0; count < 2; ++count) EXPECT_THAT(place_sockets(), ElementsAre(0, 1));
 }
 
+TEST_F(LoopBalancerTest, KeepsAStreamOnTheHandlerUntilMovingTheWritersIsNotEnough) {
+  sockets_ = {{.load = 200e6, .is_stream = true}, {.load = 5e6, .is_dedicated_to_writers = true}};
+  LoopBalancer::HandlerLoad handler{
+      .utilization = 0.6, .long_round_share = 0.6, .load = 900e6, .is_saturated = true, .heavy_load = 200e6};
+  record_load(handler);
+  EXPECT_THAT(place_sockets(), ElementsAre(0, 1));
+  handler.utilization = handler.long_round_share = 0.95;
+  record_load(handler);
+  EXPECT_THAT(place_sockets(), ElementsAre(1, 1));
+  handler.utilization = handler.long_round_share = 0.6;
+  for (int count = 0; count < 12; ++count) record_load(handler);
+  EXPECT_THAT(place_sockets(), ElementsAre(0, 1));
+  handler.heavy_load = 400e6;
+  record_load(handler);
+  EXPECT_THAT(place_sockets(), ElementsAre(1, 1));
+}
+
+TEST_F(LoopBalancerTest, ServesLargeFramesOnThePollingHandlerWhileItHasTime) {
+  LoopBalancer::HandlerLoad handler{.utilization = 0.55, .long_round_share = 0.55, .load = 390e6};
+  handler.may_poll = true;
+  for (int count = 0; count < 10; ++count) record_load(handler);
+  EXPECT_TRUE(balancer_.is_offloading());
+  handler.large_frame_load = handler.load;
+  for (int count = 0; count < 10; ++count) record_load(handler);
+  EXPECT_FALSE(balancer_.is_offloading());
+  EXPECT_GE(balancer_.get_poll_duration(), 10ms);
+  handler.may_poll = false;
+  EXPECT_FALSE(record_load(handler));
+  EXPECT_FALSE(balancer_.is_polling());
+  handler.utilization = handler.long_round_share = 1;
+  record_load(handler);
+  EXPECT_TRUE(record_load(handler));
+}
+
 TEST_F(LoopBalancerTest, NeverOffloadsWithoutSocketLoop) {
   EXPECT_FALSE(LoopBalancer(0, 1).record_interval({4ms, 1, 1, 900e6, 0, /*is_saturated=*/true}));
 }
