@@ -5,6 +5,7 @@ namespace rwal {
 ClientLoop::ClientLoop(const ClientLoopOptions& options, Network& network, TimePoint now)
     : network_(network),
       hello_(options.hello),
+      thread_count_(options.coalescer.thread_count),
       scheduler_(now),
       coalescer_(options.coalescer),
       random_(options.random_seed),
@@ -45,7 +46,10 @@ TimePoint ClientLoop::get_next_deadline() const {
 TimePoint ClientLoop::reserve_connect_time(TimePoint now) {
   // Thousands of connections must not take minutes.
   const bool has_long_queue = connect_time_ > now + std::chrono::seconds(1);
-  return connect_time_ = std::max(now, connect_time_ + std::chrono::milliseconds(has_long_queue ? 10 : 25));
+  // Each handshake takes both ends about 4 ms, so all threads together start at most 400 per second.
+  const Duration interval = std::max(std::chrono::microseconds(2500) * thread_count_,
+                                     std::chrono::microseconds(has_long_queue ? 10'000 : 25'000));
+  return connect_time_ = std::max(now, connect_time_ + interval);
 }
 
 ClientHello ClientLoop::create_cluster_hello(ConnectionPurpose purpose) const {

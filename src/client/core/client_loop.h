@@ -76,6 +76,7 @@ class ClientLoop {
  private:
   Network& network_;
   ClientHello hello_;
+  const int thread_count_;
   TaskScheduler scheduler_;
   Coalescer coalescer_;
   OutcomeDispatcher outcomes_;
