@@ -62,4 +62,4 @@ The diagnosis now needs four consecutive slow drains. Four runs of 20 s then had
 With flushes of 25 ms and 64 writers at 40,000 commits/s, the p50 is 93 ms, against 95 ms in 0.2. With flushes of 40 ms both refuse commits: 1,039 in a run of 6 s, and 67,131 in 0.2.
 The probable cause is that light writers keep the window above its minimum, so that the latency is never diagnosed. That is not fixed.
 
-Readers share their count per client, but their bandwidth per reader.
+Readers share their count per client, and on a congested path [their bandwidth](bugs/overload/known-41.md) too.
