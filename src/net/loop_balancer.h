@@ -41,7 +41,7 @@ class LoopBalancer {
     /// Of the sockets with at least kMinSocketLoad: the streams, or else all. Each byte thus counts once.
     double heavy_load = 0;
     bool may_poll = false;
-    bool is_paced = false;  ///< The handler serves many logs.
+    bool is_paced = false;        ///< The handler serves many logs.
     double large_frame_load = 0;  ///< The part of `load` in frames of at least kMinLargeFrameBytes.
   };
 

@@ -54,7 +54,8 @@ Duration SendProgress::measure_idle_time(int descriptor) {
 SegmentCounts read_segment_counts(int descriptor) {
   const tcp_info info = read_tcp_info(descriptor);
   // The receiver reports a needless retransmission, such as a tail loss probe, as a duplicate.
-  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups, info.tcpi_snd_mss, std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt))};
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - info.tcpi_dsack_dups, info.tcpi_snd_mss,
+          std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt))};
 }
 
 }  // namespace rwal

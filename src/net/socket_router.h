@@ -181,7 +181,7 @@ class SocketRouter final : public SocketNetwork {
   std::vector<ConnectionId> tracked_ids_;  ///< Recently active, or away from the handler.
   std::unordered_map<ConnectionId, Transfer> transfers_;
   TimePoint interval_start_time_;
-  Duration busy_time_{};  ///< Of the handler, in this interval.
+  Duration busy_time_{};            ///< Of the handler, in this interval.
   uint64_t large_frame_bytes_ = 0;  ///< In this interval.
   Duration cycle_time_{};
   Duration long_round_time_{};

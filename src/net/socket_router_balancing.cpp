@@ -22,7 +22,8 @@ Duration read_thread_cpu_time() {
 }  // namespace
 
 void SocketRouter::record_frames(ConnectionId id, Route& route, uint64_t byte_count) {
-  if (route.home_index == 0 && byte_count >= LoopBalancer::kMinLargeFrameBytes) large_frame_bytes_ += byte_count;
+  if (route.home_index == 0 && byte_count >= LoopBalancer::kMinLargeFrameBytes)
+    large_frame_bytes_ += byte_count;
   if (!route.role) byte_count += kDedicatedFrameBytes;
   loops_[route.loop_index].interval_bytes += byte_count;
   // The selector spreads such connections by their number, which can be in the thousands.
@@ -93,7 +94,8 @@ void SocketRouter::balance_loops(TimePoint now) {
           utilization * to_seconds(std::exchange(long_round_time_, {})) / to_seconds(busy_time),
       .is_saturated = is_saturated,
       .may_poll = options_.has_spare_cores && has_one_active_log_ && !is_background_thread(),
-      .is_paced = is_pacing_, .large_frame_load = static_cast<double>(std::exchange(large_frame_bytes_, 0)) / seconds};
+      .is_paced = is_pacing_,
+      .large_frame_load = static_cast<double>(std::exchange(large_frame_bytes_, 0)) / seconds};
   measure_sockets(handler);
   std::vector<double> loop_loads;
   loop_loads.reserve(loops_.size());

@@ -25,7 +25,8 @@ auto* const volatile kLibraryMove = &__memmove_chk;
 [[gnu::noinline]] void* move_large_range(void* destination, const void* source, size_t size) {
   const bool overwrites_unread_bytes =
       reinterpret_cast<uintptr_t>(destination) - reinterpret_cast<uintptr_t>(source) < size;
-  if (overwrites_unread_bytes || !__builtin_cpu_is("amd")) return kLibraryMove(destination, source, size, size);
+  if (overwrites_unread_bytes || !__builtin_cpu_is("amd"))
+    return kLibraryMove(destination, source, size, size);
   for (size_t offset = 0; offset < size; offset += kMaxVectorCopyBytes) {
     const size_t part_size = size - offset < kMaxVectorCopyBytes ? size - offset : kMaxVectorCopyBytes;
     kLibraryMove(static_cast<char*>(destination) + offset, static_cast<const char*>(source) + offset,
@@ -41,11 +42,13 @@ void* move_range(void* destination, const void* source, size_t size) {
 
 }  // namespace
 
-extern "C" [[gnu::visibility("default")]] void* memmove(void* destination, const void* source, size_t size) noexcept {
+extern "C" [[gnu::visibility("default")]] void* memmove(void* destination, const void* source,
+                                                        size_t size) noexcept {
   return move_range(destination, source, size);
 }
 
-extern "C" [[gnu::visibility("default")]] void* memcpy(void* destination, const void* source, size_t size) noexcept {
+extern "C" [[gnu::visibility("default")]] void* memcpy(void* destination, const void* source,
+                                                       size_t size) noexcept {
   return move_range(destination, source, size);
 }
 

@@ -112,7 +112,8 @@ void ReaderService::handle_tick() {
     mark_ready(subscription);
     // The channels of a process share their sockets anyway.
     if (subscription.is_lagging && subscription.can_receive() && !options_.shares_connections)
-      lagging_readers[subscription.process_hash].push_back({connection, subscription.sent_bytes, &subscription.lost_count});
+      lagging_readers[subscription.process_hash].push_back(
+          {connection, subscription.sent_bytes, &subscription.lost_count});
   }
   turns_.handle_tick(now_, lagging_readers);
 }

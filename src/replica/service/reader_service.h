@@ -63,7 +63,7 @@ class ReaderService {
     BatchLoader::PendingRead awaited_read;
     bool is_replaying = false;  ///< From a read of the store or the archive until the tail.
     bool is_lagging = false;    ///< Its last batches did not reach the tail.
-    TimePoint batch_time;  ///< When its last batches were sent.
+    TimePoint batch_time;       ///< When its last batches were sent.
     uint32_t lost_count = 0;    ///< For `ReaderTurns`.
     Lsn to_lsn{UINT64_MAX};
     size_t process_hash = 0;

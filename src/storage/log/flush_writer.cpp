@@ -24,9 +24,10 @@ uint64_t FlushWriter::get_max_flush_bytes(const SegmentId& segment, uint64_t fil
   const uint64_t max_bytes = std::min(kMaxFlushBytes, segment_bytes_ - file_offset);
   if (!staging_sync_) return max_bytes;
   const FrameHeader* last = staged_ ? &staged_->headers.back() : nullptr;
-  const uint64_t staged_bytes = last != nullptr && last->segment == segment && last->flush_offset == file_offset
-                                    ? last->file_offset - file_offset
-                                    : 0;
+  const uint64_t staged_bytes =
+      last != nullptr && last->segment == segment && last->flush_offset == file_offset
+          ? last->file_offset - file_offset
+          : 0;
   return std::min(max_bytes, round_up_to_block(std::max({kMaxUnstagedBytes, staged_bytes + kStagingStepBytes,
                                                          kFrameHeaderSize + batch_bytes})));
 }

@@ -96,7 +96,8 @@ FileWrite EncodedFlush::select_range(uint64_t start_offset, uint64_t end_offset)
 Result<void> write_flush_part(File& file, std::span<const SegmentFrame> flush, uint64_t offset,
                               uint64_t size) {
   const uint64_t file_offset = flush.front().header.file_offset + offset;
-  return file.write_parts_durably(file_offset, EncodedFlush(flush).select_range(file_offset, file_offset + size).parts);
+  return file.write_parts_durably(file_offset,
+                                  EncodedFlush(flush).select_range(file_offset, file_offset + size).parts);
 }
 
 Result<void> check_storage_version(uint32_t version) {

@@ -242,8 +242,8 @@ Result<size_t> LogStore::write_flush(LogPosition start, std::span<const Batch> b
 
 Result<std::optional<size_t>> LogStore::try_write_flush(LogPosition start, std::span<const Batch> batches) {
   const auto plan_in = [&](const Segment& segment) {
-    const uint64_t max_bytes =
-        flush_writer_.get_max_flush_bytes(segment.id, segment.end_offset, batches.empty() ? 0 : batches[0].size());
+    const uint64_t max_bytes = flush_writer_.get_max_flush_bytes(segment.id, segment.end_offset,
+                                                                 batches.empty() ? 0 : batches[0].size());
     return plan_flush(segment.id, segment.end_offset, max_bytes, start, batches);
   };
   std::vector<SegmentFrame> flush;
@@ -262,7 +262,8 @@ Result<std::optional<size_t>> LogStore::try_write_flush(LogPosition start, std::
   Segment& segment = new_segment ? *new_segment : segments_.back();
   // A failed flush is never repeated, even if a copy-on-write file system reported ENOSPC for it.
   const SegmentPool::Entry entry{segment.file_number, segment.file};
-  const Result<bool> is_stored = write_attached_file(entry, flush, batches.subspan(flush.back().get_end().batch_index - start.batch_index));
+  const Result<bool> is_stored = write_attached_file(
+      entry, flush, batches.subspan(flush.back().get_end().batch_index - start.batch_index));
   if (!is_stored) return make_error({ErrorCode::kIoError, is_stored.error().message});
   if (!*is_stored) {
     RWAL_RETURN_IF_ERROR(discard_detached_file(entry));
@@ -280,7 +281,8 @@ Result<std::optional<size_t>> LogStore::try_write_flush(LogPosition start, std::
 }
 
 Result<bool> LogStore::write_attached_file(const SegmentPool::Entry& entry,
-                                           std::span<const SegmentFrame> flush, std::span<const Batch> later_batches) {
+                                           std::span<const SegmentFrame> flush,
+                                           std::span<const Batch> later_batches) {
   // A recovery would take a short file with a segment's header for a lost part of the log.
   if (flush.front().header.flush_offset == 0) {
     if (Result<bool> is_usable = is_attached(entry); !is_usable || !*is_usable) return is_usable;

@@ -85,8 +85,8 @@ class LogStore {
   /// Returns nothing if the segment's file is detached. The next call then selects another file.
   Result<std::optional<size_t>> try_write_flush(LogPosition start, std::span<const Batch> batches);
   /// Returns false unless the file is attached after the write.
-  Result<bool> write_attached_file(const SegmentPool::Entry& entry,
-                                   std::span<const SegmentFrame> flush, std::span<const Batch> later_batches);
+  Result<bool> write_attached_file(const SegmentPool::Entry& entry, std::span<const SegmentFrame> flush,
+                                   std::span<const Batch> later_batches);
   [[nodiscard]] Result<bool> has_full_size(File& file) const;
   /// Returns false if the file was deleted, replaced or shortened, so that a recovery would not read it.
   [[nodiscard]] Result<bool> is_attached(const SegmentPool::Entry& entry) const;

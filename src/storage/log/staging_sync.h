@@ -14,7 +14,8 @@ inline Result<void> sync_while_staging(const std::function<std::vector<Batch>()>
   // At the thread limit the task is deferred, and then stages nothing.
   auto staging = std::async(std::launch::async | std::launch::deferred, [&, ended = sync_end.get_future()] {
     Result<bool> has_staged = true;
-    while (has_staged && ended.wait_for(*has_staged ? Duration{} : kPollInterval) != std::future_status::ready)
+    while (has_staged &&
+           ended.wait_for(*has_staged ? Duration{} : kPollInterval) != std::future_status::ready)
       has_staged = run_step(list_queued_batches());
     return has_staged;
   });

@@ -17,7 +17,8 @@ TEST(MemoryCopyTest, MovesOverlappingAndSeparateRangesOfAnySize) {
   for (const size_t size : {0, 1, 2047, 2048, 2049, 4096, 16'389}) {
     for (const size_t offset : {0, 17'000, 19'999, 20'000, 20'001, 22'048, 36'388, 40'000}) {
       std::vector<char> expected = original;
-      for (size_t index = 0; index < size; ++index) expected[offset + index] = original[kSourceOffset + index];
+      for (size_t index = 0; index < size; ++index)
+        expected[offset + index] = original[kSourceOffset + index];
       std::vector<char> bytes = original;
       ASSERT_EQ(std::memmove(&bytes[offset], &bytes[kSourceOffset], size), &bytes[offset]);
       ASSERT_TRUE(bytes == expected) << "size=" << size << " offset=" << offset;

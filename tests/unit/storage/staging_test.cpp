@@ -123,14 +123,14 @@ class BlockingSyncFile final : public File {
 TEST(StagingSyncTest, RepeatsTheStepDuringTheSyncAndReturnsItsError) {
   BlockingSyncFile file;
   int step_count = 0;
-  const Result<void> result =
-      sync_while_staging([] { return std::vector<Batch>(2); }, file,
-                         [&](std::span<const Batch> batches) -> Result<bool> {
-                           EXPECT_EQ(batches.size(), 2);
-                           if (++step_count < 3) return step_count == 1;
-                           file.sync_end.release();
-                           return make_error(ErrorCode::kIoError, "injected failure of step_count={}", step_count);
-                         });
+  const Result<void> result = sync_while_staging(
+      [] { return std::vector<Batch>(2); }, file,
+      [&](std::span<const Batch> batches) -> Result<bool> {
+        EXPECT_EQ(batches.size(), 2);
+        if (++step_count < 3) return step_count == 1;
+        file.sync_end.release();
+        return make_error(ErrorCode::kIoError, "injected failure of step_count={}", step_count);
+      });
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kIoError);
   EXPECT_EQ(step_count, 3);
