@@ -37,6 +37,7 @@ class ReplicaTable {
     return replicas_;
   }
 
+  [[nodiscard]] const NodeLoad& get_load() const { return load_; }
   /// Returns the number of replicas that have had an event recently.
   [[nodiscard]] int64_t get_active_count() const { return load_.get_active_count(); }
   /// Returns true if so many replicas are active that the state of each leaves the CPU cache between events.

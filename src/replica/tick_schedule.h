@@ -42,7 +42,7 @@ class TickSchedule {
   /// The next due tick is not a progress tick.
   void require_full_tick() { progress_deadline_ = {}; }
   void record_control_tick(const LogPosition& end) {
-    record_progress_tick(end);
+    record_tick(end, /*is_control_tick=*/true);
     control_offset_ = end.offset;
     progress_deadline_ = {};
     const int64_t max_count = get_progress_tick_count();
@@ -54,16 +54,7 @@ class TickSchedule {
     progress_deadline_ =
         period_end_ - period / 2 + (max_count + 1 - turn % (max_count + 1)) % (max_count + 1) * period;
   }
-  void record_progress_tick(const LogPosition& end) {
-    control_time_ = now_;
-    tick_offset_ = end.offset;
-    if (!options_.sends_reports) return;
-    // A random phase spreads the ticks of the replicas that one failure has woken together.
-    const Duration period = options_.get_report_interval();
-    Duration phase(options_.random_seed % static_cast<uint64_t>(period.count()));
-    if (options_.node_load != nullptr) phase = options_.node_load->align_phase(phase, period);
-    period_end_ = now_ + period - (now_.time_since_epoch() + phase) % period;
-  }
+  void record_progress_tick(const LogPosition& end) { record_tick(end, /*is_control_tick=*/false); }
   void set_activity(Activity activity) {
     const bool has_recent_event = now_ < event_time_ + options_.get_report_interval();
     change_activity(has_recent_event ? std::min(activity, Activity::kSteady) : activity);
@@ -108,6 +99,17 @@ class TickSchedule {
     if (options_.node_load == nullptr) return 0;
     return std::min(options_.node_load->get_replica_count() / options_.replicas_per_progress_tick,
                     kMaxProgressTickCount);
+  }
+  void record_tick(const LogPosition& end, bool is_control_tick) {
+    if (options_.node_load != nullptr) options_.node_load->record_tick(is_control_tick);
+    control_time_ = now_;
+    tick_offset_ = end.offset;
+    if (!options_.sends_reports) return;
+    // A random phase spreads the ticks of the replicas that one failure has woken together.
+    const Duration period = options_.get_report_interval();
+    Duration phase(options_.random_seed % static_cast<uint64_t>(period.count()));
+    if (options_.node_load != nullptr) phase = options_.node_load->align_phase(phase, period);
+    period_end_ = now_ + period - (now_.time_since_epoch() + phase) % period;
   }
   void change_activity(Activity activity) {
     if (std::exchange(activity_, activity) == Activity::kChanging) count_changing_replica(-1);

@@ -159,10 +159,11 @@ SimulationResult run_many_log_simulation(uint64_t seed, TraceSink trace_sink) {
 }
 
 std::vector<std::string> list_missing_many_log_events(const Counters& counters) {
-  std::vector<std::string> names{"catalog_log.epoch_changed", "catalog_log.idle", "catalog_log.idle_tick",
-                                 "fault.empty_disk",          "fault.old_disk",   "fault.sigterm",
-                                 "fault.total_power_loss",    "volume.failure",   "volume.read",
-                                 "volume.torn_flush"};
+  std::vector<std::string> names{
+      "catalog_log.epoch_changed", "catalog_log.idle",         "catalog_log.idle_tick",
+      "fault.empty_disk",          "fault.old_disk",           "fault.sigterm",
+      "fault.total_power_loss",    "volume.failure",           "volume.read",
+      "volume.torn_flush",         "catalog_log.progress_tick"};
   std::erase_if(names, [&](const std::string& name) { return counters.contains(name); });
   return names;
 }

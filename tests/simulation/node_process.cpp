@@ -113,9 +113,18 @@ void NodeProcess::handle_message(ConnectionId connection, Message message) {
 
 void NodeProcess::finish_events() {
   node_.finish_events();
+  count_ticks();
   if (has_volume_ && world_.random.draw_bool(0.02)) check_idle_replica();
   schedule_wakeup();
   if (node_.can_exit()) handle_exit_();
+}
+
+void NodeProcess::count_ticks() {
+  const NodeLoad::TickCounts& counts = node_.get_replica_table().get_load().get_tick_counts();
+  for (; tick_counts_.control_count < counts.control_count; ++tick_counts_.control_count)
+    world_.count_event("catalog_log.control_tick");
+  for (; tick_counts_.progress_count < counts.progress_count; ++tick_counts_.progress_count)
+    world_.count_event("catalog_log.progress_tick");
 }
 
 void NodeProcess::execute_operations(size_t lane, std::vector<RecordOperation> operations) {

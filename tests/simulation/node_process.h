@@ -43,6 +43,7 @@ class NodeProcess final : public Process,
                               Duration /*latency*/) override {}
 
   NodeEnvironment create_environment();
+  void count_ticks();
   void schedule_wakeup();
   void schedule_catalog_poll();
   /// Remembers the log of `connection` if `message` is its hello.
@@ -63,6 +64,7 @@ class NodeProcess final : public Process,
   std::map<ConnectionId, SimulatedLog*> connection_logs_;  ///< Null for a connection of the whole node.
   uint64_t catalog_generation_ = 0;
   bool is_in_extra_tick_ = false;
+  NodeLoad::TickCounts tick_counts_;  ///< Those that are in the world's counters.
   Node node_;
   TimePoint wakeup_time_ = TimePoint::max();  ///< Of the earliest scheduled round.
 };

@@ -10,6 +10,11 @@ namespace rwal {
 /// Counts the replicas of a node that have had an event recently. See journal/handler-cost.md.
 class NodeLoad {
  public:
+  struct TickCounts {
+    uint64_t control_count = 0;
+    uint64_t progress_count = 0;
+  };
+
   /// `period_end` is the replica's own state, which lets it count once in each period.
   void record_event(TimePoint now, TimePoint& period_end) {
     if (now >= period_end_) {
@@ -41,6 +46,11 @@ class NodeLoad {
   void record_symptom(TimePoint now) { symptom_end_time_ = now + kSymptomDuration; }
   [[nodiscard]] bool has_recent_symptom(TimePoint now) const { return now < symptom_end_time_; }
 
+  void record_tick(bool is_control_tick) {
+    ++(is_control_tick ? tick_counts_.control_count : tick_counts_.progress_count);
+  }
+  [[nodiscard]] const TickCounts& get_tick_counts() const { return tick_counts_; }
+
   [[nodiscard]] int64_t get_active_count() const { return previous_count_; }
 
   /// Returns for how long a log collects batches for its spare and that spare's readers. On a node with many
@@ -65,6 +75,7 @@ class NodeLoad {
   int64_t replica_count_ = 0;
   int64_t changing_count_ = 0;
   TimePoint symptom_end_time_;
+  TickCounts tick_counts_;
 };
 
 }  // namespace rwal

@@ -1,10 +1,13 @@
 #include "replica/replication/follower.h"
 
+#include "replica/log/node_load.h"
+
 namespace rwal {
 namespace {
 
 /// A small part of the sender's window, and of the smallest grant of space.
 constexpr uint64_t kMaxDeferredAckBytes = 128 * kKiB;
+constexpr int kFeedsPerDeferredAck = 4;
 
 }  // namespace
 
@@ -89,9 +92,17 @@ void Follower::send_ack_if_due(TimePoint now) {
   ack_time_ = now;
   acknowledged_index_ = ack.durable_end.batch_index;
   writable_bytes_ = ack.space.writable_bytes;
-  if (is_deferrable) return network_.send_deferrable(connection_, ack, options_.get_tick_interval());
+  if (is_deferrable) return network_.send_deferrable(connection_, ack, get_ack_delay());
   immediate_ack_offset_ = ack.durable_end.offset;
   network_.send(connection_, ack);
+}
+
+Duration Follower::get_ack_delay() const {
+  const Duration feed_interval =
+      options_.node_load != nullptr ? options_.node_load->get_feed_interval() : Duration{};
+  // The sender's timeout is twice `failure_timeout`, and includes one feed interval.
+  return std::max(options_.get_tick_interval(),
+                  std::min(kFeedsPerDeferredAck * feed_interval, options_.failure_timeout * 4 / 5));
 }
 
 bool Follower::can_defer(const StreamAck& ack) const {

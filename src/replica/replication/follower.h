@@ -44,6 +44,7 @@ class Follower {
   Result<void> advance_log();
   /// Returns true if the other stream delivers the batches, so that this sender needs only the free space.
   [[nodiscard]] bool is_passive() const;
+  [[nodiscard]] Duration get_ack_delay() const;
   /// Returns true if `ack` only reports a little progress that nothing waits for.
   [[nodiscard]] bool can_defer(const StreamAck& ack) const;
 

@@ -37,13 +37,16 @@ void StoreSession::describe_log(const VolumeLayout& layout, StorageState& state)
   if (!state.replay_gap) acknowledged_end = state.durable_end;
 }
 
-void StoreSession::record_report(const StorageState& state, bool has_base_grant) {
+void StoreSession::record_report(const StorageState& state, bool has_base_grant, uint64_t store_count) {
   needs_whole_report = !has_base_grant || unrecovered_tail || !damaged_offsets.empty() || is_snapshot_damaged;
   reported_granted_count = account.granted_count;
   reported_chunk_count = store.chunks.size();
   // This bounds the errors of the log's reported size and of its free space.
-  max_reported_offset = store.end.offset + std::min(store.get_used_bytes() / 8,
-                                                    (state.free_bytes - state.extra_free_bytes) / 256);
+  // Thousands of small logs would otherwise need a whole state for most of their flushes.
+  constexpr uint64_t kSizeErrorBytesPerStore = 16;
+  max_reported_offset =
+      store.end.offset + std::min(std::max(store.get_used_bytes() / 8, kSizeErrorBytesPerStore * store_count),
+                                  (state.free_bytes - state.extra_free_bytes) / 256);
 }
 
 std::optional<DurableProgress> StoreSession::take_durable_progress() {

@@ -44,7 +44,7 @@ struct StoreSession {
   void describe_log(const VolumeLayout& layout, StorageState& state);
   /// Call with each whole `state` that is reported. With `has_base_grant`, its writable space omits the rest
   /// of the store's last extent, so appends do not reduce it.
-  void record_report(const StorageState& state, bool has_base_grant);
+  void record_report(const StorageState& state, bool has_base_grant, uint64_t store_count);
   /// Returns nothing if the last whole state is outdated. Otherwise the result counts as reported.
   std::optional<DurableProgress> take_durable_progress();
 

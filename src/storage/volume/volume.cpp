@@ -359,7 +359,7 @@ StorageState Volume::create_state(StoreSession& session) {
   space_.describe_space(session.account, session.store, session.reported_space);
   StorageState state = session.reported_space;
   session.describe_log(layout_, state);
-  session.record_report(state, space_.has_base_grant(session.account));
+  session.record_report(state, space_.has_base_grant(session.account), sessions_.size());
   return state;
 }
 
