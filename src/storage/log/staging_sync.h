@@ -11,8 +11,9 @@ inline Result<void> sync_while_staging(const std::function<std::vector<Batch>()>
                                        File& file, const StagingStep& run_step) {
   constexpr Duration kPollInterval = std::chrono::microseconds(250);
   std::promise<void> sync_end;
+  const std::future<void> ended = sync_end.get_future();
   // At the thread limit the task is deferred, and then stages nothing.
-  auto staging = std::async(std::launch::async | std::launch::deferred, [&, ended = sync_end.get_future()] {
+  auto staging = std::async(std::launch::async | std::launch::deferred, [&] {
     Result<bool> has_staged = true;
     while (has_staged &&
            ended.wait_for(*has_staged ? Duration{} : kPollInterval) != std::future_status::ready)
