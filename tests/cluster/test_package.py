@@ -1,8 +1,25 @@
 import json
+import os
+import re
 import subprocess
 
+from binding_programs import GO_VARIABLES
 from deployment import BUILD_DIRECTORY
 from markdown_links import find_broken_links
+
+
+def run_go_example(root, project, config_path):
+    """Builds the first program of the packaged guide against the packaged module and library."""
+    guide = (root / "usr/share/doc/rwal/docs/go.md").read_text()
+    [commands] = [block for block in re.findall("```sh\n(.*?)```", guide, re.S) if "share/rwal/go" in block]
+    project.mkdir()
+    (project / "main.go").write_text(re.findall("```go\n(.*?)```", guide, re.S)[0])
+    [description_path] = root.rglob("rwal.pc")
+    variables = {"PREFIX": str(root / "usr"), "PKG_CONFIG_PATH": str(description_path.parent),
+                 "LD_LIBRARY_PATH": str(description_path.parent.parent)}
+    script = f"go mod init project; {commands} go run . {config_path}"
+    return subprocess.check_output(["bash", "-ec", script], cwd=project, text=True,
+                                   env=os.environ | GO_VARIABLES | variables)
 
 
 def test_main_job_runs_from_the_extracted_package(deployment, file_url):
@@ -24,6 +41,8 @@ def test_main_job_runs_from_the_extracted_package(deployment, file_url):
     options = (f"--config={deployment.config_path}", f"--database={root}/wallet.db", "--timeout=60s")
     subprocess.check_call([wallet, "load", *options, "--rate=1000", "--duration=100ms"])
     subprocess.check_call([wallet, "audit", *options])
+
+    assert run_go_example(root, deployment.directory / "project", deployment.config_path) == "lsn 1 bet 1\n"
 
     documentation = root / "usr/share/doc/rwal"
     assert (documentation / "README.md").exists()
