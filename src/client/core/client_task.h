@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <optional>
 
 #include "base/types.h"
 
@@ -44,7 +43,8 @@ class ClientTask {
 
   TaskScheduler& scheduler_;
   std::function<void()> observer_;
-  std::optional<Timers::iterator> timer_;
+  Timers::iterator timer_;
+  TimePoint timer_time_ = kNoDeadline;  ///< The key of `timer_`, which is valid only if there is one.
   bool is_scheduled_ = false;
 };
 

@@ -10,7 +10,7 @@ void TaskScheduler::schedule_task(ClientTask& task) {
 
 void TaskScheduler::remove_task(ClientTask& task) {
   std::erase(deferred_tasks_, &task);
-  if (task.timer_) timers_.erase(*task.timer_);
+  if (task.timer_time_ != kNoDeadline) timers_.erase(task.timer_);
   if (task.is_scheduled_) std::erase(scheduled_tasks_, &task);
 }
 
@@ -18,7 +18,7 @@ void TaskScheduler::advance_tasks() {
   for (ClientTask* task : std::exchange(deferred_tasks_, {})) task->schedule_advance();
   while (!timers_.empty() && timers_.begin()->first <= now_) {
     ClientTask& task = *timers_.extract(timers_.begin()).mapped();
-    task.timer_.reset();
+    task.timer_time_ = kNoDeadline;
     task.schedule_advance();
   }
   while (!scheduled_tasks_.empty()) advance_first_task();
@@ -39,8 +39,8 @@ void TaskScheduler::advance_first_task() {
   task.is_scheduled_ = false;
   const TimePoint deadline = task.advance();
   // A timer only moves to an earlier time, so a busy task rarely touches `timers_`.
-  if (deadline < (task.timer_ ? (*task.timer_)->first : kNoDeadline)) {
-    if (task.timer_) timers_.erase(*task.timer_);
+  if (deadline < task.timer_time_) {
+    if (std::exchange(task.timer_time_, deadline) != kNoDeadline) timers_.erase(task.timer_);
     task.timer_ = timers_.emplace(deadline, &task);
   }
   if (task.observer_) task.observer_();
