@@ -7,7 +7,6 @@
 
 #include "base/types.h"
 #include "client/core/generation_cache.h"
-#include "client/core/prefetch.h"
 
 namespace rwal {
 
@@ -37,8 +36,6 @@ class BranchTracker {
   void mark_unforked() { is_unforked_ = true; }
   /// Call before `mark_unforked` if a checkpoint always needs a log_id. Positions are then still recorded.
   void require_log_id() { requires_log_id_ = true; }
-  /// Precedes `record_range`.
-  void prefetch_ranges() const { prefetch_bytes(this, 2 * kPrefetchLineBytes); }
   /// Records that the client has read or committed `first_lsn` through `last_lsn`.
   void record_range(Lsn first_lsn, Lsn last_lsn);
 
@@ -69,10 +66,10 @@ class BranchTracker {
   std::atomic<LogId> log_id_;
   std::atomic<bool> is_unforked_ = false;
   std::atomic<bool> requires_log_id_ = false;
+  GenerationCache generation_cache_;
   mutable std::mutex mutex_;
   std::vector<Range> ranges_;  ///< Sorted, and neither overlapping nor adjacent. Guarded by `mutex_`.
   std::set<Position> unchecked_positions_;  ///< Guarded by `mutex_`.
-  GenerationCache generation_cache_;
 };
 
 }  // namespace rwal

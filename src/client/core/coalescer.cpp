@@ -30,10 +30,6 @@ constexpr TimePoint kNoDispatch = TimePoint::max();
 constexpr int kLanesPerDispatch = 3;
 /// A lane may join a dispatch this part of the interval early, which saves it a wake-up of its own.
 constexpr int kLaneToleranceDivisor = 8;
-/// The bytes of such a write cost as much as the write itself, so a lane that collects them sooner waits
-/// less.
-constexpr double kHeavyDispatchBytes = 16 * kKiB;
-constexpr double kMinLaneIntervalShare = 1.0 / 3;
 
 }  // namespace
 
@@ -126,12 +122,6 @@ void Coalescer::update_shared_intervals(TimePoint now) {
   channel_latencies_.clear();
 }
 
-Duration Coalescer::get_lane_interval(const Lane& lane) const {
-  const double share = kHeavyDispatchBytes / static_cast<double>(lane.byte_count + 1) *
-                       to_seconds(lane.collection_time) / to_seconds(get_interval());
-  return std::chrono::round<Duration>(get_interval() * std::clamp(share, kMinLaneIntervalShare, 1.0));
-}
-
 void Coalescer::take_sources(TimePoint now, bool takes_all_lanes) {
   const Duration interval = get_interval();
   TimePoint dispatch_time = kNoDispatch;
@@ -142,11 +132,9 @@ void Coalescer::take_sources(TimePoint now, bool takes_all_lanes) {
     Lane& lane = lanes_[index];
     const bool is_due = lane.dispatch_time <= now + interval / kLaneToleranceDivisor;
     if (!lane.sources.empty() && (takes_all_lanes || (is_due && taken_count < kLanesPerDispatch))) {
-      for (Source* source : lane.sources) dispatched_sources_.emplace_back(source, index);
+      dispatched_sources_.insert(dispatched_sources_.end(), lane.sources.begin(), lane.sources.end());
       lane.sources.clear();
-      lane.dispatch_time = now + (takes_all_lanes ? interval : get_lane_interval(lane));
-      lane.collection_time = now - std::exchange(lane.last_dispatch_time, now);
-      lane.byte_count = 0;
+      lane.dispatch_time = now + interval;
       ++taken_count;
       next_lane_index_ = index + 1;
       if (index != kDefaultLaneIndex && std::exchange(lane.window_index, window_index_) != window_index_)
@@ -165,12 +153,10 @@ void Coalescer::dispatch_sources(TimePoint now, bool takes_all_lanes) {
   update_shared_intervals(now);
   if (get_last_interval() != get_interval()) last_interval_.store(get_interval(), std::memory_order_relaxed);
   take_sources(now, takes_all_lanes);
-  for (const auto& [source, lane_index] : dispatched_sources_) prefetch_object(*source);
+  for (const Source* source : dispatched_sources_) prefetch_object(*source);
   for (size_t index = 0; index < dispatched_sources_.size() + kPrefetchDistance; ++index) {
-    if (index < dispatched_sources_.size()) dispatched_sources_[index].first->prefetch_state();
-    if (index < kPrefetchDistance) continue;
-    const auto [source, lane_index] = dispatched_sources_[index - kPrefetchDistance];
-    lanes_[lane_index].byte_count += source->dispatch_submissions();
+    if (index < dispatched_sources_.size()) dispatched_sources_[index]->prefetch_state();
+    if (index >= kPrefetchDistance) dispatched_sources_[index - kPrefetchDistance]->dispatch_submissions();
   }
   dispatched_sources_.clear();
 }

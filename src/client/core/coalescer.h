@@ -36,8 +36,7 @@ class Coalescer {
     virtual ~Source() = default;
     /// Precedes `dispatch_submissions` by that of a few other sources.
     virtual void prefetch_state() const {}
-    /// Returns the size of the commits.
-    virtual size_t dispatch_submissions() = 0;
+    virtual void dispatch_submissions() = 0;
     /// Applies from the next `request_dispatch` on.
     void set_lane_index(size_t index) { lane_index_.store(index, std::memory_order_relaxed); }
 
@@ -82,12 +81,9 @@ class Coalescer {
 
  private:
   struct Lane {
-    std::vector<Source*> sources;  ///< Guarded by `mutex_`. Only the owner uses the other members.
+    std::vector<Source*> sources;
     TimePoint dispatch_time;
-    TimePoint last_dispatch_time;
-    Duration collection_time{};  ///< Between the last two dispatches.
-    size_t byte_count = 0;       ///< Of the last dispatch.
-    uint64_t window_index = 0;   ///< Of the last window in which it was busy.
+    uint64_t window_index = 0;  ///< Of the last window in which it was busy.
   };
 
   [[nodiscard]] Duration get_interval() const {
@@ -95,8 +91,6 @@ class Coalescer {
   }
   [[nodiscard]] TimePoint get_due_time() const;
   void update_shared_intervals(TimePoint now);
-  /// Returns the interval after a dispatch of `lane`, while each lane has its own.
-  [[nodiscard]] Duration get_lane_interval(const Lane& lane) const;
   /// Moves the sources of the due lanes, or of all, to `dispatched_sources_`, and sets the next dispatch.
   void take_sources(TimePoint now, bool takes_all_lanes);
   void dispatch_sources(TimePoint now, bool takes_all_lanes);
@@ -116,12 +110,12 @@ class Coalescer {
   std::atomic<TimePoint> dispatch_time_;
   std::atomic<bool> is_postponed_ = false;
   std::atomic<bool> is_urgent_ = false;
-  std::vector<std::pair<Source*, size_t>> dispatched_sources_;  ///< With the indexes of their lanes.
-  std::map<std::string, size_t> lane_indexes_;                  ///< By address.
-  size_t next_lane_index_ = 0;  ///< The first one that the next dispatch considers.
+  std::vector<Source*> dispatched_sources_;
+  std::map<std::string, size_t> lane_indexes_;  ///< By address.
+  size_t next_lane_index_ = 0;                  ///< The first one that the next dispatch considers.
 
   alignas(64) AdaptiveMutex mutex_;
-  std::vector<Lane> lanes_ = std::vector<Lane>(1);  ///< Grows under `mutex_`.
+  std::vector<Lane> lanes_ = std::vector<Lane>(1);  ///< Guarded by `mutex_`.
   std::atomic<bool> is_active_ =
       false;  ///< The owner will dispatch without a wake-up. Written under `mutex_`.
 };

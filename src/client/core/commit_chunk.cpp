@@ -17,15 +17,11 @@ static_assert(kMaxBlockBytes <= kMaxSubmitBytes, "a frame may hold all commits o
 
 void CommitChunk::add_commit(std::span<const Record> records, size_t encoded_size, size_t buffered_bytes,
                              TimePoint submit_time, TimePoint deadline, OutcomeCallback&& callback) {
-  // The atomic increment of this copy orders the writes below after the other owners' reads.
-  const bool is_block_unused = block_.use_count() == 1;
-  std::shared_ptr<const void> owner = block_;
-  if (is_block_unused) free_space_ = block_space_;
   if (free_space_.size() < encoded_size) {
     const size_t size = std::max(encoded_size, std::clamp(buffered_bytes, kMinBlockBytes, kMaxBlockBytes));
     auto block = std::make_shared_for_overwrite<char[]>(size);  // NOLINT(*-avoid-c-arrays)
-    free_space_ = block_space_ = {block.get(), size};
-    owner = block_ = std::move(block);
+    free_space_ = {block.get(), size};
+    block_ = std::move(block);
   }
   // The network thread has used this memory last. A busy writer will soon need the following bytes too.
   prefetch_bytes(commits_.data() + commits_.size(),
@@ -34,7 +30,7 @@ void CommitChunk::add_commit(std::span<const Record> records, size_t encoded_siz
                  std::min({free_space_.size(), (commits_.empty() ? 1 : 2) * encoded_size, 2 * kKiB}));
   encode_commit(records, free_space_.data());
   PendingCommit& commit = commits_.emplace_back();  // If this throws, the caller keeps `callback`.
-  commit = {std::move(owner), {free_space_.data(), encoded_size}, std::move(callback), submit_time, deadline};
+  commit = {block_, {free_space_.data(), encoded_size}, std::move(callback), submit_time, deadline};
   for (const Record record : records) commits_.back().record_bytes += record.size();
   free_space_ = free_space_.subspan(encoded_size);
   if (free_space_.empty()) block_.reset();

@@ -44,7 +44,6 @@ class CommitChunk {
  private:
   std::vector<PendingCommit> commits_;
   std::shared_ptr<const void> block_;
-  std::span<char> block_space_;  ///< All of `block_`, which is reused once no commit refers to it.
   std::span<char> free_space_;
 };
 

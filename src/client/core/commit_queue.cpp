@@ -47,7 +47,7 @@ void CommitQueue::refuse_unsendable(TimePoint now) {
     } else {
       return;
     }
-    unsent_.remove_first();
+    unsent_.pop_front();
   }
 }
 
@@ -61,7 +61,7 @@ std::optional<CommitRun> CommitQueue::take_run(TimePoint now, uint64_t window_by
   const char* end = begin;
   const uint64_t first_sequence = last_id_.sequence + 1;
   TimePoint deadline = TimePoint::max();
-  for (; !unsent_.empty() && sent_bytes_ < window_bytes; unsent_.remove_first()) {
+  for (; !unsent_.empty() && sent_bytes_ < window_bytes; unsent_.pop_front()) {
     PendingCommit& commit = unsent_.front();
     if (commit.block != block || commit.bytes.data() != end || commit.record_bytes > max_commit_bytes_ ||
         !can_meet_deadline(commit, now))
@@ -97,8 +97,7 @@ void CommitQueue::confirm_commits(std::span<const SequenceRun> runs) {
   Outcome outcome{.kind = OutcomeKind::kConfirmed};
   for (const SequenceRun& run : runs) {
     abandon_commits(run.first_sequence - 1);
-    for (; has_sent() && sent_.front().sequence - run.first_sequence < run.commit_count;
-         sent_.remove_first()) {
+    for (; has_sent() && sent_.front().sequence - run.first_sequence < run.commit_count; sent_.pop_front()) {
       const PendingCommit& commit = sent_.front();
       outcome.lsn = run.first_lsn + (commit.sequence - run.first_sequence);
       sent_bytes_ -= commit.bytes.size();
@@ -110,7 +109,7 @@ void CommitQueue::confirm_commits(std::span<const SequenceRun> runs) {
 }
 
 void CommitQueue::abandon_commits(uint64_t last_sequence) {
-  for (; has_sent() && sent_.front().sequence <= last_sequence; sent_.remove_first()) {
+  for (; has_sent() && sent_.front().sequence <= last_sequence; sent_.pop_front()) {
     report_unknown(
         sent_.front(),
         format_error(ErrorCode::kExpired, "the log no longer holds the state of generation={} sequence={}",
@@ -120,7 +119,7 @@ void CommitQueue::abandon_commits(uint64_t last_sequence) {
 
 void CommitQueue::abandon_all_commits(const Error& cause) {
   const Error reason{ErrorCode::kOutcomeUnknown, "the writer ended after sending: " + cause.message};
-  for (; has_sent(); sent_.remove_first()) report_unknown(sent_.front(), reason);
+  for (; has_sent(); sent_.pop_front()) report_unknown(sent_.front(), reason);
 }
 
 void CommitQueue::requeue_commits(uint64_t first_sequence) {
@@ -131,7 +130,7 @@ void CommitQueue::requeue_commits(uint64_t first_sequence) {
 }
 
 void CommitQueue::refuse_unsent(uint64_t end_index, const Error& reason) {
-  for (; !unsent_.empty() && unsent_.front().submission_index < end_index; unsent_.remove_first()) {
+  for (; !unsent_.empty() && unsent_.front().submission_index < end_index; unsent_.pop_front()) {
     report_refused(unsent_.front(), reason);
   }
 }
@@ -178,7 +177,7 @@ bool CommitQueue::can_meet_deadline(const PendingCommit& commit, TimePoint now) 
                                     std::max(now - commit.submit_time, Duration{}), commit.deadline - now);
 }
 
-size_t CommitQueue::remove_expired(CommitList& commits, TimePoint now,
+size_t CommitQueue::remove_expired(Commits& commits, TimePoint now,
                                    const std::function<void(PendingCommit&)>& report) {
   const auto end = std::find_if(commits.begin(), commits.end(), [&](const PendingCommit& commit) {
     return commit.deadline - max_deadline_inversion_ > now;

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <functional>
 #include <limits>
 #include <optional>
 
-#include "client/core/commit_list.h"
+#include "client/core/commit_chunk.h"
 #include "client/core/deadline_window.h"
 #include "client/core/outcome_dispatcher.h"
 #include "protocol/client_messages.h"
@@ -19,15 +20,6 @@ class CommitQueue {
   CommitQueue(bool is_dependent, OutcomeDispatcher& outcomes)
       : is_dependent_(is_dependent), outcomes_(outcomes) {}
 
-  /// Precedes `add_commit` and `take_run`.
-  void prefetch_ends() const {
-    unsent_.prefetch_end();
-    sent_.prefetch_end();
-  }
-  /// Precedes `confirm_commits`.
-  void prefetch_oldest() const {
-    if (has_sent()) prefetch_object(sent_.front());
-  }
   void add_commit(PendingCommit&& commit);
 
   /// Requires that no commit is sent.
@@ -81,14 +73,16 @@ class CommitQueue {
   }
 
  private:
+  using Commits =
+      boost::container::deque<PendingCommit, void,
+                              boost::container::deque_options_t<boost::container::block_size<32>>>;
   static constexpr uint64_t kNoFailure = std::numeric_limits<uint64_t>::max();
 
   void refuse_unsendable(TimePoint now);
   [[nodiscard]] bool can_meet_deadline(const PendingCommit& commit, TimePoint now) const;
   /// Removes the expired `commits` after passing each to `report`. Returns the number of other commits
   /// visited.
-  size_t remove_expired(CommitList& commits, TimePoint now,
-                        const std::function<void(PendingCommit&)>& report);
+  size_t remove_expired(Commits& commits, TimePoint now, const std::function<void(PendingCommit&)>& report);
   void record_failure(uint64_t submission_index);
   void report_refused(const PendingCommit& commit, const Error& reason);
   void report_unknown(const PendingCommit& commit, const Error& reason);
@@ -96,8 +90,8 @@ class CommitQueue {
 
   bool is_dependent_;
   OutcomeDispatcher& outcomes_;
-  CommitList sent_;
-  CommitList unsent_;
+  Commits sent_;
+  Commits unsent_;
   uint64_t next_submission_index_ = 1;
   uint64_t first_failed_index_ = kNoFailure;
   uint64_t max_commit_bytes_ = 0;

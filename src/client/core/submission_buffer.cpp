@@ -1,5 +1,6 @@
 #include "client/core/submission_buffer.h"
 
+#include "client/core/prefetch.h"
 #include "format/commit.h"
 
 namespace rwal {
@@ -12,7 +13,7 @@ thread_local bool is_in_refusal_callback = false;
 bool SubmissionBuffer::submit_commit(std::span<const Record> records, TimePoint now, TimePoint deadline,
                                      bool may_block, OutcomeCallback&& callback, TimePoint block_deadline) {
   prefetch_object(*this);
-  prefetch_budget();
+  prefetch_object(budget_);
   const uint64_t reset_count = finished_reset_count_;
   const size_t size = get_encoded_commit_size(records);
   Result<void> admission = validate_records(records, kMaxCommitBytesLimit);

@@ -5,7 +5,6 @@
 #include "client/core/buffer_budget.h"
 #include "client/core/coalescer.h"
 #include "client/core/commit_chunk.h"
-#include "client/core/prefetch.h"
 
 namespace rwal {
 
@@ -42,7 +41,6 @@ class SubmissionBuffer {
   /// Replaces `commits`, and reuses its capacity. Appends to `refusals`.
   void take_commits(std::vector<PendingCommit>& commits, std::list<DeferredRefusal>& refusals);
   void release_bytes(size_t byte_count) { budget_.release_bytes(buffered_bytes_, byte_count); }
-  void prefetch_budget() const { prefetch_object(budget_); }
   [[nodiscard]] bool empty() const;
 
  private:

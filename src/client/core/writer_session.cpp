@@ -15,14 +15,6 @@ constexpr uint64_t kMaxIdleRunCount = 8;
 constexpr Duration kIdleRenewalDelay = std::chrono::seconds(1);
 constexpr Duration kMaxProgressTimeout = std::chrono::hours(24);
 
-/// Another core has written them, and this round sends them. The processor prefetches a longer run by itself.
-void prefetch_commits(std::span<const PendingCommit> commits) {
-  constexpr size_t kMaxCommitCount = 4;
-  commits = commits.first(std::min(commits.size(), kMaxCommitCount));
-  prefetch_bytes(commits.data(), commits.size_bytes());
-  for (const PendingCommit& commit : commits) prefetch_for_reading(commit.bytes.substr(0, kKiB));
-}
-
 }  // namespace
 
 WriterSession::WriterSession(ClientCore& core, WriterChannel& channel, BufferBudget& budget, std::string name,
@@ -59,20 +51,13 @@ void WriterSession::open(TimePoint deadline, OpenCallback callback, Duration res
 
 void WriterSession::prefetch_state() const { prefetch_object(*this); }
 
-size_t WriterSession::dispatch_submissions() {
-  buffer_.take_commits(dispatched_commits_, refusals_);
+void WriterSession::dispatch_submissions() {
   channel_.prefetch_state();
-  queue_.prefetch_ends();
-  prefetch_commits(dispatched_commits_);
-  size_t byte_count = 0;
-  for (PendingCommit& commit : dispatched_commits_) {
-    byte_count += commit.bytes.size();
-    queue_.add_commit(std::move(commit));
-  }
+  buffer_.take_commits(dispatched_commits_, refusals_);
+  for (PendingCommit& commit : dispatched_commits_) queue_.add_commit(std::move(commit));
   dispatched_commits_.clear();
   if (!refusals_.empty()) refusal_time_ = std::min(refusal_time_, get_time() + kDeferredRefusalDelay);
   schedule_advance();
-  return byte_count;
 }
 
 void WriterSession::handle_connection_failure(const Error& cause) {
@@ -147,9 +132,6 @@ void WriterSession::handle_opened(const WriterOpened& opened) {
 
 Duration WriterSession::handle_confirmed(const SequenceRun& run, uint64_t window_bytes) {
   prefetch_state();
-  queue_.prefetch_oldest();
-  branch_.prefetch_ranges();
-  buffer_.prefetch_budget();
   schedule_advance();
   window_bytes_ = window_bytes;
   const Duration latency = queue_.sample_latency(get_time());

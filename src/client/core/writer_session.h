@@ -64,7 +64,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   TimePoint advance() override;
   [[nodiscard]] bool is_sender() const override { return !open_call_; }
   void prefetch_state() const override;
-  size_t dispatch_submissions() override;
+  void dispatch_submissions() override;
 
   void set_waiting(bool is_waiting);
   void confirm_commits(std::span<const SequenceRun> runs);

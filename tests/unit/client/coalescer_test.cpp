@@ -17,10 +17,7 @@ class CoalescerTest : public testing::Test, public Coalescer::Source {
     coalescer.dispatch_for_caller(now);
     coalescer.request_dispatch(*this);
   }
-  size_t dispatch_submissions() final {
-    ++dispatch_count;
-    return 0;
-  }
+  void dispatch_submissions() final { ++dispatch_count; }
 
   const TimePoint now{std::chrono::seconds(1)};
   int dispatch_count = 0;
@@ -75,11 +72,7 @@ TEST_F(CoalescerTest, EarlyEndOfBurstWaitsOnlyForTheInterval) {
 class CoalescerLaneTest : public testing::Test {
  public:
   struct SocketSource : Coalescer::Source {
-    size_t dispatch_submissions() final {
-      ++dispatch_count;
-      return byte_count;
-    }
-    size_t byte_count = 0;
+    void dispatch_submissions() final { ++dispatch_count; }
     int dispatch_count = 0;
   };
 
@@ -119,14 +112,6 @@ TEST_F(CoalescerLaneTest, LengthensIntervalOnlyWhileManySharedSocketsAreBusy) {
   EXPECT_EQ(run_load(12, 100 * 480us), std::vector(12, 100));
   run_load(1, 10ms);
   EXPECT_EQ(run_load(1, 100 * kTestInterval), std::vector{100});
-}
-
-TEST_F(CoalescerLaneTest, HeavySocketHasAThirdOfTheInterval) {
-  sources.front().byte_count = kMiB;
-  run_load(12, 10ms);
-  const std::vector<int> counts = run_load(12, 100 * coalescer.get_last_interval());
-  EXPECT_NEAR(counts.front(), 300, 3);
-  EXPECT_NEAR(counts.back(), 100, 1);
 }
 
 TEST_F(CoalescerLaneTest, DispatchesManyDueSocketsInConsecutiveGroups) {
