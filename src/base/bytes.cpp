@@ -56,7 +56,12 @@ uint32_t compute_crc32c(std::string_view bytes, uint32_t prefix_checksum) {
 uint32_t compute_crc32c(std::string_view bytes, uint32_t prefix_checksum) {
   // ISA-L applies neither the initial nor the final inversion, and does not modify the buffer.
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~prefix_checksum);
+  const uint32_t checksum = ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~prefix_checksum);
+#ifdef __x86_64__
+  // Its AVX-512 version omits this instruction, which makes the caller's SSE code up to three times slower.
+  if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper" ::: "memory");  // NOLINT(hicpp-no-assembler)
+#endif
+  return checksum;
 }
 #endif
 
