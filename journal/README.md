@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Paced rounds and the cost of sockets](paced-rounds.md)
 - [Pacing the background loops](background-loops.md)
 - [One client runtime for many logs](cluster-client.md)
+- [The client's rounds under the platform load](client-rounds.md)
 - [Standing leases](standing-leases.md)
 - [One memory budget for a node](memory-budget.md)
 
