@@ -164,7 +164,7 @@ TEST_F(CatalogLogTest, CountsThePrimariesOfWritersAsBusySockets) {
   std::list<WriterSession> writers;
   for (size_t index = 0; index < 10; ++index) {
     ClientCore& log = open_log(fmt::format("log-{}", index), {nodes[index % 5], "n6"});
-    writers.emplace_back(log, channels.emplace_back(log), budget, "").open(now + 1s, [](auto) {});
+    writers.emplace_back(log, channels.emplace_back(log), budget, "").open(now + 1s, [](const auto&) {});
   }
   for (int count = 0; count < 10; ++count) {
     advance_time(1ms);
