@@ -127,6 +127,9 @@ void HealthMonitor::handle_disconnect(ConnectionId connection) {
     if (link.inbound == connection) {
       context_.environment.observer.log(Severity::kInfo, "node={} closed the connection of its heartbeats",
                                         node);
+      // During a pause of this node, the peer may have closed it for that reason.
+      if (health_.peers.at(node).is_connected() && get_timer_delay() < detector_.get_min_timeout())
+        link.exit_time = now_;
       close_inbound(node, link);
     } else if (link.outbound == connection) {
       link.outbound = 0;
@@ -279,6 +282,7 @@ void HealthMonitor::measure_links(size_t interval_count) {
   if (!is_network_due_) return;
   NetworkHealth& network = health_.network;
   network.scheduling_delay = ticks_.get_scheduling_delay();
+  network.recurring_pause = pauses_.record_delay(now_, network, health_.common_delay);
   network.min_round_trip = {};
   for (const auto& [node, peer] : health_.peers) {
     const Duration round_trip = (network.links[node] = peer.link.compute_health()).round_trip;
@@ -370,6 +374,7 @@ void HealthMonitor::wake_affected_replicas() {
   for (auto& [node, link] : links_) {
     PeerNode& peer = health_.peers.at(node);
     if (peer.is_suspected || peer.heartbeat.disk.is_stalled) peer.fault_time = now_;
+    peer.has_exited = link.exit_time && now_ - *link.exit_time < options_.get_tick_interval();
     const Condition condition{peer.session_id, peer.is_suspected, DiskCondition(peer.heartbeat.disk)};
     const Condition previous = std::exchange(link.condition, condition);
     if (previous.can_commit() && !condition.can_commit()) detector_.record_failover();

@@ -4,6 +4,7 @@
 #include "node/failure_detector.h"
 #include "node/node_service.h"
 #include "node/overload_detector.h"
+#include "node/pause_detector.h"
 #include "node/replica_pacer.h"
 #include "replica/failover/heartbeat_path.h"
 #include "replica/failover/reconnect_backoff.h"
@@ -57,6 +58,7 @@ class HealthMonitor final : public NodeService {
     ConnectionId outbound = 0;
     ConnectionId inbound = 0;                ///< Zero while no heartbeats arrive.
     TimePoint expiry_time;                   ///< Of `inbound`, unless another heartbeat arrives.
+    std::optional<TimePoint> exit_time;      ///< See `PeerNode::has_exited`.
     Duration transit{};                      ///< Of the last heartbeat.
     std::optional<Duration> min_round_trip;  ///< Of the heartbeats since the last tick.
     Duration pause_total{};                  ///< `get_pause_total` at the last heartbeat.
@@ -118,6 +120,7 @@ class HealthMonitor final : public NodeService {
   Duration pause_total_{};  ///< Until the last evaluation.
   NodeHeartbeat sent_heartbeat_;
   OverloadDetector overload_;
+  PauseDetector pauses_;
   bool has_event_ = false;           ///< Since the last evaluation.
   bool had_traffic_ = false;         ///< At the last evaluation.
   DiskCondition disk_condition_;     ///< When the replicas were last woken.

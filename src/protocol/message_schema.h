@@ -54,7 +54,7 @@ RWAL_DEFINE_FIELDS(PacketLoss, (1, fraction), (2, duration));
 RWAL_DEFINE_FIELDS(LinkHealth, (1, heartbeat_transit), (2, round_trip), (3, stream_delay),
                    (4, peak_stream_delay), (5, was_synchronized), (6, loss), (7, is_falling_behind));
 RWAL_DEFINE_FIELDS(NetworkHealth, (1, scheduling_delay), (2, links), (261, is_overloaded),
-                   (440, min_round_trip));
+                   (440, min_round_trip), (441, recurring_pause));
 RWAL_DEFINE_FIELDS(Handover, (1, successor), (2, cause), (3, standby));
 RWAL_DEFINE_FIELDS(EpochBoundary, (1, epoch), (2, start_batch_index));
 RWAL_DEFINE_FIELDS(SpaceReport, (1, free_bytes), (2, writable_bytes), (3, oldest_segment_end),

@@ -72,6 +72,8 @@ struct NetworkHealth {
   std::map<std::string, LinkHealth> links;  ///< For each peer whose address is known.
   bool is_overloaded = false;  ///< A thread of the commit path has recently been over two thirds busy.
   Duration min_round_trip{};   ///< Of all links of the node. Zero if it is unknown.
+  /// `scheduling_delay`, once it has been much longer than that of most nodes for seconds. Otherwise zero.
+  Duration recurring_pause{};
 };
 
 /// Periodic, from each node to each other node, for all logs.

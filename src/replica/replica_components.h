@@ -28,7 +28,6 @@ struct ReplicaComponents : ReplicaEnvironment {
   ReplicaComponents(ReplicaOptions node_options, ReplicaEnvironment environment)
       : ReplicaEnvironment(environment), options(complete_options(std::move(node_options), environment)) {
     problems.add_source(std::bind_front(&PrimaryRole::add_problems, &primary));
-    problems.add_source(std::bind_front(&FailoverPolicy::add_problems, &policy));
   }
 
   static ReplicaOptions complete_options(ReplicaOptions options, const ReplicaEnvironment& environment) {

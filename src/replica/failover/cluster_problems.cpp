@@ -110,10 +110,15 @@ void append_link_problems(const ClusterView& view, std::vector<Problem>& problem
 
 void append_stall_problems(const ClusterView& view, std::vector<Problem>& problems) {
   for (const NodeView* node : view.get_nodes()) {
+    if (node->state.network.recurring_pause > Duration{} && view.is_continuous(*node)) {
+      problems.push_back(
+          {fmt::format("the process of {} pauses repeatedly, and commits wait for it", node->member.node),
+           "check its machine for a lack of CPU time or memory, and for a CPU quota", "node_pauses"});
+    }
     const DiskHealth& disk = node->state.disk;
     if (disk.recurring_stall <= 2 * disk.flush_latency ||
         std::ranges::none_of(view.get_nodes(),
-                             [&](const NodeView* other) { return has_slower_disk(*node, *other); }))
+                             [&](const NodeView* other) { return is_node_slower(*node, *other); }))
       continue;
     problems.push_back({fmt::format("the disk of {} stalls repeatedly, for {:.0f}ms", node->member.node,
                                     1000 * to_seconds(disk.recurring_stall)),

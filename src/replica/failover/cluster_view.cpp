@@ -64,11 +64,21 @@ bool ClusterView::meets_requirement(const NodeView& node, MemberRequirement requ
 }
 
 std::optional<NodePair> ClusterView::find_members() const {
-  const std::optional<ActiveEpoch>& active = self_.state.active;
-  if (!active || active->standbys.empty()) return std::nullopt;
-  const NodePair pair{find_node(active->primary.node), find_node(active->get_standby().node)};
+  if (!active_ || active_->standbys.empty()) return std::nullopt;
+  const NodePair pair{find_node(active_->primary.node), find_node(active_->get_standby().node)};
   const auto is_running = [&](const NodeView* node) { return node != nullptr && is_continuous(*node); };
   return is_running(pair.primary) && is_running(pair.standby) ? std::optional(pair) : std::nullopt;
+}
+
+std::optional<NodePair> ClusterView::find_healthy_pair(const std::string& primary,
+                                                       const std::string& standby) const {
+  const NodePair pair{find_node(primary), find_node(standby)};
+  for (const NodeView* node : {pair.primary, pair.standby}) {
+    if (node == nullptr || !meets_requirement(*node, MemberRequirement::kHealthy)) return std::nullopt;
+  }
+  const bool can_start = pair.primary->rack != pair.standby->rack &&
+                         are_connected(*pair.primary, *pair.standby) && can_change_epoch(*pair.primary);
+  return can_start ? std::optional(pair) : std::nullopt;
 }
 
 bool ClusterView::are_connected(const NodeView& first, const NodeView& second) const {
@@ -76,7 +86,6 @@ bool ClusterView::are_connected(const NodeView& first, const NodeView& second) c
 }
 
 std::vector<const NodeView*> ClusterView::rank_candidates(const ReplicaOptions& options) const {
-  const std::optional<ActiveEpoch>& active = self_.state.active;
   std::vector<Fenced> expected_replies;
   for (const NodeView* node : nodes_) {
     if (node->state.role != Role::kStopped)
@@ -87,14 +96,14 @@ std::vector<const NodeView*> ClusterView::rank_candidates(const ReplicaOptions& 
   // member may hold the only complete log, so it leads until it can hand over.
   std::erase_if(candidates, [&](const NodeView* node) {
     return node->state.role == Role::kStopped || node->state.is_shutting_down ||
-           (active && active->find_member(node->member.node) == nullptr) ||
-           !is_log_selectable(active, node->state.log.end, expected_replies);
+           (active_ && active_->find_member(node->member.node) == nullptr) ||
+           !is_log_selectable(active_, node->state.log.end, expected_replies);
   });
   const auto create_key = [&](const NodeView* node) {
     const std::string& name = node->member.node;
     return std::tuple(!can_serve(*node), node->state.disk.is_stalled,
                       count_timeouts(*node) / kAttemptsPerTurn, !is_continuous(*node),
-                      !active || active->primary.node != name, options.get_placement_index(name),
+                      !active_ || active_->primary.node != name, options.get_placement_index(name),
                       std::string_view(name));
   };
   std::ranges::sort(candidates, {}, create_key);
@@ -102,23 +111,24 @@ std::vector<const NodeView*> ClusterView::rank_candidates(const ReplicaOptions& 
 }
 
 bool ClusterView::has_foreign_epoch_change() const {
-  const Epoch active_epoch = self_.state.active ? self_.state.active->epoch : Epoch{};
+  const Epoch active_epoch = active_ ? active_->epoch : Epoch{};
   return std::any_of(nodes_.begin() + 1, nodes_.end(), [&](const NodeView* node) {
     return node->state.fence_epoch > active_epoch && node->state.fence_epoch >= self_.state.fence_epoch &&
            (node->state.role == Role::kCandidate || node->state.has_leader);
   });
 }
 
-bool ClusterView::needs_reseed(const NodeView& node) const {
-  return node.state.log.end.batch_index < state_.trimmed.batch_index;
-}
-
-bool ClusterView::is_active_primary(const NodeView& node) const {
-  return self_.state.active && self_.state.active->primary == node.member;
-}
-
-bool ClusterView::is_continuous(const NodeView& node) const {
-  return self_.state.active && self_.state.active->is_continuous(node.member);
+bool ClusterView::may_primary_work() const {
+  const std::string name = active_ ? active_->primary.node : "";
+  const PeerNode* process = node_health_ != nullptr ? node_health_->find_peer(name) : nullptr;
+  // The reports of the other nodes would arrive only after a round with all their replicas.
+  if (process != nullptr && process->has_exited) return false;
+  // Its last heartbeat may be older than the news of its epoch, or another node may still reach it.
+  return std::ranges::any_of(nodes_, [&](const NodeView* node) {
+    return (is_active_primary(*node) && node->state.fence_epoch < active_->epoch) ||
+           (node->state.has_leader && node->state.fence_epoch >= self_.state.fence_epoch &&
+            std::ranges::count(node->silent_nodes, name) == 0);
+  });
 }
 
 }  // namespace rwal

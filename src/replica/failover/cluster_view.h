@@ -35,33 +35,39 @@ class ClusterView {
   [[nodiscard]] const std::vector<const NodeView*>& get_nodes() const { return nodes_; }
   [[nodiscard]] const NodeView* find_node(const std::string& node) const;
   [[nodiscard]] bool is_complete() const { return is_complete_; }
-  /// See `NodeHealth::congestion_time`.
-  [[nodiscard]] std::optional<TimePoint> find_congestion_time() const {
-    return node_health_ != nullptr ? node_health_->congestion_time : std::nullopt;
-  }
-  [[nodiscard]] Duration get_common_delay() const {
-    return node_health_ != nullptr ? node_health_->common_delay : Duration{};
-  }
-  void record_congestion(TimePoint now) const { node_health_->congestion_time = now; }
+  /// Null without a `HealthMonitor`.
+  [[nodiscard]] NodeHealth* find_node_health() const { return node_health_; }
 
   /// Returns false for a node that is stopped, removed or shutting down.
   [[nodiscard]] bool can_serve(const NodeView& node) const;
   [[nodiscard]] bool meets_requirement(const NodeView& node, MemberRequirement requirement) const;
   /// Returns the active pair, if both of its processes run and are in this view.
   [[nodiscard]] std::optional<NodePair> find_members() const;
+  /// Returns the two nodes, if they could become the members now.
+  [[nodiscard]] std::optional<NodePair> find_healthy_pair(const std::string& primary,
+                                                          const std::string& standby) const;
   /// Like the free function, but this node's view alone decides about its own connections.
   [[nodiscard]] bool are_connected(const NodeView& first, const NodeView& second) const;
   /// Returns the nodes whose log would be selected, in the order in which they should try.
   [[nodiscard]] std::vector<const NodeView*> rank_candidates(const ReplicaOptions& options) const;
   /// Returns true if a peer leads or follows an epoch change that can still succeed.
   [[nodiscard]] bool has_foreign_epoch_change() const;
+  /// On a node without a leader: returns true if the primary should get time to replace this node.
+  [[nodiscard]] bool may_primary_work() const;
   /// Returns true if the next batch of `node` is trimmed.
-  [[nodiscard]] bool needs_reseed(const NodeView& node) const;
-  [[nodiscard]] bool is_continuous(const NodeView& node) const;
-  [[nodiscard]] bool is_active_primary(const NodeView& node) const;
+  [[nodiscard]] bool needs_reseed(const NodeView& node) const {
+    return node.state.log.end.batch_index < state_.trimmed.batch_index;
+  }
+  [[nodiscard]] bool is_continuous(const NodeView& node) const {
+    return active_ && active_->is_continuous(node.member);
+  }
+  [[nodiscard]] bool is_active_primary(const NodeView& node) const {
+    return active_ && active_->primary == node.member;
+  }
 
  private:
   const NodeView self_;
+  const std::optional<ActiveEpoch>& active_ = self_.state.active;
   const LogState& state_;
   NodeHealth* const node_health_;
   std::vector<const NodeView*> nodes_;

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "replica/failover/diagnosis.h"
-#include "replica/failover/latency_window.h"
-
 namespace rwal {
 namespace {
 
@@ -19,6 +16,10 @@ constexpr Duration kRecoveryDuration = std::chrono::seconds(5);
 /// Loaded links of shared networks queue for this long, and an idle alternative always looks better.
 constexpr Duration kMaxShortQueueDelay = std::chrono::milliseconds(30);
 constexpr Duration kWarmUpDuration = std::chrono::seconds(10);
+/// The delays of an overloaded host blur the measurements, and each step of an epoch change suffers them.
+constexpr int kDurationPerCommonDelay = 50;
+constexpr Duration kToleratedCommonDelay = std::chrono::milliseconds(20);
+constexpr Duration kMaxCommonDelay = std::chrono::milliseconds(120);
 
 }  // namespace
 
@@ -41,18 +42,18 @@ void FailoverPolicy::evaluate(const ClusterView& view) {
   if (std::exchange(timeout_count_, timeout_count) < timeout_count) backoff_.restart_delays();
 
   std::vector<Symptom> symptoms = list_symptoms(view);
-  if (members) {
-    for (Symptom& symptom : symptoms) {
-      if (is_symptom_doubtful(symptom.kind, *members, link_load))
-        symptom.extra_delay += kDoubtfulSymptomDelay;
-      if (symptom.kind == SymptomKind::kSlowDisk || symptom.kind == SymptomKind::kSlowLink)
-        symptom.extra_delay +=
-            std::clamp(50 * view.get_common_delay() - kSlowMemberDelay, Duration{}, 5 * kSlowMemberDelay);
-    }
-    record_trial(*members, symptoms);
+  bool is_trial_due = false;
+  for (Symptom& symptom : symptoms) {
+    if (symptom.kind < SymptomKind::kSlowDisk) continue;
+    symptom.extra_delay += compute_load_delay(view, symptom.kind, link_load);
+    is_trial_due |= symptom.remedy.has_value();
   }
   backoff_.record_symptoms(membership_.active, symptoms);
-  evaluate_link_change(view);
+  if (members) {
+    throughput_.record_members(*members, is_trial_due);
+    evaluate_link_change(view, *members,
+                         std::ranges::count(symptoms, SymptomKind::kSlowLink, &Symptom::kind) > 0);
+  }
   plan_.reset();
   handover_.reset();
   has_remedy_ = std::ranges::any_of(
@@ -81,30 +82,20 @@ void FailoverPolicy::record_progress(const NodeView& self) {
 
 std::vector<Symptom> FailoverPolicy::list_symptoms(const ClusterView& view) const {
   const NodeView& self = view.get_self();
+  const std::optional<NodePair> members = view.find_members();
   const bool may_act = self.state.role != Role::kStopped && !view.has_foreign_epoch_change();
   const bool is_primary = self.state.role == Role::kPrimary;
   Diagnosis diagnosis(view, options_);
-  diagnosis.check_members(feed_policy_);
-  if (wait_time_ &&
-      now_ - *wait_time_ >= get_symptom_rule(SymptomKind::kNoAcknowledgment, options_).backoff_step)
-    diagnosis.add_missing_acknowledgment();
+  if (members) diagnosis.check_members(*members, feed_policy_);
+  if (members && wait_time_ && now_ - *wait_time_ >= kAcknowledgmentTimeoutFactor * options_.failure_timeout)
+    diagnosis.add_missing_acknowledgment(*members);
   if (!may_act || !is_primary) diagnosis.mark_as_observed();
   if (!may_act) return diagnosis.take_symptoms();
 
   const NodeView* primary = membership_.active ? view.find_node(membership_.active->primary.node) : nullptr;
   if (is_primary) {
     diagnosis.check_followers();
-    // Since the request, the target may have restarted with another rack or an old log, or its disk may have
-    // failed.
-    if (!switchover_target_.empty() && view.find_members() &&
-        check_switchover_target(view, switchover_target_))
-      diagnosis.add_switchover(*view.find_node(switchover_target_));
-    if (restores_preferred_pair_) {
-      if (const Result<NodePair> pair = find_preferred_pair(view))
-        diagnosis.add_placement_step(*pair, "preferred");
-    }
-    if (const auto pair = throughput_.find_faster_previous_pair(view); pair && view.find_members())
-      diagnosis.add_placement_step(*pair, "faster previous");
+    if (members) add_switchovers(view, *members, diagnosis);
   } else if (primary != nullptr && primary->state.fence_epoch == self.state.fence_epoch &&
              (primary->state.role == Role::kPrimary || primary->state.role == Role::kCandidate)) {
     diagnosis.check_primary(*primary);
@@ -114,14 +105,38 @@ std::vector<Symptom> FailoverPolicy::list_symptoms(const ClusterView& view) cons
   return diagnosis.take_symptoms();
 }
 
-bool FailoverPolicy::is_symptom_doubtful(SymptomKind kind, NodePair members, LinkLoad link_load) const {
+void FailoverPolicy::add_switchovers(const ClusterView& view, NodePair members, Diagnosis& diagnosis) const {
+  // Since the request, the target may have restarted with another rack or an old log, or its disk may have
+  // failed.
+  if (!switchover_target_.empty() && check_switchover_target(view, switchover_target_))
+    diagnosis.add_switchover(members, {view.find_node(switchover_target_)},
+                             "switchover to " + switchover_target_);
+  const auto add_pair = [&](const auto& pair, std::string_view description) {
+    if (!pair) return;
+    diagnosis.add_switchover(members, *pair,
+                             fmt::format("switchover to the {} pair of {} and {}", description,
+                                         pair->primary->member.node, pair->standby->member.node));
+  };
+  if (restores_preferred_pair_) add_pair(find_preferred_pair(view), "preferred");
+  add_pair(throughput_.find_faster_previous_pair(view), "faster previous");
+}
+
+Duration FailoverPolicy::compute_load_delay(const ClusterView& view, SymptomKind kind,
+                                            LinkLoad link_load) const {
+  const NodePair members = view.find_members().value();
   // Recovery, catch-ups and the growth of the volume load the disks and links after a restart.
   const bool is_warming_up = has_restarted_ && now_ - start_time_.value() < kWarmUpDuration;
-  if (kind != SymptomKind::kSlowLink) return kind == SymptomKind::kSlowDisk && is_warming_up;
   const Duration delay = get_link_delay(*members.primary, *members.standby);
   // The minimum round trip does not depend on the load.
   const bool has_queue = delay > 2 * members.get_link().round_trip;
-  return link_load == LinkLoad::kSaturated || (has_queue && (is_warming_up || delay < kMaxShortQueueDelay));
+  if (kind == SymptomKind::kSlowDisk ? is_warming_up
+                                     : link_load == LinkLoad::kSaturated ||
+                                           (has_queue && (is_warming_up || delay < kMaxShortQueueDelay)))
+    return kDoubtfulSymptomDelay;
+  const NodeHealth* health = view.find_node_health();
+  if (health == nullptr) return {};
+  return kDurationPerCommonDelay *
+         (std::clamp(health->common_delay, kToleratedCommonDelay, kMaxCommonDelay) - kToleratedCommonDelay);
 }
 
 void FailoverPolicy::apply_remedy(const ClusterView& view, const Symptom& symptom, NodePair pair) {
@@ -150,46 +165,24 @@ void FailoverPolicy::update_acknowledgment_time(const ClusterView& view) {
     wait_time_.reset();
   if (waits_for_standby && !wait_time_) wait_time_ = now_;
   if (wait_time_ && now_ - *wait_time_ >= options_.failure_timeout && members->standby->is_congested)
-    view.record_congestion(now_);
+    view.find_node_health()->congestion_time = now_;
 }
 
-void FailoverPolicy::record_trial(NodePair members, std::span<const Symptom> symptoms) {
-  throughput_.record_members(members, std::ranges::any_of(symptoms, [](const Symptom& symptom) {
-                               return symptom.remedy && (symptom.kind == SymptomKind::kSlowLink ||
-                                                         symptom.kind == SymptomKind::kSlowDisk);
-                             }));
-}
-
-void FailoverPolicy::evaluate_link_change(const ClusterView& view) {
-  const std::optional<NodePair> members = view.find_members();
-  if (!members) return;
-  if (backoff_.get_duration(SymptomKind::kSlowLink, "") > Duration{}) {
-    slow_link_members_ = {members->primary->member.node, members->standby->member.node};
+void FailoverPolicy::evaluate_link_change(const ClusterView& view, NodePair members, bool is_link_slow) {
+  if (is_link_slow) {
+    slow_link_members_ = {members.primary->member.node, members.standby->member.node};
     slow_link_time_ = inconclusive_time_ = now_;
   }
   // Given enough time, equally bad links would also differ for a whole window.
   if (now_ - slow_link_time_ > 4 * LatencyWindow::kLength) return;
-  if (std::ranges::none_of(slow_link_members_, [&](const std::string& name) {
-        const NodeView* node = view.find_node(name);
-        return node != nullptr && !members->contains(*node) &&
-               (has_slower_link({members->primary, node}, *members) ||
-                has_slower_link({members->standby, node}, *members));
-      })) {
-    inconclusive_time_ = now_;
-  } else if (now_ - inconclusive_time_ >= LatencyWindow::kLength) {
-    backoff_.reset_factor(SymptomKind::kSlowLink);
-  }
-}
-
-void FailoverPolicy::add_problems(std::vector<Problem>& problems) const {
-  if (!membership_.active || membership_.active->primary != membership_.self) return;
-  const SymptomKind kind = SymptomKind::kRecurringPauses;
-  for (const std::string& node : {options_.node, membership_.active->get_standby().node}) {
-    if (backoff_.get_duration(kind, node) < get_symptom_rule(kind, options_).delay) continue;
-    problems.push_back({fmt::format("the process of {} pauses repeatedly, and commits wait for it", node),
-                        "check its machine for a lack of CPU time or memory, and for a CPU quota",
-                        "node_pauses"});
-  }
+  const auto is_still_slow = [&](const std::string& name) {
+    const NodeView* node = view.find_node(name);
+    return node != nullptr && !members.contains(*node) &&
+           (has_slower_link({members.primary, node}, members) ||
+            has_slower_link({members.standby, node}, members));
+  };
+  if (std::ranges::none_of(slow_link_members_, is_still_slow)) inconclusive_time_ = now_;
+  if (now_ - inconclusive_time_ >= LatencyWindow::kLength) backoff_.reset_factor(SymptomKind::kSlowLink);
 }
 
 Result<std::string> FailoverPolicy::select_switchover_target(const ClusterView& view,
@@ -236,13 +229,8 @@ Result<NodePair> FailoverPolicy::find_preferred_pair(const ClusterView& view) co
   const std::optional<NodePair> members = view.find_members();
   if (!members || view.get_self().state.role != Role::kPrimary)
     return make_error(ErrorCode::kNotPrimary, "node={} is not a primary with a standby", options_.node);
-  const NodeView* primary = view.find_node(options_.nodes.at(0).node);
-  std::optional<NodePair> pair;
-  if (primary != nullptr && view.meets_requirement(*primary, MemberRequirement::kHealthy)) {
-    pair = select_pair(view, options_, {primary, MemberRequirement::kHealthy, [&](NodePair candidate) {
-                                          return candidate.standby->member.node == options_.nodes.at(1).node;
-                                        }});
-  }
+  const auto pair = view.find_healthy_pair(options_.nodes.at(0).node, options_.nodes.at(1).node);
+  const NodeHealth* health = view.find_node_health();
   const auto is_recent = [&](std::optional<TimePoint> time) {
     return time && now_ - *time < kRecoveryDuration;
   };
@@ -250,11 +238,8 @@ Result<NodePair> FailoverPolicy::find_preferred_pair(const ClusterView& view) co
     return !members->contains(node) && is_recent(node.fault_time);
   };
   // The policy must not undo the change.
-  if (!pair || is_recent(view.find_congestion_time()) || may_fail_again(*primary) ||
-      may_fail_again(*pair->standby) || !view.are_connected(*primary, *pair->standby) ||
-      !can_change_epoch(*primary) || is_pair_slower(*pair, *members) ||
-      has_longer_pauses(*primary, *members->standby) ||
-      has_longer_pauses(*pair->standby, *members->primary)) {
+  if (!pair || (health != nullptr && is_recent(health->congestion_time)) || may_fail_again(*pair->primary) ||
+      may_fail_again(*pair->standby) || is_pair_slower(*pair, *members)) {
     return make_error(ErrorCode::kUnavailable,
                       "the preferred pair of node={} is not healthy, or is slower than the members",
                       options_.nodes.at(0).node);

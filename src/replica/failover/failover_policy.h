@@ -1,9 +1,6 @@
 #pragma once
 
-#include <optional>
-#include <string>
-
-#include "replica/failover/feed_policy.h"
+#include "replica/failover/diagnosis.h"
 #include "replica/failover/symptom_backoff.h"
 #include "replica/failover/throughput_monitor.h"
 
@@ -50,8 +47,6 @@ class FailoverPolicy {
   [[nodiscard]] double get_recent_rate() const {
     return std::max(throughput_.get_rate(), is_draining_backlog() ? backlog_rate_ : 0);
   }
-  /// Reports the symptoms of members that no other part does.
-  void add_problems(std::vector<Problem>& problems) const;
   /// Returns true if no time can change the decision, so that it needs no tick.
   [[nodiscard]] bool is_idle() const {
     return !has_remedy_ && switchover_target_.empty() && !restores_preferred_pair_ && !shutdown_deadline_;
@@ -66,14 +61,14 @@ class FailoverPolicy {
  private:
   void record_progress(const NodeView& self);
   [[nodiscard]] std::vector<Symptom> list_symptoms(const ClusterView& view) const;
-  /// Returns true if a passing load is as likely a cause as a fault.
-  [[nodiscard]] bool is_symptom_doubtful(SymptomKind kind, NodePair members, LinkLoad link_load) const;
+  /// Returns how much longer slowness must last, because a passing load is as likely a cause as a fault.
+  [[nodiscard]] Duration compute_load_delay(const ClusterView& view, SymptomKind kind,
+                                            LinkLoad link_load) const;
+  void add_switchovers(const ClusterView& view, NodePair members, Diagnosis& diagnosis) const;
   void apply_remedy(const ClusterView& view, const Symptom& symptom, NodePair pair);
   void update_acknowledgment_time(const ClusterView& view);
-  /// Reports a symptom that only a trial of another pair can confirm.
-  void record_trial(NodePair members, std::span<const Symptom> symptoms);
   /// Ends the backoff for links if only the replaced member's link stays slow.
-  void evaluate_link_change(const ClusterView& view);
+  void evaluate_link_change(const ClusterView& view, NodePair members, bool is_link_slow);
   [[nodiscard]] Result<void> check_switchover_target(const ClusterView& view, const std::string& node) const;
   [[nodiscard]] Result<NodePair> find_preferred_pair(const ClusterView& view) const;
   [[nodiscard]] bool is_handover_pending(const ClusterView& view) const;

@@ -12,6 +12,7 @@ void LinkMonitor::handle_tick(const LogPosition& committed_end) {
       options_.sends_reports ? node_health_.network.scheduling_delay : ticks_.get_scheduling_delay();
   health_.is_overloaded = node_health_.network.is_overloaded;
   health_.min_round_trip = node_health_.network.min_round_trip;
+  health_.recurring_pause = node_health_.network.recurring_pause;
   const auto is_removed = [&](const auto& entry) { return !peers_.get_peers().contains(entry.first); };
   std::erase_if(links_, is_removed);
   std::erase_if(estimators_, is_removed);

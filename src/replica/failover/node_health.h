@@ -19,6 +19,7 @@ struct PeerNode {
   /// an interruption. What a replica has received in an earlier session may be outdated.
   uint64_t session_id = 0;
   bool is_suspected = false;            ///< It has been silent for longer than the derived timeout.
+  bool has_exited = false;              ///< It has just closed the connection of a working session.
   TimePoint receive_time;               ///< Of its last message to this node or to any replica.
   std::optional<TimePoint> fault_time;  ///< When it was last suspected, or had a stalled disk.
   /// Since when it has received nothing, according to its heartbeats with `is_isolated`, or the maximum.

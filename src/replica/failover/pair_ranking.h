@@ -1,10 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "replica/failover/cluster_view.h"
-#include "replica/failover/slowness.h"
 
 namespace rwal {
 

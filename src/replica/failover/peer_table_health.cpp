@@ -86,6 +86,7 @@ void PeerTable::copy_node_state(const PeerNode& node, Peer& peer) const {
   peer.state.network.scheduling_delay = network.scheduling_delay;
   peer.state.network.is_overloaded = network.is_overloaded;
   peer.state.network.min_round_trip = network.min_round_trip;
+  peer.state.network.recurring_pause = network.recurring_pause;
   const auto copy_link = [&](const std::string& name) {
     if (const auto link = network.links.find(name); link != network.links.end())
       peer.state.network.links[name] = link->second;

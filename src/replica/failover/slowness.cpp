@@ -9,7 +9,6 @@ namespace {
 
 /// A lower latency does not justify an epoch change, whatever its ratio to that of another node.
 constexpr Duration kMinSlowLatency = std::chrono::milliseconds(5);
-constexpr Duration kMinPause = std::chrono::milliseconds(50);
 /// Flush times and queues vary with the load by up to this factor.
 constexpr int kSlowRatio = 4;
 /// On a connection with little traffic, such as a client's, a lost segment waits at least this long.
@@ -56,14 +55,8 @@ Duration estimate_link_delay(NodePair pair, Evidence evidence) {
   return delay;
 }
 
-Duration estimate_flush_latency(const NodeView& node) {
-  return std::max(node.state.disk.flush_latency, node.state.disk.recurring_stall);
-}
-
 /// A commit waits for up to two flushes.
-Duration estimate_disk_delay(NodePair pair) {
-  return 2 * std::max(estimate_flush_latency(*pair.primary), estimate_flush_latency(*pair.standby));
-}
+Duration estimate_disk_delay(NodePair pair) { return 2 * estimate_node_delay(pair.get_slower_node()); }
 
 /// Returns the link delay that is much longer than `normal_delay`, and doubles the latency of `pair`.
 Duration get_slow_threshold(NodePair pair, Duration normal_delay) {
@@ -71,6 +64,15 @@ Duration get_slow_threshold(NodePair pair, Duration normal_delay) {
 }
 
 }  // namespace
+
+const NodeView& NodePair::get_slower_node() const {
+  return estimate_node_delay(*primary) > estimate_node_delay(*standby) ? *primary : *standby;
+}
+
+Duration estimate_node_delay(const NodeView& node) {
+  const Heartbeat& state = node.state;
+  return std::max({state.disk.flush_latency, state.disk.recurring_stall, state.network.recurring_pause});
+}
 
 Duration estimate_commit_latency(NodePair pair, Evidence evidence) {
   return estimate_disk_delay(pair) + estimate_link_delay(pair, evidence);
@@ -81,15 +83,13 @@ Duration get_link_delay(const NodeView& primary, const NodeView& node) {
 }
 
 bool is_pair_slower(NodePair pair, NodePair alternative) {
-  const auto has_slow_disk = [&](const NodeView* node) {
-    return has_slower_disk(*node, *alternative.primary) && has_slower_disk(*node, *alternative.standby);
-  };
   return estimate_commit_latency(pair) > 2 * estimate_commit_latency(alternative) &&
-         (has_slow_disk(pair.primary) || has_slow_disk(pair.standby) || has_slower_link(pair, alternative));
+         (is_node_slower(pair.get_slower_node(), alternative.get_slower_node()) ||
+          has_slower_link(pair, alternative));
 }
 
-bool has_slower_disk(const NodeView& node, const NodeView& other) {
-  return estimate_flush_latency(node) > std::max(kMinSlowLatency, kSlowRatio * estimate_flush_latency(other));
+bool is_node_slower(const NodeView& node, const NodeView& other) {
+  return estimate_node_delay(node) > std::max(kMinSlowLatency, kSlowRatio * estimate_node_delay(other));
 }
 
 bool has_slower_link(NodePair pair, NodePair alternative) {
@@ -121,12 +121,6 @@ bool may_link_be_slow(NodePair pair) {
 bool is_link_congested(NodePair pair) {
   return estimate_link_delay(pair, Evidence::kSustained) >
          get_slow_threshold(pair, pair.get_link().round_trip);
-}
-
-bool has_longer_pauses(const NodeView& node, const NodeView& other) {
-  return !node.state.network.is_overloaded &&
-         node.state.network.scheduling_delay >
-             std::max(kMinPause, kSlowRatio * other.state.network.scheduling_delay);
 }
 
 Duration compute_stream_allowance(const NodeView& node, Duration elapsed) {

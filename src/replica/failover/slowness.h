@@ -15,6 +15,8 @@ struct NodePair {
   [[nodiscard]] bool is_overloaded() const {
     return primary->state.network.is_overloaded || standby->state.network.is_overloaded;
   }
+  /// By `estimate_node_delay`. The standby, if they are equal.
+  [[nodiscard]] const NodeView& get_slower_node() const;
   friend bool operator==(const NodePair&, const NodePair&) = default;
 };
 
@@ -25,23 +27,22 @@ enum class Evidence : uint8_t {
   kPeak,       ///< Also brief queueing and loss.
 };
 
-/// Returns the latency of a slow commit: two flushes of the slower disk with its recurring stalls, and the
-/// link.
+/// Returns the longest of the flush latency, the recurring stalls and the recurring pauses of `node`.
+Duration estimate_node_delay(const NodeView& node);
+/// Returns the latency of a slow commit: twice the delay of the slower node, and that of the link.
 Duration estimate_commit_latency(NodePair pair, Evidence evidence = Evidence::kSustained);
 /// Returns the lasting round trip from `primary` to `node`, with queueing and retransmissions.
 Duration get_link_delay(const NodeView& primary, const NodeView& node);
 
 /// Returns true if `alternative` would commit at least twice as fast as `pair`, and the difference of their
-/// disks or their links is beyond the noise of the measurements.
+/// nodes or their links is beyond the noise of the measurements.
 bool is_pair_slower(NodePair pair, NodePair alternative);
-bool has_slower_disk(const NodeView& node, const NodeView& other);
+bool is_node_slower(const NodeView& node, const NodeView& other);
 bool has_slower_link(NodePair pair, NodePair alternative);
 /// Returns false if `has_slower_link` is false for any alternative.
 bool may_link_be_slow(NodePair pair);
 /// Returns true if queueing or packet loss makes the link much slower than its round trip.
 bool is_link_congested(NodePair pair);
-/// Returns true if the process of `node` has recently paused for much longer than that of `other`.
-bool has_longer_pauses(const NodeView& node, const NodeView& other);
 
 /// Returns the part of `elapsed` that does not count toward the timeout of a stream to `node`, because its
 /// disk or a congestion may be the cause of the delay.

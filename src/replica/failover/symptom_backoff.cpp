@@ -5,8 +5,50 @@
 namespace rwal {
 namespace {
 
-/// An epoch change within this time after a symptom counts as its replacement.
-constexpr Duration kOccurrenceLifetime = std::chrono::seconds(3);
+using namespace std::chrono_literals;
+
+/// Covers an epoch change and the reconnection of the clients, whose load may cause a symptom.
+constexpr Duration kChangeDuration = 3s;
+
+/// A symptom must last for `delay + (factor - 1) * backoff_step`, and have a remedy for the last `delay` of
+/// that. The factor is multiplied by `backoff_growth` with each change after which the symptom returns.
+struct SymptomRule {
+  Duration delay{};
+  Duration backoff_step{};
+  int max_factor = 1;
+  int backoff_growth = 4;
+  Duration reset_delay = kChangeDuration;  ///< The factor returns to 1 after this long without the symptom.
+  bool counts_from_change = false;         ///< Instead of from the onset of the symptom.
+};
+
+SymptomRule get_symptom_rule(SymptomKind kind, Duration timeout) {
+  // A slow disk differs from a stalled one only in that it reports no stall for longer than `timeout`.
+  const Duration stall_delay = std::max<Duration>(1s, 2 * timeout);
+  const Duration acknowledgment_timeout = kAcknowledgmentTimeoutFactor * timeout;
+  // Nothing is confirmed during a stall, so those delays have a limit of about 32 times `timeout`.
+  switch (kind) {
+    case SymptomKind::kStalledDisk:
+      return {0s, timeout, 32};
+    case SymptomKind::kLastingStall:
+      return {stall_delay, timeout, 32};
+    case SymptomKind::kNoHandover:
+      return {stall_delay + timeout, timeout, 32};
+    case SymptomKind::kNoAcknowledgment:
+      return {0s, acknowledgment_timeout, 8, 4, kChangeDuration + acknowledgment_timeout};
+    case SymptomKind::kRecurringDelays:
+      // The measurements of these and of a link already span time. The delay lets those of other nodes
+      // arrive.
+      return {timeout, 1s, 1024, 4, 10s};
+    case SymptomKind::kSlowDisk:
+      return {1s, 1s, 1024};
+    case SymptomKind::kSlowLink:
+      // Congestion everywhere looks the same. The second change follows soon, because the first may have
+      // replaced the wrong member. Any four changes span more than 10 minutes.
+      return {250ms, 250ms, 2000, 20, 10min, /*counts_from_change=*/true};
+    default:
+      return {};
+  }
+}
 
 }  // namespace
 
@@ -17,71 +59,37 @@ void SymptomBackoff::record_symptoms(const std::optional<ActiveEpoch>& active,
     const std::pair pair(active->primary.node, active->get_standby().node);
     has_pair_changed = std::exchange(pair_, pair) != pair;
   }
-  for (size_t index = 0; index < states_.size(); ++index) {
-    if (const State& state = states_.at(index); !state.occurrences.empty() || state.factor > 1)
-      update_state(static_cast<SymptomKind>(index), has_pair_changed, symptoms);
-  }
-  for (const Symptom& symptom : symptoms) {
-    State& state = get_state(symptom.kind);
-    Occurrence& occurrence = state.occurrences[symptom.node];
-    if (!occurrence.is_current)
-      occurrence = {.onset_time = now_, .had_remedy = occurrence.had_remedy, .is_current = true};
-    occurrence.had_remedy |= symptom.remedy.has_value();
-    if (!symptom.remedy || !symptom.is_actionable) {
-      occurrence.remedy_time.reset();
-    } else if (!occurrence.remedy_time) {
-      occurrence.remedy_time = now_;
+  for (const Symptom& symptom : symptoms) states_.try_emplace(symptom.kind);
+  for (auto& [kind, state] : states_) {
+    const SymptomRule rule = get_symptom_rule(kind, options_.failure_timeout);
+    state.had_remedy &= state.onset_time.has_value() || now_ - state.last_time < kChangeDuration;
+    if (has_pair_changed && std::exchange(state.had_remedy, false)) {
+      state.factor = std::min(rule.backoff_growth * state.factor, rule.max_factor);
+      state.change_time = now_;
     }
-    state.last_time = occurrence.last_time = now_;
-  }
-}
-
-void SymptomBackoff::update_state(SymptomKind kind, bool has_pair_changed,
-                                  std::span<const Symptom> symptoms) {
-  State& state = get_state(kind);
-  const SymptomRule rule = get_symptom_rule(kind, options_);
-  std::erase_if(state.occurrences, [&](const auto& entry) {
-    return !entry.second.is_current && now_ - entry.second.last_time >= kOccurrenceLifetime;
-  });
-  bool is_replaced = false;
-  std::erase_if(state.occurrences, [&](const auto& entry) {
-    const bool has_left = has_pair_changed && entry.first != pair_.first && entry.first != pair_.second;
-    is_replaced |= has_left && entry.second.had_remedy;
-    return has_left;
-  });
-  if (is_replaced) {
-    state.factor = std::min(rule.backoff_growth * state.factor, rule.max_factor);
-    state.change_time = now_;
-  }
-  for (auto& [node, occurrence] : state.occurrences) {
-    occurrence.is_current &= std::ranges::any_of(symptoms, [&, &name = node](const Symptom& symptom) {
-      return symptom.kind == kind && symptom.node == name;
-    });
-    if (occurrence.is_current) state.last_time = now_;
-  }
-  if (now_ - state.last_time >= rule.reset_delay) state.factor = 1;
-}
-
-void SymptomBackoff::restart_delays() {
-  for (State& state : states_) {
-    for (auto& [node, occurrence] : state.occurrences) occurrence.remedy_time.reset();
+    bool is_present = false;
+    bool can_act = false;
+    for (const Symptom& symptom : symptoms) {
+      if (symptom.kind != kind) continue;
+      is_present = true;
+      state.had_remedy |= symptom.remedy.has_value();
+      can_act |= symptom.remedy && symptom.is_actionable;
+    }
+    if (has_pair_changed || !is_present) state.onset_time.reset();
+    if (has_pair_changed || !can_act) state.remedy_time.reset();
+    if (!state.onset_time && now_ - state.last_time >= rule.reset_delay) state.factor = 1;
+    if (is_present) state.last_time = now_;
+    if (is_present) state.onset_time = state.onset_time.value_or(now_);
+    if (can_act) state.remedy_time = state.remedy_time.value_or(now_);
   }
 }
 
 bool SymptomBackoff::is_due(const Symptom& symptom) const {
-  const State& state = get_state(symptom.kind);
-  const SymptomRule rule = get_symptom_rule(symptom.kind, options_);
-  const Occurrence& occurrence = state.occurrences.at(symptom.node);
-  const TimePoint start_time = rule.counts_from_change ? state.change_time : occurrence.onset_time;
-  return occurrence.remedy_time && now_ - *occurrence.remedy_time >= rule.delay + symptom.extra_delay &&
+  const State& state = states_.at(symptom.kind);
+  const SymptomRule rule = get_symptom_rule(symptom.kind, options_.failure_timeout);
+  const TimePoint start_time = rule.counts_from_change ? state.change_time : state.onset_time.value_or(now_);
+  return state.remedy_time && now_ - *state.remedy_time >= rule.delay + symptom.extra_delay &&
          now_ - start_time >= rule.delay + (state.factor - 1) * rule.backoff_step;
-}
-
-Duration SymptomBackoff::get_duration(SymptomKind kind, const std::string& node) const {
-  const auto& occurrences = get_state(kind).occurrences;
-  const auto entry = occurrences.find(node);
-  return entry != occurrences.end() && entry->second.is_current ? now_ - entry->second.onset_time
-                                                                : Duration{};
 }
 
 }  // namespace rwal

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <array>
-#include <map>
 #include <span>
 
 #include "replica/failover/symptom.h"
 
 namespace rwal {
+
+/// A standby that has acknowledged nothing for this many times `failure_timeout` has a symptom.
+inline constexpr int kAcknowledgmentTimeoutFactor = 4;
 
 /// Decides how long a symptom must last. The delay grows while epoch changes only move the symptom to another
 /// member. Each node observes that for itself, so the delay outlasts a change of primary.
@@ -17,42 +18,28 @@ class SymptomBackoff {
   /// `symptoms` are all current ones.
   void record_symptoms(const std::optional<ActiveEpoch>& active, std::span<const Symptom> symptoms);
   /// Ends the backoff of `kind`, because its last change has been shown to help.
-  void reset_factor(SymptomKind kind) { get_state(kind).factor = 1; }
-  /// Starts the delays of all symptoms again.
-  void restart_delays();
+  void reset_factor(SymptomKind kind) { states_[kind].factor = 1; }
+  void restart_delays() {
+    for (auto& [kind, state] : states_) state.remedy_time.reset();
+  }
 
   /// `symptom` must be among those of the last `record_symptoms`.
   [[nodiscard]] bool is_due(const Symptom& symptom) const;
-  /// Returns how long `node` has had the symptom, with or without a remedy.
-  [[nodiscard]] Duration get_duration(SymptomKind kind, const std::string& node) const;
 
  private:
-  struct Occurrence {
-    TimePoint onset_time;
-    std::optional<TimePoint> remedy_time;  ///< Since when it has had a remedy without interruption.
-    TimePoint last_time;
-    bool had_remedy = false;
-    bool is_current = false;
-  };
-
   struct State {
+    std::optional<TimePoint> onset_time;   ///< Since when the current pair has had the symptom.
+    std::optional<TimePoint> remedy_time;  ///< Since when this node could have acted on it.
+    TimePoint last_time;
+    bool had_remedy = false;  ///< With the current pair.
     int factor = 1;
     TimePoint change_time;  ///< When `factor` last grew.
-    TimePoint last_time;
-    std::map<std::string, Occurrence> occurrences;  ///< By `Symptom::node`. The current and the recent ones.
   };
-
-  /// Ends the occurrences that `symptoms` lacks, and updates the factor.
-  void update_state(SymptomKind kind, bool has_pair_changed, std::span<const Symptom> symptoms);
-  [[nodiscard]] State& get_state(SymptomKind kind) { return states_.at(static_cast<size_t>(kind)); }
-  [[nodiscard]] const State& get_state(SymptomKind kind) const {
-    return states_.at(static_cast<size_t>(kind));
-  }
 
   const ReplicaOptions& options_;
   const TimePoint& now_;
   std::pair<std::string, std::string> pair_;  ///< The primary and the standby at the last call.
-  std::array<State, kSymptomKindCount> states_;
+  std::map<SymptomKind, State> states_;       ///< Of the current and the recent symptoms.
 };
 
 }  // namespace rwal

@@ -92,15 +92,7 @@ LinkLoad ThroughputMonitor::classify_link_load(NodePair members) const {
 
 std::optional<NodePair> ThroughputMonitor::find_faster_previous_pair(const ClusterView& view) const {
   if (!trial_ || !trial_->has_failed) return std::nullopt;
-  const NodePair pair{view.find_node(trial_->previous_pair.first),
-                      view.find_node(trial_->previous_pair.second)};
-  const auto is_usable = [&](const NodeView* node) {
-    return node != nullptr && view.meets_requirement(*node, MemberRequirement::kHealthy);
-  };
-  if (!is_usable(pair.primary) || !is_usable(pair.standby) ||
-      !view.are_connected(*pair.primary, *pair.standby) || !can_change_epoch(*pair.primary))
-    return std::nullopt;
-  return pair;
+  return view.find_healthy_pair(trial_->previous_pair.first, trial_->previous_pair.second);
 }
 
 }  // namespace rwal
