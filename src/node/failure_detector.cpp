@@ -5,7 +5,6 @@
 namespace rwal {
 namespace {
 
-constexpr Duration kTrafficLifetime = std::chrono::seconds(1);
 /// The epoch changes of a failed node and their backlog delay the survivors for up to this long.
 constexpr Duration kFailoverDuration = std::chrono::seconds(1);
 /// Of `failure_timeout`. The rest is for the epoch change, so that a commit waits for less than the whole.
@@ -49,8 +48,7 @@ void FailureDetector::evaluate() {
 }
 
 bool FailureDetector::has_traffic() const {
-  const std::optional<TimePoint> time = health_.disk.find_commit_time();
-  return time && now_ - *time < kTrafficLifetime;
+  return health_.disk.has_traffic(FlushGroup::kVolume) || health_.disk.has_traffic(FlushGroup::kInitialLog);
 }
 
 void FailureDetector::clear_suspicions() {

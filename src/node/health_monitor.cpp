@@ -84,6 +84,7 @@ void HealthMonitor::handle_heartbeat(ConnectionId connection, const PeerHello& h
     close_inbound(node, link);
     link.inbound = connection;
     open_connection(node, link);
+    link.schedule.request_heartbeat();
     heartbeat_time_ = now_;
   }
   link.transit = now_.time_since_epoch() - heartbeat.send_time;
@@ -95,13 +96,13 @@ void HealthMonitor::handle_heartbeat(ConnectionId connection, const PeerHello& h
       std::exchange(peer.incarnation, hello.node_incarnation) != hello.node_incarnation;
   const Duration own_pause = get_pause_total() - std::exchange(link.pause_total, get_pause_total());
   if (!is_new_process) record_silence(node, now_ - peer.heartbeat_time - peer.heartbeat.interval - own_pause);
-  link.expiry_time = now_ + detector_.get_session_timeout();
   peer.monotonic_offset = estimate_monotonic_offset(
       is_new_process ? std::nullopt : std::optional(peer.monotonic_offset), link.transit, heartbeat.transit);
   if (!heartbeat.network) heartbeat.network = std::move(peer.heartbeat.network);
   heartbeat.interval = std::clamp(heartbeat.interval, Duration{}, options_.failure_timeout);
   peer.heartbeat = std::move(heartbeat);
   peer.heartbeat_time = peer.receive_time = now_;
+  link.expiry_time = now_ + get_session_timeout(peer);
   // The sender has already waited for this long.
   const TimePoint isolation_time = now_ - peer.heartbeat.interval - detector_.get_min_timeout() / 2;
   peer.isolation_time =
@@ -139,6 +140,19 @@ void HealthMonitor::handle_disconnect(ConnectionId connection) {
   hellos_.erase(connection);
 }
 
+void HealthMonitor::handle_catalog() {
+  tick_time_ = std::min(tick_time_, now_);
+  partners_.clear();
+  for (const auto& [log_name, log] : context_.catalog->logs) {
+    if (log.has_replica(options_.node)) partners_.insert(log.replicas.begin(), log.replicas.end());
+  }
+}
+
+Duration HealthMonitor::get_session_timeout(const PeerNode& peer) const {
+  return detector_.get_session_timeout() +
+         std::max(Duration{}, peer.heartbeat.interval - options_.get_tick_interval());
+}
+
 void HealthMonitor::handle_certificate_state() {
   std::vector<ConnectionId> connections;
   for (const auto& [connection, hello] : hellos_) {
@@ -168,7 +182,7 @@ void HealthMonitor::advance() {
   record_silence(options_.node, delay);
   // While this node itself was paused, its peers were not silent.
   for (auto& [node, link] : links_)
-    link.expiry_time = std::min(link.expiry_time + delay, now_ + detector_.get_session_timeout());
+    link.expiry_time = std::min(link.expiry_time + delay, now_ + get_session_timeout(health_.peers.at(node)));
   const bool is_tick = now_ >= tick_time_;
   if (is_tick) handle_tick(delay);
   const TimePoint expiry_time = expire_silent_links();
@@ -176,11 +190,8 @@ void HealthMonitor::advance() {
   if (std::exchange(is_probe_requested_, false)) probe_disk_if_idle({});
   if (is_tick) probe_disk_if_idle(health_.disk.get_probe_interval());
   had_traffic_ = detector_.has_traffic();
-  if (now_ >= heartbeat_time_ || sent_heartbeat_.disk.is_stalled != health_.disk.is_stalled() ||
-      (detector_.is_flush_late() && !sent_heartbeat_.is_flush_late) ||
-      !std::ranges::includes(sent_heartbeat_.silent_nodes, detector_.get_silent_nodes()) ||
-      sent_heartbeat_.suspected_nodes != detector_.list_suspected_nodes())
-    send_heartbeats();
+  if (const bool is_urgent = has_urgent_change(); is_urgent || now_ >= heartbeat_time_)
+    send_heartbeats(is_urgent);
   wake_affected_replicas();
   has_event_ = false;
   deadline_ = std::min({tick_time_, heartbeat_time_, expiry_time, detector_.get_deadline()});
@@ -255,6 +266,8 @@ void HealthMonitor::update_peer_list() {
   for (const auto& [node, address] : addresses) {
     if (!health_.peers.try_emplace(node).second) continue;
     links_[node].address = address;
+    links_[node].schedule = HeartbeatSchedule(
+        static_cast<int>((links_.size() + options_.random_seed) % HeartbeatSchedule::kSparseFactor));
   }
 }
 
@@ -279,7 +292,8 @@ void HealthMonitor::measure_links(size_t interval_count) {
     if (const auto round_trip = std::exchange(link.min_round_trip, std::nullopt))
       peer.link.record_round_trip(*round_trip);
   }
-  if (!is_network_due_) return;
+  if (!std::exchange(is_network_due_, false)) return;
+  for (auto& [node, link] : links_) link.is_network_due = true;
   NetworkHealth& network = health_.network;
   network.scheduling_delay = ticks_.get_scheduling_delay();
   network.recurring_pause = pauses_.record_delay(now_, network, health_.common_delay);
@@ -313,6 +327,7 @@ void HealthMonitor::close_inbound(const std::string& node, Link& link) {
   // Seconds after a partition, it could deliver stale heartbeats.
   network_.close(link.inbound);
   hellos_.erase(std::exchange(link.inbound, 0));
+  link.schedule.request_heartbeat();
   heartbeat_time_ = now_;
   has_event_ = true;
 }
@@ -340,13 +355,36 @@ void HealthMonitor::probe_disk_if_idle(Duration interval) {
   }
 }
 
-void HealthMonitor::send_heartbeats() {
-  Duration interval = std::min(tick_time_ - now_, CatalogLease::kMaxHeartbeatInterval);
-  if (is_busy()) interval = std::min(interval, options_.failure_timeout / kBusyHeartbeatsPerTimeout);
-  heartbeat_time_ = now_ + interval;
+bool HealthMonitor::has_urgent_change() const {
+  return sent_heartbeat_.disk.is_stalled != health_.disk.is_stalled() ||
+         (detector_.is_flush_late() && !sent_heartbeat_.is_flush_late) ||
+         !std::ranges::includes(sent_heartbeat_.silent_nodes, detector_.get_silent_nodes()) ||
+         sent_heartbeat_.suspected_nodes != detector_.list_suspected_nodes() ||
+         sent_heartbeat_.is_isolated != detector_.is_isolated();
+}
+
+bool HealthMonitor::needs_all_heartbeats(const std::string& node) const {
+  const PeerNode& peer = health_.peers.at(node);
+  if (!has_started_reports_ || partners_.contains(node) || peer.session_id == 0 ||
+      peer.heartbeat.is_flush_late || health_.disk.has_traffic(FlushGroup::kInitialLog))
+    return true;
+  // Even sparse heartbeats of a busy node are as frequent as an idle initial log needs them.
+  const HostedReplica* initial = context_.replicas.find_replica(kInitialReplicaId);
+  return !is_busy() && initial != nullptr && initial->is_started() &&
+         (initial->get_replica().is_member(node) || initial->get_replica().is_member(options_.node));
+}
+
+void HealthMonitor::send_heartbeats(bool is_urgent) {
+  Duration period = std::min(options_.get_tick_interval(), CatalogLease::kMaxHeartbeatInterval);
+  if (is_busy()) period = std::min(period, options_.failure_timeout / kBusyHeartbeatsPerTimeout);
+  heartbeat_time_ = std::min(tick_time_, now_ + period);
+  const bool allows_sparse =
+      (HeartbeatSchedule::kSparseFactor + 1) * period <= CatalogLease::kMaxHeartbeatInterval;
+  is_urgent |= sent_heartbeat_.is_shutting_down != is_shutting_down_ ||
+               sent_heartbeat_.catalog_generation != catalog_tracker_.get_highest_generation() ||
+               sent_heartbeat_.stored_generation != catalog_tracker_.get_stored_generation();
   sent_heartbeat_ = {.send_time = now_.time_since_epoch(),
                      .unix_time = now_.time_since_epoch() + context_.environment.read_unix_time_offset(),
-                     .interval = interval,
                      .disk = health_.disk.get_health(),
                      .completion_age = now_ - health_.disk.get_completion_time(),
                      .is_flush_late = detector_.is_flush_late(),
@@ -358,9 +396,17 @@ void HealthMonitor::send_heartbeats() {
                      .stored_generation = catalog_tracker_.get_stored_generation()};
   Message message = sent_heartbeat_;
   auto& heartbeat = std::get<NodeHeartbeat>(message);
-  if (std::exchange(is_network_due_, false)) heartbeat.network = health_.network;
   for (auto& [node, link] : links_) {
-    if (link.outbound == 0) continue;
+    if (is_urgent) link.schedule.request_heartbeat();
+    const std::optional<Duration> interval = link.schedule.select_interval(
+        now_, heartbeat_time_, period, allows_sparse && !needs_all_heartbeats(node));
+    if (link.outbound == 0 || !interval) continue;
+    heartbeat.interval = *interval;
+    if (!std::exchange(link.is_network_due, false)) {
+      heartbeat.network.reset();
+    } else if (!heartbeat.network) {
+      heartbeat.network = health_.network;
+    }
     heartbeat.transit = link.inbound != 0 ? std::optional(link.transit) : std::nullopt;
     heartbeat.echoed_send_time = health_.peers.at(node).heartbeat.send_time;
     heartbeat.padding.resize(link.padding.select_size(network_, link.outbound, now_));

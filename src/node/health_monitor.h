@@ -1,7 +1,10 @@
 #pragma once
 
+#include <set>
+
 #include "node/catalog_tracker.h"
 #include "node/failure_detector.h"
+#include "node/heartbeat_schedule.h"
 #include "node/node_service.h"
 #include "node/overload_detector.h"
 #include "node/pause_detector.h"
@@ -20,7 +23,7 @@ class HealthMonitor final : public NodeService {
   [[nodiscard]] bool accepts_hello(const Message& hello) const override;
   void handle_message(ConnectionId connection, Message message) override;
   void handle_disconnect(ConnectionId connection) override;
-  void handle_catalog() override { tick_time_ = std::min(tick_time_, now_); }
+  void handle_catalog() override;
   void handle_certificate_state() override;
   /// Passes the request to the started replicas, a few at a time.
   void handle_shutdown_request();
@@ -64,7 +67,9 @@ class HealthMonitor final : public NodeService {
     Duration pause_total{};                  ///< `get_pause_total` at the last heartbeat.
     ReconnectBackoff backoff;
     HeartbeatPadding padding;
-    Condition condition;  ///< When the replicas were last woken.
+    HeartbeatSchedule schedule;
+    bool is_network_due = false;  ///< Its next heartbeat carries `NodeHealth::network`.
+    Condition condition;          ///< When the replicas were last woken.
   };
 
   Result<void> route_message(ConnectionId connection, Message message);
@@ -75,6 +80,7 @@ class HealthMonitor final : public NodeService {
   [[nodiscard]] Duration get_timer_delay() const {
     return tick_count_ > 0 ? std::max(Duration{}, now_ - deadline_) : Duration{};
   }
+  [[nodiscard]] Duration get_session_timeout(const PeerNode& peer) const;
   void record_silence(const std::string& node, Duration duration);
   void handle_tick(Duration pause);
   [[nodiscard]] AddressMap list_peer_addresses() const;
@@ -87,7 +93,11 @@ class HealthMonitor final : public NodeService {
   TimePoint expire_silent_links();
   void probe_disk_if_idle(Duration interval);
   [[nodiscard]] bool is_busy() const { return batches_per_tick_ >= 1; }
-  void send_heartbeats();
+  /// Returns true if the peers should learn of a change before their next periodic heartbeat.
+  [[nodiscard]] bool has_urgent_change() const;
+  /// Returns true if commits may depend on how soon `node` notices a failure of this node.
+  [[nodiscard]] bool needs_all_heartbeats(const std::string& node) const;
+  void send_heartbeats(bool is_urgent);
   void wake_affected_replicas();
   /// An empty `node` selects all replicas. Unless `is_urgent`, they wake one after another.
   void wake_replicas(const std::string& node, bool is_urgent = true);
@@ -104,6 +114,7 @@ class HealthMonitor final : public NodeService {
 
   std::map<std::string, Link> links_;  ///< Has the keys of `NodeHealth::peers`.
   std::map<ConnectionId, PeerHello> hellos_;
+  std::set<std::string> partners_;  ///< The nodes of the catalog logs that this node has.
   uint64_t last_session_id_ = 0;
   bool is_shutting_down_ = false;
   bool has_started_reports_ = false;  ///< For the initial log.
@@ -124,7 +135,7 @@ class HealthMonitor final : public NodeService {
   bool has_event_ = false;           ///< Since the last evaluation.
   bool had_traffic_ = false;         ///< At the last evaluation.
   DiskCondition disk_condition_;     ///< When the replicas were last woken.
-  bool is_network_due_ = false;      ///< The next heartbeat carries `NodeHealth::network`.
+  bool is_network_due_ = false;      ///< This tick renews `NodeHealth::network`.
   bool is_probe_requested_ = false;  ///< By a node whose flush is late.
 };
 

@@ -33,7 +33,7 @@ void DiskMonitor::record_submission(FlushGroup group, uint64_t byte_count, bool 
   flush.pending_bytes += byte_count;
   if (flush.start_time == now_) flush.start_bytes = flush.pending_bytes;
   if (!has_commits) return;
-  commit_time_ = now_;
+  flush.commit_time = now_;
   ++batch_count_;
 }
 

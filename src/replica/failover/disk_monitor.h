@@ -49,8 +49,10 @@ class DiskMonitor {
   /// Returns the future time at which a pending flush counts as stalled, or `TimePoint::max()`.
   [[nodiscard]] TimePoint get_stall_deadline() const;
   [[nodiscard]] TimePoint get_completion_time() const { return completion_time_; }
-  /// Returns when a replica last submitted a batch with commits.
-  [[nodiscard]] std::optional<TimePoint> find_commit_time() const { return commit_time_; }
+  /// Returns true if a replica of `group` has submitted a batch with commits in the last second.
+  [[nodiscard]] bool has_traffic(FlushGroup group) const {
+    return now_ < get_flush(group).commit_time + std::chrono::seconds(1);
+  }
   /// Returns the number of such batches since the last call.
   uint64_t take_batch_count() { return std::exchange(batch_count_, 0); }
   /// Applies after `find_flush_due_time`.
@@ -64,6 +66,7 @@ class DiskMonitor {
     TimePoint completion_time;  ///< Of the previous flush.
     uint64_t start_bytes = 0;   ///< `pending_bytes` at `start_time`. Later commands wait for the next flush.
     bool is_stall_declared = false;
+    TimePoint commit_time = TimePoint::min();
 
     [[nodiscard]] Duration get_transfer_time() const;
   };
@@ -84,7 +87,6 @@ class DiskMonitor {
   TimePoint completion_time_;
   Duration common_delay_{};
   Duration max_flush_time_ = options_.failure_timeout;
-  std::optional<TimePoint> commit_time_;
   uint64_t batch_count_ = 0;
   /// An average weighted by time, so that a single stall is forgotten within a second.
   Duration flush_latency_{};

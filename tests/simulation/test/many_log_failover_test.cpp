@@ -60,6 +60,15 @@ TEST_F(ManyLogFailoverTest, KilledNode) {
   expect_failover(30ms);
 }
 
+TEST_F(ManyLogFailoverTest, StandbyOfAKilledPrimaryDoesNotWaitForTheReportOfTheSpare) {
+  const SimulatedLog& log = *logs_.front();
+  ASSERT_EQ(log.entry.replicas[0], host_.get_node());
+  cluster_->get_host(log.entry.replicas[2]).pause_process(25ms);
+  host_.kill_process(5s);
+  world_.scheduler.run_for(20ms);
+  EXPECT_EQ(world_.etcd.get_record(log.record_name).reserved_epoch, Epoch{2});
+}
+
 TEST_F(ManyLogFailoverTest, StalledDisk) {
   host_.get_disk().stall_for(5s);
   expect_failover(60ms);
