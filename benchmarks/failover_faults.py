@@ -5,6 +5,7 @@ import random
 import signal
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,6 +22,9 @@ FAULT_SECONDS = 2
 # A lasting condition may delay commits for this long.
 REACTION_SECONDS = 3
 LASTING_SECONDS = 8
+# Over twice the delay after which a recovered node gets its roles back.
+RETURN_TEST_SECONDS = 25
+RETURN_TIMEOUT_SECONDS = 120
 DOWNTIME_SECONDS = 3
 FAR_ROUND_TRIP_SECONDS = 0.012
 NEAR_ROUND_TRIP_SECONDS = 0.001
@@ -130,12 +134,30 @@ def repeat_action(action: Callable[[], None], interval_seconds: float, seconds: 
         time.sleep(max(0, start_time + (index + 1) * interval_seconds - time.monotonic()))
 
 
-def run_periodic_stalls(trial: FailoverTrial) -> None:
+def run_slow_disk(trial: FailoverTrial, seconds: float = LASTING_SECONDS) -> None:
+    hold_fault(trial, node_faults.delay_flushes(trial.deployment, trial.node, delay="5ms"), seconds)
+
+
+def run_periodic_stalls(trial: FailoverTrial, seconds: float = LASTING_SECONDS) -> None:
     def stall_disk() -> None:
         trial.deployment.inject_fault(trial.node, f"--stall={trial.random.randint(50, 150)}ms")
 
     with trial.mark_window(trial.node):
-        repeat_action(stall_disk, 1, LASTING_SECONDS)
+        repeat_action(stall_disk, 1, seconds)
+
+
+def run_role_return(run_condition: Callable[[FailoverTrial, float], None], trial: FailoverTrial) -> None:
+    """`roles` has those of the node before and at the end of the condition."""
+    def count_roles() -> int:
+        return sum(trial.node in list_members(log) for log in trial.cluster.list_logs().values())
+
+    initial_count = count_roles()
+    run_condition(trial, RETURN_TEST_SECONDS)
+    trial.metrics["roles"] = [initial_count, count_roles()]
+    while count_roles() < 0.9 * initial_count:
+        assert time.time() < trial.end_time + RETURN_TIMEOUT_SECONDS, f"node={trial.node} lacks its roles"
+        time.sleep(1)
+    trial.metrics["returned_s"] = time.time() - trial.end_time
 
 
 def run_node_return(trial: FailoverTrial) -> None:
@@ -162,6 +184,19 @@ def run_host_pauses(trial: FailoverTrial) -> None:
 
     with trial.mark_window():
         repeat_action(pause_node, 0.25, LASTING_SECONDS)
+
+
+def run_noisy_host(trial: FailoverTrial) -> None:
+    """Each node pauses twice per second, mostly briefly, and for over 250 ms in one of seven pauses."""
+    def pause_repeatedly(node: str, generator: random.Random) -> None:
+        while time.time() < trial.start_time + LASTING_SECONDS:
+            time.sleep(generator.uniform(0, 0.8))
+            with node_faults.pause_process(trial.deployment, node):
+                time.sleep(0.4 * generator.random() ** 3)
+
+    nodes = trial.cluster.list_nodes()
+    with trial.mark_window(), ThreadPoolExecutor(len(nodes)) as executor:
+        list(executor.map(pause_repeatedly, nodes, [random.Random(trial.random.random()) for _ in nodes]))
 
 
 def run_site_losses(trial: FailoverTrial) -> None:
@@ -197,12 +232,14 @@ FAULTS = {
     "peer-loss": Fault(run_peer_loss, is_routed=True),
     "rolling-restart": Fault(run_rolling_restart, has_roles=False, max_trial_count=5),
     "rack-loss": Fault(run_rack_loss),
-    "slow-disk": Fault(partial(run_node_fault, partial(node_faults.delay_flushes, delay="5ms"),
-                               seconds=LASTING_SECONDS), warmup_seconds=REACTION_SECONDS),
+    "slow-disk": Fault(run_slow_disk, warmup_seconds=REACTION_SECONDS),
+    "slow-disk-return": Fault(partial(run_role_return, run_slow_disk), max_trial_count=1),
+    "periodic-stalls-return": Fault(partial(run_role_return, run_periodic_stalls), max_trial_count=1),
     "periodic-stalls": Fault(run_periodic_stalls, warmup_seconds=REACTION_SECONDS),
     "return": Fault(run_node_return, warmup_seconds=DOWNTIME_SECONDS),
     "all-disks-stall": Fault(run_stall_of_all_disks, has_roles=False, max_trial_count=5),
     # A Python process delays the packets of each node, and cannot carry the whole load.
     "sites": Fault(run_site_losses, is_routed=True, has_roles=False, max_trial_count=1, load_factor=0.05),
+    "noisy-host": Fault(run_noisy_host, has_roles=False, max_trial_count=3, load_factor=0.25),
     "host-pauses": Fault(run_host_pauses, warmup_seconds=0, has_roles=False, max_trial_count=5),
 }

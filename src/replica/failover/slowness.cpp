@@ -9,7 +9,8 @@ namespace {
 
 /// A lower latency does not justify an epoch change, whatever its ratio to that of another node.
 constexpr Duration kMinSlowLatency = std::chrono::milliseconds(5);
-/// Flush times and queues vary with the load by up to this factor.
+/// Flush times vary with the load by up to this factor, and queues by the next.
+constexpr int kSlowNodeRatio = 3;
 constexpr int kSlowRatio = 4;
 /// On a connection with little traffic, such as a client's, a lost segment waits at least this long.
 constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
@@ -89,7 +90,7 @@ bool is_pair_slower(NodePair pair, NodePair alternative) {
 }
 
 bool is_node_slower(const NodeView& node, const NodeView& other) {
-  return estimate_node_delay(node) > std::max(kMinSlowLatency, kSlowRatio * estimate_node_delay(other));
+  return estimate_node_delay(node) > std::max(kMinSlowLatency, kSlowNodeRatio * estimate_node_delay(other));
 }
 
 bool has_slower_link(NodePair pair, NodePair alternative) {

@@ -25,9 +25,11 @@ class CongestionTest : public testing::Test, public NullEnvironment {
     const DiskHealth disk{.is_responsive = true};
     for (const TimePoint end_time = now_ + 10s; now_ < end_time; now_ += 50ms) {
       for (const auto& [node, role] : {std::pair("n2", Role::kStandby), std::pair("n3", Role::kSpare)}) {
+        DiskHealth peer_disk = disk;
+        if (role == Role::kStandby) peer_disk.flush_latency = standby_flush_latency_;
         peers_.handle_heartbeat(
             1, {.sender = {node, 1}, .rack = node},
-            {.role = role, .disk = disk, .is_synchronized = true, .reachable_nodes = {"n1"}});
+            {.role = role, .disk = peer_disk, .is_synchronized = true, .reachable_nodes = {"n1"}});
       }
       const Heartbeat state{.role = Role::kPrimary,
                             .active = membership_.active,
@@ -47,6 +49,7 @@ class CongestionTest : public testing::Test, public NullEnvironment {
       .node = "n1", .rack = "n1", .nodes = {{"n1"}, {"n2"}, {"n3"}}, .shares_connections = true};
   TimePoint now_;
   bool is_socket_working_ = true;
+  Duration standby_flush_latency_{};
   Membership membership_{options_.get_self()};
   LogState state_;
   NodeHealth health_{options_, now_};
@@ -64,6 +67,16 @@ TEST_F(CongestionTest, OverloadDoesNotExcuseAFailedSocket) {
   is_socket_working_ = false;
   EXPECT_TRUE(run_until_replaced());
   EXPECT_EQ(compute_allowance(), 0ms);
+}
+
+TEST_F(CongestionTest, SlowDiskMustLastLongerWhileMostNodesAreDelayed) {
+  // A slow disk does not count just after a start.
+  ASSERT_FALSE(run_until_replaced());
+  const TimePoint start_time = now_;
+  standby_flush_latency_ = 20ms;
+  health_.common_delay = 100ms;
+  EXPECT_TRUE(run_until_replaced());
+  EXPECT_EQ(now_ - start_time, 5s);
 }
 
 TEST_F(CongestionTest, NodeWithoutOverloadReplacesItsStandby) {

@@ -158,6 +158,11 @@ TEST_F(FailoverPolicyTest, StandbyWithRecurringStallsIsReplaced) {
   EXPECT_EQ(run_until_replaced({.is_responsive = true, .recurring_stall = 150ms}), 250ms);
 }
 
+TEST_F(FailoverPolicyTest, DiskThatIsTenTimesSlowerIsReplacedBesideThatOfAHotLog) {
+  own_disk_ = {.is_responsive = true, .flush_latency = 1600us};
+  EXPECT_EQ(run_until_replaced({.is_responsive = true, .flush_latency = 5300us}), 1s);
+}
+
 TEST_F(FailoverPolicyTest, SlowDiskDoesNotCountJustAfterARestart) {
   own_log_.end = state_.end;
   own_log_.commit_batch_index = state_.end.batch_index;
