@@ -63,6 +63,8 @@ struct Topology {
   bool omits_consumer_list = false;
   bool requires_position_log_id = false;  ///< Of a checkpoint, also if the log has no fork.
   std::string next_address;  ///< Where `rwal node add` has moved this node while it was running, if anywhere.
+  /// The epoch that the node leads and has not activated yet, or zero. It then already accepts `OpenWriter`.
+  Epoch candidate_epoch{};
 };
 
 /// Starts a new generation on this connection. The answer is `WriterOpened`, once the record is committed,

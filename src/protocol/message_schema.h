@@ -67,7 +67,7 @@ RWAL_DEFINE_FIELDS(Topology, (1, log_id), (2, node), (3, role), (4, is_synchroni
                    (5, is_checkpoint_requested), (6, epoch), (7, primary), (8, nodes), (9, max_commit_bytes),
                    (10, log_name), (11, stopped_log_id), (12, is_unforked), (13, min_result_index),
                    (14, lagging_consumers), (15, omits_consumer_list), (20, send_time),
-                   (300, requires_position_log_id), (340, next_address));
+                   (300, requires_position_log_id), (340, next_address), (360, candidate_epoch));
 RWAL_DEFINE_FIELDS(OpenWriter, (1, log_id), (2, writer_id), (3, previous_generation), (4, name),
                    (5, open_token), (10, expected_holder), (11, commit_prefix), (20, deadline),
                    (21, min_result_index), (22, unanswered_count), (40, reservation_duration));

@@ -20,14 +20,15 @@ ClientHello ClientCore::create_hello(ConnectionPurpose purpose) const {
 }
 
 void ClientCore::report_connection_failure(const NodeAddress& peer) {
-  if (peer == reachable_primary_) watcher_.suspect_node(peer);
+  if (peer == reachable_primary_ || peer == watcher_.find_candidate()) watcher_.suspect_node(peer);
 }
 
 void ClientCore::handle_topology_change() {
   const std::optional<NodeAddress> previous = std::exchange(reachable_primary_, watcher_.find_primary());
   const bool has_new_primary = reachable_primary_ && reachable_primary_ != previous;
+  const bool has_candidate = watcher_.find_candidate().has_value();
   for (Session* session : sessions_) {
-    if (has_new_primary) session->delay_retry({});
+    if (has_new_primary || has_candidate) session->delay_retry({});
     session->handle_topology_change();
   }
 }

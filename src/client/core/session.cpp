@@ -62,9 +62,14 @@ void Session::transfer_connection(Session& session) {
   loop_.set_handler(session.connection_, session);
 }
 
+std::optional<NodeAddress> Session::find_primary() const {
+  const auto candidate = policy_.follows_candidate ? get_watcher().find_candidate() : std::nullopt;
+  return candidate ? candidate : get_watcher().find_primary();
+}
+
 bool Session::connect_to_primary() {
   if (!is_connected() && !is_in_backoff()) {
-    auto primary = get_watcher().find_primary();
+    auto primary = find_primary();
     if (primary && !get_watcher().is_suspected(*primary)) connect(std::move(*primary));
   }
   return is_connected();
@@ -111,10 +116,14 @@ void Session::fail_connection(const Error& cause) {
 
 void Session::fail_if_primary_changed() {
   const Topology& topology = get_watcher().get_topology();
-  if (!is_connected() || peer_.node == topology.primary) return;
+  if (!is_connected()) return;
+  const auto candidate = policy_.follows_candidate ? get_watcher().find_candidate() : std::nullopt;
+  if (peer_.node == (candidate ? candidate->node : topology.primary)) return;
   reset_backoff();
-  fail_connection(format_error(ErrorCode::kNotPrimary, "replaced by primary={} in epoch={}", topology.primary,
-                               topology.epoch));
+  fail_connection(candidate
+                      ? format_error(ErrorCode::kNotPrimary, "replaced by candidate={}", candidate->node)
+                      : format_error(ErrorCode::kNotPrimary, "replaced by primary={} in epoch={}",
+                                     topology.primary, topology.epoch));
 }
 
 void Session::fail_on_receive_timeout() {

@@ -27,6 +27,7 @@ struct RetryPolicy {
   bool probes_primary = false;
   /// On a shared socket, the connection fails when the `NodeLink` times out, so it needs no probe of its own.
   bool relies_on_link = false;
+  bool follows_candidate = false;  ///< Takes the result of `TopologyWatcher::find_candidate` for the primary.
 };
 
 /// A task with at most one connection. It advances after each event of that connection and each change of the
@@ -65,6 +66,8 @@ class Session : public ClientTask, private ConnectionHandler, private NodeLink::
   void connect(NodeAddress peer);
   /// Gives the connection, which is no channel, to `session`, which has none.
   void transfer_connection(Session& session);
+  /// Returns the node that `connect_to_primary` selects.
+  [[nodiscard]] std::optional<NodeAddress> find_primary() const;
   /// Connects unless connected, in backoff, or the primary is unreachable or suspected.
   /// Returns `is_connected()`.
   bool connect_to_primary();

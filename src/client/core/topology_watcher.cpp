@@ -136,6 +136,17 @@ std::optional<NodeAddress> TopologyWatcher::find_primary() const {
   return std::nullopt;
 }
 
+std::optional<NodeAddress> TopologyWatcher::find_candidate() const {
+  std::optional<NodeAddress> candidate;
+  Epoch epoch = topology_.epoch;
+  for (const auto& [address, report] : reports_) {
+    if (!report || report->candidate_epoch <= epoch) continue;
+    epoch = report->candidate_epoch;
+    candidate = {report->node, address};
+  }
+  return candidate;
+}
+
 void TopologyWatcher::suspect_node(const NodeAddress& node) { sessions_.at(node.address)->suspect_node(); }
 
 bool TopologyWatcher::is_suspected(const NodeAddress& node) const {

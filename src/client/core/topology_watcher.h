@@ -39,6 +39,8 @@ class TopologyWatcher {
 
   /// Returns the primary of the highest epoch, if it answers and has not given up its role.
   [[nodiscard]] std::optional<NodeAddress> find_primary() const;
+  /// Returns the node that leads the highest epoch after the active one. It has fenced the active epoch.
+  [[nodiscard]] std::optional<NodeAddress> find_candidate() const;
   /// Probes `node`, a result of `find_primary`, and marks it as suspected until it answers. Without this,
   /// the retries of thousands of sessions would delay the watcher's own events from a failed primary.
   void suspect_node(const NodeAddress& node);

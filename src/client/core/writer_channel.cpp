@@ -9,7 +9,8 @@ namespace {
 constexpr RetryPolicy kWriterPolicy{.max_backoff = std::chrono::milliseconds(250),
                                     .receive_timeout = std::chrono::seconds(1),
                                     .purpose = ConnectionPurpose::kCommits,
-                                    .probes_primary = true};
+                                    .probes_primary = true,
+                                    .follows_candidate = true};
 
 /// Many times the primary's work for one `OpenWriter`, so that retries use a small part of its loop.
 constexpr Duration kReopenIntervalPerWriter = std::chrono::microseconds(100);
@@ -127,8 +128,7 @@ TimePoint WriterChannel::advance() {
 }
 
 void WriterChannel::open_requested_connection() {
-  if (const auto primary = get_watcher().find_primary(); primary && !is_connected())
-    standby_.hand_over(*primary, *this);
+  if (const auto primary = find_primary(); primary && !is_connected()) standby_.hand_over(*primary, *this);
   if (!connect_to_primary()) return;
   is_connection_requested_ = false;
   connect_time_ = get_time();

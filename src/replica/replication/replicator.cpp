@@ -5,6 +5,9 @@
 namespace rwal {
 namespace {
 
+/// A standby stores this much within a few milliseconds.
+constexpr uint64_t kMaxFinalLagBytes = 2 * kMiB;
+
 /// The nodes may run an earlier release than `rwal init` did.
 uint32_t select_initial_format_version(const EpochRecord& record, const PeerTable& peers) {
   uint32_t version = std::min(record.initial_format_version, kMaxFormatVersion);
@@ -73,13 +76,14 @@ void Replicator::lead_epoch(Epoch epoch, const Member& standby, const std::strin
   log_.append_batch(builder.build(log_.get_end(), epoch, log_.get_committed_end().batch_index, unix_time));
   is_epoch_active_ = false;
   shipper_.emplace(create_stream_set(), log_, peers_, std::move(proposal));
+  listener_.start_leading(shipper_);
 }
 
 void Replicator::activate_epoch() {
   is_epoch_active_ = true;
   learn_active_epoch(shipper_->get_epoch());
   log_.commit_through(shipper_->get_epoch().start_batch_index);
-  listener_.start_primary(shipper_);
+  listener_.start_primary();
 }
 
 void Replicator::stop_leading() {
@@ -210,7 +214,13 @@ void Replicator::update_synchronization() {
     const bool is_catching_up =
         options_.catch_up_pacer != nullptr && !is_synchronized() &&
         (follower_->is_behind_sender() || (relay_follower_ && relay_follower_->is_behind_sender()));
-    if (reached_index >= catch_up_target_->batch_index && !is_catching_up) {
+    const bool has_reached_target = reached_index >= catch_up_target_->batch_index;
+    if (!has_reached_target) catch_up_deadline_ = now_ + options_.failure_timeout;
+    // The next step of a rolling restart follows at once, and its commits would wait for the rest.
+    const bool has_large_lag =
+        !is_synchronized() && now_ < catch_up_deadline_ &&
+        leader->state.log.end.offset > log_.get_durable_end().offset + kMaxFinalLagBytes;
+    if (has_reached_target && !is_catching_up && !has_large_lag) {
       synchronized_until_ = std::max(synchronized_until_, catch_up_target_->arrival_time + tolerance);
       tail_current_until_ = std::max(tail_current_until_, catch_up_target_->current_time + tolerance);
       catch_up_target_ = latest_target;

@@ -18,8 +18,10 @@ class RoleListener {
   virtual ~RoleListener() = default;
   /// The node is about to append the first batch of an epoch that it leads.
   virtual void prepare_epoch() = 0;
-  /// Called at each activation. `shipper` changes when the primary replaces its standby.
-  virtual void start_primary(const std::optional<Shipper>& shipper) = 0;
+  /// It has appended that batch. `shipper` changes when the primary replaces its standby.
+  virtual void start_leading(const std::optional<Shipper>& shipper) = 0;
+  /// Called at each activation.
+  virtual void start_primary() = 0;
   /// Also called if the node was not the primary.
   virtual void stop_primary(const Error& reason) = 0;
 };
@@ -156,6 +158,7 @@ class Replicator {
   Epoch fence_;
   uint64_t last_stream_id_ = 0;
   std::optional<CatchUpTarget> catch_up_target_;
+  TimePoint catch_up_deadline_;  ///< A follower that has reached its target waits until then for a small lag.
 };
 
 }  // namespace rwal

@@ -10,7 +10,7 @@ Result<void> ClientRouter::route_message(ConnectionId connection, ClientConnecti
   if (client.is_operator && holds_any_of<OpenWriter, Subscribe>(message))
     return make_error(ErrorCode::kInvalidArgument,
                       "a client with is_operator=true cannot open a writer or a reader");
-  PrimaryServices* services = primary_.find_services();
+  PrimaryServices* services = primary_.find_services_for_writers();
   if (auto* commits = std::get_if<SubmitCommits>(&message)) {
     for (const CommitRun& run : commits->runs) {
       client.commit_rate.add_amount(now_, run.summary.commit_count);
@@ -44,7 +44,8 @@ Result<void> ClientRouter::route_message(ConnectionId connection, ClientConnecti
 }
 
 void ClientRouter::handle_disconnect(ConnectionId connection) {
-  if (PrimaryServices* services = primary_.find_services()) services->handle_disconnect(connection);
+  if (PrimaryServices* services = primary_.find_services_for_writers())
+    services->handle_disconnect(connection);
   readers_.handle_disconnect(connection);
   publisher_.remove_watcher(connection);
 }
@@ -64,7 +65,7 @@ Result<void> ClientRouter::route_request(ConnectionId connection, const ClientHe
 
 Result<void> ClientRouter::open_writer(ConnectionId connection, const ClientHello& client,
                                        const OpenWriter& open) {
-  PrimaryServices* services = primary_.find_services();
+  PrimaryServices* services = primary_.find_services_for_writers();
   if (services == nullptr) return make_error(replicator_.create_not_primary_error());
   RWAL_RETURN_IF_ERROR(check_log_id(options_, open.log_id));
   RWAL_RETURN_IF_ERROR(check_deadline(open.deadline, ErrorCode::kUnavailable));

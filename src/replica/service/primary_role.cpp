@@ -15,7 +15,7 @@ void PrimaryRole::prepare_epoch() {
   if (services_) services_->sequencer.seal_batch();
 }
 
-void PrimaryRole::start_primary(const std::optional<Shipper>& shipper) {
+void PrimaryRole::start_leading(const std::optional<Shipper>& shipper) {
   if (!services_)
     services_.emplace(options_, now_, clock_, network_, observer_, retention_, counters_, log_, loader_,
                       peers_, shipper);
@@ -23,7 +23,8 @@ void PrimaryRole::start_primary(const std::optional<Shipper>& shipper) {
 
 void PrimaryRole::stop_primary(const Error& reason) {
   if (!services_) return;
-  observer_.log(Severity::kInfo, "no longer the primary: {}", reason.message);
+  if (std::exchange(has_been_active_, false))
+    observer_.log(Severity::kInfo, "no longer the primary: {}", reason.message);
   services_->writers.end_writers(reason);
   services_->requests.fail_requests(reason);
   services_.reset();

@@ -12,8 +12,8 @@ namespace rwal {
 /// Returns nothing unless a standby is connected.
 std::optional<TimePoint> find_standby_heartbeat_time(const PeerTable& peers);
 
-/// The services that a node runs from its first activation until another node fences it. They outlast an
-/// epoch change that only replaces the standby.
+/// The services that a node runs from the start of its first epoch until another node fences it. They outlast
+/// an epoch change that only replaces the standby.
 struct PrimaryServices {
   PrimaryServices(const ReplicaOptions& options, const TimePoint& now, const BatchClock& clock,
                   Network& network, ReplicaObserver& observer, const Retention& retention,
@@ -55,14 +55,18 @@ class PrimaryRole final : public RoleListener {
         peers_(peers) {}
 
   void prepare_epoch() override;
-  void start_primary(const std::optional<Shipper>& shipper) override;
+  void start_leading(const std::optional<Shipper>& shipper) override;
+  void start_primary() override { has_been_active_ = true; }
   void stop_primary(const Error& reason) override;
 
   /// Commits what is replicated, sequences and ships what has arrived, and confirms.
   void advance_commit_path(Shipper& shipper, bool is_epoch_active);
 
   /// Loads what `find_services` reads.
-  void preload_services() const { Preloader::load_presence(services_); }
+  void preload_services() const {
+    Preloader::load_presence(services_);
+    Preloader::load_objects(has_been_active_);
+  }
   /// Loads what `advance_commit_path` will use, except to append. Requires the services.
   void preload_commit_path(Preloader& preloader, const Shipper& shipper) const;
 
@@ -70,10 +74,15 @@ class PrimaryRole final : public RoleListener {
   void record_skipped_ranges();
 
   /// Returns null unless the node is the primary, or is a primary that replaces its standby.
-  [[nodiscard]] PrimaryServices* find_services() { return services_ ? &*services_ : nullptr; }
-  [[nodiscard]] const PrimaryServices* find_services() const { return services_ ? &*services_ : nullptr; }
+  [[nodiscard]] PrimaryServices* find_services() { return has_been_active_ ? &*services_ : nullptr; }
+  [[nodiscard]] const PrimaryServices* find_services() const {
+    return has_been_active_ ? &*services_ : nullptr;
+  }
+  /// Also returns those of a candidate that leads its epoch. Writers reopen there while it waits for etcd,
+  /// and get their answers after the activation.
+  [[nodiscard]] PrimaryServices* find_services_for_writers() { return services_ ? &*services_ : nullptr; }
   void add_problems(std::vector<Problem>& problems) const {
-    if (!services_) return;
+    if (!has_been_active_) return;
     services_->requests.add_problems(problems);
     services_->writers.add_problems(problems);
     services_->engines.monitor.add_problems(problems);
@@ -94,6 +103,7 @@ class PrimaryRole final : public RoleListener {
   const PeerTable& peers_;
   CommitCounters counters_;
   std::optional<PrimaryServices> services_;
+  bool has_been_active_ = false;  ///< Since `services_` were created.
 };
 
 }  // namespace rwal

@@ -79,6 +79,7 @@ Heartbeat StatePublisher::create_report() const {
 }
 
 Topology StatePublisher::create_topology() const {
+  const bool is_successor = membership_.active && replicator_.get_role() == Role::kCandidate;
   // The log_id of a node that is not running may be one that `rwal recover` has replaced.
   return {.log_id = replicator_.is_running() ? options_.log_id : LogId{},
           .node = options_.node,
@@ -95,7 +96,8 @@ Topology StatePublisher::create_topology() const {
           .min_result_index = log_.get_state().requests.get_min_result_index(),
           .lagging_consumers = retention_.list_lagging_consumers(),
           .requires_position_log_id = options_.requires_position_log_id,
-          .next_address = epoch_change_.get_next_address()};
+          .next_address = epoch_change_.get_next_address(),
+          .candidate_epoch = is_successor ? replicator_.get_fence() : Epoch{}};
 }
 
 }  // namespace rwal
