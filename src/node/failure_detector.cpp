@@ -7,6 +7,8 @@ namespace {
 
 /// The epoch changes of a failed node and their backlog delay the survivors for up to this long.
 constexpr Duration kFailoverDuration = std::chrono::seconds(1);
+/// A stall that is shorter than the epoch changes delays commits less than they would.
+constexpr Duration kFailoverTimePerReplica = std::chrono::microseconds(128);
 /// Of `failure_timeout`. The rest is for the epoch change, so that a commit waits for less than the whole.
 constexpr int kLateTimeoutPercent = 72;
 /// The delays of a single link are less predictable than those of a node.
@@ -14,7 +16,8 @@ constexpr double kMarginWithoutWitness = 1.5;
 
 }  // namespace
 
-void FailureDetector::update_timeouts() {
+void FailureDetector::update_timeouts(size_t replica_count) {
+  replica_count_ = static_cast<int64_t>(replica_count);
   timeout_.update_timeout();
   extension_.update_timeout();
   health_.suspicion_timeout = get_timeout();
@@ -30,10 +33,14 @@ void FailureDetector::update_timeouts() {
   health_.disk.set_common_delay(health_.common_delay = *median);
 }
 
-void FailureDetector::record_timer_delay(Duration delay) {
-  // Whatever delays this node, such as a busy host, can delay its flush threads and the other nodes too.
+void FailureDetector::record_heartbeat_delay(Duration delay) {
+  // Whatever delays one node, such as a busy host, can delay the others and their flush threads too.
   timeout_.record_delay(delay);
   health_.disk.get_stall_timeout().record_delay(delay);
+}
+
+void FailureDetector::record_timer_delay(Duration delay) {
+  record_heartbeat_delay(delay);
   // The messages and completions of that time may still wait to be read.
   if (delay < timeout_.get_min_timeout() / 2) return;
   restart_time_ = now_;
@@ -104,7 +111,8 @@ void FailureDetector::evaluate_disk() {
   if (!is_flush_late_ || !have_peers_flushed_since(*due_time + min_timeout / 4)) return;
   if (std::exchange(witnessed_due_time_, *due_time) != *due_time) witness_time_ = now_;
   // Disks that have stalled together do not resume at exactly the same time.
-  const Duration timeout = std::max(disk.get_stall_timeout().get_timeout(), get_timeout_floor(*due_time));
+  const Duration timeout = std::max({disk.get_stall_timeout().get_timeout(), get_timeout_floor(*due_time),
+                                     std::min(min_timeout, replica_count_ * kFailoverTimePerReplica)});
   if (!check_deadline(std::max(std::max(*due_time, restart_time_) + timeout, witness_time_ + timeout / 2)))
     return;
   observer_.log(Severity::kWarning,

@@ -13,8 +13,8 @@ class FailureDetector {
                   NodeHealth& health)
       : options_(options), now_(now), observer_(observer), health_(health) {}
 
-  /// Call at each tick.
-  void update_timeouts();
+  /// Call at each tick, with the number of replicas that this node hosts.
+  void update_timeouts(size_t replica_count);
   /// See `TimeoutExtension::record_silence`.
   void record_silence(const std::string& node, Duration duration) {
     extension_.record_silence(node, duration);
@@ -22,7 +22,7 @@ class FailureDetector {
   /// Another node has failed, so the epoch changes will occupy the survivors.
   void record_failover() { failover_time_ = now_; }
   /// A heartbeat has arrived `delay` after the interval that its predecessor announced.
-  void record_heartbeat_delay(Duration delay) { timeout_.record_delay(delay); }
+  void record_heartbeat_delay(Duration delay);
   /// A timer of this node has run `delay` after its time. Call it before `evaluate`.
   void record_timer_delay(Duration delay);
   /// Updates `PeerNode::is_suspected`, the stall of the disk, and the values below.
@@ -73,6 +73,7 @@ class FailureDetector {
   SuspicionTimeout timeout_{now_, options_.failure_timeout / 7, options_.failure_timeout};
   TimeoutExtension extension_{now_, options_.failure_timeout};
   std::optional<TimePoint> failover_time_;
+  int64_t replica_count_ = 0;
   /// The end of the last pause of this node, or of most other nodes. Every wait starts again from it.
   TimePoint restart_time_;
   TimePoint deadline_ = TimePoint::max();

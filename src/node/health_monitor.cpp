@@ -204,7 +204,7 @@ void HealthMonitor::handle_tick(Duration pause) {
   const Duration unix_time = now_.time_since_epoch() + context_.environment.read_unix_time_offset();
   tick_time_ = now_ + interval - std::chrono::abs(unix_time % interval);
   heartbeat_time_ = now_;
-  detector_.update_timeouts();
+  detector_.update_timeouts(context_.replicas.get_replicas().size());
   // The limit ends the busy state within about a second after any load.
   const double batch_count =
       std::min(static_cast<double>(health_.disk.take_batch_count()), kAveragingTickCount);

@@ -33,7 +33,7 @@ class FailureDetectorTest : public testing::Test, public NullEnvironment {
         health_.disk.record_submission(FlushGroup::kVolume, 0, /*has_commits=*/true);
         health_.disk.record_completions(FlushGroup::kVolume, 1, 0);
       }
-      detector_.update_timeouts();
+      detector_.update_timeouts(replica_count_);
       detector_.evaluate();
     }
   }
@@ -56,6 +56,7 @@ class FailureDetectorTest : public testing::Test, public NullEnvironment {
 
   const ReplicaOptions options_{.node = "n1"};
   TimePoint now_{1h};
+  size_t replica_count_ = 1;
   NodeHealth health_{options_, now_};
   FailureDetector detector_{options_, now_, *this, health_};
 };
@@ -156,6 +157,16 @@ TEST_F(FailureDetectorTest, SuspectsNoNodeWhileMostAreSilent) {
 }
 
 TEST_F(FailureDetectorTest, DeclaresStallAfterMinimumTimeout) { EXPECT_EQ(measure_stall_detection(0), 21ms); }
+
+TEST_F(FailureDetectorTest, StallTimeoutOfANodeWithManyReplicasToleratesAPauseOf30Milliseconds) {
+  replica_count_ = 250;
+  EXPECT_EQ(measure_stall_detection(0), 32ms);
+}
+
+TEST_F(FailureDetectorTest, StallTimeoutGrowsWithTheDelaysOfOtherNodes) {
+  detector_.record_heartbeat_delay(20ms);
+  EXPECT_EQ(measure_stall_detection(0), 59ms);
+}
 
 TEST_F(FailureDetectorTest, StallTimeoutGrowsWithSizeOfFlush) {
   EXPECT_EQ(measure_stall_detection(10'000'000), 61ms);
