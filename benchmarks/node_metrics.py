@@ -1,11 +1,13 @@
 """Reads the Prometheus metrics of the nodes that `rwal dev` has started."""
 
 import ssl
+import time
 import tomllib
 import urllib.request
 from pathlib import Path
 
 SCRAPE_TIMEOUT_SECONDS = 10
+PREWRITING_POLL_SECONDS = 0.25
 
 
 def read_node_metrics(config_path: Path, node: str) -> dict[str, float]:
@@ -19,6 +21,15 @@ def read_node_metrics(config_path: Path, node: str) -> dict[str, float]:
     with urllib.request.urlopen(url, timeout=SCRAPE_TIMEOUT_SECONDS, context=context) as response:
         lines = [line.rpartition(" ") for line in response.read().decode().splitlines()]
     return {series: float(value) for series, _, value in lines if series and not series.startswith("#")}
+
+
+def wait_for_volume_prewriting(config_path: Path, nodes: list[str]) -> None:
+    """A new volume prewrites its first gigabyte in the background, as the initial log does its budget."""
+    previous_totals: list[float] = []
+    name = "rwal_volume_prewritten_bytes_total"
+    while previous_totals != (totals := [read_node_metrics(config_path, node)[name] for node in nodes]):
+        previous_totals = totals
+        time.sleep(PREWRITING_POLL_SECONDS)
 
 
 def summarize_volume_writes(first: dict[str, float], last: dict[str, float]) -> dict[str, float]:

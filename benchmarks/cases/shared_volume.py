@@ -16,7 +16,7 @@ from deployment import NODES, Deployment, JsonObject, wait_until
 from many_logs import append_to_log, create_logs, wait_for_logs
 from measurements import (NORMAL_RATE, PEAK_RATE, REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metrics,
                           start_reference_cluster, summarize_load)
-from node_metrics import read_node_metrics
+from node_metrics import read_node_metrics, wait_for_volume_prewriting
 
 LOG_COUNT = 250
 ZIPF_RATE = 87_500
@@ -40,6 +40,7 @@ def start_shared_cluster(options: MeasurementOptions, node_count: int = 3) -> It
                        f"--set=node_budget={get_node_budget(options)}B"]
     with start_reference_cluster(options, "4GB", cluster_options) as deployment:
         wait_until_redundant(deployment)
+        wait_for_volume_prewriting(deployment.config_path, [f"n{index + 1}" for index in range(node_count)])
         yield deployment
 
 

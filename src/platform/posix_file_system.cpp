@@ -14,6 +14,7 @@
 
 #include "platform/asynchronous_syncer.h"
 #include "platform/concurrent_writer.h"
+#include "platform/core_yield.h"
 #include "platform/polling_writer.h"
 
 namespace rwal {
@@ -94,7 +95,7 @@ class PosixFile final : public File {
   Result<bool> allocate_range(uint64_t offset, uint64_t size) override {
     // tmpfs holds the inode's lock while it allocates the pages of one call.
     const uint64_t step_bytes = is_in_memory_ ? kAllocationStepBytes : size;
-    for (uint64_t done = 0; done < size; done += step_bytes) {
+    for (uint64_t done = 0; done < size; done += step_bytes, yield_core_if_due()) {
       if (fallocate(descriptor_, 0, static_cast<off_t>(offset + done),
                     static_cast<off_t>(std::min(step_bytes, size - done))) == 0)
         continue;
@@ -174,7 +175,7 @@ class PosixFile final : public File {
     void* pages = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_, static_cast<off_t>(offset));
     if (pages == MAP_FAILED) return;
     // Each call holds the lock of the address space.
-    for (uint64_t done = 0; done < size; done += kAllocationStepBytes)
+    for (uint64_t done = 0; done < size; done += kAllocationStepBytes, yield_core_if_due())
       madvise(static_cast<char*>(pages) + done, std::min(kAllocationStepBytes, size - done),
               MADV_POPULATE_READ);
     munmap(pages, size);

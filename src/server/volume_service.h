@@ -120,8 +120,8 @@ class VolumeService final : public VolumePort {
   std::condition_variable flush_condition_;
   std::condition_variable maintenance_condition_;
 
-  /// More concurrent reads would only delay the flushes.
-  WorkerPool background_read_threads_{"rwal-vol-read", 2};
+  /// One reads while the other verifies.
+  WorkerPool background_read_threads_{"rwal-vol-read", 2, Urgency::kBackground};
   /// For replays, and for the reads that commits wait for.
   WorkerPool urgent_read_threads_{"rwal-vol-fetch", 4};
   std::thread flush_thread_;

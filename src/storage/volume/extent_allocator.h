@@ -1,12 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "storage/volume/layout.h"
 
 namespace rwal {
 
-/// The prewritten extents that nothing owns.
+/// The extents that nothing owns.
 ///
 /// A recovery verifies the writes of the last flush, and they may be in extents that the same flush has
 /// released. So an extent is free only after the flush that follows its release. It is *unconfirmed* while
@@ -18,9 +19,15 @@ class ExtentAllocator {
     RWAL_ASSERT(is_new, "extent={} is already free", extent);
   }
 
+  /// The first write to such an extent lengthens its flush, so the others go first.
+  void add_unwritten_extent(ExtentNumber extent) { unwritten_.push_back(extent); }
+
   /// Removes a free extent. It continues `previous` in the file if possible, so that one write covers both.
   ExtentNumber allocate_after(std::span<const ExtentNumber> previous) {
-    if (free_.empty() && !unconfirmed_.empty()) {
+    if (free_.empty() && !unwritten_.empty()) {
+      add_free_extent(unwritten_.front());
+      unwritten_.pop_front();
+    } else if (free_.empty() && !unconfirmed_.empty()) {
       confirm_flush();
       is_sync_required_ = true;
     }
@@ -51,12 +58,15 @@ class ExtentAllocator {
   /// may then precede `confirm_flush`.
   [[nodiscard]] bool is_sync_required() const { return is_sync_required_; }
 
-  [[nodiscard]] uint64_t get_free_count() const { return free_.size() + unconfirmed_.size(); }
+  [[nodiscard]] uint64_t get_free_count() const {
+    return free_.size() + unwritten_.size() + unconfirmed_.size();
+  }
   /// Returns how many extents the next flush frees.
   [[nodiscard]] uint64_t get_released_count() const { return released_.size(); }
 
  private:
   std::set<ExtentNumber> free_;
+  std::deque<ExtentNumber> unwritten_;
   std::vector<ExtentNumber> unconfirmed_;
   std::vector<ExtentNumber> released_;
   bool is_sync_required_ = false;

@@ -155,13 +155,19 @@ void SpaceManager::describe_space(const SpaceAccount& account, const StoreState&
 
 GrowthStep SpaceManager::select_growth_step(bool is_busy) const {
   const double urgency = get_growth_urgency();
+  // Growth beside commits delays them, so an idle volume prewrites for a few seconds of a high load.
+  const bool prewrites =
+      !is_busy &&
+      extent_count_ < std::min(max_extent_count_, layout_.count_extents(std::min(node_budget_ / 4, kGiB)));
   // On a full file system, the attempt shows when it has space again.
-  if (urgency == 0 && !is_file_system_full_) return {};
+  if (urgency == 0 && !prewrites && !is_file_system_full_) return {};
   if (!is_busy) return {GrowthPace::kFast, kMiB};
   // No trim can provide the target in a file that is still smaller.
   if (urgency < kFastGrowthUrgency && extent_count_ >= get_target_ungranted_count())
     return {GrowthPace::kSlow, 256 * kKiB, /*allocates=*/true};
-  return {GrowthPace::kFast, 2 * kMiB, /*allocates=*/true};
+  // Each step costs one flush a write of the file system's metadata.
+  return {GrowthPace::kFast, std::clamp(round_down_to_block(node_budget_ / 256), 2 * kMiB, 16 * kMiB),
+          /*allocates=*/true};
 }
 
 uint64_t SpaceManager::get_target_ungranted_count() const {

@@ -274,7 +274,7 @@ Result<bool> Volume::grow_file() {
   std::unique_lock lock(mutex_);
   const GrowthStep step = space_.select_growth_step(is_busy());
   const uint64_t offset = file_bytes_;
-  const uint64_t size = std::min(step.byte_count, subtract_saturating(space_.get_max_file_bytes(), offset));
+  uint64_t size = std::min(step.byte_count, subtract_saturating(space_.get_max_file_bytes(), offset));
   if (size == 0) return true;
   lock.unlock();
   // Either call allocates the blocks, so that no flush finds the file system full. Their content does not
@@ -282,6 +282,7 @@ Result<bool> Volume::grow_file() {
   Result<bool> result = step.allocates ? file_->allocate_range(offset, size) : false;
   const bool prewrites = result && (!*result || step.pace == GrowthPace::kSlow);
   if (prewrites) {
+    size = std::min(size, 2 * kMiB);  // The next flush waits for these.
     const FileWrite write = create_zero_write(offset, size);
     if (const Result<void> written = file_->write_ranges({&write, 1}); !written)
       result = make_error(written.error());
@@ -294,8 +295,9 @@ Result<bool> Volume::grow_file() {
   unsynced_growth_bytes_ += prewrites ? size : 0;
   file_bytes_ += size;
   const uint64_t extent_count = layout_.get_extent_count(file_bytes_);
-  for (uint64_t extent = layout_.get_extent_count(offset); extent < extent_count; ++extent)
-    allocator_.add_free_extent(static_cast<ExtentNumber>(extent));
+  for (auto extent = static_cast<ExtentNumber>(layout_.get_extent_count(offset)); extent < extent_count;
+       ++extent)
+    prewrites ? allocator_.add_free_extent(extent) : allocator_.add_unwritten_extent(extent);
   space_.set_extent_count(extent_count);
   return true;
 }

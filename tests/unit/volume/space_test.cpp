@@ -49,6 +49,7 @@ class VolumeSpaceTest : public testing::Test, protected VolumeModel {
 TEST_F(VolumeSpaceTest, GrowsOnlyAheadOfNeed) {
   open_logs(2);
   EXPECT_LT(get_file_bytes(), options.node_budget / 3);
+  EXPECT_GE(get_file_bytes(), options.node_budget / 4);
   EXPECT_TRUE(admits_commit(1));
   EXPECT_FALSE(volume->needs_growth() || volume->has_pending_work());
   EXPECT_EQ(volume->flush()->byte_count, 0);
@@ -340,6 +341,15 @@ TEST_F(VolumeSpaceTest, OtherFilesReduceTheBudget) {
   EXPECT_LE(get_file_bytes(), 16 * kMiB);
   EXPECT_FALSE(logs[1].state.is_file_system_full);
   EXPECT_TRUE(admits_commit(2));
+}
+
+TEST(ExtentAllocatorTest, TakesAnUnwrittenExtentOnlyForLackOfAPrewrittenOne) {
+  ExtentAllocator allocator;
+  for (const ExtentNumber extent : {0, 5}) allocator.add_free_extent(extent);
+  for (const ExtentNumber extent : {6, 7}) allocator.add_unwritten_extent(extent);
+  EXPECT_EQ(allocator.allocate_after(std::array<ExtentNumber, 1>{4}), 5);
+  EXPECT_EQ(allocator.allocate_after(std::array<ExtentNumber, 1>{5}), 0);
+  EXPECT_EQ(allocator.allocate_extents(allocator.get_free_count()), (std::vector<ExtentNumber>{6, 7}));
 }
 
 TEST(SpaceManagerTest, TheGrantsOfManyBackloggedStoresAreBoundedTogether) {
