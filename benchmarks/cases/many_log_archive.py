@@ -1,18 +1,43 @@
-"""The archive of a cluster with many logs. It is on tmpfs, so see peers/prefault_memory.py."""
+"""The archive of a cluster with many logs. It is on tmpfs."""
 
 import json
+import math
 import shutil
+import subprocess
+import sys
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 
 from cases.many_logs import measure_logs
 from etcd_control import run_etcdctl
 from many_logs import wait_for_logs
-from measurements import Case, MeasurementOptions, Metrics, create_deployment
+from measurements import TOURNAMENT_SECONDS, Case, MeasurementOptions, Metrics, create_deployment
+
+ARCHIVED_GIB_PER_SECOND = 0.45
+NODE_GIB = 24
+PREFAULT_GIB_PER_PROCESS = 4
+
+
+@contextmanager
+def prefault_memory(options: MeasurementOptions, size_gib: float) -> Iterator[None]:
+    """A virtual machine would otherwise stall on each new page of tmpfs, which counts as steal time."""
+    command = [sys.executable, str(options.peer_directory / "prefault_memory.py"),
+               str(PREFAULT_GIB_PER_PROCESS), "86400"]
+    with ExitStack() as stack:
+        processes = []
+        for _ in range(math.floor(size_gib / PREFAULT_GIB_PER_PROCESS)):
+            processes.append(stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE)))
+            stack.callback(processes[-1].terminate)
+        assert all(process.stdout and process.stdout.readline() for process in processes)
+        yield
 
 
 def measure_archived_platform(options: MeasurementOptions) -> Metrics:
-    with tempfile.TemporaryDirectory(prefix="rwal-", dir="/dev/shm") as directory:
+    size_gib = options.scale * (NODE_GIB + ARCHIVED_GIB_PER_SECOND * options.get_seconds(TOURNAMENT_SECONDS))
+    with (prefault_memory(options, size_gib),
+          tempfile.TemporaryDirectory(prefix="rwal-", dir="/dev/shm") as directory):
         return measure_logs(options, settings=[f"archive_url=file://{directory}"])
 
 

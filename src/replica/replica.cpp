@@ -40,17 +40,12 @@ struct Replica::Components : ReplicaComponents {
       for (const auto& [node, peer] : peers.get_peers()) network.prepare_for_backlog(peer.stream_connection);
     }
     repairer.advance();
-    archiver.advance(epoch_change.get_role(), replicator.find_leader());
-    retention.set_archive_health(archiver.get_coordinator().evaluate_health());
     if (replicator.is_primary()) {
       Sequencer& sequencer = primary.find_services()->sequencer;
       sequencer.set_pair_latency(policy.get_base_latency());
       sequencer.set_recent_load(policy.get_recent_rate(), policy.is_draining_backlog());
-      archiver.request_recycling_check(sequencer.find_requested_trim().batch_index);
-      // A refused record is selected again.
-      if (const auto record = archiver.get_coordinator().select_record(sequencer.get_tail_state()))
-        std::ignore = sequencer.append_record(*record, SpaceClass::kRelease);
     }
+    advance_archive();
     update_checkpoint_request();
     log.advance_revision();
     publisher.publish_changes();
@@ -58,6 +53,25 @@ struct Replica::Components : ReplicaComponents {
     schedule.set_activity(evaluate_activity());
     if (policy.has_fault_symptom() && options.node_load != nullptr) options.node_load->record_symptom(now);
     if (!has_passive_control_path()) schedule.require_full_tick();
+  }
+
+  void advance_archive() {
+    archiver.advance(epoch_change.get_role(), replicator.find_leader());
+    retention.set_archive_health(archiver.get_coordinator().evaluate_health());
+    if (!replicator.is_primary()) return;
+    Sequencer& sequencer = primary.find_services()->sequencer;
+    archiver.request_recycling_check(sequencer.find_requested_trim().batch_index);
+    // A refused record is selected again.
+    if (const auto record = archiver.get_coordinator().select_record(sequencer.get_tail_state()))
+      std::ignore = sequencer.append_record(*record, SpaceClass::kRelease);
+  }
+
+  /// Runs the archive's timers. Returns true if the peers need the result.
+  bool update_archive_report() {
+    const std::string report = archiver.encode_report();
+    advance_archive();
+    log.advance_revision();
+    return archiver.encode_report() != report;
   }
 
   /// Returns true if the request for a checkpoint has started or ended since the last call.
@@ -74,6 +88,7 @@ struct Replica::Components : ReplicaComponents {
     replicator.update_synchronization();
     replicator.update_streams(policy.get_spare_feeds());
     if (!is_replicating_normally() || update_checkpoint_request()) return false;
+    if (options.has_archive && update_archive_report()) return false;
     peers.publish_progress(log.get_report());
     schedule.record_progress_tick(log.get_end());
     schedule.set_activity(replicator.is_settled() ? Activity::kSteady : Activity::kChanging);
@@ -97,10 +112,10 @@ struct Replica::Components : ReplicaComponents {
     return !state.is_file_system_full && !state.damaged_range && !state.is_current_segment_damaged &&
            !state.replay_gap && retention.has_space_for(SpaceClass::kRelease, state.free_bytes);
   }
-  /// Returns true if only an event can give the control path work. The jobs of an archive have timers.
+  /// Returns true if only an event can give the control path work.
   [[nodiscard]] bool has_passive_control_path() const {
-    return !options.has_archive && is_replicating_normally() && peers.is_settled() &&
-           epoch_change.is_idle() && policy.is_idle() && repairer.is_idle();
+    return is_replicating_normally() && peers.is_settled() && epoch_change.is_idle() && policy.is_idle() &&
+           repairer.is_idle();
   }
 
   void handle_control_tick() {
@@ -364,8 +379,8 @@ void Replica::request_archive_check() {
 }
 
 void Replica::handle_archive_result(uint64_t job_id, const ArchiveJobResult& result) {
-  components_->archiver.handle_job_result(job_id, result);
-  components_->record_control_event();
+  components_->group.is_control_path_due |= components_->archiver.handle_job_result(job_id, result);
+  components_->schedule.record_event();
 }
 
 Result<void> Replica::restore_preferred_pair() {

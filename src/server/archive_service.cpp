@@ -36,10 +36,12 @@ class ArchiveService::LogArchive final : public ArchivePort {
     const auto transferred_bytes = transferred_bytes_[job_id] = std::make_shared<std::atomic<uint64_t>>();
     ArchiveJobRunner runner{
         *service_.store_, log_id_, nullptr, {.object_bytes = object_bytes_}, &workers_.checks};
+    if (replica_ != kInitialReplicaId) runner.verified_objects = &service_.verified_objects_;
     const auto* upload = std::get_if<UploadJob>(&job);
     const uint64_t upload_bytes =
         upload != nullptr ? std::min(upload->end.offset - upload->start.offset, object_bytes_) : 0;
-    if (upload != nullptr) runner.read_local_batches = select_batch_source(upload_bytes);
+    if (upload != nullptr)
+      runner.read_local_batches = select_batch_source(upload->end.offset - upload->start.offset);
     const auto run_job = [=, this, &driver = service_.driver_, replica = replica_,
                           job = std::make_shared<const ArchiveJob>(std::move(job))](
                              const UploadBudget::Reservation& reservation) {
@@ -94,14 +96,21 @@ class ArchiveService::LogArchive final : public ArchivePort {
 
  private:
   /// A `ReadAhead` has a thread and two reads, so that of a catalog log ends with its job.
-  BatchSource select_batch_source(uint64_t upload_bytes) {
+  BatchSource select_batch_source(uint64_t backlog_bytes) {
     if (replica_ == kInitialReplicaId) {
       if (!read_ahead_)
         read_ahead_ = std::make_shared<ReadAhead>(std::bind_front(service_.read_store_, replica_));
       return std::bind_front(&ReadAhead::read_batches, read_ahead_);
     }
-    BatchSource source = std::bind_front(&ArchiveService::read_volume, &service_, replica_);
-    if (upload_bytes < object_bytes_) return source;
+    // The replica selects its size from its own load, but the flushes of all logs wait for each I/O. Only a
+    // log that falls behind needs more than one small I/O for each flush.
+    const bool is_behind = backlog_bytes >= 2 * object_bytes_;
+    BatchSource source = [&read_store = service_.read_store_, replica = replica_,
+                          is_behind](ReadRequest request) {
+      request.max_io_bytes = std::min(request.max_io_bytes, is_behind ? 2 * kMinIoBytes : kMinIoBytes / 2);
+      return read_store(replica, request);
+    };
+    if (!is_behind) return source;
     return std::bind_front(&ReadAhead::read_batches, std::make_shared<ReadAhead>(std::move(source)));
   }
 
@@ -132,15 +141,6 @@ std::unique_ptr<ArchivePort> ArchiveService::open_port(ReplicaId replica, const 
   if (!is_initial && !shared_workers_) shared_workers_.emplace(kMaxSharedThreadCount);
   return std::make_unique<LogArchive>(*this, is_initial ? initial_workers_ : *shared_workers_, replica,
                                       options);
-}
-
-Result<std::vector<Batch>> ArchiveService::read_volume(ReplicaId replica, ReadRequest request) {
-  // The replica selects its size from its own load, but the flushes of all logs wait for each I/O. A log that
-  // is a whole object behind needs more than one small I/O for each flush.
-  request.max_io_bytes =
-      std::min(request.max_io_bytes, (request.max_bytes < kMaxIoBytes ? 1 : 2) * kMinIoBytes);
-  const std::lock_guard lock(volume_mutex_);
-  return read_store_(replica, request);
 }
 
 void ArchiveService::retain_readers(const std::shared_ptr<LogReaders>& readers) {

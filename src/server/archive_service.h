@@ -4,6 +4,7 @@
 
 #include "archive/upload/archive_upload.h"
 #include "archive/upload/upload_budget.h"
+#include "archive/upload/verified_objects.h"
 #include "platform/worker_pool.h"
 #include "server/node_driver.h"
 
@@ -43,8 +44,6 @@ class ArchiveService final : public ArchiveProvider {
   /// A hot log needs 12 objects of 16 MiB in flight to a slow store.
   static constexpr uint64_t kMaxSharedUploadBytes = 256 * kMiB;
 
-  /// Reads for the upload of a catalog log. Blocks. Thread-safe.
-  Result<std::vector<Batch>> read_volume(ReplicaId replica, ReadRequest request);
   /// Keeps the cached chunks of `readers`, in place of those of the log that was read least recently.
   void retain_readers(const std::shared_ptr<LogReaders>& readers);
 
@@ -52,7 +51,7 @@ class ArchiveService final : public ArchiveProvider {
   const StoreReader read_store_;
   NodeDriver& driver_;
   std::deque<std::shared_ptr<LogReaders>> recent_readers_;  ///< Only for the node's loop.
-  std::mutex volume_mutex_;  ///< A flush waits for each concurrent read, so they take turns.
+  VerifiedObjects verified_objects_;                        ///< Of the catalog logs.
   const std::shared_ptr<UploadBudget> upload_budget_ = std::make_shared<UploadBudget>(kMaxSharedUploadBytes);
   /// Each job and each read has its own thread. The replica bounds their number.
   Workers initial_workers_{SIZE_MAX};

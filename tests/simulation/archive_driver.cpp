@@ -45,7 +45,8 @@ ArchiveJobResult ArchiveDriver::run_job(const ArchiveJob& job) {
                                 options_.log_id,
                                 read_store_,
                                 {.object_bytes = options_.archive_object_bytes, .max_object_count = 3},
-                                /*check_workers=*/nullptr};
+                                /*check_workers=*/nullptr,
+                                options_.shares_connections ? &verified_objects_ : nullptr};
   ArchiveJobResult result = runner.run_job(job, ignore_progress);
   if (const auto* put = std::get_if<Result<IndexJob>>(&result); put != nullptr && *put)
     owner_.world.count_event("archive.upload");

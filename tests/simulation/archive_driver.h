@@ -2,6 +2,7 @@
 
 #include "archive/read/archive_reader.h"
 #include "archive/upload/archive_upload.h"
+#include "archive/upload/verified_objects.h"
 #include "simulation/storage_driver.h"
 
 namespace rwal::simulation {
@@ -33,6 +34,7 @@ class ArchiveDriver final : public ArchivePort {
   ObjectStore& store_;
   const ReplicaOptions options_;
   ArchiveReader reader_;
+  VerifiedObjects verified_objects_;
   std::map<uint64_t, uint64_t> transferred_bytes_;  ///< By job id.
   const std::shared_ptr<void> lifetime_ = std::make_shared<bool>();
 };

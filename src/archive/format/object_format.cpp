@@ -155,6 +155,7 @@ Result<Chunk> decode_chunk(const ObjectHeader& header, size_t chunk_index, std::
   }
   const uint64_t expected_count = expected.end.get_index() - point.get_index();
   Chunk chunk;
+  chunk.reserve(std::min<uint64_t>(expected_count, bytes.size() / sizeof(BatchHeader)));
   for (SharedBytes rest(std::move(bytes)); !rest.empty();) {
     RWAL_ASSIGN_OR_RETURN(Batch batch, Batch::consume(rest));
     RWAL_RETURN_IF_ERROR(extend_chain(point, chunk.emplace_back(std::move(batch))));

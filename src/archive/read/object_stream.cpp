@@ -65,13 +65,12 @@ class ObjectDecoder {
 
 Result<StoredObject> stream_chunks(ObjectStore& store, const ObjectName& name,
                                    const std::function<void(const Chunk&)>& visit,
-                                   const ProgressHandler& report_progress) {
+                                   const std::function<void(std::string_view)>& visit_bytes) {
   const std::string key = name.format_data_key();
   ObjectDecoder decoder(store, name, visit);
-  uint64_t byte_count = 0;
   const Result<void> streamed = store.stream_object(key, [&](std::string_view bytes) {
     yield_core_if_due();
-    report_progress(byte_count += bytes.size());
+    visit_bytes(bytes);
     return decoder.add_bytes(bytes);
   });
   Result<StoredObject> object = streamed ? decoder.finish_object() : make_error(streamed.error());

@@ -1,1 +1,1 @@
-rwal_add_library(archive_upload PUBLIC rwal_archive_read)
+rwal_add_library(archive_upload PUBLIC rwal_archive_read PRIVATE OpenSSL::Crypto)

@@ -8,7 +8,7 @@ namespace {
 Result<void> probe_object(ObjectStore& store, const ObjectName& name, ProbeDepth depth) {
   if (depth == ProbeDepth::kHeader) return ignore_cold_storage(StoredObject::open(store, name));
   const auto ignore_chunk = [](const Chunk&) {};
-  return ignore_cold_storage(stream_chunks(store, name, ignore_chunk, ignore_progress));
+  return ignore_cold_storage(stream_chunks(store, name, ignore_chunk, [](std::string_view) {}));
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ Result<void> copy_data_object(const StoredObject& object, ObjectStore& target) {
   const std::string key = object.name.format_data_key();
   if (target.read_object(key, 0, 1)) {
     const auto ignore_chunk = [](const Chunk&) {};
-    return ignore_cold_storage(stream_chunks(target, object.name, ignore_chunk, ignore_progress));
+    return ignore_cold_storage(stream_chunks(target, object.name, ignore_chunk, [](std::string_view) {}));
   }
   const uint64_t size = header.get_chunk_offset(header.chunks.size() - 1) + header.chunks.back().stored_bytes;
   RWAL_ASSIGN_OR_RETURN(const std::string bytes, object.store->read_object(key, 0, size));

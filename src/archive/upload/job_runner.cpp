@@ -24,7 +24,8 @@ ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job,
           },
           [&](const IndexJob& index) { return store_index_entry(mounted_store, *index.name); },
           [&](const VerificationJob& verification) {
-            return verify_archive_range(mounted_store, log_id, verification, report_progress);
+            return verify_archive_range(mounted_store, log_id, verification, report_progress,
+                                        verified_objects);
           },
           [&](const StoreCheckJob& check) { return check_store(store, log_id, check); },
           [&](const LegacyDigestJob& digest) {
@@ -39,7 +40,7 @@ ArchiveJobResult ArchiveJobRunner::run_job(const ArchiveJob& job,
             WorkerPool own_thread("rwal-archive", /*max_thread_count=*/0);
             return check_recorded_objects(live_store, log_id, check,
                                           check_workers != nullptr ? *check_workers : own_thread,
-                                          report_progress);
+                                          report_progress, verified_objects);
           },
       },
       job);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/upload/archive_upload.h"
+#include "archive/upload/verified_objects.h"
 #include "platform/worker_pool.h"
 
 namespace rwal {
@@ -13,6 +14,8 @@ struct ArchiveJobRunner {
   UploadOptions options;
   /// Downloads for a `RecyclingCheckJob`. It runs no job itself. If it is null, no job uses another thread.
   WorkerPool* check_workers = nullptr;
+  /// For a log whose verifier is normally also its checker.
+  VerifiedObjects* verified_objects = nullptr;
 
   [[nodiscard]] ArchiveJobResult run_job(const ArchiveJob& job, const ProgressHandler& report_progress) const;
 };

@@ -19,8 +19,12 @@ struct PresentObject {
 class RecordedRangeChecker {
  public:
   RecordedRangeChecker(ObjectStore& store, LogId log_id, const RecyclingCheckJob& job,
-                       const ProgressHandler& report_progress)
-      : store_(store), log_id_(log_id), job_(job), report_progress_(report_progress) {}
+                       const ProgressHandler& report_progress, const VerifiedObjects* verified_objects)
+      : store_(store),
+        log_id_(log_id),
+        job_(job),
+        report_progress_(report_progress),
+        verified_objects_(verified_objects) {}
 
   /// Verifies each object that ends within the range.
   Result<void> download_objects(WorkerPool& workers) {
@@ -78,13 +82,25 @@ class RecordedRangeChecker {
   }
 
   Result<PresentObject> download_object(const ObjectName& name) {
-    const auto ignore_chunk = [](const Chunk&) {};
-    uint64_t reported_bytes = 0;
-    const auto object = stream_chunks(store_, name, ignore_chunk, [&](uint64_t byte_count) {
-      report_progress_(downloaded_bytes_ += byte_count - std::exchange(reported_bytes, byte_count));
-    });
+    const auto verified = verified_objects_ != nullptr ? verified_objects_->find_object(name) : std::nullopt;
+    // Otherwise the second download tells damage from other errors.
+    if (verified && download_fingerprint(name) == verified->fingerprint)
+      return PresentObject{name, verified->previous};
+    const auto object = stream_chunks(
+        store_, name, [](const Chunk&) {},
+        [this](std::string_view bytes) { report_progress_(downloaded_bytes_ += bytes.size()); });
     RWAL_RETURN_IF_ERROR(ignore_cold_storage(object));
     return PresentObject{name, object ? std::optional(object->header.get_previous()) : std::nullopt};
+  }
+
+  std::optional<ObjectFingerprinter::Fingerprint> download_fingerprint(const ObjectName& name) {
+    ObjectFingerprinter fingerprinter;
+    const Result<void> result = store_.stream_object(name.format_data_key(), [&](std::string_view bytes) {
+      report_progress_(downloaded_bytes_ += bytes.size());
+      fingerprinter.add_bytes(bytes);
+      return Result<void>();
+    });
+    return result ? std::optional(fingerprinter.finish_fingerprint()) : std::nullopt;
   }
 
   /// Returns an object that ends with batch `index`, and at `point` if that is known.
@@ -100,6 +116,7 @@ class RecordedRangeChecker {
   LogId log_id_;
   const RecyclingCheckJob& job_;
   const ProgressHandler& report_progress_;
+  const VerifiedObjects* verified_objects_;
   std::atomic<uint64_t> downloaded_bytes_ = 0;
   std::multimap<BatchIndex, PresentObject> objects_;  ///< By their last batch.
 };
@@ -107,8 +124,9 @@ class RecordedRangeChecker {
 }  // namespace
 
 Result<RecyclingCheck> check_recorded_objects(ObjectStore& store, LogId log_id, const RecyclingCheckJob& job,
-                                              WorkerPool& workers, const ProgressHandler& report_progress) {
-  RecordedRangeChecker checker(store, log_id, job, report_progress);
+                                              WorkerPool& workers, const ProgressHandler& report_progress,
+                                              const VerifiedObjects* verified_objects) {
+  RecordedRangeChecker checker(store, log_id, job, report_progress, verified_objects);
   RWAL_RETURN_IF_ERROR(checker.download_objects(workers));
   return checker.follow_chain();
 }

@@ -13,8 +13,12 @@ namespace {
 class RangeVerifier {
  public:
   RangeVerifier(ObjectStore& store, LogId log_id, const VerificationJob& job,
-                const ProgressHandler& report_progress)
-      : store_(store), log_id_(log_id), job_(job), report_progress_(report_progress) {}
+                const ProgressHandler& report_progress, VerifiedObjects* verified_objects)
+      : store_(store),
+        log_id_(log_id),
+        job_(job),
+        report_progress_(report_progress),
+        verified_objects_(verified_objects) {}
 
   /// Lists the objects that may overlap the range.
   Result<void> list_names() {
@@ -80,10 +84,12 @@ class RangeVerifier {
       checksums.clear();
       for (const auto& [batch, hash] : chunk) checksums.push_back(batch.get_header().checksum);
     };
-    auto streamed = stream_chunks(store_, name, record_checksums,
-                                  [this, earlier_bytes = downloaded_bytes_](uint64_t byte_count) {
-                                    report_progress_(downloaded_bytes_ = earlier_bytes + byte_count);
-                                  });
+    std::optional<ObjectFingerprinter> fingerprinter;
+    if (verified_objects_ != nullptr) fingerprinter.emplace();
+    auto streamed = stream_chunks(store_, name, record_checksums, [&](std::string_view bytes) {
+      report_progress_(downloaded_bytes_ += bytes.size());
+      if (fingerprinter) fingerprinter->add_bytes(bytes);
+    });
     // The live log still has these batches, so they are uploaded again.
     if (is_in_cold_storage(streamed))
       return make_error(ErrorCode::kCorruption, "{}", streamed.error().message);
@@ -93,6 +99,9 @@ class RangeVerifier {
                         name.format_data_key(), format_digest(end.digest));
     }
     verified_names_.push_back(name);
+    if (fingerprinter)
+      verified_objects_->add_object(name,
+                                    {fingerprinter->finish_fingerprint(), object.header.get_previous()});
     return object;
   }
 
@@ -112,6 +121,7 @@ class RangeVerifier {
   LogId log_id_;
   const VerificationJob& job_;
   const ProgressHandler& report_progress_;
+  VerifiedObjects* verified_objects_;
   uint64_t downloaded_bytes_ = 0;
   std::vector<ObjectName> names_;
   std::vector<ObjectName> verified_names_;
@@ -121,9 +131,10 @@ class RangeVerifier {
 }  // namespace
 
 Result<ArchiveRecord> verify_archive_range(ObjectStore& store, LogId log_id, const VerificationJob& job,
-                                           const ProgressHandler& report_progress) {
+                                           const ProgressHandler& report_progress,
+                                           VerifiedObjects* verified_objects) {
   RWAL_RETURN_IF_ERROR(check_archive_marker(store, log_id));
-  RangeVerifier verifier(store, log_id, job, report_progress);
+  RangeVerifier verifier(store, log_id, job, report_progress, verified_objects);
   RWAL_RETURN_IF_ERROR(verifier.list_names());
   RWAL_ASSIGN_OR_RETURN(ArchiveRecord record, verifier.verify_chain());
   RWAL_RETURN_IF_ERROR(verifier.mark_other_branch());

@@ -47,6 +47,12 @@ ArchiveRoles ArchiveCoordinator::assign_roles() {
   for (const auto& [is_faulty, time, is_demoted, role, node] : ranking) {
     if (checker.empty() && get_report(node).recycling_check) checker = node;
   }
+  // The verifier recognizes its objects, and need not decode them again. Each node of many logs has all
+  // roles.
+  if (options_.shares_connections && ranking.size() > 1) {
+    const auto& [is_faulty, time, is_demoted, role, node] = ranking[1];
+    if (!is_faulty && time == now_ && !is_demoted && get_report(node).recycling_check) checker = node;
+  }
   ranking.resize(2);
   return {std::get<std::string>(ranking[0]), std::get<std::string>(ranking[1]), checker};
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/mp11/algorithm.hpp>
 
+#include "protocol/archive_report_schema.h"
+
 namespace rwal {
 
 Archiver::Archiver(const ReplicaOptions& options, const TimePoint& now, ArchivePort* archive,
@@ -116,11 +118,17 @@ void Archiver::advance_upload() {
   const Peer* verifier = peers_.find_connected_peer(report_.verifier);
   if (verifier != nullptr && verifier->state.archive.rejected_run_id == uploads_.get_run_id())
     uploads_.restart_run();
+  submit_uploads();
+  report_.uploaded = uploads_.create_report();
+}
+
+void Archiver::submit_uploads() {
   // A store without the marker is not the archive of this log.
   const std::optional<Error>& check_error = get_task<StoreCheckJob>().error;
   if (!check_error || check_error->code != ErrorCode::kLogMismatch) uploads_.submit_jobs();
-  report_.uploaded = uploads_.create_report();
 }
+
+std::string Archiver::encode_report() const { return encode_tagged(report_); }
 
 void Archiver::advance_verification() {
   const Peer* uploader = peers_.find_connected_peer(report_.uploader);
@@ -168,7 +176,7 @@ void Archiver::publish_epoch_history() {
     archive_->set_epoch_history(state.history);
 }
 
-void Archiver::handle_job_result(uint64_t job_id, const ArchiveJobResult& result) {
+bool Archiver::handle_job_result(uint64_t job_id, const ArchiveJobResult& result) {
   jobs_.remove_job(result);
   uploads_.handle_job_result(job_id, result);
   verifications_.handle_job_result(job_id, result);
@@ -182,6 +190,16 @@ void Archiver::handle_job_result(uint64_t job_id, const ArchiveJobResult& result
         result);
   }
   report_.is_store_unusable = get_task<StoreCheckJob>().error.has_value();
+  // The next tick reports the progress.
+  const auto* object = std::get_if<Result<PreparedObject>>(&result);
+  const auto* index_job = std::get_if<Result<IndexJob>>(&result);
+  const bool is_upload_step = (object != nullptr && *object) || (index_job != nullptr && *index_job);
+  if (!is_upload_step || !options_.shares_connections || report_.uploader != options_.node ||
+      report_.rewind_count != log_.get_state().archive.rewind_count)
+    return true;
+  uploads_.remove_obsolete_objects();
+  submit_uploads();
+  return false;
 }
 
 void Archiver::handle_success(const StoreCheck& check) {

@@ -29,11 +29,15 @@ class Archiver {
   /// On the primary: some node needs a trim through batch `index`.
   void request_recycling_check(BatchIndex index);
   void request_store_check() { monitor_.request_full_check(); }
-  void handle_job_result(uint64_t job_id, const ArchiveJobResult& result);
+  /// Returns false if the result only leads to the next step of its upload, which it has then started.
+  /// Otherwise `advance` is due.
+  bool handle_job_result(uint64_t job_id, const ArchiveJobResult& result);
 
   /// Returns true if everything is archived and checked, and no job runs or waits for its retry.
   [[nodiscard]] bool is_idle(bool is_archive_required) const;
   void fill_heartbeat(Heartbeat& heartbeat) const { heartbeat.archive = report_; }
+  /// Covers every field.
+  [[nodiscard]] std::string encode_report() const;
   [[nodiscard]] const ArchiveCoordinator& get_coordinator() const { return coordinator_; }
 
  private:
@@ -46,6 +50,7 @@ class Archiver {
 
   void discard_outdated_results();
   void advance_upload();
+  void submit_uploads();
   void advance_verification();
   void advance_recycling_check(const Peer* primary);
   void advance_legacy_digest();

@@ -6,10 +6,15 @@ namespace {
 /// Each node has 24 replicas, and as few control ticks as one with hundreds.
 class ProgressTickTest : public ManyLogFixture {
  protected:
-  ProgressTickTest() : ManyLogFixture(create_progress_scenario()) { world_.scheduler.run_for(5s); }
+  explicit ProgressTickTest(bool has_archive = false)
+      : ManyLogFixture(create_progress_scenario(has_archive)) {
+    world_.scheduler.run_for(5s);
+  }
 
-  static Scenario create_progress_scenario() {
+  static Scenario create_progress_scenario(bool has_archive) {
     Scenario scenario = create_scenario();
+    scenario.has_archive = has_archive;
+    if (has_archive) scenario.node_options.archive_interval = 5s;
     scenario.node_options.replicas_per_progress_tick = 1;
     return scenario;
   }
@@ -55,6 +60,26 @@ TEST_F(ProgressTickTest, ResumeAfterAFailover) {
   cluster_->wait_until("a log cannot fail over", [&] { return can_all_fail_over(); });
   cluster_->wait_until(
       "control ticks continue", [&] { return measure_control_share(4s) < 0.2; }, 60s);
+}
+
+class ArchivedProgressTickTest : public ProgressTickTest {
+ protected:
+  ArchivedProgressTickTest() : ProgressTickTest(/*has_archive=*/true) {}
+};
+
+TEST_F(ArchivedProgressTickTest, UploadsKeepTheirIntervalWithFewControlTicks) {
+  for (int count = 0; count < 3; ++count) {
+    std::vector<Lsn> commit_lsns;
+    const auto get_status = [this](const SimulatedLog* log) {
+      const auto host = std::ranges::find(cluster_->hosts, Role::kPrimary,
+                                          [&](const NodeHost& other) { return other.get_status(*log).role; });
+      return host->get_status(*log);
+    };
+    for (const SimulatedLog* log : logs_) commit_lsns.push_back(get_status(log).commit_lsn);
+    EXPECT_LT(measure_control_share(7s), 0.4);
+    for (size_t index = 0; index < logs_.size(); ++index)
+      EXPECT_GE(get_status(logs_[index]).archive.head.position.lsn, commit_lsns[index]);
+  }
 }
 
 }  // namespace

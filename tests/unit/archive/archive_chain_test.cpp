@@ -185,12 +185,46 @@ TEST_F(ArchiveChainTest, CheckFindsOtherBatchWithValidChecksumsUnderTheRecordedD
   };
   log_ = {create_batch("first")};
   upload_range(0, 1);
+  VerifiedObjects verified;
+  ASSERT_TRUE(
+      verify_archive_range(store_, log_id_, {get_point(0), get_point(1)}, ignore_progress, &verified));
   std::string& bytes = store_.get_objects().at(list_names().at(0).format_data_key());
   ObjectHeader header = decode_object_header(bytes).value();
   const Log other_log{create_batch("other")};
   header.chunks.back().end.position = other_log.back().get_end();
   bytes = encode_object(header, other_log);
   EXPECT_EQ(find_missing_index(0, 1), BatchIndex{1});
+  const auto check = check_recorded_objects(store_, log_id_, {{get_point(1)}, {}, get_point(1)}, own_thread_,
+                                            ignore_progress, &verified);
+  EXPECT_EQ(check.value().missing_index, BatchIndex{1});
+}
+
+TEST_F(ArchiveChainTest, CheckOfVerifiedObjectsStillComparesEveryByte) {
+  upload_range(0, 300);
+  VerifiedObjects verified;
+  ASSERT_TRUE(
+      verify_archive_range(store_, log_id_, {get_point(0), get_point(300)}, ignore_progress, &verified));
+  const auto check_objects = [&] {
+    return check_recorded_objects(store_, log_id_, {{get_point(300)}, {}, get_point(300)}, own_thread_,
+                                  ignore_progress, &verified)
+        .value()
+        .missing_index;
+  };
+  const std::vector<ObjectName> names = list_names();
+  store_.request_count = 0;
+  EXPECT_EQ(check_objects(), std::nullopt);
+  EXPECT_LE(store_.request_count, names.size() + 2);
+  for (const ObjectName& name : names) {
+    ASSERT_TRUE(verified.find_object(name));
+    std::string& bytes = store_.get_objects().at(name.format_data_key());
+    for (const size_t offset : {size_t{20}, bytes.size() / 2, bytes.size() - 1}) {
+      bytes[offset] ^= 1;
+      EXPECT_EQ(check_objects(), name.last_batch_index) << offset;
+      bytes[offset] ^= 1;
+    }
+  }
+  ASSERT_TRUE(store_.delete_object(names.back().format_data_key()));
+  EXPECT_EQ(check_objects(), BatchIndex{300});
 }
 
 TEST_F(ArchiveChainTest, CheckRequestsEachIntactObjectOnce) {
