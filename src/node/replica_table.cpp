@@ -58,8 +58,13 @@ void ReplicaTable::preload_flush_results(std::span<const ReplicaId> ids) {
 
 void ReplicaTable::preload_groups(size_t start_index) {
   for (const HostedReplica* hosted :
-       ready_replicas_ | std::views::drop(start_index) | std::views::take(kPreloadedEventCount))
-    hosted->replica_->preload_group_end(preloader_);
+       ready_replicas_ | std::views::drop(start_index) | std::views::take(kPreloadedEventCount)) {
+    if (hosted->tick_time_ <= now_) {
+      hosted->replica_->preload_tick(preloader_);
+    } else {
+      hosted->replica_->preload_group_end(preloader_);
+    }
+  }
   preloader_.run_steps();
 }
 
@@ -88,7 +93,10 @@ void ReplicaTable::wake_due_replicas() {
     HostedReplica* hosted = find_replica(id);
     if (hosted == nullptr || hosted->timer_time_ != time) continue;
     hosted->timer_time_ = TimePoint::max();
-    if (hosted->wakeup_time_ <= now_) {
+    if (hosted->tick_time_ <= now_) {
+      // No event precedes the tick at the end of this group, so even an overdue one needs no other.
+      if (!hosted->is_ready_) begin_group(*hosted);
+    } else if (hosted->wakeup_time_ <= now_) {
       wake_replica(*hosted);
     } else {
       update_timer(*hosted);

@@ -53,11 +53,9 @@ class ReplicaTable {
   }
   /// Like `wake_replica`, for the events of `Replica::begin_commit_events`.
   Replica& wake_commit_path(HostedReplica& hosted) {
-    if (!std::exchange(hosted.is_ready_, true)) {
-      load_.record_event(now_, hosted.load_period_end_);
-      hosted.replica_->begin_commit_events(now_);
+    if (!hosted.is_ready_) {
+      begin_group(hosted);
       if (hosted.replica_->is_tick_overdue()) resume_replica(hosted);
-      ready_replicas_.push_back(&hosted);
     }
     return *hosted.replica_;
   }
@@ -86,6 +84,12 @@ class ReplicaTable {
  private:
   using Timer = std::pair<TimePoint, ReplicaId>;
 
+  void begin_group(HostedReplica& hosted) {
+    hosted.is_ready_ = true;
+    load_.record_event(now_, hosted.load_period_end_);
+    hosted.replica_->begin_commit_events(now_);
+    ready_replicas_.push_back(&hosted);
+  }
   void wake_due_replicas();
   /// After the end of a `LeaseLink`, the replicas of its leases need ticks again.
   void wake_timed_replicas();

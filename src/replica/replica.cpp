@@ -477,6 +477,26 @@ void Replica::preload_group_end(Preloader& preloader) const {
   });
 }
 
+void Replica::preload_tick(Preloader& preloader) const {
+  const Components& parts = *components_;
+  preload_core(preloader);
+  Preloader::load_objects(parts.membership, parts.clock, parts.retention, parts.replicator,
+                          parts.log.get_storage(), parts.log.get_state().consumers,
+                          parts.policy.get_spare_feeds(), parts.request_router, parts.tick_time);
+  Preloader::load_bytes(&parts.scheduler, 24 * sizeof(void*));
+  parts.readers.preload_state(preloader);
+  parts.peers.preload_peers(preloader);
+  preloader.defer_step<3>([this, &parts](Preloader& next) {
+    if (const std::optional<ActiveEpoch>& active = parts.membership.active;
+        active && !active->standbys.empty())
+      Preloader::load_objects(active->standbys.front());
+    if (const PrimaryServices* services = parts.primary.find_services())
+      Preloader::load_objects(services->engines);
+    parts.replicator.preload_tick();
+    preload_group_end(next);
+  });
+}
+
 Duration Replica::get_tick_delay() const {
   const Components& parts = *components_;
   const Duration interval = parts.options.get_tick_interval();

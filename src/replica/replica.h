@@ -85,6 +85,8 @@ class Replica {
   void preload_message(Preloader& preloader, ConnectionId connection, const Message& message) const;
   void preload_flush_result(Preloader& preloader) const;
   void preload_group_end(Preloader& preloader) const;
+  /// Loads what a progress tick and the end of its group use.
+  void preload_tick(Preloader& preloader) const;
 
   /// Returns the longest time from this group to the next `handle_tick`, or `Duration::max()` for an idle
   /// replica. Any group can shorten it.

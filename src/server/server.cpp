@@ -108,6 +108,7 @@ class Server final : private ReplicaObserver {
     });
     transport_->request_wakeup(state.get_next_deadline());
     transport_->set_active_log_count(state.get_replica_table().get_active_count());
+    extend_heap(state.get_replica_table().get_replicas().size());
     // With several logs, a node has every role.
     const bool has_one_log = state.get_replica_table().get_replicas().size() == 1;
     const Role role = has_one_log ? state.get_initial_replica().get_role() : Role::kPrimary;
@@ -138,6 +139,13 @@ class Server final : private ReplicaObserver {
             .volume = &volume_,
             .archive = archive_.get(),
             .catalog = &catalog_};
+  }
+
+  /// A thousand replicas take a third of the prefaulted heap, and the first batches would then wait for
+  /// pages.
+  void extend_heap(size_t replica_count) {
+    if (replica_count < 1000 || std::exchange(is_heap_extended_, true)) return;
+    task_thread_.submit_task([this] { prefault_heap(3 * get_cache_bytes(config_)); });
   }
 
   /// No commit waits for the handler of a spare.
@@ -219,6 +227,7 @@ class Server final : private ReplicaObserver {
   DiskFaultInjector faults_{options_.node, config_.allow_fault_injection, disk_, *transport_, logger_};
   bool is_exiting_ = false;
   bool is_spare_ = false;
+  bool is_heap_extended_ = false;
   std::atomic<bool> is_reload_queued_ = false;
   PrestartedWorkerPool certificate_thread_{"rwal-certs"};
   PrestartedWorkerPool task_thread_{"rwal-task"};  ///< For blocking calls, which must not delay heartbeats.

@@ -18,8 +18,11 @@ Scenario draw_many_log_scenario(uint64_t seed) {
                              .extent_bytes = random.draw_element<uint64_t>({16, 32, 128}) * kKiB,
                              .journal_bytes = random.draw_element<uint64_t>({256, 1024}) * kKiB,
                              .min_direct_bytes = random.draw_element<uint64_t>({0, 4, 16, 16}) * kKiB};
-  // These nodes have too few replicas for progress ticks otherwise.
-  if (random.draw_bool(0.5)) scenario.node_options.replicas_per_progress_tick = 1;
+  // These nodes have too few replicas for progress ticks and held batches otherwise.
+  if (random.draw_bool(0.5)) {
+    scenario.node_options.replicas_per_progress_tick = 1;
+    scenario.node_options.min_batch_holding_count = 0;
+  }
   return scenario;
 }
 

@@ -96,6 +96,7 @@ class PeerTable {
   void record_message(ConnectionId connection, const Message& message);
   /// Loads what the routing of `LogProgress` and `handle_progress` use.
   void preload_progress(Preloader& preloader) const;
+  void preload_peers(Preloader& preloader) const;
   void handle_progress(ConnectionId connection, const PeerHello& hello, const LogReport& log);
   Result<void> handle_hello(ConnectionId connection, const PeerHello& hello);
   /// Fails while the heartbeats of another process with the sender's name arrive.

@@ -124,6 +124,13 @@ void PeerTable::preload_progress(Preloader& preloader) const {
   });
 }
 
+void PeerTable::preload_peers(Preloader& preloader) const {
+  Preloader::load_prefix(*this, peers_);
+  preloader.defer_step([this](Preloader& /*next*/) {
+    for (const auto& entry : peers_) Preloader::load_objects(entry);
+  });
+}
+
 void PeerTable::handle_progress(ConnectionId connection, const PeerHello& hello, const LogReport& log) {
   Peer& peer = peers_.at(hello.sender.node);
   if (peer.heartbeat_connection != connection) return;

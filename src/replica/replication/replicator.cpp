@@ -265,6 +265,13 @@ void Replicator::preload_relay(Preloader& preloader) const {
     stream->preload_batches(preloader);
 }
 
+void Replicator::preload_tick() const {
+  if (follower_) Preloader::load_objects(follower_->get_sender());
+  if (relay_) Preloader::load_objects(*relay_);
+  if (shipper_ || relay_)
+    (shipper_ ? shipper_->get_stream_set() : relay_->get_stream_set()).preload_streams();
+}
+
 bool Replicator::has_sender_work() const {
   if (relay_) return relay_->get_stream_set().needs_advance();
   return shipper_ && (shipper_->get_replicated_index() > log_.get_committed_end().batch_index ||

@@ -80,11 +80,12 @@ class Replicator {
   /// Compares the durable log with the primary's heartbeats.
   void update_synchronization();
 
-  /// Loads the role's streams. The other three follow it.
+  /// Loads the role's streams. The other preloads follow it.
   void preload_state(Preloader& preloader) const;
   void preload_flush_result(Preloader& preloader) const;
   void preload_ack(Preloader& preloader, uint64_t stream_id) const;
   void preload_relay(Preloader& preloader) const;
+  void preload_tick() const;
 
   /// Returns true if flushes or acknowledgments have made a commit possible, or have affected a stream that
   /// this node sends.

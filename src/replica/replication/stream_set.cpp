@@ -26,12 +26,12 @@ void StreamSet::update_streams(Epoch epoch, const std::function<StreamTarget(con
         stream->second.add_connections(peers_.open_parallel_connections(node, stream->second.get_connection(),
                                                                         kParallelConnectionCount));
       }
-      unsigned& timeout_count = timeout_counts_[node];
-      if (stream->second.has_delivered_batch()) timeout_count = 0;
+      if (stream->second.has_delivered_batch()) timeout_counts_.erase(node);
+      const auto timeouts = timeout_counts_.find(node);
       stream->second.extend_timeout(std::max(pause, compute_stream_allowance(peer, elapsed)));
-      if (!stream->second.check_timeout(timeout_count)) continue;
+      if (!stream->second.check_timeout(timeouts != timeout_counts_.end() ? timeouts->second : 0)) continue;
       // A stream that never started was not slow, but broken.
-      if (stream->second.get_ack() && !stream->second.has_delivered_batch()) ++timeout_count;
+      if (stream->second.get_ack() && !stream->second.has_delivered_batch()) ++timeout_counts_[node];
       observer_.log(Severity::kWarning, "node={} does not answer on its stream; reconnecting", node);
       peers_.close_stream_connection(node);
       streams_.erase(stream);

@@ -33,6 +33,10 @@ class StreamSet {
   void report_delays(LinkMonitor& links);
 
   void preload_state(Preloader& preloader) const;
+  /// Loads the whole streams, for `update_streams`.
+  void preload_streams() const {
+    for (const OutboundStream* stream : list_) Preloader::load_objects(*stream);
+  }
 
   /// Returns the values of `get_streams`, in the same order, without a walk through the map.
   [[nodiscard]] std::span<OutboundStream* const> list_streams() const { return {list_.data(), list_.size()}; }
@@ -63,7 +67,8 @@ class StreamSet {
   BatchLoader& loader_;
   PeerTable& peers_;
   std::map<std::string, OutboundStream> streams_;
-  std::map<std::string, unsigned> timeout_counts_;  ///< By node, since it last received a batch.
+  /// By node, since it last received a batch. Omits zeros.
+  std::map<std::string, unsigned> timeout_counts_;
   TimePoint update_time_;
 };
 

@@ -64,7 +64,7 @@ void PrimaryRole::advance_commit_path(Shipper& shipper, bool is_epoch_active) {
   if (services_) {
     services_->writers.queue_arrivals();
     services_->writers.refuse_overdue_commits(shipper.can_replicate());
-    services_->sequencer.seal_batch();
+    if (!is_epoch_active || !services_->sequencer.should_hold_batch()) services_->sequencer.seal_batch();
   }
   shipper.send_batches(services_ ? services_->sequencer.get_barrier() : 0);
   if (is_epoch_active) {

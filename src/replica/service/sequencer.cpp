@@ -1,11 +1,17 @@
 #include "replica/service/sequencer.h"
 
+#include "replica/log/node_load.h"
+
 namespace rwal {
 namespace {
 
 /// A larger batch would delay the start of its shipping and of its flush.
 constexpr uint64_t kTargetBatchBytes = 256 * kKiB;
 constexpr uint64_t kMaxLightWriterReserveBytes = 2 * kMiB;
+/// The fixed cost of a larger batch is small.
+constexpr uint64_t kMaxHeldBatchBytes = 64 * kKiB;
+/// A longer wait than the disks and the network explain is one for the handlers.
+constexpr Duration kMinOverloadDelay = std::chrono::milliseconds(5);
 constexpr size_t kMaxDeferredCount = 65536;
 
 bool holds_one_segment(const SpaceReport& space) {
@@ -89,6 +95,7 @@ void Sequencer::attach_record(const ControlRecord& record) {
   tail_.apply_record(record, options_.max_generation_count);
   builder_.add_control_record(record);
   ++record_count_;
+  has_record_ = true;
 }
 
 Result<void> Sequencer::reset_time(const TimeResetRecord& record) {
@@ -100,8 +107,17 @@ Result<void> Sequencer::reset_time(const TimeResetRecord& record) {
   return {};
 }
 
+bool Sequencer::should_hold_batch() const {
+  return !builder_.empty() && !uncommitted_.empty() && !has_record_ && deferred_.empty() &&
+         builder_.size() < kMaxHeldBatchBytes &&
+         std::max(replication_latency_, get_commit_wait()) > kMinOverloadDelay + 2 * pair_latency_ &&
+         options_.node_load != nullptr &&
+         options_.node_load->get_active_count() >= options_.min_batch_holding_count;
+}
+
 void Sequencer::seal_batch() {
   if (builder_.empty()) return;
+  has_record_ = false;
   const auto [unix_time, uncertainty] =
       std::exchange(has_time_reset_, false) ? clock_.compute_majority_time() : clock_.select_batch_time();
   if (auto description = uncertain_periods_.handle_batch(uncertainty)) {
@@ -197,7 +213,8 @@ void Sequencer::handle_commit_progress() {
     drain_start_time_ = now_;
     observer_.record_committed_batch(batch.byte_count, batch.commit_count, now_ - batch.arrival_time);
     observer_.record_stage(CommitStage::kSequencing, batch.append_time - batch.arrival_time);
-    observer_.record_stage(CommitStage::kReplication, now_ - batch.append_time);
+    replication_latency_ = now_ - batch.append_time;
+    observer_.record_stage(CommitStage::kReplication, replication_latency_);
   }
 }
 

@@ -37,6 +37,9 @@ class Sequencer {
   Result<void> reset_time(const TimeResetRecord& record);
   /// Appends the open batch, if it has an entry, to the log.
   void seal_batch();
+  /// Returns true if the open batch should collect commits until the previous ones are committed. An
+  /// overloaded node thus has fewer batches, instead of ever longer queues. See journal/progress-ticks.md.
+  [[nodiscard]] bool should_hold_batch() const;
   /// Returns the last released position through which some node needs a trim, or else the last trim.
   [[nodiscard]] LogPosition find_requested_trim() const;
   /// Appends the trim record that the nodes need, if consumers and archive allow it.
@@ -81,7 +84,10 @@ class Sequencer {
   [[nodiscard]] Duration get_commit_wait() const {
     return uncommitted_.empty() ? Duration{} : now_ - uncommitted_.front().append_time;
   }
-  void set_pair_latency(Duration latency) { window_.set_pair_latency(latency); }
+  void set_pair_latency(Duration latency) {
+    window_.set_pair_latency(latency);
+    pair_latency_ = latency;
+  }
   /// `is_draining_backlog` means that the queued commits are those of a recent epoch change.
   void set_recent_load(double bytes_per_second, bool is_draining_backlog) {
     is_draining_backlog_ = is_draining_backlog;
@@ -132,6 +138,7 @@ class Sequencer {
 
   BatchBuilder builder_;
   bool has_time_reset_ = false;  ///< In `builder_`.
+  bool has_record_ = false;      ///< Likewise.
   TimePoint arrival_time_;       ///< Of the oldest entry in `builder_`.
   AdmissionWindow window_;
   bool is_draining_backlog_ = false;
@@ -140,6 +147,8 @@ class Sequencer {
   /// When the disks began to work on `uncommitted_`. A batch's own latency would overstate their rate,
   /// because the flush before it can be almost complete.
   TimePoint drain_start_time_;
+  Duration replication_latency_{};  ///< Of the last committed batch.
+  Duration pair_latency_{};
   uint64_t barrier_ = 0;
   uint64_t record_count_ = 0;
   /// The log's revision and `record_count_` when `trim_if_requested` last found that no trim is due.
