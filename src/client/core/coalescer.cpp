@@ -24,6 +24,9 @@ constexpr Duration kBusyWindow = std::chrono::milliseconds(2);
 constexpr Duration kLatencyPeriod = std::chrono::milliseconds(20);
 /// Fewer slow channels do not show that the nodes are overloaded.
 constexpr size_t kMinOverloadChannelCount = 8;
+/// With this many channels, a frame carries several commits only after a longer interval.
+constexpr size_t kManyChannelCount = 384;
+constexpr Duration kMaxManyChannelInterval = std::chrono::milliseconds(10);
 constexpr size_t kPrefetchDistance = 2;
 constexpr TimePoint kNoDispatch = TimePoint::max();
 /// A write takes about 25 us. Fewer for each group of events would add calls of epoll.
@@ -113,7 +116,9 @@ void Coalescer::update_shared_intervals(TimePoint now) {
   const auto median = channel_latencies_.begin() + (std::ssize(channel_latencies_) - 1) / 2;
   std::ranges::nth_element(channel_latencies_, median);
   const Duration interval =
-      std::min(*median * kMinConnectionCount / kFramesPerLatency, options_.max_interval);
+      channel_latencies_.size() < kManyChannelCount
+          ? std::min(*median * kMinConnectionCount / kFramesPerLatency, options_.max_interval)
+          : std::min(*median * kMaxConnectionCount / kFramesPerLatency, kMaxManyChannelInterval);
   channel_interval_ = channel_latencies_.size() < kMinOverloadChannelCount
                           ? std::min(interval, kMaxChannelInterval)
                           : interval;

@@ -43,7 +43,7 @@ TEST_F(CoalescerTest, DispatchesAtOnceOnlyIfACommitCouldExpireFirst) {
 
 TEST_F(CoalescerTest, OnlyManySlowLogsLengthenTheIntervalOfSharedSockets) {
   TimePoint time = now;
-  std::vector<uint64_t> period_indexes(16);
+  std::vector<uint64_t> period_indexes(500);
   const auto measure_interval = [&](size_t slow_count, size_t channel_count) {
     for (size_t index = 0; index < channel_count; ++index) {
       for (int count = 0; count < (index < slow_count ? 100 : 1); ++count) {
@@ -59,6 +59,8 @@ TEST_F(CoalescerTest, OnlyManySlowLogsLengthenTheIntervalOfSharedSockets) {
   EXPECT_EQ(measure_interval(1, 1), std::chrono::microseconds(400));
   EXPECT_EQ(measure_interval(16, 16), std::chrono::milliseconds(1));
   EXPECT_EQ(measure_interval(4, 16), kTestInterval);
+  EXPECT_EQ(measure_interval(500, 500), std::chrono::milliseconds(4));
+  EXPECT_EQ(measure_interval(100, 500), std::chrono::microseconds(250));
 }
 
 TEST_F(CoalescerTest, EarlyEndOfBurstWaitsOnlyForTheInterval) {
