@@ -82,7 +82,7 @@ It also read the later changes to the new simulator and balancing tests. Its run
 |---|---|---|
 | `LogsLeaveADiskWithShortStallsWithinThreeSeconds` | A further writer commits every 5 ms. | With only the original writers, each every 100 ms, the logs leave after the fourth stall instead of the third, at the default seed and 2 of 8 offsets. |
 | The disk model | `allocate_range` is free, and so is the first write to an allocated block. | Each write and sync is charged as before. But a real sync also writes the file system's metadata there. The model therefore overstates the gain of [growth without zeros](volume-flushes.md#growth), and the writes for each stored byte omit that metadata. |
-| `spec/volume.pml` | Unchanged, although recovery now continues after one damaged journal entry. | Only unit tests cover the new rule. |
+| `spec/volume.pml` | It was unchanged at first, although recovery continues after one damaged journal entry. | It now models that rule, and `reports_damage` is stricter. |
 | `test_offline_commands_refuse_unknown_log` | `restore` is no longer among its commands. | It supports catalog logs now, but this test no longer gives it an unknown name. |
 
 ### As strict

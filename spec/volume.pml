@@ -22,6 +22,8 @@ hidden byte bug;
 #define BUG_VOLUME_BEFORE_IDENTITY 13
 #define BUG_OVERLAP_REUSES_EXTENT 14
 #define BUG_OVERLAP_WRITES_ENTRY 15
+#define BUG_SUMMARY_OMITS_BATCH_STORES 16
+#define BUG_SUMMARY_OMITS_RECORDS 17
 
 #define EXTENT_COUNT 2
 #define RING_SIZE 3
@@ -70,8 +72,8 @@ byte awaits_write_back[2];    /* the journaled batches that the image omits */
 bool is_released[EXTENT_COUNT]; /* by the last flush */
 byte acknowledged[2], attempted[2];
 
-hidden byte l, e, number, durable_number, readable, is_damaged;
-hidden byte keeps_acknowledged, is_readable, reports_damage, reports_no_false_damage, is_refused_by_old_release;
+hidden byte l, e, number, durable_number, readable, is_damaged, has_tail_damage[2];
+hidden byte keeps_acknowledged, is_readable, reports_damage, reports_no_false_damage, confines_damage, is_refused_by_old_release;
 #define check(property, condition) property = (condition); assert(property)
 #define SLOT(n) ring[(n) % RING_SIZE]
 #define IS_FREE(x) (table.owner[x] == 0 && (!is_released[x] || bug == BUG_EXTENT_REUSED_AT_ONCE))
@@ -133,20 +135,33 @@ inline check_reads() {
 #define IS_VALID(n) (SLOT(n).flush_id == n || (bug == BUG_STALE_ENTRY_VALIDATES && SLOT(n).flush_id != 0))
 #define IS_WHOLE(n) (n <= durable_number || SLOT(n).extent == NO_EXTENT || content[SLOT(n).extent] == SLOT(n).batches \
   || bug == BUG_LAST_FLUSH_NOT_VERIFIED)
+#define IS_READABLE(n) (n < journal_start + RING_SIZE && IS_VALID(n) && IS_WHOLE(n))
 
 inline check_recovery(has_damage) {
   copy_table(table, stored);
   durable_number = journal_start - 1;
   for (e : 0 .. RING_SIZE - 1) { if :: ring[e].flush_id > durable_number -> durable_number = ring[e].flush_id - 1 :: else fi }
-  number = journal_start;
+  number = journal_start; has_tail_damage[0] = false; has_tail_damage[1] = false;
   do
-  :: number < journal_start + RING_SIZE && IS_VALID(number) && IS_WHOLE(number) ->
-     copy_entry(flush, SLOT(number)); apply_entry(flush, true); number++
+  :: IS_READABLE(number) ->
+     copy_entry(flush, SLOT(number)); apply_entry(flush, true); number++;
+     if :: flush.extent != NO_EXTENT || flush.kind == DELETE -> has_tail_damage[flush.log] = false :: else fi
+  /* The other fields of a damaged entry stand for the summary in its successor, which omits a batch. */
+  :: has_damage && !IS_READABLE(number) && IS_READABLE(number + 1) && bug != BUG_DAMAGE_IS_THE_END ->
+     copy_entry(flush, SLOT(number)); number++;
+     if
+     :: flush.kind == APPEND && flush.extent == NO_EXTENT ->
+        has_tail_damage[flush.log] = flush.batch != 0 && bug != BUG_SUMMARY_OMITS_BATCH_STORES
+     :: else -> if :: bug != BUG_SUMMARY_OMITS_RECORDS -> apply_entry(flush, true) :: else fi
+     fi
   :: else -> break
   od;
   is_damaged = number <= durable_number && bug != BUG_DAMAGE_IS_THE_END;
   if
-  :: has_damage -> check(reports_damage, is_damaged)
+  :: has_damage && is_damaged -> check(confines_damage, !IS_VALID(number + 1))
+  :: has_damage && !is_damaged ->
+     for (l : 0 .. 1) { check(reports_damage, has_tail_damage[l] == (table.end[l] != acknowledged[l])) }
+     check_reads()
   :: else ->
      check(reports_no_false_damage, !is_damaged);
      for (l : 0 .. 1) { check(keeps_acknowledged, table.end[l] == acknowledged[l] || table.end[l] == attempted[l]) }
@@ -197,9 +212,11 @@ active proctype run_volume() {
                 (awaits_write_back[0] & table.journaled[0] | awaits_write_back[1] & table.journaled[1]) == 0) ->
        copy_table(stored, image); journal_start = image_start; image_start = 0 }
   :: d_step { check_recovery(false) } break
-  /* An entry is damaged. The last one would count as torn. */
+  /* One or two entries are damaged. The last one would count as torn. */
   :: d_step { journal_start + 2 <= flush_number -> SLOT(journal_start).flush_id = 0; check_recovery(true) } break
   :: d_step { journal_start + 3 <= flush_number -> SLOT(journal_start + 1).flush_id = 0; check_recovery(true) } break
+  :: d_step { journal_start + 3 <= flush_number ->
+       SLOT(journal_start).flush_id = 0; SLOT(journal_start + 1).flush_id = 0; check_recovery(true) } break
   :: atomic { flush_number <= MAX_FLUSHES && flush_number < journal_start + RING_SIZE ->
        plan_flush();
        if
