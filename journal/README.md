@@ -65,6 +65,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The volume and its journal](volume.md)
 - [Sharing a volume's space](volume-space.md)
 - [Keeping the volume's flushes short](volume-flushes.md)
+- [Preparing a flush during the previous sync](volume-overlap.md)
 - [Moving the initial log into the volume](initial-log-migration.md)
 - [Prewriting under load](prewriting.md)
 - [Flushes on a real disk](real-disk.md)

@@ -70,7 +70,7 @@ For that, the reported grant omits the rest of the store's last extent, so appen
 References were first rejected, because they might pin receive buffers. They do not: each frame has its own allocation and one log.
 
 Of what remains, 45% is the kernel: the copy into tmpfs, its page lookups, and the sleep of the disk model. Overlapping the next flush's preparation with the sync would save
-about 0.1 ms, and would end the rule that a flush starts after the previous one is durable. It was not built.
+about 0.1 ms, and would end the rule that a flush starts after the previous one is durable. It was [built later](volume-overlap.md).
 
 ## The table
 

@@ -28,7 +28,7 @@ the replica's rules for trims and snapshots work unchanged.
 
 The price was that one damaged journal entry ended *all* logs of that node before it, because nothing showed which logs it concerned. Each entry now repeats the
 records of its predecessor, without the batches, and lists the stores that had some. A list alone would not do: the lost records may have released extents that other stores use since.
-With the records the table is exact, and a later write-back even restores the lost batches. It costs 8 bytes for each small batch. The model in `spec/` does not include it; a test damages random entries.
+With the records the table is exact, and a later write-back even restores the lost batches. It costs 8 bytes for each small batch. The model in `spec/` includes it, and a test damages random entries.
 
 Two consecutive damaged entries still end all logs. They catch up from their primaries. If the other member of a log has tail damage at the same restart, that log waits for an operator.
 A checkpoint each minute bounds the exposure.

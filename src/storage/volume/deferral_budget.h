@@ -6,10 +6,6 @@
 #include "base/types.h"
 
 namespace rwal {
-inline int64_t knob(const char* n, int64_t d) {
-  const char* v = getenv(n);
-  return v ? atoll(v) : d;
-}  // TMP
 
 /// How much a flush writes of the work that no commit waits for: write-backs, tables and background batches.
 /// That work fills the smaller flushes, so that all have about the same size. See journal/volume-overlap.md.
