@@ -65,3 +65,9 @@ so the slowest hop allows 170,000 commits/s. Each row is one run.
 
 The log now sustains what plain TCP carried, against 72% in the first series. Neither PostgreSQL nor 0.4 ran on these machines. The run of 300 s is slower than the first series' 13-28 ms at that rate,
 and without an alternating run it does not show whether the machines or the release caused that.
+
+## Fourth series: the promise check
+
+| Question | Smallest cluster |
+|---|---|
+| Do recorded histories of many logs keep every promise when machines really lose power, with etcd on them, while replicas move and names are deleted and created again? | Six nodes, so that replicas can move, and a client |
