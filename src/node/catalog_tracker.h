@@ -44,6 +44,7 @@ class CatalogTracker {
   [[nodiscard]] bool has_quorum(uint64_t generation = 1) const;
   /// Fails with kUnavailable if a name in this node's catalog may stand for another log by now.
   [[nodiscard]] Result<void> check_catalog_current() const;
+  [[nodiscard]] bool is_first_read_pending() const { return is_read_pending_ && poll_time_ == TimePoint{}; }
   [[nodiscard]] CatalogLease& get_lease() { return lease_; }
   void add_problems(std::vector<Problem>& problems) const;
 

@@ -133,7 +133,8 @@ void HelloRouter::reject_connection(ConnectionId connection, std::span<Message> 
   const bool is_unknown = reason.code == ErrorCode::kNotFound;
   // In a cluster with one log, its replica explains the difference between the two names.
   HostedReplica& initial = *context_.replicas.find_replica(kInitialReplicaId);
-  if (is_unknown && context_.catalog->logs.empty() && initial.is_started())
+  if (is_unknown && context_.catalog->logs.empty() && !tracker_.is_first_read_pending() &&
+      initial.is_started())
     return deliver_messages(connection, initial, messages);
   const ErrorCode code = is_unknown ? ErrorCode::kUnavailable : reason.code;
   context_.connections.get_network().send(

@@ -123,6 +123,9 @@ Result<void> PeerTable::handle_hello(ConnectionId connection, const PeerHello& h
                       hello.receiver, options_.node);
   }
   if (is_excluded(node)) {
+    // The target of a move can learn of it before this node does.
+    if (!is_node_removed(node))
+      return make_error(ErrorCode::kUnavailable, "node={} knows no replica on node={}", options_.node, node);
     return make_error(ErrorCode::kPermissionDenied, "node={} was removed; `rwal node add` admits it again",
                       node);
   }
