@@ -71,3 +71,17 @@ and without an alternating run it does not show whether the machines or the rele
 | Question | Smallest cluster |
 |---|---|
 | Do recorded histories of many logs keep every promise when machines really lose power, with etcd on them, while replicas move and names are deleted and created again? | Six nodes, so that replicas can move, and a client |
+
+Six machines with 2 cores and ext4, three of which also kept etcd's data on the disk that lost power. `rwal-promises` recorded six logs, `rwal bench` verified 200 at 15,000/s, and a loop drained one node after another.
+The run at `a3d41e22` lasted 270 s. It had 8 power losses of all machines, 2 of one, 2 wiped disks, 3 full file systems, 7 pauses and 9 partitions, 3 of them in one direction.
+
+| Check | Result |
+|---|---|
+| Six histories: 2,009,814 confirmed commits, and 22,088 unknown ones that were resolved | No violation |
+| The benchmark's 4,051,053 commits, with a timeout of 60 s | All confirmed and verified. The slowest took 5.6 s. |
+| The last 3,000 commits of 207 logs, on each replica | Equal |
+| A name that is deleted and created again | No wrong read, but only 2 rounds: the loop took the `log_id` 0, which status prints while all nodes start, and never left it. |
+
+A first attempt at `4116fe9c` had the same plan, but its script did not restart a process whose predecessor was still a zombie. Some logs then lacked a member for minutes, and the benchmark gave up with 302 commits
+that it could not read. Its six histories had no violation once the nodes were started, and 27 rounds of the deleted name had no wrong read.
+It showed two harmless events that were logged as errors: a move's target that connects before its peer has the catalog, and a peer that connects before a node's first read of the catalog.
