@@ -126,6 +126,20 @@ TEST(UnequalDiskTest, SilentStreamIsReplacedWhileAllDisksAreSlow) {
   }
 }
 
+TEST(SlowFlushTest, DisksWithLongFlushesCarryTheWholeLoad) {
+  Scenario scenario = HealthyCluster::create_scenario(3, /*log_budget=*/256 * kMiB);
+  scenario.node_options.max_cache_bytes = ReplicaOptions().max_cache_bytes;
+  HealthyCluster simulation(1, scenario, /*commit_interval=*/2ms, /*record_bytes=*/7800);
+  // A flush then takes 80-240 ms.
+  for (NodeHost& host : simulation.cluster.hosts) host.get_disk().set_flush_latency(80ms);
+  simulation.world.scheduler.run_for(8s);
+  simulation.writer.take_max_latency();
+  simulation.world.scheduler.run_for(4s);
+  EXPECT_LT(simulation.writer.take_max_latency(), 600ms);
+  EXPECT_GT(simulation.writer.get_progress_time(), simulation.world.get_time() - 600ms);
+  EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
+}
+
 TEST(UnequalDiskTest, HandoverReplacesASilentConnectionToTheSpare) {
   HealthyCluster simulation(1, kLowRateInterval);
   NodeHost& primary = simulation.get_host(Role::kPrimary);
