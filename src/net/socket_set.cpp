@@ -249,13 +249,15 @@ void SocketSet::queue_handshake_step(Socket& socket) {
   const Connection& connection = socket.connection;
   loop_.remove_descriptor(socket.descriptor);
   if (connection.has_started_tls()) return handshake_queue_.push_started(connection.get_id());
+  ramp_end_time_ = std::min(ramp_end_time_, now_ + options_.handshake_ramp_duration);
   const std::string& address = connection.get_remote_address();
   handshake_queue_.push_new(connection.get_id(), split_address(address).first);
 }
 
 TimePoint SocketSet::start_handshake_steps() {
   // A second step for each thread keeps it busy until this loop's next round.
-  while (running_step_count_ < 2 * options_.handshake_thread_count) {
+  const size_t max_step_count = now_ < ramp_end_time_ ? 2 : 2 * options_.handshake_thread_count;
+  while (running_step_count_ < max_step_count) {
     if (handshake_queue_.is_next_connection_new() && started_handshakes_.size() >= limits_.max_handshakes) {
       const auto [deadline, oldest_id] = *started_handshakes_.begin();
       const TimePoint eviction_time = deadline - options_.connect_timeout + kHandshakeEvictionAge;

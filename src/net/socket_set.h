@@ -176,6 +176,7 @@ class SocketSet {
   ConnectLimiter connect_limiter_;
   HandshakeQueue handshake_queue_;
   size_t running_step_count_ = 0;
+  TimePoint ramp_end_time_ = TimePoint::max();  ///< See `TransportOptions::handshake_ramp_duration`.
   /// The accepted connections between two steps of their handshake, by `setup_deadline`.
   std::set<std::pair<TimePoint, ConnectionId>> started_handshakes_;
   /// An accepted socket leaves the set while one of these threads runs a step of its handshake.

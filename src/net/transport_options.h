@@ -45,6 +45,8 @@ struct TransportOptions {
   /// Threads for the TLS handshakes of accepted connections, and of the outgoing ones of a busy loop. They
   /// start on demand.
   size_t handshake_thread_count = std::max(get_core_count() / 2, 1U);
+  /// For this long after the first accepted handshake, at most two of those threads run.
+  Duration handshake_ramp_duration{};
 
   /// The transport reloads these files on demand.
   std::optional<TlsOptions> tls;

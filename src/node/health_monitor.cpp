@@ -424,8 +424,10 @@ void HealthMonitor::wake_affected_replicas() {
     const Condition condition{peer.session_id, peer.is_suspected, DiskCondition(peer.heartbeat.disk)};
     const Condition previous = std::exchange(link.condition, condition);
     if (previous.can_commit() && !condition.can_commit()) detector_.record_failover();
-    // A replica whose commits wait for the returning node has frequent ticks anyway.
-    if (previous != condition) wake_replicas(node, /*is_urgent=*/previous.session_id != 0);
+    // A replica whose commits wait for the returning node has frequent ticks anyway. After a suspicion, the
+    // end of the session only closes connections.
+    const bool is_urgent = previous.session_id != 0 && !(previous.is_suspected && condition.session_id == 0);
+    if (previous != condition) wake_replicas(node, is_urgent);
   }
 }
 

@@ -26,6 +26,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kCertificateReloadInterval = 1s;
 constexpr Duration kEtcdRetryInterval = 50ms;
+/// The kernel frees the memory and closes the sockets of this process for milliseconds, which must not add to
+/// the backlog of its last handover.
+constexpr Duration kExitDelay = 50ms;
 
 Result<LogId> wait_for_log_id(EtcdStore& etcd, const NodeConfig& node, Logger& logger) {
   for (;;) {
@@ -116,7 +119,7 @@ class Server final : private ReplicaObserver {
     update_urgency(role == Role::kSpare);
     if (faults_.take_power_loss()) stop_transport([this] { disk_.lose_power(); });
     if (state.can_exit() && !std::exchange(is_exiting_, true))
-      stop_transport([this] { logger_.exit_process(EXIT_SUCCESS, "stopped"); });
+      stop_transport([this] { logger_.exit_process(EXIT_SUCCESS, "stopped"); }, kExitDelay);
   }
 
  private:
@@ -178,9 +181,10 @@ class Server final : private ReplicaObserver {
     }
   }
 
-  /// Sends the queued confirmations and replies, and then calls `end_process`.
-  void stop_transport(std::function<void()> end_process) {
-    task_thread_.submit_task([this, end_process = std::move(end_process)] {
+  /// After `delay`, sends the queued confirmations and replies, and then calls `end_process`.
+  void stop_transport(std::function<void()> end_process, Duration delay = {}) {
+    task_thread_.submit_task([this, delay, end_process = std::move(end_process)] {
+      std::this_thread::sleep_for(delay);
       transport_->stop();
       end_process();
     });

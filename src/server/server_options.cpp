@@ -74,6 +74,9 @@ TransportOptions create_transport_options(const ClusterConfig& config, const Cer
       .socket_loop_count = is_automatic ? std::min(get_core_count() / 4, 7U) : config.network_threads - 1,
       .handler_connection_count = is_automatic ? kHandlerConnectionCount : 0,
       .background_loop_count = std::clamp(get_core_count() / 4, 1U, 8U),
+      // All peers and clients reconnect to a restarted node at once, and no commit waits for that. Unpaced,
+      // their handshakes take the cores of the commit path. See journal/failover-phases.md.
+      .handshake_ramp_duration = std::chrono::seconds(1),
       .certificates = certificates.get_node_certificates(),
       .poll_duration = config.poll_duration,
       .has_spare_cores = is_automatic && get_core_count() >= kMinCoreCountForPolling,

@@ -194,10 +194,11 @@ bool PeerTable::needs_periodic_heartbeats() const {
 }
 
 bool PeerTable::is_settled() const {
-  return !needs_periodic_heartbeats() && std::ranges::all_of(peers_, [](const auto& entry) {
+  return !needs_periodic_heartbeats() && std::ranges::all_of(peers_, [this](const auto& entry) {
     const Peer& peer = entry.second;
     // The node wakes this replica when a session starts or a suspicion ends.
-    if (peer.session_id == 0 || peer.address.empty()) return true;
+    const PeerNode* node = find_peer_node(peer);
+    if (peer.session_id == 0 || peer.address.empty() || (node != nullptr && node->is_suspected)) return true;
     return peer.control_connection != 0 && peer.stream_connection != 0 && peer.spare_stream_connection != 0 &&
            peer.is_connected && !peer.duplicate && (peer.state.is_synchronized || is_inactive(peer));
   });

@@ -12,6 +12,8 @@ constexpr uint64_t kMaxLightWriterReserveBytes = 2 * kMiB;
 constexpr uint64_t kMaxHeldBatchBytes = 64 * kKiB;
 /// A longer wait than the disks and the network explain is one for the handlers.
 constexpr Duration kMinOverloadDelay = std::chrono::milliseconds(5);
+/// Sequencing a whole window takes 10 ms, for which the confirmations of the oldest commits would wait.
+constexpr uint64_t kMaxBacklogBytesPerRound = kMiB;
 constexpr size_t kMaxDeferredCount = 65536;
 
 bool holds_one_segment(const SpaceReport& space) {
@@ -231,7 +233,8 @@ AdmissionLimits Sequencer::get_admission_limits() const {
   const uint64_t space_bytes =
       subtract_saturating(estimate_member_space(), retention_.get_required_space(SpaceClass::kCommit)) / 2;
   const auto compute_limit = [&](uint64_t max_bytes) {
-    return std::min(subtract_saturating(max_bytes, log_.get_uncommitted_bytes()), space_bytes);
+    return std::min({subtract_saturating(max_bytes, log_.get_uncommitted_bytes()), space_bytes,
+                     is_draining_backlog_ ? kMaxBacklogBytesPerRound : UINT64_MAX});
   };
   const Duration wait_time = uncommitted_.empty() ? Duration{} : now_ - drain_start_time_;
   const uint64_t window_bytes =

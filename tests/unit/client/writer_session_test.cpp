@@ -174,6 +174,23 @@ TEST_F(WriterSessionTest, ResendsOnlyAbsentCommitsWhenSilentPrimaryIsReplaced) {
   EXPECT_THAT(take_sent_commits(), ElementsAre("b 2.1", "c 2.2"));
 }
 
+TEST_F(WriterSessionTest, ReopensAtTheCandidateOfTheHighestEpoch) {
+  open_and_submit("a");
+  for (const auto& [node, epoch] : {std::pair("n2", Epoch{2}), {"n1", Epoch{3}}}) {
+    topologies.at(node).role = Role::kCandidate;
+    topologies.at(node).candidate_epoch = epoch;
+    publish_topology(node);
+    EXPECT_EQ(get_session_address(), node);
+    EXPECT_EQ(take_message<OpenWriter>().previous_generation, 1U);
+  }
+  // The report of n2 stays, as that of a frozen node does.
+  topologies.at("n1").epoch = Epoch{2};
+  topologies.at("n1").candidate_epoch = {};
+  promote_node("n1");
+  EXPECT_EQ(get_session_address(), "n1");
+  EXPECT_TRUE(messages.empty());
+}
+
 TEST_F(WriterSessionTest, RefusesOnlyTheCommitThatExceedsTheLimitOfANewPrimary) {
   open_and_submit("a");
   submit_commit("large");

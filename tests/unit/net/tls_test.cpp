@@ -208,6 +208,18 @@ size_t count_handshake_threads() {
                                });
 }
 
+TEST_F(TlsTest, UsesFewThreadsForTheFirstAcceptedHandshakes) {
+  constexpr size_t kConnectionCount = 40;
+  TestEndpoint server({.handshake_thread_count = 16,
+                       .handshake_ramp_duration = std::chrono::hours(1),
+                       .tls = issue("node", "n1")});
+  TestEndpoint client({.handshake_thread_count = 1, .tls = issue("write")});
+  for (size_t index = 0; index < kConnectionCount; ++index) client.connect_and_send(server, ClientHello{});
+  for (size_t index = 0; index < kConnectionCount; ++index) server.take_message<ClientHello>();
+  // A thread counts as busy for a moment after it has reported its step.
+  EXPECT_LE(count_handshake_threads(), 6);
+}
+
 TEST_F(TlsTest, OnlyABusyLoopLeavesOutgoingHandshakesToAnotherThread) {
   TestEndpoint server({.handshake_thread_count = 1, .tls = issue("node", "n1")});
   TestEndpoint client({.handshake_thread_count = 1, .tls = issue("write")});
