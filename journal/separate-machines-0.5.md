@@ -85,3 +85,9 @@ The run at `a3d41e22` lasted 270 s. It had 8 power losses of all machines, 2 of 
 A first attempt at `4116fe9c` had the same plan, but its script did not restart a process whose predecessor was still a zombie. Some logs then lacked a member for minutes, and the benchmark gave up with 302 commits
 that it could not read. Its six histories had no violation once the nodes were started, and 27 rounds of the deleted name had no wrong read.
 It showed two harmless events that were logged as errors: a move's target that connects before its peer has the catalog, and a peer that connects before a node's first read of the catalog.
+
+## Fifth series: one log beside 0.4 and PostgreSQL
+
+| Question | Smallest cluster |
+|---|---|
+| In one alternating series, are p99 at 40,000/s and the slowest commit after a frozen or cut-off machine below 0.4's, and is p99 at 70% of the link at most PostgreSQL's? | Three nodes and a client |

@@ -38,9 +38,14 @@ class ArchiveGapTest : public testing::TestWithParam<uint64_t> {
     });
     const NodeStatus status = get_status();
     ASSERT_GT(status.archive.extent.gap_end.lsn, Lsn{});
-    const BatchIndex index = std::max(world_.log_checker.get_highest_trim_index(), world_.max_checked_index);
-    std::vector<ObjectName> names = list_objects(store_, log_id_, index + 1).value();
-    std::erase_if(names, [&](const ObjectName& name) { return !name.starts_after(index); });
+    std::vector<ObjectName> names;
+    cluster_.wait_until("archive: no object awaits its check", [&] {
+      const BatchIndex index =
+          std::max(world_.log_checker.get_highest_trim_index(), world_.max_checked_index);
+      names = list_objects(store_, log_id_, index + 1).value();
+      std::erase_if(names, [&](const ObjectName& name) { return !name.starts_after(index); });
+      return !names.empty();
+    });
     const ObjectName name = names.at(GetParam() % 2 == 0 ? 0 : world_.random.draw_index(names.size()));
     if (world_.random.draw_bool(0.5)) {
       store_.damage_object(name.format_data_key());
