@@ -53,6 +53,8 @@ void NodeLink::receive_message(Message& message) {
     loop_.record_node_time(address_, *topology->send_time);
   receive_deadline_ = kNoDeadline;
   probe_time_ = get_time() + probe_interval_;
+  // These probes are frequent. With aligned times, one wake-up of an idle node serves all links of a machine.
+  if (purpose_ == ConnectionPurpose::kReads) probe_time_ -= probe_time_.time_since_epoch() % probe_interval_;
   backoff_ = {};
   set_unreachable(false);
   schedule_advance();
