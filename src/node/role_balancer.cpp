@@ -49,7 +49,11 @@ Duration RoleBalancer::restore_roles() {
                 [&](const auto& entry) { return context_.now - entry.second.end_time > kMaxRoleDelay; });
   std::vector<std::pair<HostedReplica*, const CatalogLog*>> displaced;
   const std::map<LogId, Epoch> previous_epochs = std::exchange(displaced_epochs_, {});
+  // A visit of thousands of replicas takes milliseconds.
+  const std::pair state(context_.replicas.get_load().get_activation_count(), context_.catalog);
+  const bool may_be_displaced = std::exchange(checked_state_, state) != state || !previous_epochs.empty();
   for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
+    if (!may_be_displaced) break;
     const CatalogLog* log = find_displaced_log(*hosted);
     if (log == nullptr) continue;
     displaced.emplace_back(hosted.get(), log);

@@ -53,6 +53,8 @@ class RoleBalancer {
   std::map<LogId, Epoch> displaced_epochs_;        ///< At the last call.
   std::map<LogId, Delay> retry_delays_;
   std::map<LogId, Reassignment> reassignments_;
+  /// The node's count of activations and its catalog at the last call. Nothing else displaces a log.
+  std::pair<uint64_t, std::shared_ptr<const Catalog>> checked_state_;
   bool is_restoring_ = false;
 };
 

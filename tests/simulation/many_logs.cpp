@@ -21,7 +21,7 @@ Scenario draw_many_log_scenario(uint64_t seed) {
   // These nodes have too few replicas for progress ticks and held batches otherwise.
   if (random.draw_bool(0.5)) {
     scenario.node_options.replicas_per_progress_tick = 1;
-    scenario.node_options.min_batch_holding_count = 0;
+    scenario.node_options.many_active_replica_count = 0;
   }
   return scenario;
 }

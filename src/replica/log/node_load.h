@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/moving_average.h"
 #include "base/types.h"
 
 namespace rwal {
 
-/// Counts the replicas of a node that have had an event recently. See journal/handler-cost.md.
+/// What the replicas of a node know about each other's load. See journal/handler-cost.md.
 class NodeLoad {
  public:
   struct TickCounts {
@@ -51,6 +52,16 @@ class NodeLoad {
   }
   [[nodiscard]] const TickCounts& get_tick_counts() const { return tick_counts_; }
 
+  /// Reports the time from the append of any primary's batch to its commit.
+  void record_replication_latency(Duration latency) {
+    update_moving_average(replication_latency_, latency, 1.0 / 256);
+  }
+  [[nodiscard]] Duration get_replication_latency() const { return replication_latency_; }
+
+  /// A replica has become the primary of an epoch.
+  void record_activation() { ++activation_count_; }
+  [[nodiscard]] uint64_t get_activation_count() const { return activation_count_; }
+
   [[nodiscard]] int64_t get_active_count() const { return previous_count_; }
 
   /// Returns for how long a log collects batches for its spare and that spare's readers. On a node with many
@@ -76,6 +87,8 @@ class NodeLoad {
   int64_t changing_count_ = 0;
   TimePoint symptom_end_time_;
   TickCounts tick_counts_;
+  Duration replication_latency_{};
+  uint64_t activation_count_ = 0;
 };
 
 }  // namespace rwal

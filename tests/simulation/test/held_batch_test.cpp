@@ -8,8 +8,8 @@ namespace {
 
 /// One catalog log with a commit each millisecond.
 struct HeldBatchCluster {
-  explicit HeldBatchCluster(int64_t min_batch_holding_count)
-      : world(1, HealthyCluster::create_trace_sink(), create_scenario(min_batch_holding_count)) {
+  explicit HeldBatchCluster(int64_t many_active_replica_count)
+      : world(1, HealthyCluster::create_trace_sink(), create_scenario(many_active_replica_count)) {
     prepare_world(world);
     cluster.emplace(world);
     log = &create_catalog_log(world, {get_host(0).get_node(), get_host(1).get_node(), get_host(2).get_node()},
@@ -19,10 +19,10 @@ struct HeldBatchCluster {
     writer->take_max_latency();
   }
 
-  static Scenario create_scenario(int64_t min_batch_holding_count) {
+  static Scenario create_scenario(int64_t many_active_replica_count) {
     Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, /*log_budget=*/8 * kMiB);
     scenario.volume_options = {.node_budget = 64 * kMiB, .extent_bytes = 32 * kKiB, .journal_bytes = kMiB};
-    scenario.node_options.min_batch_holding_count = min_batch_holding_count;
+    scenario.node_options.many_active_replica_count = many_active_replica_count;
     return scenario;
   }
 
@@ -43,7 +43,7 @@ struct HeldBatchCluster {
 
 TEST(HeldBatchTest, SlowLogHasFewerBatchesOnlyOnANodeWithManyActiveLogs) {
   for (const bool holds_batches : {false, true}) {
-    HeldBatchCluster simulation(/*min_batch_holding_count=*/holds_batches ? 0 : 400);
+    HeldBatchCluster simulation(/*many_active_replica_count=*/holds_batches ? 0 : 400);
     EXPECT_GT(simulation.count_flushes(25ms), 18);
     simulation.get_host(1).pause_process(25ms);
     EXPECT_EQ(simulation.count_flushes(24ms) < 13, holds_batches);
@@ -55,7 +55,7 @@ TEST(HeldBatchTest, SlowLogHasFewerBatchesOnlyOnANodeWithManyActiveLogs) {
 }
 
 TEST(HeldBatchTest, HeldCommitsAreConfirmedByTheNextEpoch) {
-  HeldBatchCluster simulation(/*min_batch_holding_count=*/0);
+  HeldBatchCluster simulation(/*many_active_replica_count=*/0);
   simulation.get_host(1).pause_process(2s);
   simulation.world.scheduler.run_for(20ms);
   // No later commit seals the open batch.
