@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/moving_average.h"
 #include "base/types.h"
 
 namespace rwal {
@@ -52,12 +51,6 @@ class NodeLoad {
   }
   [[nodiscard]] const TickCounts& get_tick_counts() const { return tick_counts_; }
 
-  /// Reports the time from the append of any primary's batch to its commit.
-  void record_replication_latency(Duration latency) {
-    update_moving_average(replication_latency_, latency, 1.0 / 256);
-  }
-  [[nodiscard]] Duration get_replication_latency() const { return replication_latency_; }
-
   /// A replica has become the primary of an epoch.
   void record_activation() { ++activation_count_; }
   [[nodiscard]] uint64_t get_activation_count() const { return activation_count_; }
@@ -87,7 +80,6 @@ class NodeLoad {
   int64_t changing_count_ = 0;
   TimePoint symptom_end_time_;
   TickCounts tick_counts_;
-  Duration replication_latency_{};
   uint64_t activation_count_ = 0;
 };
 

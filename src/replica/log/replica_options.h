@@ -57,8 +57,7 @@ struct ReplicaOptions {
   std::map<std::string, std::vector<std::string>> writer_certificates{};
   /// Each this many replicas of the node allow one more progress tick between two control ticks.
   int64_t replicas_per_progress_tick = 32;
-  /// With this many active replicas on the node, a slow log has one small batch in flight at a time, and the
-  /// admission window covers the latency that all logs have.
+  /// With this many active replicas on the node, a slow log has one small batch in flight at a time.
   int64_t many_active_replica_count = 400;
 
   // The commit path reads only the remaining members, which fill one cache line.

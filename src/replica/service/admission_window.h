@@ -48,9 +48,6 @@ class AdmissionWindow {
         std::min(static_cast<uint64_t>(bytes_per_second * to_seconds(kSharedQueueTime)), max_bytes_);
   }
 
-  /// `latency` is what the batches of all logs on the node take. A smaller window would not shorten it.
-  void set_shared_latency(Duration latency) { shared_latency_ = std::min(latency, kMaxUnexplainedLatency); }
-
   [[nodiscard]] uint64_t get_bytes() const { return std::max(bytes_, rate_bytes_); }
   /// Returns the window if the commit position has not advanced for `wait_time`. A member may have failed
   /// then, and the oldest commit would wait until the next standby has copied everything that was admitted.
@@ -78,9 +75,7 @@ class AdmissionWindow {
   /// After a stall, the first drains still have the bytes that a larger window admitted.
   static constexpr uint64_t kMinSlowDrainCount = 4;
 
-  [[nodiscard]] Duration get_target_time() const {
-    return kTargetQueueTime + 2 * std::max(base_latency_, shared_latency_);
-  }
+  [[nodiscard]] Duration get_target_time() const { return kTargetQueueTime + 2 * base_latency_; }
 
   const uint64_t max_bytes_;
   const uint64_t min_bytes_;
@@ -89,7 +84,6 @@ class AdmissionWindow {
   Duration usual_wait_time_{};  ///< The decaying maximum of `record_progress`.
   /// The latency without queueing. A disk or network with a long latency needs a larger window.
   Duration base_latency_{};
-  Duration shared_latency_{};
   Duration max_base_latency_ = kMaxUnexplainedLatency;
   uint64_t slow_drain_count_ = 0;  ///< Consecutive ones at `min_bytes_`.
   double drain_rate_ = 0;          ///< Bytes per second.

@@ -113,22 +113,8 @@ bool Sequencer::should_hold_batch() const {
   return !builder_.empty() && !uncommitted_.empty() && !has_record_ && deferred_.empty() &&
          builder_.size() < kMaxHeldBatchBytes &&
          std::max(replication_latency_, get_commit_wait()) > kMinOverloadDelay + 2 * pair_latency_ &&
-         has_many_active_replicas();
-}
-
-bool Sequencer::has_many_active_replicas() const {
-  return options_.node_load != nullptr &&
+         options_.node_load != nullptr &&
          options_.node_load->get_active_count() >= options_.many_active_replica_count;
-}
-
-void Sequencer::record_replication_latency(Duration latency) {
-  replication_latency_ = latency;
-  observer_.record_stage(CommitStage::kReplication, latency);
-  if (options_.node_load == nullptr) return;
-  options_.node_load->record_replication_latency(latency);
-  const Duration shared_latency = options_.node_load->get_replication_latency();
-  window_.set_shared_latency(shared_latency > kMinOverloadDelay && has_many_active_replicas() ? shared_latency
-                                                                                              : Duration{});
 }
 
 void Sequencer::seal_batch() {
@@ -223,13 +209,14 @@ void Sequencer::handle_commit_progress() {
     window_.record_progress(now_ - drain_start_time_);
   for (; !uncommitted_.empty() && uncommitted_.front().index <= commit_index; uncommitted_.pop_front()) {
     const UncommittedBatch& batch = uncommitted_.front();
-    record_replication_latency(now_ - batch.append_time);
     // An earlier batch shared its flush with bytes that it does not count.
     if (batch.index == commit_index)
       window_.record_drain(batch.uncommitted_bytes, now_ - batch.drain_start_time);
     drain_start_time_ = now_;
     observer_.record_committed_batch(batch.byte_count, batch.commit_count, now_ - batch.arrival_time);
     observer_.record_stage(CommitStage::kSequencing, batch.append_time - batch.arrival_time);
+    replication_latency_ = now_ - batch.append_time;
+    observer_.record_stage(CommitStage::kReplication, replication_latency_);
   }
 }
 

@@ -120,8 +120,6 @@ class Sequencer {
 
   /// Sets `record.unix_time` unless its batch is unreadable. Returns false while the read is pending.
   bool read_trim_time(TrimRecord& record);
-  [[nodiscard]] bool has_many_active_replicas() const;
-  void record_replication_latency(Duration latency);
   void prepare_batch(size_t body_bytes, TimePoint arrival_time);
   /// Calls `visit(node, report)` for this node and each follower.
   template <typename Visitor>

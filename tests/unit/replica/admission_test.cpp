@@ -168,16 +168,6 @@ TEST(AdmissionWindowTest, CoversTheRecentRateOfASharedLogThroughADelay) {
   EXPECT_GE(window.get_bytes(), 10'000'000U);
 }
 
-TEST(AdmissionWindowTest, GrowsThroughALatencyThatAllLogsShare) {
-  for (const int shared_latency_ms : {0, 40}) {
-    AdmissionWindow window(4 * kGiB);
-    window.record_drain(kKiB, milliseconds(2));
-    window.set_shared_latency(milliseconds(shared_latency_ms));
-    for (int count = 0; count < 3; ++count) window.record_drain(window.get_bytes(), milliseconds(40));
-    EXPECT_EQ(window.get_bytes() > 16 * kMiB, shared_latency_ms > 0);
-  }
-}
-
 TEST(AdmissionWindowTest, AdmitsLittleOnceTheCommitPositionHasWaitedUnusuallyLong) {
   AdmissionWindow window(4 * kGiB);
   window.set_recent_rate(200e6);
