@@ -23,6 +23,10 @@ struct ChannelHeader {
 };
 
 struct NetworkEvent {
+  /// Has a placeholder for its message. A value-initialized `Message` would be 1.4 KB of zeros.
+  explicit NetworkEvent(ConnectionId id) : connection(id), message(tl::in_place, SocketProbe{}) {}
+  NetworkEvent(ConnectionId id, Result<Message> result) : connection(id), message(std::move(result)) {}
+
   ConnectionId connection = 0;
   /// An error is the disconnect event. Its code is kPermissionDenied if a certificate was rejected.
   Result<Message> message;

@@ -74,7 +74,7 @@ Result<void> Connection::handle_plaintext(std::string_view plaintext, std::vecto
 
 Result<void> Connection::append_event(SharedBytes body, std::vector<NetworkEvent>& events) {
   // An event is large, so it is decoded in place.
-  NetworkEvent& event = events.emplace_back(NetworkEvent{id_});
+  NetworkEvent& event = events.emplace_back(id_);
   Result<void> result = decode_frame(std::move(body), event);
   if (result && kind_ != ConnectionKind::kOutgoing) result = admit_event(event);
   if (!result) events.pop_back();
