@@ -95,9 +95,11 @@ bool EventLoop::try_run_task(const std::function<TimePoint()>& task) {
   return true;
 }
 
-Result<void> EventLoop::add_descriptor(const FileDescriptor& descriptor, uint64_t key) const {
+Result<void> EventLoop::add_descriptor(const FileDescriptor& descriptor, uint64_t key, bool is_urgent) const {
   epoll_event event{.events = EPOLLIN, .data = {.u64 = key}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0) return {};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0 &&
+      (!is_urgent || epoll_ctl(task_epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0))
+    return {};
   return make_error({ErrorCode::kUnavailable, std::generic_category().message(errno)});
 }
 
@@ -107,13 +109,15 @@ void EventLoop::watch_writability(const FileDescriptor& descriptor, uint64_t key
 }
 
 void EventLoop::remove_descriptor(const FileDescriptor& descriptor) const {
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor.get(), nullptr);
+  for (const int epoll : {epoll_.get(), task_epoll_.get()})
+    epoll_ctl(epoll, EPOLL_CTL_DEL, descriptor.get(), nullptr);
 }
 
 void EventLoop::run_rounds(const RoundHandler& handler) {
   const std::lock_guard lock(round_mutex_);
   for (TimePoint deadline = TimePoint::max(); !is_stopped_;) {
-    const bool should_yield = wait_for_work(deadline);
+    const bool is_deferred = is_input_deferred() && !wait_for_input_time(deadline);
+    const bool should_yield = !is_deferred && wait_for_work(deadline);
     const TimePoint start_time = TimePoint::clock::now();
     if (ready_.empty() && !has_posted_tasks_ && start_time < deadline) {
       if (should_yield) poll_policy_.yield_core();
@@ -135,23 +139,21 @@ void EventLoop::expect_event(const DueEvent& event) {
   due_event_ = event;
 }
 
-bool EventLoop::wait_for_input_time(TimePoint deadline) {
+bool EventLoop::wait_for_input_time(TimePoint& deadline) {
   const TimePoint wakeup_time = input_time_ - mean_wakeup_delay_;
   // A shorter sleep would cost more than it saves.
   if (const TimePoint now = TimePoint::clock::now(); now + mean_wakeup_delay_ < wakeup_time) {
-    ready_.clear();
-    if (deadline <= now || has_posted_tasks_) return false;
     is_deferring_input_ = true;
-    wait_for_descriptors(task_epoll_, wakeup_time);
+    wait_for_descriptors(task_epoll_, deadline <= now ? now : wakeup_time);
     is_deferring_input_ = false;
     if (TimePoint::clock::now() < wakeup_time) return false;
+    deadline = {};
   }
   input_time_ = {};
   return true;
 }
 
 bool EventLoop::wait_for_work(TimePoint deadline) {
-  if (input_time_ != TimePoint{} && !wait_for_input_time(deadline)) return false;
   poll_policy_.set_max_duration(poll_duration_.load(std::memory_order_relaxed));
   const bool should_poll = poll_policy_.is_enabled() && poll_policy_.should_poll();
   bool is_event_imminent = false;

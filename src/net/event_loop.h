@@ -53,15 +53,17 @@ class EventLoop {
   }
   /// Only on the loop's thread. Replaces the previous event.
   void expect_event(const DueEvent& event);
-  /// Only on the loop's thread. Until `time`, rounds get no descriptors, so senders wake nobody. A deadline
-  /// that has not yet passed waits for `time` too.
+  /// Only on the loop's thread. Until `time`, rounds get only urgent descriptors, so other senders wake
+  /// nobody. A deadline that has not yet passed waits for `time` too. A round runs at `time` even without
+  /// input, so a loop that defers in each round costs no sender a wake-up.
   void defer_input(TimePoint time) { input_time_ = time; }
   [[nodiscard]] bool is_input_deferred() const { return input_time_ != TimePoint{}; }
 
   /// Returns the total duration of the rounds so far, including their waits for a core. Thread-safe.
   [[nodiscard]] Duration get_busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
 
-  Result<void> add_descriptor(const FileDescriptor& descriptor, uint64_t key) const;
+  /// The input of an urgent descriptor is never deferred.
+  Result<void> add_descriptor(const FileDescriptor& descriptor, uint64_t key, bool is_urgent = false) const;
   void watch_writability(const FileDescriptor& descriptor, uint64_t key, bool is_enabled) const;
   /// Must precede the closing of `descriptor`: epoll keeps reporting a socket that a forked child still
   /// holds.
@@ -72,14 +74,14 @@ class EventLoop {
   /// Returns true if it has polled for `poll_duration`. A poll for a due event must not yield, because
   /// another thread would then keep the core for a whole time slice.
   bool wait_for_work(TimePoint deadline);
-  /// Returns false if a round must run before `input_time_`.
-  bool wait_for_input_time(TimePoint deadline);
+  /// Returns false if a round must run before `input_time_`. Clears `deadline` if it has slept until then.
+  bool wait_for_input_time(TimePoint& deadline);
   void wait_for_descriptors(const FileDescriptor& epoll, TimePoint deadline);
   void queue_task(std::function<void()> task);
   void run_tasks();
 
   const FileDescriptor epoll_;
-  const FileDescriptor task_epoll_;  ///< Has only `wakeup_event_`.
+  const FileDescriptor task_epoll_;  ///< Has only `wakeup_event_` and the urgent descriptors.
   const FileDescriptor wakeup_event_;
   const bool has_poll_duration_;
   std::atomic<Duration> poll_duration_;

@@ -271,36 +271,38 @@ TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::Ready
 TimePoint SocketRouter::run_handler_round(std::span<const EventLoop::ReadyDescriptor> ready) {
   Loop& loop = get_handler_loop();
   const TimePoint start_time = TimePoint::clock::now();
-  const std::optional<RoundPacer::Input> paced_input = collect_events(ready);
+  const RoundInput input = collect_events(ready);
   run_handler();
   const TimePoint deadline = std::min(loop.sockets.write_sockets(), wakeup_time_);
   const Duration duration = get_time() - start_time;
   busy_time_ += duration;
-  // A message waits for a whole cycle of turns, as it does for a round without turns.
+  // A commit waits for several turns, as it does for one round without turns.
   cycle_time_ += duration;
   if (cycle_time_ >= LoopBalancer::kLongRoundDuration) long_round_time_ += std::exchange(cycle_time_, {});
-  if (paced_input != RoundPacer::Input::kPartial) cycle_time_ = {};
-  if (paced_input) loop.thread.defer_input(pacer_.record_round(start_time, duration, *paced_input));
+  if (input != RoundInput::kCommitsWait) cycle_time_ = {};
+  pacer_.record_round(duration);
+  if (input == RoundInput::kCommitsRead) loop.thread.defer_input(pacer_.compute_next_read_time(start_time));
   return background_events_.empty() ? deadline : TimePoint{};
 }
 
-std::optional<RoundPacer::Input> SocketRouter::collect_events(
-    std::span<const EventLoop::ReadyDescriptor> ready) {
+SocketRouter::RoundInput SocketRouter::collect_events(std::span<const EventLoop::ReadyDescriptor> ready) {
+  using enum InputClass;
   SocketSet& sockets = get_handler_loop().sockets;
   const bool has_completion = wakeup_time_ == TimePoint{};
   if (!is_pacing_) {
     sockets.read_sockets(ready, has_completion);
     background_events_.take_all(sockets.get_events());
-    return std::nullopt;
+    return RoundInput::kOther;
   }
   InputClasses classes = sockets.list_ready_classes(ready);
-  const bool has_input = !classes.empty();
-  if (!background_events_.empty()) classes.add_class(InputClass::kBackground);
-  const InputRotation::Turn turn = rotation_.select_turn(classes, has_completion);
-  const bool is_complete = sockets.read_turn(ready, turn);
-  if (turn.input_class == InputClass::kBackground) background_events_.take_slice(sockets.get_events());
-  if (is_complete) return RoundPacer::Input::kComplete;
-  return has_input ? RoundPacer::Input::kPartial : RoundPacer::Input::kNone;
+  // The end of a flush causes confirmations too.
+  if (has_completion) classes.add_class(kAcknowledgments);
+  if (!background_events_.empty()) classes.add_class(kBackground);
+  const InputClass selected = scheduler_.select_class(classes);
+  const bool is_drained = sockets.read_turn(ready, selected);
+  if (selected == kBackground) background_events_.take_slice(sockets.get_events());
+  if (selected == kCommits && is_drained) return RoundInput::kCommitsRead;
+  return classes.contains(kCommits) ? RoundInput::kCommitsWait : RoundInput::kOther;
 }
 
 void SocketRouter::run_handler() {
@@ -353,8 +355,12 @@ void SocketRouter::forward_events(size_t index) {
   events.reserve(round.events.size());
   for (const NetworkEvent& event : round.events) round.work_bytes += estimate_work_bytes(event);
   round.window->add_round(round.work_bytes);
-  get_handler_loop().thread.post_input_task([this, index, round = std::move(round)]() mutable {
-    if (selector_.is_background(index)) return background_events_.add_round(std::move(round));
+  EventLoop& handler = get_handler_loop().thread;
+  if (selector_.is_background(index)) {
+    return handler.post_input_task(
+        [this, round = std::move(round)]() mutable { background_events_.add_round(std::move(round)); });
+  }
+  handler.post_task([this, round = std::move(round)]() mutable {
     round.window->remove_round(round.work_bytes);
     add_events(round.events);
   });
@@ -451,6 +457,7 @@ void SocketRouter::assign_socket(const std::shared_ptr<Socket>& socket, const Me
   if (!start_loop(loop_index)) loop_index = 0;
   client_count_ += is_client ? 1 : 0;
   socket->purpose = purpose;
+  socket->is_urgent = socket_hello != nullptr && purpose == ConnectionPurpose::kStream;
   socket->is_between_nodes = hello.is_from_node;
   if (hello.is_from_node && is_outgoing) socket->connection.set_expected_name(hello.receiver);
   socket->is_connect_limited = options_.certificates && (purpose == ConnectionPurpose::kCommits ||

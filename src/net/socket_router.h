@@ -72,6 +72,9 @@ class SocketRouter final : public SocketNetwork {
   TimePoint get_time() override { return handler_time_ ? *handler_time_ : TimePoint::clock::now(); }
 
  private:
+  /// What a paced round has done with the writers' sockets.
+  enum class RoundInput : uint8_t { kCommitsRead, kCommitsWait, kOther };
+
   struct Output {
     ConnectionId connection;
     SendPriority priority = SendPriority::kCommitPath;
@@ -138,8 +141,8 @@ class SocketRouter final : public SocketNetwork {
   Encoder* start_output(ConnectionId id, const Route& route, SendPriority priority);
   TimePoint run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready);
   TimePoint run_handler_round(std::span<const EventLoop::ReadyDescriptor> ready);
-  /// Adds the input of this round to the handler's events. Returns nothing unless rounds are paced.
-  std::optional<RoundPacer::Input> collect_events(std::span<const EventLoop::ReadyDescriptor> ready);
+  /// Adds the input of this round to the handler's events.
+  RoundInput collect_events(std::span<const EventLoop::ReadyDescriptor> ready);
   void run_handler();
   void route_output();
   void forward_events(size_t index);
@@ -191,7 +194,7 @@ class SocketRouter final : public SocketNetwork {
   bool is_pacing_ = false;
   bool has_one_active_log_ = true;
   RoundPacer pacer_;
-  InputRotation rotation_;
+  InputScheduler scheduler_;
   BackgroundEventQueue background_events_;
   std::vector<NetworkEvent> group_;
   size_t next_event_index_ = 0;

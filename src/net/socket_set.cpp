@@ -51,7 +51,7 @@ void SocketSet::add_socket(const std::shared_ptr<Socket>& socket) {
     if (!socket->connection.has_finished_handshake()) started_handshakes_.emplace(socket->setup_deadline, id);
   }
   if (kind != ConnectionKind::kUnidentified || socket->connection.has_started_tls()) schedule_write(*socket);
-  if (const auto added = loop_.add_descriptor(socket->descriptor, id); !added)
+  if (const auto added = watch_socket(*socket); !added)
     reject_socket(id, added.error());
 }
 
@@ -60,7 +60,7 @@ void SocketSet::add_established_socket(const std::shared_ptr<Socket>& socket) {
   sockets_.emplace(id, socket);
   if (socket->is_between_nodes) peer_ids_.insert(id);
   schedule_write(*socket);
-  if (const auto added = loop_.add_descriptor(socket->descriptor, id); !added)
+  if (const auto added = watch_socket(*socket); !added)
     reject_socket(id, added.error());
 }
 
@@ -168,6 +168,10 @@ std::shared_ptr<Socket> SocketSet::remove_socket(Socket& socket) {
   return std::move(sockets_.extract(id).mapped());
 }
 
+Result<void> SocketSet::watch_socket(const Socket& socket) const {
+  return loop_.add_descriptor(socket.descriptor, socket.connection.get_id(), socket.is_urgent);
+}
+
 void SocketSet::set_timer(Socket& socket, TimePoint time) {
   if (socket.timer == time) return;
   timers_.erase({std::exchange(socket.timer, time), socket.connection.get_id()});
@@ -208,7 +212,7 @@ void SocketSet::start_connect_attempt(Socket& socket) {
   if (!attempt->socket.is_open()) return;
   socket.descriptor =
       socket.is_between_nodes ? renumber_socket(attempt->socket, limits_.max_connections) : attempt->socket;
-  if (const auto added = loop_.add_descriptor(socket.descriptor, id); !added)
+  if (const auto added = watch_socket(socket); !added)
     return close_socket(id, added.error());
   loop_.watch_writability(socket.descriptor, id, true);
 }

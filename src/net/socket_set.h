@@ -9,7 +9,7 @@
 #include "net/connection.h"
 #include "net/event_loop.h"
 #include "net/handshake_queue.h"
-#include "net/input_rotation.h"
+#include "net/input_scheduler.h"
 #include "net/saturation_detector.h"
 #include "net/transport_options.h"
 #include "platform/worker_pool.h"
@@ -48,6 +48,7 @@ struct Socket {
   bool is_write_scheduled = false;
   bool is_output_blocked = false;
   bool is_between_nodes = false;
+  bool is_urgent = false;  ///< See `EventLoop::add_descriptor`.
   bool is_revoked = false;
   bool is_connect_limited = false;  ///< See `ConnectLimiter`.
   bool is_offloaded = false;        ///< A handshake thread owns the input and TLS state of `connection`.
@@ -84,9 +85,9 @@ class SocketSet {
   // The steps of a round.
   /// Leaves commits and batches for the next round if this one has a completion or an acknowledgment.
   void read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, bool has_completion);
-  /// Replaces `read_sockets` in a loop whose classes of input take turns. Returns true if `turn` ends a cycle
-  /// that has emptied the sockets.
-  bool read_turn(std::span<const EventLoop::ReadyDescriptor> ready, InputRotation::Turn turn);
+  /// Replaces `read_sockets` in a loop whose classes of input take turns. Returns true if it has emptied
+  /// the sockets of `input_class`.
+  bool read_turn(std::span<const EventLoop::ReadyDescriptor> ready, InputClass input_class);
   [[nodiscard]] InputClasses list_ready_classes(std::span<const EventLoop::ReadyDescriptor> ready) const;
   std::vector<NetworkEvent>& get_events() { return events_; }
   /// Writes what commits wait for first, and a bounded part of the rest. Returns when to run the next round.
@@ -110,6 +111,7 @@ class SocketSet {
   [[nodiscard]] bool can_write(const Socket& socket) const;
   [[nodiscard]] Socket* find_socket(ConnectionId id) const;
   std::shared_ptr<Socket> remove_socket(Socket& socket);
+  Result<void> watch_socket(const Socket& socket) const;
   void set_timer(Socket& socket, TimePoint time);
   void update_round_budget(bool has_backlog);
   /// Handles the ready sockets, but reads none of another class than `selected_class`, if that is present.
@@ -163,8 +165,7 @@ class SocketSet {
   size_t round_budget_bytes_ = 0;
   std::deque<ConnectionId> backlogged_ids_;  ///< In this round: their last read has probably left input.
   /// By `InputClass`: the end of its last turn, if that has left input.
-  std::array<std::optional<TimePoint>, 4> backlog_times_;
-  bool has_unread_input_ = false;  ///< In the current cycle of turns.
+  std::array<std::optional<TimePoint>, kInputClassCount> backlog_times_;
   bool has_backlog_ = false;
   bool defers_payload_ = false;  ///< Never in two consecutive rounds.
   size_t partial_frame_bytes_ = 0;

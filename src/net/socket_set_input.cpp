@@ -14,7 +14,7 @@ constexpr size_t kMinRoundBytes = 64 * kKiB;
 constexpr size_t kMaxRoundBytes = 512 * kKiB;
 /// Further outgoing TLS handshakes wait for the next round, so that they delay no timeout and no heartbeat.
 constexpr Duration kMaxRoundHandshakeTime = std::chrono::milliseconds(1);
-/// A socket has a turn only once in each cycle, which can last a millisecond.
+/// The writers' sockets may wait a millisecond for their turn.
 constexpr size_t kMinTurnBytes = 256 * kKiB;
 /// A backlog may take about as long as the loop's other work since its last turn, up to this size.
 constexpr size_t kMaxTurnBytes = 2 * kMiB;
@@ -77,17 +77,21 @@ void SocketSet::read_sockets(std::span<const EventLoop::ReadyDescriptor> ready, 
              round_budget_bytes_);
 }
 
-bool SocketSet::read_turn(std::span<const EventLoop::ReadyDescriptor> ready, InputRotation::Turn turn) {
-  has_unread_input_ |= is_list_full(ready);
-  std::optional<TimePoint>& backlog_time = backlog_times_.at(static_cast<size_t>(turn.input_class));
+bool SocketSet::read_turn(std::span<const EventLoop::ReadyDescriptor> ready, InputClass input_class) {
+  const InputClasses ready_classes = list_ready_classes(ready);
+  for (size_t index = 0; index < kInputClassCount; ++index) {
+    if (!ready_classes.contains(static_cast<InputClass>(index))) backlog_times_[index].reset();
+  }
+  std::optional<TimePoint>& backlog_time = backlog_times_.at(static_cast<size_t>(input_class));
   const Duration wait_time = backlog_time ? TimePoint::clock::now() - *backlog_time : Duration{};
   const size_t backlog_bytes =
       std::min(static_cast<size_t>(to_seconds(wait_time) * kTurnBytesPerSecond), kMaxTurnBytes);
-  read_class(ready, turn.input_class, std::max({round_budget_bytes_, kMinTurnBytes, backlog_bytes}));
-  backlog_time = backlogged_ids_.empty() ? std::nullopt : std::optional(TimePoint::clock::now());
-  if (!turn.ends_cycle) return false;
-  update_round_budget(has_unread_input_);
-  return !std::exchange(has_unread_input_, false);
+  read_class(ready, input_class, std::max({round_budget_bytes_, kMinTurnBytes, backlog_bytes}));
+  const bool has_backlog = !backlogged_ids_.empty() || is_list_full(ready);
+  backlog_time = has_backlog ? std::optional(TimePoint::clock::now()) : std::nullopt;
+  if (has_backlog || std::ranges::count(backlog_times_, std::optional<TimePoint>()) == kInputClassCount)
+    update_round_budget(has_backlog);
+  return !has_backlog;
 }
 
 void SocketSet::read_class(std::span<const EventLoop::ReadyDescriptor> ready,
@@ -135,7 +139,6 @@ void SocketSet::read_backlog(size_t budget_bytes) {
     if (Socket* socket = find_socket(backlogged_ids_.front()))
       round_input_bytes_ += read_socket(*socket, /*max_bytes=*/0);
   }
-  has_unread_input_ |= !backlogged_ids_.empty();
   has_backlog_ |= !backlogged_ids_.empty();
 }
 

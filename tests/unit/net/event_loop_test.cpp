@@ -46,6 +46,29 @@ TEST(EventLoopTest, BusyTimeIncludesItsTasks) {
   EXPECT_GE(loop.get_busy_time(), kTaskDuration);
 }
 
+TEST(EventLoopTest, UrgentDescriptorIsNotDeferred) {
+  const FileDescriptor deferred(eventfd(0, EFD_CLOEXEC));
+  const FileDescriptor urgent(eventfd(0, EFD_CLOEXEC));
+  std::promise<std::vector<uint64_t>> keys_promise;
+  EventLoop loop({});
+  ASSERT_TRUE(loop.add_descriptor(deferred, 1));
+  ASSERT_TRUE(loop.add_descriptor(urgent, 2, /*is_urgent=*/true));
+  loop.start("test-loop", [&](std::span<const EventLoop::ReadyDescriptor> ready) {
+    std::vector<uint64_t> keys;
+    for (const EventLoop::ReadyDescriptor& entry : ready) keys.push_back(entry.key);
+    if (eventfd_t value = 0; !keys.empty() && eventfd_read(urgent.get(), &value) == 0)
+      keys_promise.set_value(keys);
+    return TimePoint::max();
+  });
+  loop.post_task([&] {
+    loop.defer_input(TimePoint::clock::now() + std::chrono::hours(1));
+    eventfd_write(deferred.get(), 1);
+    eventfd_write(urgent.get(), 1);
+  });
+  EXPECT_EQ(keys_promise.get_future().get(), std::vector<uint64_t>{2});
+  loop.stop();
+}
+
 TEST(EventLoopTest, DeferredInputWaitsButTasksDoNot) {
   const FileDescriptor descriptor(eventfd(0, EFD_CLOEXEC));
   std::promise<void> input_promise;

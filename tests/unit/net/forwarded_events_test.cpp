@@ -11,7 +11,7 @@ class BackgroundEventQueueTest : public testing::Test {
   void add_round(size_t event_count, uint32_t frame_bytes) {
     ForwardedRound round{&window_};
     for (; event_count > 0; --event_count) {
-      round.events.push_back({.connection = ++last_number_, .frame_bytes = frame_bytes});
+      round.events.emplace_back(++last_number_).frame_bytes = frame_bytes;
       round.work_bytes += estimate_work_bytes(round.events.back());
     }
     window_.add_round(round.work_bytes);

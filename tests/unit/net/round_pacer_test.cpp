@@ -13,8 +13,9 @@ class RoundPacerTest : public testing::Test {
   Duration measure_interval(Duration input_duration, Duration task_duration = {}) {
     Duration interval{};
     for (int count = 0; count < 200; ++count, now_ += 1ms) {
-      interval = pacer_.record_round(now_, input_duration, RoundPacer::Input::kComplete) - now_;
-      pacer_.record_round(now_ + input_duration, task_duration, RoundPacer::Input::kNone);
+      pacer_.record_round(input_duration);
+      interval = pacer_.compute_next_read_time(now_) - now_;
+      pacer_.record_round(task_duration);
     }
     return std::chrono::round<std::chrono::microseconds>(interval);
   }
@@ -35,19 +36,6 @@ TEST_F(RoundPacerTest, LimitGrowsWithNumberOfActiveLogs) {
   EXPECT_EQ(measure_interval(900us), 64us);
   pacer_.set_active_log_count(1000);
   EXPECT_EQ(measure_interval(900us), RoundPacer::kMaxInterval);
-}
-
-TEST_F(RoundPacerTest, DoesNotDeferInputThatWasLeftUnread) {
-  measure_interval(900us);
-  EXPECT_LT(pacer_.record_round(now_, 100us, RoundPacer::Input::kPartial), now_);
-  EXPECT_EQ(pacer_.record_round(now_ + 100us, 100us, RoundPacer::Input::kComplete),
-            now_ + RoundPacer::kMaxInterval);
-}
-
-TEST_F(RoundPacerTest, RoundWithoutInputDoesNotExtendInterval) {
-  measure_interval(900us);
-  const TimePoint input_time = pacer_.record_round(now_, 100us, RoundPacer::Input::kComplete);
-  EXPECT_EQ(pacer_.record_round(now_ + 200us, 100us, RoundPacer::Input::kNone), input_time);
 }
 
 }  // namespace

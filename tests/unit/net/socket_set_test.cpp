@@ -41,7 +41,7 @@ class BackloggedSocketsTest : public testing::Test {
 };
 
 TEST_F(BackloggedSocketsTest, ShareBudgetOfTurnEqually) {
-  sockets_.read_turn(ready_, {InputClass::kBatches});
+  sockets_.read_turn(ready_, InputClass::kBatches);
   EXPECT_LT(count_frames(1), kFrameCount);
   EXPECT_NEAR(count_frames(1), count_frames(2), 1);
 }
