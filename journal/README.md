@@ -13,6 +13,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fewer and cheaper messages for many logs](cheap-messages.md)
 - [Paced rounds and the cost of sockets](paced-rounds.md)
 - [Pacing the background loops](background-loops.md)
+- [Sockets, turns and cores under the platform load](transport-costs.md)
 - [One client runtime for many logs](cluster-client.md)
 - [The client's rounds under the platform load](client-rounds.md)
 - [Standing leases](standing-leases.md)

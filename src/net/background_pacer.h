@@ -15,6 +15,8 @@ class BackgroundPacer {
   static constexpr int64_t kMinLogCount = 32;
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(3);
   static constexpr Duration kSuspensionDuration = std::chrono::milliseconds(100);
+  /// A paced loop wakes up in each interval. After this time without activity, it blocks instead.
+  static constexpr Duration kIdleTimeout = std::chrono::milliseconds(30);
 
   /// Thread-safe.
   void set_active_log_count(int64_t count) {
@@ -26,10 +28,15 @@ class BackgroundPacer {
   /// its link.
   void suspend_pacing(TimePoint now) { resume_time_ = now + kSuspensionDuration; }
 
+  /// Call for a round that has input or output.
+  void record_activity(TimePoint now) { activity_time_ = now; }
+
   /// Returns the earliest start of the round after the one of `start_time`, or the zero time for no pause.
   [[nodiscard]] TimePoint compute_next_round_time(TimePoint start_time) const {
     const Duration interval = interval_.load(std::memory_order_relaxed);
-    return interval == Duration{} || start_time < resume_time_ ? TimePoint{} : start_time + interval;
+    const bool is_paced =
+        interval > Duration{} && start_time >= resume_time_ && start_time < activity_time_ + kIdleTimeout;
+    return is_paced ? start_time + interval : TimePoint{};
   }
 
  private:
@@ -37,6 +44,7 @@ class BackgroundPacer {
 
   std::atomic<Duration> interval_{};
   TimePoint resume_time_;
+  TimePoint activity_time_;
 };
 
 }  // namespace rwal

@@ -48,6 +48,8 @@ struct ForwardedRound {
 class BackgroundEventQueue {
  public:
   static constexpr uint64_t kMinSliceBytes = 64 * kKiB;
+  /// More is no burst of feeds, but a backlog that would soon stop a loop's reads.
+  static constexpr uint64_t kMaxBurstBytes = 2 * kMiB;
 
   void add_round(ForwardedRound round) {
     work_bytes_ += round.work_bytes;
@@ -57,7 +59,8 @@ class BackgroundEventQueue {
 
   /// Appends a slice to `events`. It grows with the backlog, so that a saturated handler keeps up.
   void take_slice(std::vector<NetworkEvent>& events) {
-    take_events(std::max(kMinSliceBytes, work_bytes_ / 16), events);
+    const uint64_t excess_bytes = subtract_saturating(work_bytes_, kMaxBurstBytes);
+    take_events(std::max({kMinSliceBytes, work_bytes_ / 16, excess_bytes / 2}), events);
   }
   void take_all(std::vector<NetworkEvent>& events) { take_events(work_bytes_, events); }
 

@@ -23,8 +23,8 @@ class InputClasses {
 };
 
 /// Gives each round one class of input, whose output then waits for no other class. Acknowledgments and
-/// batches go first. Their senders write once for a whole flush or round, so an early read adds no system call.
-/// See journal/transport-costs.md.
+/// batches go first. Their senders write once for a whole flush or round, so an early read adds no system
+/// call. See journal/transport-costs.md.
 class InputScheduler {
  public:
   /// Returns kBackground if no class is ready.

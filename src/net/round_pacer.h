@@ -8,9 +8,9 @@
 
 namespace rwal {
 
-/// Spaces the reads of the writers' sockets on a handler with many logs. Commits arrive so often that it would
-/// never block, and would spend any spare time on smaller system calls. The pause is proportional to the work,
-/// so a light load has none. See journal/paced-rounds.md.
+/// Spaces the reads of the writers' sockets on a handler with many logs. Commits arrive so often that it
+/// would never block, and would spend any spare time on smaller system calls. The pause is proportional to
+/// the work, so a light load has none. See journal/paced-rounds.md.
 class RoundPacer {
  public:
   static constexpr Duration kMaxInterval = std::chrono::microseconds(350);

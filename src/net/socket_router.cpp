@@ -17,6 +17,8 @@ constexpr uint64_t kReservedConnectionCount = 64;
 /// With fewer active logs, input arrives in few large messages anyway.
 constexpr int64_t kMinPacedLogCount = 16;
 constexpr Duration kFullHandlerDelay = std::chrono::microseconds(50);
+/// A background loop that has not drained its sockets by then gets its normal priority back.
+constexpr Duration kMaxIdlePriorityDelay = std::chrono::milliseconds(15);
 constexpr int64_t kMinOutputSpaceBytes = 256 * kKiB;
 /// Another thread writes a bulk socket, and must have output until the handler's next round.
 constexpr int64_t kBulkOutputSpaceBytes = 2 * kMiB;
@@ -242,7 +244,9 @@ void SocketRouter::stop() {
   std::call_once(stop_flag_, [this] {
     // The handler's loop starts the others, so it stops first.
     for (const LoopSlot& slot : loops_) {
-      if (slot.loop) slot.loop->thread.stop();
+      if (!slot.loop) continue;
+      slot.loop->thread.stop();
+      slot.loop->priority.stop_watchdog();
     }
     for (const LoopSlot& slot : loops_) {
       if (slot.loop) slot.loop->sockets.write_remaining_output();
@@ -260,12 +264,20 @@ TimePoint SocketRouter::run_round(size_t index, std::span<const EventLoop::Ready
   } else {
     loop.sockets.read_sockets(ready, /*has_completion=*/false);
   }
+  if (!loop.sockets.get_events().empty()) loop.pacer.record_activity(start_time);
   forward_events(index);
   const TimePoint deadline = loop.sockets.write_sockets();
-  // A round for tasks must not extend the current pause, or they could postpone the input forever.
-  if (!loop.sockets.take_backlog_flag() && deadline != TimePoint{} && !loop.thread.is_input_deferred())
-    loop.thread.defer_input(loop.pacer.compute_next_round_time(start_time));
+  pace_loop(loop, start_time, /*has_backlog=*/loop.sockets.take_backlog_flag() || deadline == TimePoint{});
   return std::min(deadline, accept_deadline);
+}
+
+void SocketRouter::pace_loop(Loop& loop, TimePoint start_time, bool has_backlog) {
+  const TimePoint round_time = loop.pacer.compute_next_round_time(start_time);
+  if (round_time == TimePoint{}) return loop.priority.restore_priority();
+  // A round for tasks must not extend the current pause, or they could postpone the input forever.
+  if (has_backlog || loop.thread.is_input_deferred()) return;
+  loop.thread.defer_input(round_time);
+  loop.priority.lower_until(round_time + kMaxIdlePriorityDelay);
 }
 
 TimePoint SocketRouter::run_handler_round(std::span<const EventLoop::ReadyDescriptor> ready) {
@@ -373,6 +385,7 @@ void SocketRouter::add_events(std::vector<NetworkEvent>& events) {
 void SocketRouter::post_output(Loop& loop) {
   if (loop.staged_output.empty()) return;
   auto append_output = [&loop, output = std::exchange(loop.staged_output, {})]() mutable {
+    loop.pacer.record_activity(TimePoint::clock::now());
     for (auto& [id, priority, frames] : output) {
       if (Encoder* encoder = loop.sockets.start_output(id, priority)) encoder->append(frames);
     }

@@ -10,6 +10,7 @@
 #include "net/round_pacer.h"
 #include "net/segment_counts.h"
 #include "net/socket_set.h"
+#include "platform/idle_priority.h"
 
 namespace rwal {
 
@@ -90,6 +91,7 @@ class SocketRouter final : public SocketNetwork {
     SocketSet sockets;
     ForwardingWindow forwarding_window;
     BackgroundPacer pacer;  ///< Has no active logs unless this is a background loop.
+    IdlePriority priority;  ///< Lowered while the loop is paced.
 
     // Used only on the handler's loop.
     std::vector<Output> staged_output;
@@ -140,6 +142,7 @@ class SocketRouter final : public SocketNetwork {
   /// Returns the encoder for the next frames of `id`, or null if it is closed.
   Encoder* start_output(ConnectionId id, const Route& route, SendPriority priority);
   TimePoint run_round(size_t index, std::span<const EventLoop::ReadyDescriptor> ready);
+  static void pace_loop(Loop& loop, TimePoint start_time, bool has_backlog);
   TimePoint run_handler_round(std::span<const EventLoop::ReadyDescriptor> ready);
   /// Adds the input of this round to the handler's events.
   RoundInput collect_events(std::span<const EventLoop::ReadyDescriptor> ready);

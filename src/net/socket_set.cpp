@@ -51,8 +51,7 @@ void SocketSet::add_socket(const std::shared_ptr<Socket>& socket) {
     if (!socket->connection.has_finished_handshake()) started_handshakes_.emplace(socket->setup_deadline, id);
   }
   if (kind != ConnectionKind::kUnidentified || socket->connection.has_started_tls()) schedule_write(*socket);
-  if (const auto added = watch_socket(*socket); !added)
-    reject_socket(id, added.error());
+  if (const auto added = watch_socket(*socket); !added) reject_socket(id, added.error());
 }
 
 void SocketSet::add_established_socket(const std::shared_ptr<Socket>& socket) {
@@ -60,8 +59,7 @@ void SocketSet::add_established_socket(const std::shared_ptr<Socket>& socket) {
   sockets_.emplace(id, socket);
   if (socket->is_between_nodes) peer_ids_.insert(id);
   schedule_write(*socket);
-  if (const auto added = watch_socket(*socket); !added)
-    reject_socket(id, added.error());
+  if (const auto added = watch_socket(*socket); !added) reject_socket(id, added.error());
 }
 
 std::shared_ptr<Socket> SocketSet::take_socket(ConnectionId id) {
@@ -212,8 +210,7 @@ void SocketSet::start_connect_attempt(Socket& socket) {
   if (!attempt->socket.is_open()) return;
   socket.descriptor =
       socket.is_between_nodes ? renumber_socket(attempt->socket, limits_.max_connections) : attempt->socket;
-  if (const auto added = watch_socket(socket); !added)
-    return close_socket(id, added.error());
+  if (const auto added = watch_socket(socket); !added) return close_socket(id, added.error());
   loop_.watch_writability(socket.descriptor, id, true);
 }
 

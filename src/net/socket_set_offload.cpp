@@ -37,8 +37,7 @@ void SocketSet::finish_offloaded_step(Socket& socket, std::vector<NetworkEvent> 
   socket.gauge->read_time = now_;
   std::ranges::move(events, std::back_inserter(events_));
   if (socket.read_error) return handle_read_error(id, *socket.read_error);
-  if (const auto added = watch_socket(socket); !added)
-    return close_socket(id, added.error());
+  if (const auto added = watch_socket(socket); !added) return close_socket(id, added.error());
   record_connect_progress(socket, socket.connection.has_finished_handshake());
   schedule_write(socket);
 }

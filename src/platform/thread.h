@@ -66,9 +66,20 @@ inline void set_urgency(Urgency urgency) {
 
 inline bool is_background_thread() { return sched_getscheduler(0) == SCHED_BATCH; }
 
+/// `thread_id` is 0 for the calling thread.
+inline void set_policy(pid_t thread_id, int policy) {
+  const sched_param parameters{};
+  sched_setscheduler(thread_id, policy, &parameters);
+}
+
+/// True on a thread whose SCHED_IDLE would be that of an `IdlePriority`, and not the user's choice.
+inline thread_local bool has_idle_watchdog = false;
+
 /// Starts a named thread with a timer slack of 1 ns. The default slack adds up to 50 us to each timed wait.
 inline std::thread start_thread(std::string name, std::function<void()> function,
                                 Urgency urgency = Urgency::kDefault) {
+  // The new thread would inherit SCHED_IDLE, without a watchdog.
+  if (has_idle_watchdog) set_policy(0, SCHED_BATCH);
   return std::thread([name = std::move(name), function = std::move(function), urgency] {
     prctl(PR_SET_NAME, name.c_str());
     prctl(PR_SET_TIMERSLACK, 1UL);

@@ -40,7 +40,7 @@ TEST_F(BackgroundEventQueueTest, BacklogEnlargesSlicesAndFillsWindowUntilItIsTak
   for (int count = 0; count < 16; ++count) add_round(64, 0);
   EXPECT_TRUE(window_.is_full());
   queue_.take_slice(events_);
-  EXPECT_EQ(events_.size(), 64);
+  EXPECT_EQ(events_.size(), 256);
   EXPECT_FALSE(window_.is_full());
   queue_.take_all(events_);
   EXPECT_EQ(events_.size(), last_number_);
