@@ -15,7 +15,7 @@ Cores of the nodes and the clients together, at `ff8f2a32`, on the same machine 
 | | Model | rwal |
 |---|---|---|
 | p50 and p99, ms | 2.3, 3.7 | 5.4, 10.7 |
-| All | 15.2 | 23.6 |
+| All | 15.2 | 23.6, and 22.1 in the profile of the next rows |
 | Kernel | 8.0 | 7.1 |
 | libcrypto and libssl | 3.4 | 3.2 |
 | libc, mostly copies | 1.4 | 2.5 |
