@@ -56,7 +56,9 @@ class ChannelGroup {
   /// Returns true if the connecting end should open another bulk socket.
   [[nodiscard]] bool needs_bulk_socket(size_t max_count) const;
   /// Makes it need one even without a heavy channel. Returns false if it already did.
-  bool require_bulk_socket() { return required_bulk_count_ == 0 && ++required_bulk_count_ > 0; }
+  bool require_bulk_socket() {
+    return std::exchange(required_bulk_count_, std::max<size_t>(required_bulk_count_, 1)) == 0;
+  }
 
   void handle_probe(ConnectionId socket, const SocketProbe& probe);
   /// Call when the owner closes a channel, which it does after a timeout. Probes each silent socket.

@@ -51,7 +51,8 @@ void ChannelMultiplexer::accept_socket(ConnectionId socket, SocketHello hello) {
     reject_socket(socket, hello.origin.address, joined.error());
     if (hello.role != SocketRole::kDedicated) return;
     ended_ids_.insert(socket);
-    return pending_events_.push_back({socket, make_error(joined.error())});
+    pending_events_.emplace_back(socket, make_error(joined.error()));
+    return;
   }
   if (hello.role != SocketRole::kShared) sockets_.send(socket, SocketHello{hello.role});
   if (Group* group = *joined) {
@@ -109,7 +110,7 @@ bool ChannelMultiplexer::route_socket_event(Group& group, NetworkEvent& event) {
   } else if (awaits_conversion) {
     return true;
   } else if (rejection != nullptr && group.is_outgoing()) {
-    for (const ConnectionId id : group.list_channel_ids()) pending_events_.push_back({id, *event.message});
+    for (const ConnectionId id : group.list_channel_ids()) pending_events_.emplace_back(id, *event.message);
     end_group(group, format_error(ErrorCode::kUnavailable, "address={}: closed by the remote side",
                                   group.get_hello().origin.address));
   } else {

@@ -203,9 +203,9 @@ void ChannelMultiplexer::remove_channel(Channel& channel) {
 
 void ChannelMultiplexer::end_channel(Channel& channel, const Error& reason) {
   ended_ids_.insert(channel.id);
-  pending_events_.push_back(
-      {channel.id,
-       make_error(reason.code, "address={}: {}", channel.group->get_hello().origin.address, reason.message)});
+  pending_events_.emplace_back(
+      channel.id,
+      make_error(reason.code, "address={}: {}", channel.group->get_hello().origin.address, reason.message));
   remove_channel(channel);
 }
 
@@ -229,7 +229,7 @@ void ChannelMultiplexer::end_group(Group& group, const Error& reason) {
   for (const ConnectionId id : ids) {
     channels_.erase(id);
     ended_ids_.insert(id);
-    pending_events_.push_back({id, make_error(reason)});
+    pending_events_.emplace_back(id, make_error(reason));
   }
   if (group.is_from_client()) {
     --client_group_count_;

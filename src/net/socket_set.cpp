@@ -86,8 +86,8 @@ void SocketSet::close_socket(ConnectionId id, const Error& reason) {
     shutdown(socket->descriptor.get(), SHUT_WR);
   }
   if (socket->connection.get_kind() == ConnectionKind::kUnidentified) return;
-  events_.push_back({id, make_error(reason.code, "address={}: {}", socket->connection.get_remote_address(),
-                                    reason.message)});
+  events_.emplace_back(
+      id, make_error(reason.code, "address={}: {}", socket->connection.get_remote_address(), reason.message));
 }
 
 void SocketSet::reject_socket(ConnectionId id, const Error& reason) {
