@@ -110,7 +110,7 @@ def test_prometheus_has_data_for_each_panel_and_alert(deployment):
     wait_until(lambda: query_values(r'rwal_engine_lag_commits{engine_instance="x\"y"}') == ["0"])
 
     panels = json.loads((MONITORING_DIRECTORY / "dashboard.json").read_text())["panels"]
-    expressions = [target["expr"].replace("$job", "rwal").replace("$__rate_interval", "1m")
+    expressions = [re.sub(r"\$__(rate_interval|range)", "1m", target["expr"]).replace("$job", "rwal")
                    for panel in panels for target in panel["targets"]]
     for expression in expressions + re.findall(r"rwal_\w+", RULES_PATH.read_text()):
         print(f"querying {expression}")
