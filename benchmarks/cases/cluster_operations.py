@@ -87,6 +87,11 @@ def create_more_logs(cluster: LoadedCluster) -> Metrics:
     return {"create_ms": (median(times), max(times))}
 
 
+def create_many_logs(cluster: LoadedCluster) -> Metrics:
+    names = [f"many-{index}" for index in range(cluster.options.scale_value(1000))]
+    return {"create_s": measure_command(cluster.deployment, "log", "create", "--timeout=60s", *names)}
+
+
 def add_three_nodes(cluster: LoadedCluster) -> Metrics:
     """`converged_s` is the time of the last change of the catalog."""
     start_time = change_time = time.monotonic()
@@ -271,6 +276,7 @@ def measure_log_churn(options: MeasurementOptions) -> Metrics:
 
 TASKS = {
     "create": partial(measure_task, task=create_more_logs, retains_commits=False),
+    "create-many": partial(measure_task, task=create_many_logs, retains_commits=False),
     "add": partial(measure_task, task=add_three_nodes, node_count=9),
     "drain": partial(measure_task, task=drain_node),
     "loss": partial(measure_task, task=lose_node),
