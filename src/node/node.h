@@ -87,7 +87,10 @@ class Node {
   CertificateState certificates_;
   ConnectionTable connections_{environment_.network};
   MessageInbox inbox_{connections_, std::bind_front(&Node::handle_hello, this)};
-  MetadataBatcher metadata_{now_, environment_.records, std::bind_front(&Node::wake_replica, this)};
+  MetadataBatcher metadata_{now_, environment_.records, [this](ReplicaId id) {
+                              placement_.handle_record_result(id);
+                              return wake_replica(id);
+                            }};
   NodeHealth health_{options_, now_};
   ReplicaTable replicas_{now_, connections_, environment_, health_};
   const NodeContext context_{options_,  now_,      environment_, connections_,

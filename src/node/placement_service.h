@@ -28,6 +28,8 @@ class PlacementService final : public NodeService {
 
   /// `log_names` differ between `previous` and `NodeContext::catalog`.
   void handle_changed_logs(const Catalog& previous, std::span<const std::string> log_names);
+  /// etcd has answered the replica, which precedes each of its activations.
+  void handle_record_result(ReplicaId id) { roles_.request_check(id); }
   void advance() override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   [[nodiscard]] ControllerInput observe_nodes();

@@ -30,11 +30,13 @@ void RoleBalancer::Delay::restart_delay(TimePoint now, Duration min_duration) {
 }
 
 bool RoleBalancer::handle_changed_log(const CatalogLog& before, const CatalogLog& log) {
+  const HostedReplica* hosted = context_.replicas.find_by_name(log.log_name);
+  if (hosted != nullptr) request_check(hosted->get_id());
   if (before.log_id != log.log_id || log.replicas.size() < 2 || before.replicas.size() < 2 ||
       std::equal(log.replicas.begin(), log.replicas.begin() + 2, before.replicas.begin()) ||
       (!before.has_replica(context_.options.node) && !log.has_replica(context_.options.node)))
     return false;
-  const HostedReplica* hosted = context_.replicas.find_by_name(log.log_name);
+  retry_delays_.erase(log.log_id);
   reassignments_[log.log_id] = {
       context_.now, hosted != nullptr && hosted->is_started() ? get_active_epoch(*hosted) : Epoch{},
       before.move ? before.move->target : ""};
@@ -49,14 +51,12 @@ Duration RoleBalancer::restore_roles() {
                 [&](const auto& entry) { return context_.now - entry.second.end_time > kMaxRoleDelay; });
   std::vector<std::pair<HostedReplica*, const CatalogLog*>> displaced;
   const std::map<LogId, Epoch> previous_epochs = std::exchange(displaced_epochs_, {});
-  // A visit of thousands of replicas takes milliseconds.
-  const std::pair state(context_.replicas.get_load().get_activation_count(), context_.catalog);
-  const bool may_be_displaced = std::exchange(checked_state_, state) != state || !previous_epochs.empty();
-  for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
-    if (!may_be_displaced) break;
-    const CatalogLog* log = find_displaced_log(*hosted);
+  for (const ReplicaId id : std::exchange(candidate_ids_, {})) {
+    HostedReplica* hosted = context_.replicas.find_replica(id);
+    const CatalogLog* log = hosted != nullptr ? find_displaced_log(*hosted) : nullptr;
     if (log == nullptr) continue;
-    displaced.emplace_back(hosted.get(), log);
+    request_check(id);
+    displaced.emplace_back(hosted, log);
     const Epoch epoch = get_active_epoch(*hosted);
     displaced_epochs_[log->log_id] = epoch;
     // With two more epochs, the log has had its preferred pair since the last call, and has lost it again.
@@ -116,7 +116,11 @@ bool RoleBalancer::may_take_role(const HostedReplica& hosted, const std::string&
 const CatalogLog* RoleBalancer::find_displaced_log(const HostedReplica& hosted) const {
   if (!hosted.is_started() || hosted.get_replica().get_role() != Role::kPrimary) return nullptr;
   const CatalogLog* log = context_.catalog->find_log(hosted.get_log_name(), hosted.get_log_id());
-  if (log == nullptr || log->move || log->replicas.size() < 2) return nullptr;
+  if (log == nullptr || log->replicas.size() < (log->move ? 3 : 2)) return nullptr;
+  // The source of a move gets no role that it would soon have to hand over.
+  if (log->move && !hosted.get_replica().is_member(log->move->source) &&
+      (log->move->source == log->replicas[0] || log->move->source == log->replicas[1]))
+    return nullptr;
   const bool has_preferred_pair =
       log->replicas[0] == context_.options.node && hosted.get_replica().is_member(log->replicas[1]);
   return has_preferred_pair ? nullptr : log;

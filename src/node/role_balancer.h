@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "node/node_service.h"
 
 namespace rwal {
@@ -15,6 +17,8 @@ class RoleBalancer {
 
   /// Returns true if `log` has a new preferred pair, and has or had a replica on this node.
   bool handle_changed_log(const CatalogLog& before, const CatalogLog& log);
+  /// The replica may have become the primary of another pair.
+  void request_check(ReplicaId id) { candidate_ids_.insert(id); }
   /// Starts a few epoch changes. Returns the delay until the next call.
   Duration restore_roles();
 
@@ -48,13 +52,12 @@ class RoleBalancer {
   void record_displacement(const HostedReplica& hosted, const CatalogLog& log);
 
   const NodeContext& context_;
+  std::set<ReplicaId> candidate_ids_;  ///< No other replica is the primary of a displaced log.
   std::map<std::string, NodeSession> sessions_;
   std::map<std::string, Delay> role_loss_delays_;  ///< By node. Until it gets roles again.
   std::map<LogId, Epoch> displaced_epochs_;        ///< At the last call.
   std::map<LogId, Delay> retry_delays_;
   std::map<LogId, Reassignment> reassignments_;
-  /// The node's count of activations and its catalog at the last call. Nothing else displaces a log.
-  std::pair<uint64_t, std::shared_ptr<const Catalog>> checked_state_;
   bool is_restoring_ = false;
 };
 
