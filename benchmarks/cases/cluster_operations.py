@@ -1,6 +1,7 @@
 """Changes of a cluster under the platform load, with and without its hot log.
 
-Each task starts when a node retains about 1.5 GB. The latencies cover the task, and every commit is verified.
+The consumers lag, so that a node retains about 1.5 GB. In the `-growing` case they hold all commits, and every
+volume grows throughout. The latencies cover the task, and every commit is verified.
 `imbalance` is the highest bytes per second of a node divided by the mean, without the hot log's nodes.
 `--scale` also scales the number of logs.
 """
@@ -30,7 +31,9 @@ from measurements import (REPORT_TIMEOUT_SECONDS, Case, MeasurementOptions, Metr
 from timeline import get_latency_ms, list_p99_latencies, select_intervals
 
 RETENTION_SECONDS = 22  # Of a node among twelve.
-BASELINE_SECONDS = 4
+# Of steady load before a task.
+LEAD_SECONDS = 5
+BASELINE_SECONDS = 3
 POLL_SECONDS = 0.5
 REPLACEMENT_DELAY_SECONDS = 5
 # The rates in the status cover up to 10 s.
@@ -220,11 +223,10 @@ def print_timeline(report: JsonObject, start_time: float, end_time: float,
 
 
 def measure_task(options: MeasurementOptions, task: Callable[[LoadedCluster], Metrics], hot_log_rate: int,
-                 node_count: int = 12, retains_commits: bool = True) -> Metrics:
+                 node_count: int = 12, retains_commits: bool = True, is_growing: bool = False) -> Metrics:
     log_count = options.scale_value(1000)
-    # The hot log fills its nodes sooner.
-    retention_seconds = RETENTION_SECONDS * node_count // 12 if retains_commits and not hot_log_rate else 6
-    start_seconds = options.seconds or retention_seconds
+    retention_seconds = (options.seconds or RETENTION_SECONDS * node_count // 12) if retains_commits else 0
+    start_seconds = retention_seconds + (0 if is_growing else LEAD_SECONDS)
     cluster_options = ["--tls", f"--nodes={node_count}", "--racks=3", f"--logs={log_count}",
                        f"--etcd-members={3 if task is replace_member else 1}",
                        f"--set=node_budget={options.scale_value(20_000)}MB",
@@ -233,7 +235,8 @@ def measure_task(options: MeasurementOptions, task: Callable[[LoadedCluster], Me
         bench = deployment.start_command(
             "bench", "--json", f"--logs={log_count}", "--clients=4", f"--rate={options.get_rate(ZIPF_RATE)}",
             f"--hot-log-rate={options.scale_value(hot_log_rate)}", "--duration=10m",
-            f"--warmup={start_seconds}s", f"--checkpoint-interval={0 if retains_commits else 2}s")
+            f"--warmup={start_seconds}s", f"--checkpoint-interval={0 if is_growing else 1}s",
+            f"--checkpoint-lag={retention_seconds}s")
         wait_until(lambda: any(log["commit_lsn"] for log in list_logs(deployment).values()), POLL_SECONDS)
         time.sleep(start_seconds)
         logs = list_logs(deployment)
@@ -290,6 +293,7 @@ CASES: dict[str, Case] = {
     **{f"cluster-{name}": partial(measure, hot_log_rate=0) for name, measure in TASKS.items()},
     **{f"cluster-{name}-tournament": partial(measure, hot_log_rate=HOT_LOG_RATE)
        for name, measure in TASKS.items()},
+    "cluster-drain-growing": partial(measure_task, task=drain_node, hot_log_rate=0, is_growing=True),
     "log-churn": measure_log_churn,
     "cluster-hot-log": partial(measure_task, task=start_tournament, hot_log_rate=0, retains_commits=False),
 }

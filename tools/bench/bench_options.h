@@ -31,6 +31,7 @@ struct BenchOptions {
   double light_writer_share = 0;
   double churn_rate = 0;
   Duration checkpoint_interval = std::chrono::seconds(2);  ///< Zero holds the checkpoint.
+  Duration checkpoint_lag{};
   Duration warmup{};
   Duration timeline_interval = std::chrono::seconds(1);
 

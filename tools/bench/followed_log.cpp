@@ -73,8 +73,12 @@ Result<void> FollowedLog::advance_checkpoint() {
   return {};
 }
 
-void FollowedLog::submit_checkpoint() {
-  const Lsn lsn = releasable_lsn_;
+void FollowedLog::submit_checkpoint(TimePoint now, Duration lag) {
+  releasable_lsns_.emplace_back(now, releasable_lsn_);
+  Lsn lsn = checkpoint_lsn_;
+  for (; !releasable_lsns_.empty() && now - releasable_lsns_.front().first >= lag;
+       releasable_lsns_.pop_front())
+    lsn = releasable_lsns_.front().second;
   if (lsn == checkpoint_lsn_.load() || is_checkpoint_pending_.exchange(true)) return;
   log_.client.submit_checkpoint(consumer_, lsn, log_id_, timeout_, [this, lsn](const auto& released) {
     if (released) checkpoint_lsn_ = lsn;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -34,7 +35,8 @@ class FollowedLog {
 
   Result<void> advance_checkpoint();
   /// Does not block. Does nothing while the previous one is pending, or if it would release nothing more.
-  void submit_checkpoint();
+  /// Keeps what was not yet releasable at the last call that is at least `lag` before `now`.
+  void submit_checkpoint(TimePoint now, Duration lag);
   [[nodiscard]] bool is_checkpoint_pending() const { return is_checkpoint_pending_; }
   void remove_consumer();
 
@@ -69,6 +71,7 @@ class FollowedLog {
 
   std::atomic<Lsn> read_lsn_;
   std::atomic<Lsn> releasable_lsn_;
+  std::deque<std::pair<TimePoint, Lsn>> releasable_lsns_;  ///< At the calls of `submit_checkpoint`.
   std::atomic<Lsn> checkpoint_lsn_;
   std::atomic<bool> is_checkpoint_pending_ = false;
 };

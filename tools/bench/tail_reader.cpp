@@ -150,10 +150,10 @@ void TailReader::run_checkpoints() {
     const TimePoint now = TimePoint::clock::now();
     for (size_t index = 0; index < logs_.size(); ++index) {
       FollowedLog& log = logs_[index];
-      if (log.is_checkpoint_pending() ||
-          (now < due_times[index] && !log.get_client().is_checkpoint_requested()))
-        continue;
-      log.submit_checkpoint();
+      if (log.is_checkpoint_pending()) continue;
+      const bool is_requested = log.get_client().is_checkpoint_requested();
+      if (now < due_times[index] && !is_requested) continue;
+      log.submit_checkpoint(now, is_requested ? Duration{} : options_.checkpoint_lag);
       due_times[index] = now + options_.checkpoint_interval;
     }
   }

@@ -52,6 +52,8 @@ class BenchCommand : public Command {
     options.add_option("--seed", payload.seed, "Seed of the arrivals and payloads");
     options.add_option("--checkpoint-interval", bench_.checkpoint_interval,
                        "0s holds the checkpoint for the whole run");
+    options.add_option("--checkpoint-lag", bench_.checkpoint_lag,
+                       "Keep the commits of this time, unless a log needs the space");
     options.add_flag("--json", prints_json_, "Print one JSON object");
     options.add_option("--timeline-interval", bench_.timeline_interval,
                        "Length of each interval of the JSON timeline");
