@@ -36,11 +36,10 @@ std::string encode_catalog_head(const CatalogHead& head) {
   json tombstones = json::object();
   for (const auto& [log_id, waiting_nodes] : head.tombstones)
     tombstones[format_log_id(log_id)] = waiting_nodes;
-  return json{{"version", kCatalogFormatVersion},
-              {"generation", head.generation},
-              {"checksum", head.checksum},
-              {"nodes", nodes},
-              {"tombstones", tombstones}}
+  return json{{"version", kCatalogFormatVersion}, {"generation", head.generation},
+              {"checksum", head.checksum},        {"nodes", nodes},
+              {"tombstones", tombstones},         {"previous_revision", head.previous_revision},
+              {"changed_logs", head.changed_logs}}
       .dump();
 }
 
@@ -53,6 +52,8 @@ Result<CatalogHead> decode_catalog_head(std::string_view text) {
     }
     for (const auto& [log_id, waiting_nodes] : value.at("tombstones").items())
       head.tombstones[LogId{std::stoull(log_id, nullptr, 16)}] = waiting_nodes;
+    head.previous_revision = value.value("previous_revision", int64_t{0});
+    head.changed_logs = value.value("changed_logs", std::vector<std::string>{});
     return head;
   });
 }
@@ -93,14 +94,17 @@ Result<CatalogLog> decode_catalog_log(std::string log_name, std::string_view tex
   });
 }
 
+uint64_t compute_log_checksum(const CatalogLog& log) {
+  const uint64_t checksum = compute_crc32c(
+      fmt::format("{} {:016x} {} {} {} {}", log.log_name, log.log_id, log.settings.log_budget,
+                  log.settings.primary_rack, fmt::join(log.replicas, ","), log.move ? log.move->source : ""));
+  return checksum + static_cast<uint64_t>(log.run_state) + log.stopped_nodes.size() +
+         log.superseded_logs.size();
+}
+
 uint64_t compute_logs_checksum(const std::map<std::string, CatalogLog>& logs) {
   uint64_t sum = 0;
-  for (const auto& [log_name, log] : logs) {
-    sum += compute_crc32c(fmt::format("{} {:016x} {} {} {} {}", log_name, log.log_id, log.settings.log_budget,
-                                      log.settings.primary_rack, fmt::join(log.replicas, ","),
-                                      log.move ? log.move->source : ""));
-    sum += static_cast<uint64_t>(log.run_state) + log.stopped_nodes.size() + log.superseded_logs.size();
-  }
+  for (const auto& [log_name, log] : logs) sum += compute_log_checksum(log);
   return sum;
 }
 

@@ -13,6 +13,9 @@ struct CatalogHead {
   uint64_t checksum = 0;  ///< See `compute_logs_checksum`.
   std::map<std::string, CatalogNode> nodes;
   Tombstones tombstones;
+  /// If it is not zero, only the entries of `changed_logs` differ from those of the head with this revision.
+  int64_t previous_revision = 0;
+  std::vector<std::string> changed_logs{};
 };
 
 std::string encode_catalog_head(const CatalogHead& head);
@@ -22,7 +25,9 @@ Result<CatalogHead> decode_catalog_head(std::string_view text);
 std::string encode_catalog_log(const CatalogLog& log);
 Result<CatalogLog> decode_catalog_log(std::string log_name, std::string_view text);
 
-/// Zero without logs. It does not depend on their JSON, to which a later release may add fields.
+/// It does not depend on the entry's JSON, to which a later release may add fields.
+uint64_t compute_log_checksum(const CatalogLog& log);
+/// The sum of `compute_log_checksum`.
 uint64_t compute_logs_checksum(const std::map<std::string, CatalogLog>& logs);
 
 }  // namespace rwal

@@ -5,6 +5,7 @@
 #include "metadata/record_codec.h"
 #include "metadata/record_transaction.h"
 #include "net/base64.h"
+#include "placement/catalog_changes.h"
 
 namespace rwal {
 namespace {
@@ -16,6 +17,9 @@ constexpr std::string_view kCatalogKeyRoot = "/rwal/logs/";
 constexpr size_t kCatalogKeysPerPage = 512;
 /// etcd's default `--max-txn-ops` of 128 limits the sum of the widths of a transaction and of a nested one.
 constexpr size_t kOperationsPerNestedTransaction = 64;
+
+/// Each node reads the head once a second, and reads the listed logs in one transaction.
+constexpr size_t kMaxListedLogCount = 64;
 
 struct KeyValue {
   std::string key;
@@ -38,11 +42,16 @@ Result<CatalogResponse> post_catalog_request(EtcdSession& session, std::string_v
     CatalogResponse response{.revision = std::stoll(document.at("header").at("revision").get<std::string>()),
                              .has_more = document.value("more", false),
                              .has_succeeded = document.value("succeeded", false)};
-    for (const json& entry : document.value("kvs", json::array())) {
-      response.entries.push_back({decode_base64(entry.at("key").get<std::string>()).value_or(""),
-                                  decode_base64(entry.value("value", "")).value_or(""),
-                                  std::stoll(entry.at("mod_revision").get<std::string>())});
-    }
+    const auto add_entries = [&](const json& range) {
+      for (const json& entry : range.value("kvs", json::array())) {
+        response.entries.push_back({decode_base64(entry.at("key").get<std::string>()).value_or(""),
+                                    decode_base64(entry.value("value", "")).value_or(""),
+                                    std::stoll(entry.at("mod_revision").get<std::string>())});
+      }
+    };
+    add_entries(document);
+    for (const json& operation : document.value("responses", json::array()))
+      add_entries(operation.value("response_range", json::object()));
     return response;
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::kUnavailable, "etcd sent an invalid response: {}", exception.what());
@@ -55,9 +64,8 @@ std::string encode_prefix_end(std::string prefix) {
   return encode_base64(prefix);
 }
 
-std::string encode_head(const Catalog& catalog) {
-  return encode_catalog_head(
-      {catalog.generation, compute_logs_checksum(catalog.logs), catalog.nodes, catalog.tombstones});
+CatalogHead create_head(const Catalog& catalog) {
+  return {catalog.generation, compute_logs_checksum(catalog.logs), catalog.nodes, catalog.tombstones};
 }
 
 }  // namespace
@@ -79,19 +87,24 @@ Result<void> CatalogStore::refresh_catalog(const std::function<void(const Catalo
   if (!head) return make_error(head.error().code, "etcd key {}: {}", stored.key, head.error().message);
   if (handle_head) handle_head(*head);
   Catalog catalog{catalog_->cluster_name, head->generation, head->nodes, {}, head->tombstones};
-  const auto matches_head = [&] { return compute_logs_checksum(catalog.logs) == head->checksum; };
   // The changed keys do not suffice after a deletion, or if etcd was restored from a backup.
-  const bool reads_changes = head_revision_ > 0 && stored.revision > head_revision_;
-  if (reads_changes) {
+  std::optional<uint64_t> checksum;
+  if (head_revision_ > 0 && stored.revision > head_revision_) {
     catalog.logs = catalog_->logs;
-    RWAL_RETURN_IF_ERROR(read_logs(head_revision_, response.revision, catalog));
+    if (head->previous_revision == head_revision_) {
+      RWAL_ASSIGN_OR_RETURN(checksum, read_listed_logs(head->changed_logs, response.revision, catalog));
+    } else {
+      RWAL_RETURN_IF_ERROR(read_logs(head_revision_, response.revision, catalog));
+      checksum = compute_logs_checksum(catalog.logs);
+    }
   }
-  const bool is_complete = reads_changes && matches_head();
-  if (!is_complete) {
+  if (checksum != head->checksum) {
     catalog.logs.clear();
     RWAL_RETURN_IF_ERROR(read_logs(0, response.revision, catalog));
+    checksum = compute_logs_checksum(catalog.logs);
   }
-  has_valid_checksum_ = is_complete || matches_head();
+  checksum_ = *checksum;
+  has_valid_checksum_ = checksum_ == head->checksum;
   catalog_ = std::make_shared<Catalog>(std::move(catalog));
   head_text_ = stored.value;
   head_revision_ = stored.revision;
@@ -116,6 +129,26 @@ Result<void> CatalogStore::read_logs(int64_t min_revision, int64_t revision, Cat
     if (!page.has_more || page.entries.empty()) return {};
     request["key"] = encode_base64(page.entries.back().key + '\0');
   }
+}
+
+Result<uint64_t> CatalogStore::read_listed_logs(const std::vector<std::string>& log_names, int64_t revision,
+                                                Catalog& catalog) {
+  const std::string prefix = get_log_key_prefix();
+  uint64_t checksum = checksum_;
+  if (log_names.empty()) return checksum;
+  json reads = json::array();
+  for (const std::string& log_name : log_names) {
+    if (const auto entry = catalog.logs.extract(log_name)) checksum -= compute_log_checksum(entry.mapped());
+    reads.emplace_back()["request_range"] = {{"key", encode_base64(prefix + log_name)},
+                                             {"revision", std::to_string(revision)}};
+  }
+  RWAL_ASSIGN_OR_RETURN(const CatalogResponse response,
+                        post_catalog_request(session_, "/v3/kv/txn", {{"success", std::move(reads)}}));
+  for (const KeyValue& entry : response.entries) {
+    if (const auto log = decode_catalog_log(entry.key.substr(prefix.size()), entry.value))
+      checksum += compute_log_checksum(catalog.logs[log->log_name] = *log);
+  }
+  return checksum;
 }
 
 Result<void> CatalogStore::swap_catalog(const Catalog& target, std::span<const RecordReplacement> records) {
@@ -144,7 +177,13 @@ Result<void> CatalogStore::swap_catalog(const Catalog& target, std::span<const R
     operations.push_back({std::string(kCatalogKeyRoot) + record_name});
     if (record) operations.back().value = encode_stored_record({*record, generate_log_id().value});
   }
-  std::string head_text = encode_head(next);
+  CatalogHead head = create_head(next);
+  if (std::vector<std::string> names = list_changed_logs(*catalog_, next);
+      names.size() <= kMaxListedLogCount) {
+    head.previous_revision = head_revision_;
+    head.changed_logs = std::move(names);
+  }
+  std::string head_text = encode_catalog_head(head);
   operations.push_back({get_head_key(), head_text});
   // If only the head is lost, a new catalog must not replace the epoch records of the old one.
   RWAL_ASSIGN_OR_RETURN(const auto revision,
@@ -153,6 +192,7 @@ Result<void> CatalogStore::swap_catalog(const Catalog& target, std::span<const R
     catalog_ = std::make_shared<Catalog>(std::move(next));
     head_text_ = std::move(head_text);
     head_revision_ = *revision;
+    checksum_ = head.checksum;
     return {};
   }
   RWAL_RETURN_IF_ERROR(refresh_catalog());
@@ -171,7 +211,7 @@ Result<void> CatalogStore::replace_catalog(const Catalog& target) {
     operations.push_back({get_log_key_prefix() + log_name, encode_catalog_log(log)});
     if (log.is_stopped()) operations.push_back({get_record_key(log_name)});
   }
-  operations.push_back({get_head_key(), encode_head(target)});
+  operations.push_back({get_head_key(), encode_catalog_head(create_head(target))});
   for (std::span<const KeyOperation> rest = operations; !rest.empty();) {
     const size_t count = std::min(rest.size(), kMaxLogsPerSwap);
     RWAL_ASSIGN_OR_RETURN(const auto revision, execute_transaction(rest.first(count)));

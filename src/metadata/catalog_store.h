@@ -59,6 +59,9 @@ class CatalogStore {
 
   /// Adds the logs that have changed after `min_revision`, as of `revision`, or with 0 of now.
   Result<void> read_logs(int64_t min_revision, int64_t revision, Catalog& catalog);
+  /// Replaces those entries of `catalog`, which equals the copy, as of `revision`. Returns its new checksum.
+  Result<uint64_t> read_listed_logs(const std::vector<std::string>& log_names, int64_t revision,
+                                    Catalog& catalog);
   /// Executes `operations` atomically if etcd has the head of the copy. Returns the new revision, or nothing.
   Result<std::optional<int64_t>> execute_transaction(std::span<const KeyOperation> operations,
                                                      bool requires_no_keys = false,
@@ -75,6 +78,7 @@ class CatalogStore {
   std::shared_ptr<const Catalog> catalog_;
   std::string head_text_;
   int64_t head_revision_ = 0;
+  uint64_t checksum_ = 0;  ///< Of the logs of the copy.
   bool has_valid_checksum_ = true;
 };
 

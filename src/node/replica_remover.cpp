@@ -17,6 +17,7 @@ constexpr Duration kReservationTimeout = std::chrono::seconds(2);
 constexpr Duration kRemovalWarningDelay = std::chrono::seconds(5);
 /// For this long, a member leaves its role to `RoleBalancer`, which needs the fewest epoch changes.
 constexpr Duration kPlannedHandoverTimeout = std::chrono::seconds(2);
+constexpr Duration kMinBusyCheckDelay = std::chrono::milliseconds(40);
 /// Each is destroyed, or hands its role over, in one round of the handler.
 constexpr size_t kMaxBusyCandidateCount = 8;
 
@@ -135,7 +136,8 @@ void ReplicaRemover::finish_check() {
   if (has_unchecked_replica && !launcher_.is_shutting_down()) retry_delay_ = {};
   retry_delay_ =
       candidates_.empty() ? std::clamp(2 * retry_delay_, kMinRemovalDelay, kMaxRemovalDelay) : Duration{};
-  step_deadline_ = context_.now + retry_delay_;
+  step_deadline_ =
+      context_.now + std::max(retry_delay_, context_.is_busy() ? kMinBusyCheckDelay : Duration{});
 }
 
 bool ReplicaRemover::conclude_candidate(LogId log_id, Candidate& candidate) {

@@ -9,10 +9,10 @@
 namespace rwal {
 
 /// The limits on the moves of logs that can still commit.
-inline constexpr size_t kMaxMovesPerTarget = 32;
+inline constexpr size_t kMaxMovesPerTarget = 16;
 /// Of those. Each takes seconds, and all moves to a node share one `catch_up_rate`.
 inline constexpr size_t kMaxHeavyMovesPerTarget = 4;
-inline constexpr size_t kMaxMovesPerSource = 96;
+inline constexpr size_t kMaxMovesPerSource = 48;
 
 /// What the controller's node has observed.
 struct ControllerInput {

@@ -51,6 +51,18 @@ def test_never_releases_foreign_commit(deployment):
     assert deployment.read_records("--from=1", "--to=1") == ["payout"]
 
 
+def test_checkpoint_lag_keeps_recent_commits(deployment):
+    def list_checkpoints():
+        return [consumer["lsn"] for consumer in deployment.get_status()["consumers"]]
+
+    deployment.start_cluster()
+    process = start_bench(deployment, "--rate=1000", "--timeout=60s", "--checkpoint-interval=20ms",
+                          "--checkpoint-lag=1h")
+    deployment.wait_for_status(lambda status: status["commit_lsn"] > 500)
+    assert list_checkpoints() == [0]
+    assert interrupt_bench(process)[0] == 0
+
+
 def test_refuses_log_without_allow_benchmark(deployment):
     deployment.start_cluster("--set=allow_benchmark=false")
     output = deployment.run_command("bench", "--rate=9", "--duration=1s", expected_status=1)

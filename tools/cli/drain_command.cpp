@@ -93,19 +93,27 @@ class DrainNodeCommand : public NodeStateCommand {
   }
 
  private:
+  /// Returns some of the logs in the answer to `request` that the catalog still places on the draining node.
   /// Unlike a survey, this wakes no replica.
-  bool has_listed_replicas(AdminCluster& admin) const {
-    const auto locations =
-        extract_response<LogLocations>(admin.call_any_node(ListLogs{}, kDrainSurveyTimeout));
-    return locations && std::ranges::count(locations->draining_nodes, node_) > 0 &&
-           std::ranges::any_of(locations->logs, [&](const LogLocation& log) {
-             return log.shares_connections && std::ranges::count(log.replicas, node_, &NodeAddress::node) > 0;
-           });
+  std::vector<std::string> list_remaining_logs(AdminCluster& admin, const RequestBody& request) const {
+    constexpr size_t kMaxLogNameCount = 16;
+    const auto locations = extract_response<LogLocations>(admin.call_any_node(request, kDrainSurveyTimeout));
+    if (!locations || std::ranges::count(locations->draining_nodes, node_) == 0) return {};
+    std::vector<std::string> log_names;
+    for (const LogLocation& log : locations->logs) {
+      if (log_names.size() < kMaxLogNameCount && log.shares_connections &&
+          std::ranges::count(log.replicas, node_, &NodeAddress::node) > 0)
+        log_names.push_back(log.log_name);
+    }
+    return log_names;
   }
 
   Result<void> wait_until_drained(AdminCluster& admin) const {
-    for (;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
-      if (has_listed_replicas(admin)) continue;
+    for (std::vector<std::string> log_names;; std::this_thread::sleep_for(std::chrono::milliseconds(200))) {
+      // A list of all logs takes a node's handler a millisecond for each thousand.
+      if (!log_names.empty()) log_names = list_remaining_logs(admin, LocateLogs{log_names});
+      if (log_names.empty()) log_names = list_remaining_logs(admin, ListLogs{});
+      if (!log_names.empty()) continue;
       const Result<ClusterSurvey> survey = survey_cluster(admin, {}, kDrainSurveyTimeout);
       if (!survey && survey.error().code == ErrorCode::kUnavailable) continue;
       RWAL_RETURN_IF_ERROR(survey);

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "dev_cluster/child_processes.h"
+#include "metadata/catalog_store.h"
 #include "metadata/etcd_cluster_selector.h"
 #include "metadata/etcd_member_monitor.h"
 #include "metadata/etcd_session.h"
@@ -186,6 +187,39 @@ class EtcdStoreTest : public testing::Test {
   std::map<std::string, std::vector<std::string>> member_arguments_;
   std::unique_ptr<ChildProcesses> processes_;
 };
+
+TEST_F(EtcdStoreTest, CatalogCopyFollowsChangesAndReadsOnlyListedEntries) {
+  const ClusterConfig config = start_etcd(1);
+  CatalogStore writer(open_store(config), "cluster");
+  CatalogStore reader(open_store(config), "cluster");
+  Catalog catalog;
+  const auto store_logs = [&](uint64_t log_count, uint64_t log_budget) {
+    for (uint64_t number = 1; number <= log_count; ++number) {
+      const std::string name = fmt::format("log-{}", number);
+      catalog.logs[name] = {name, LogId{number}, {log_budget}, {"n1", "n2"}};
+    }
+    ASSERT_TRUE(writer.swap_catalog(catalog));
+  };
+  const auto is_copy_current = [&] {
+    return reader.refresh_catalog() && reader.check_integrity() && reader.get_catalog()->logs == catalog.logs;
+  };
+  for (const uint64_t log_count : {2, 100, 64, 1}) {
+    store_logs(log_count, /*log_budget=*/log_count);
+    EXPECT_TRUE(is_copy_current()) << log_count;
+  }
+  store_logs(3, /*log_budget=*/7);
+  store_logs(1, /*log_budget=*/8);
+  EXPECT_TRUE(is_copy_current());
+
+  // A read of all entries would find this one.
+  const std::string body =
+      fmt::format(R"({{"key":"{}","value":"{}"}})", encode_base64("/rwal/logs/cluster/entries/log-9"),
+                  encode_base64(encode_catalog_log({"log-9", LogId{9}})));
+  ASSERT_TRUE(EtcdTransport(config.etcd).post_request("/v3/kv/put", body, 60s));
+  catalog.logs.erase("log-5");
+  store_logs(1, /*log_budget=*/9);
+  EXPECT_TRUE(is_copy_current());
+}
 
 TEST_F(EtcdStoreTest, CreatesEachLogOnce) {
   ClusterConfig config = start_etcd(1);
