@@ -51,10 +51,6 @@ class NodeLoad {
   }
   [[nodiscard]] const TickCounts& get_tick_counts() const { return tick_counts_; }
 
-  /// A replica has become the primary of an epoch.
-  void record_activation() { ++activation_count_; }
-  [[nodiscard]] uint64_t get_activation_count() const { return activation_count_; }
-
   [[nodiscard]] int64_t get_active_count() const { return previous_count_; }
 
   /// Returns for how long a log collects batches for its spare and that spare's readers. On a node with many
@@ -80,7 +76,6 @@ class NodeLoad {
   int64_t changing_count_ = 0;
   TimePoint symptom_end_time_;
   TickCounts tick_counts_;
-  uint64_t activation_count_ = 0;
 };
 
 }  // namespace rwal

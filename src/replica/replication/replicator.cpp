@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "replica/log/node_load.h"
-
 namespace rwal {
 namespace {
 
@@ -83,7 +81,6 @@ void Replicator::lead_epoch(Epoch epoch, const Member& standby, const std::strin
 
 void Replicator::activate_epoch() {
   is_epoch_active_ = true;
-  if (options_.node_load != nullptr) options_.node_load->record_activation();
   learn_active_epoch(shipper_->get_epoch());
   log_.commit_through(shipper_->get_epoch().start_batch_index);
   listener_.start_primary();
