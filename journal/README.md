@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The failover gap and the slowest commit](failover-gap.md)
 - [Catch-up while commits wait](catch-up.md)
 - [Derived suspicion](derived-suspicion.md)
+- [Storms of epoch changes](epoch-change-storms.md)
 - [Health for each node, and idle logs](idle-logs.md)
 - [Progress ticks, and what grows with 10,000 logs](progress-ticks.md)
 - [Slow links](slow-links.md)

@@ -70,3 +70,11 @@ The backoff for links counts from the last change again, as in 0.4. Counted from
 | A standby that stalled for 150 ms in each second stayed. | No single stall reached `failure_timeout`. | Recurring stalls count as flush time. Recurring pauses are a symptom. | Replaced; p99 2 ms |
 | Flushes of 150 ms confirmed 2,000 of 5,000 commits/s. | The admission window took at most 100 ms for latency. | The limit adds the pair's measured flushes and round trip. Without any limit, a lack of bandwidth would double its own queue. | 4,985 commits/s |
 | A late etcd was not reported. | A check either passed or timed out. | `etcd_slow` after two checks of 500 ms | Simulated only |
+
+## A second attempt at one rule
+
+A slow disk, recurring stalls and recurring pauses are now one term of the estimate, `estimate_node_delay`, and one check moves a log for all three. The node measures its own pauses, as it does its stalls.
+The backoff keeps one state for each kind of symptom instead of each node, and 17 kinds became 14. Every existing test of the policy passes unchanged. These files went from 1,626 lines to about 1,480, with the rules for [noisy hosts](epoch-change-storms.md).
+
+That is still more than the 1,148 of 0.4. The throughput trial and the return to the preferred pair, which 0.4 lacked, take about 220 lines. Links keep their own check: an idle link hides a lack of bandwidth, so its estimate cannot be compared with that of a loaded one.
+Each special case there came from separate machines, and removing one needs a new series on them.

@@ -419,11 +419,12 @@ void HealthMonitor::wake_affected_replicas() {
     wake_replicas({});
   for (auto& [node, link] : links_) {
     PeerNode& peer = health_.peers.at(node);
+    const bool may_have_roles = !peer.fault_time || now_ - *peer.fault_time >= kRecoveryDuration;
     if (peer.is_suspected || peer.heartbeat.disk.is_stalled) peer.fault_time = now_;
     peer.has_exited = link.exit_time && now_ - *link.exit_time < options_.get_tick_interval();
     const Condition condition{peer.session_id, peer.is_suspected, DiskCondition(peer.heartbeat.disk)};
     const Condition previous = std::exchange(link.condition, condition);
-    if (previous.can_commit() && !condition.can_commit()) detector_.record_failover();
+    if (may_have_roles && previous.can_commit() && !condition.can_commit()) detector_.record_failover();
     // A replica whose commits wait for the returning node has frequent ticks anyway. After a suspicion, the
     // end of the session only closes connections.
     const bool is_urgent = previous.session_id != 0 && !(previous.is_suspected && condition.session_id == 0);
@@ -435,7 +436,9 @@ void HealthMonitor::wake_replicas(const std::string& node, bool is_urgent) {
   for (const auto& [id, hosted] : context_.replicas.get_replicas()) {
     if (!hosted->is_started() || (!node.empty() && hosted->get_replica().find_peer_address(node) == nullptr))
       continue;
-    if (is_urgent || id == kInitialReplicaId) {
+    // No commit waits for a spare.
+    if (id == kInitialReplicaId ||
+        (is_urgent && hosted->get_replica().is_member(node.empty() ? options_.node : node))) {
       context_.replicas.request_tick(*hosted).handle_health_change();
     } else {
       reconnections_.add_replica(id);

@@ -99,7 +99,8 @@ class HealthMonitor final : public NodeService {
   [[nodiscard]] bool needs_all_heartbeats(const std::string& node) const;
   void send_heartbeats(bool is_urgent);
   void wake_affected_replicas();
-  /// An empty `node` selects all replicas. Unless `is_urgent`, they wake one after another.
+  /// An empty `node` selects all replicas. They wake one after another, unless `is_urgent` and it is a
+  /// member.
   void wake_replicas(const std::string& node, bool is_urgent = true);
   void wake_paced_replicas();
 

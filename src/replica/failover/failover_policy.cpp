@@ -10,9 +10,6 @@ constexpr Duration kHandoverTimeout = std::chrono::seconds(5);
 constexpr Duration kBacklogDuration = std::chrono::seconds(1);
 /// Most peaks of load end within this time, and the next pair would probably suffer from them too.
 constexpr Duration kDoubtfulSymptomDelay = std::chrono::seconds(30);
-/// No role returns for this long after a suspicion, a stall or a congestion. Recurring stalls are evident by
-/// then.
-constexpr Duration kRecoveryDuration = std::chrono::seconds(5);
 /// Loaded links of shared networks queue for this long, and an idle alternative always looks better.
 constexpr Duration kMaxShortQueueDelay = std::chrono::milliseconds(30);
 constexpr Duration kWarmUpDuration = std::chrono::seconds(10);

@@ -8,6 +8,10 @@
 
 namespace rwal {
 
+/// No role returns for this long after a suspicion, a stall or a congestion. Recurring stalls are evident by
+/// then.
+inline constexpr Duration kRecoveryDuration = std::chrono::seconds(5);
+
 /// What a node knows about another node, for all logs.
 struct PeerNode {
   uint64_t incarnation = 0;  ///< Of the process that sent `heartbeat`.

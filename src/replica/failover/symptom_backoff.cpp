@@ -60,28 +60,31 @@ void SymptomBackoff::record_symptoms(const std::optional<ActiveEpoch>& active,
     has_pair_changed = std::exchange(pair_, pair) != pair;
   }
   for (const Symptom& symptom : symptoms) states_.try_emplace(symptom.kind);
-  for (auto& [kind, state] : states_) {
-    const SymptomRule rule = get_symptom_rule(kind, options_.failure_timeout);
-    state.had_remedy &= state.onset_time.has_value() || now_ - state.last_time < kChangeDuration;
-    if (has_pair_changed && std::exchange(state.had_remedy, false)) {
-      state.factor = std::min(rule.backoff_growth * state.factor, rule.max_factor);
-      state.change_time = now_;
-    }
-    bool is_present = false;
-    bool can_act = false;
-    for (const Symptom& symptom : symptoms) {
-      if (symptom.kind != kind) continue;
-      is_present = true;
-      state.had_remedy |= symptom.remedy.has_value();
-      can_act |= symptom.remedy && symptom.is_actionable;
-    }
-    if (has_pair_changed || !is_present) state.onset_time.reset();
-    if (has_pair_changed || !can_act) state.remedy_time.reset();
-    if (!state.onset_time && now_ - state.last_time >= rule.reset_delay) state.factor = 1;
-    if (is_present) state.last_time = now_;
-    if (is_present) state.onset_time = state.onset_time.value_or(now_);
-    if (can_act) state.remedy_time = state.remedy_time.value_or(now_);
+  for (auto& [kind, state] : states_) update_state(kind, state, has_pair_changed, symptoms);
+}
+
+void SymptomBackoff::update_state(SymptomKind kind, State& state, bool has_pair_changed,
+                                  std::span<const Symptom> symptoms) const {
+  const SymptomRule rule = get_symptom_rule(kind, options_.failure_timeout);
+  state.had_remedy &= state.onset_time.has_value() || now_ - state.last_time < kChangeDuration;
+  if (has_pair_changed && std::exchange(state.had_remedy, false)) {
+    state.factor = std::min(rule.backoff_growth * state.factor, rule.max_factor);
+    state.change_time = now_;
   }
+  bool is_present = false;
+  bool can_act = false;
+  for (const Symptom& symptom : symptoms) {
+    if (symptom.kind != kind) continue;
+    is_present = true;
+    state.had_remedy |= symptom.remedy.has_value();
+    can_act |= symptom.remedy && symptom.is_actionable;
+  }
+  if (has_pair_changed || !is_present) state.onset_time.reset();
+  if (has_pair_changed || !can_act) state.remedy_time.reset();
+  if (!state.onset_time && now_ - state.last_time >= rule.reset_delay) state.factor = 1;
+  if (is_present) state.last_time = now_;
+  if (is_present) state.onset_time = state.onset_time.value_or(now_);
+  if (can_act) state.remedy_time = state.remedy_time.value_or(now_);
 }
 
 bool SymptomBackoff::is_due(const Symptom& symptom) const {

@@ -36,6 +36,9 @@ class SymptomBackoff {
     TimePoint change_time;  ///< When `factor` last grew.
   };
 
+  void update_state(SymptomKind kind, State& state, bool has_pair_changed,
+                    std::span<const Symptom> symptoms) const;
+
   const ReplicaOptions& options_;
   const TimePoint& now_;
   std::pair<std::string, std::string> pair_;  ///< The primary and the standby at the last call.

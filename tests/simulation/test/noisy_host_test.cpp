@@ -53,6 +53,15 @@ TEST_F(NoisyHostTest, PauseOfASurvivorDuringAFailoverChangesNoFurtherEpoch) {
   EXPECT_EQ(get_change_count(), role_count);
 }
 
+TEST_F(NoisyHostTest, StallOfADiskThatHasLostItsRolesDoesNotDelayTheNextFailover) {
+  for (int count = 0; count < 2; ++count) {
+    get_first_host().get_disk().stall_for(400ms);
+    world_.scheduler.run_for(count == 0 ? 2s : 1s);
+  }
+  cluster_->hosts[1].pause_process(5s);
+  EXPECT_LT(measure_max_latency(1s), 70ms);
+}
+
 TEST_F(NoisyHostTest, DelaysOfAFlushThreadAreNoRecurringStallsWhileAllHandlersAreDelayedToo) {
   // A disk without a pending flush shows only the rest of a stall.
   const SteadyWriter busy_writer(world_, /*interval=*/5ms, /*record_bytes=*/100, logs_.front());
