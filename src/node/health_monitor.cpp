@@ -427,7 +427,7 @@ void HealthMonitor::wake_affected_replicas() {
     if (may_have_roles && previous.can_commit() && !condition.can_commit()) detector_.record_failover();
     // A replica whose commits wait for the returning node has frequent ticks anyway. After a suspicion, the
     // end of the session only closes connections.
-    const bool is_urgent = previous.session_id != 0 && !(previous.is_suspected && condition.session_id == 0);
+    const bool is_urgent = previous.session_id != 0 && (!previous.is_suspected || condition.session_id != 0);
     if (previous != condition) wake_replicas(node, is_urgent);
   }
 }
