@@ -17,3 +17,8 @@ One retained batch keeps its whole block, and the volume retains a quiet log's b
 Frames from clients stay outside: they are released within the round, so the allocator now reuses warm memory for them.
 
 `BatchBuilder::build` also copied with `std::ranges::copy`, which libstdc++ 12 compiles to a loop for `const char*`. It had 1.35% of all twelve handlers.
+
+## Result
+
+In two profiles of the platform load, the allocator fell from 3.9% to 2.7% of a handler, and `BatchBuilder::build` from 1.35% to under 0.3%, part of which moved into `memcpy`. Fewer control ticks also allocate less,
+so the blocks' own gain is not known. A node's memory stayed at about 320 MiB.

@@ -48,3 +48,30 @@ Each value is one run. The same TLS work took up to 40% longer in one run than i
 - **Prefetching the allocator's next free block** saved about 1% of a handler. It reads tcmalloc's link from uninitialized memory, so it was not kept.
 - **A heap in huge pages** lowered the cost of allocating, copying and evicting batches by 0-30% in two pairs of runs. That part is 15% of a handler.
 - **The first guess was that overlapping makes a line free.** It still costs about 12 ns, so the number of lines matters too. Reading the code gave about 530 for a batch before the fifth change above.
+
+## A second attempt
+
+`67a90654` removed about 90 of an estimated 450 lines for each batch. The options that the commit path reads, the time, the flags and the tick schedule are adjacent. A stream has the acknowledged index in its first line,
+and a cursor only while it reads the store. Messages of a stream bypass the routers, and an append no longer compares the names of members.
+
+**Its gain could not be shown.** Preloading was 13.5% of a handler before and 12.2% and 13.9% in two later profiles, whose other parts had changed too. The estimate is 3% of a handler.
+
+A microbenchmark then compared ways to load 64 cold lines for each event, on family 26. The event itself takes 500 ns. Each value is the best of three.
+
+| Before the event | Lines in pairs, ns | Adjacent lines, ns |
+|---|---|---|
+| Nothing | 2,820 | 1,440 |
+| Plain loads for eight events, as `Preloader` does | 1,130 | 1,180 |
+| Prefetches for eight events | 1,220 | 1,050 |
+| Prefetches for the next event | 1,030 | 800 |
+| The same, in four parts during the event | 820 | 780 |
+
+One core thus loads a line in about 10 ns, however it asks. Only prefetches that are spread through the code would hide more, and a round has too few events for that. These ideas were estimated from the profile, and not built.
+
+| Idea | Estimated gain, % of a handler | Reason |
+|---|---|---|
+| One acknowledgment for each peer and flush | 2 | It saves frames, but both replicas are still visited. |
+| Commit indexes of all logs in one message | Under 1 | They are already deferred: 2,000 of a node's 55,000 messages per second. |
+| No visit for the primary's own flush | 1 | The disk monitor needs each completion at once. |
+| A standby applies its batches only when it feeds the spare | 0.5 | The batches are colder by then. |
+| One batch for each log and flush | 0 | With Zipf rates that gives 170,000 batches per second, and there were 175,000. |

@@ -4,6 +4,52 @@
 
 ## Current state
 
+One run of 16 s at `d3f4771d`, on an otherwise idle 32-core virtual machine (AMD EPYC, family 25) with a Clang unity build. The host withheld 0.24 cores. Nothing was refused, every commit was verified, and no epoch changed.
+**The targets of 5 ms and 16 cores are missed:** p50 was 3.65 ms, p99 8.7 ms and the worst log's p99 9.6 ms, and the nodes took 17.0 cores. The limit is about 1.8 ms, which is two flush periods.
+In a run shortly before `427ec505`, with about 0.04 withheld cores, the p99 of single seconds was 6.6-7.1 ms and their p50 4.0.
+
+The phases are from the histograms of all nodes, so each percentile is the upper bound of a bucket. There were 190,000 batches per second.
+
+| Phase | Mean, ms | Half | 90% | 99% | Mean before | Limit |
+|---|---|---|---|---|---|---|
+| Arrival at the primary to its batch | 0.00 | 0.02 | 0.02 | 0.02 | 0.00 | 0 |
+| Batch to its commit, of which each member spends the next three rows | 2.16 | 2 | 4 | 8 | 3.10 | 1.8 |
+| Oldest command to the start of a flush | 0.61 | 1 | 1 | 2 | 0.62 | 0.9 |
+| Flush | 0.82 | 1 | 2 | 2 | 0.88 | 0.9 |
+| End of the flush to the handler | 0.13 | 0.12 | 0.25 | 2 | 0.21 | 0 |
+
+The rest of p50, about 1.5 ms, is in the client and on the way to and from the primary.
+
+| Threads | Cores | Waiting for a core |
+|---|---|---|
+| The 12 handlers | 10.1 | 0.6 |
+| Other loops | 4.1 | 3.4 |
+| The volume's flushes and reads | 2.6 | 0.4 |
+| The benchmark's clients | 6.7 | 1.2 |
+
+Each column below is one profile of the handlers, over 3 s. The time in rwal's code is divided by the names of its functions. In the first, the profiler's start caused epoch changes, which overstates the control path.
+
+| Part of a handler, % | `895760f5` | `d3f4771d` |
+|---|---|---|
+| Kernel | 28.2 | 34.0 |
+| TLS | 12.1 | 12.3 |
+| [Preloading](cache-misses.md) | 13.5 | 13.9 |
+| Channels, sockets and codecs | 11.9 | 13.4 |
+| libc, mostly copies | 8.6 | 5.4 |
+| [Control path](progress-ticks.md), heartbeats and unclassified functions | 7.9 | 4.6 |
+| Local log and batches | 6.2 | 5.5 |
+| Writers, streams and routing | 5.6 | 6.3 |
+| [Allocator](batch-arena.md) | 3.9 | 2.7 |
+
+**The last commits** wait for a core or for a long round, not for more work: the 99th percentile of the hand-off after a flush is 15 times its mean. The worst log's p99 is only 10% above that of all logs.
+
+**What stands in the way.** The handlers are still 84% busy. They spend each saving on more and shorter rounds, so their cores do not fall, and nearly half of their time is socket calls and TLS.
+What a replica decides is about a quarter, or 14 µs for a batch on its three nodes, and half of that is cache misses. [No single part of it](cache-misses.md#a-second-attempt) is worth more than about 1% of a handler.
+
+**With 10,000 logs the load is sustained**, at a p50 of 20-50 ms. See [what grows](progress-ticks.md#what-grows). 1,000 idle logs took 0.40 cores in one run of 8 s.
+
+## At `add5361d`
+
 Runs of 9 s on an otherwise idle 32-core virtual machine (AMD EPYC, family 25), with Clang unity builds. All confirmed commits were verified, and no epoch changed.
 **The p99 of 5 ms is missed.** The limit is about 1.8 ms, which is two flush periods. Latency follows the CPU time that the host withholds, so compare only rows with little of it.
 
@@ -44,7 +90,7 @@ That is 24 µs for a batch on its three nodes, against 42 µs in the first table
 The hot log adds 3 cores in other loops, and threads then wait for cores. With it, the worst log was usually another log; its placement was not recorded.
 With 32 logs the disk decides: a flush takes 1.05 ms, and a batch waits 0.96 ms for it.
 
-**With 10,000 logs the load is not sustained.** In one run of `add5361d`, 1.0 of 5.4 million commits were refused. The p50 of single seconds peaked at 750 ms, and was 70-130 ms in the last five.
+**With 10,000 logs the load was not sustained.** In one run of `add5361d`, 1.0 of 5.4 million commits were refused. The p50 of single seconds peaked at 750 ms, and was 70-130 ms in the last five.
 The nodes took 17.8 cores and at most 568 MiB each, and starting the cluster with its logs and clients took 27 s. Two costs grow. Nearly every commit of a quiet log is a batch, a feed and a message to its reader of its own.
 Each replica also has two control ticks per second, which makes 5,000 for a node instead of 500. The next step is a cheap tick that only reports positions.
 

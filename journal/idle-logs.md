@@ -44,6 +44,9 @@ On an otherwise idle 32-core machine, commit `86adf8c` used 0.44 / 0.47 / 0.44 c
 `scripts/bench --tls --nodes 12 --racks 3 --logs 1000 --set node_budget=1GB --set log_budget=256MiB --rate 1 --clients 4 --duration 10s`. The required bound is 0.5, and the aim of 0.2 is missed.
 The 12 nodes still exchange 2,640 heartbeats per second, whatever the number of logs. That run was not profiled.
 
+A client later aligned the probes of its sockets for readers, which it sends every 100 ms. On 8 shared cores and with a profiler, one run each, the nodes fell from 0.59 to 0.40 cores,
+and the wake-ups of a background loop from 90 to 33 per second. The second run also had fewer heartbeats between nodes without a common log. `d3f4771d` took 0.40 cores on the idle machine.
+
 ## What the simulator found
 
 `rwal-simulate --many-logs` gives idle replicas extra ticks, and waits until all replicas are idle. Periodic heartbeats repair any lost state within 50 ms, and reports do not.

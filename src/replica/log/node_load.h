@@ -43,7 +43,10 @@ class NodeLoad {
   [[nodiscard]] Duration get_min_tick_interval() const { return changing_count_ * kMinIntervalPerTick; }
 
   /// The policy of one replica has found a symptom, which probably concerns other logs on the same nodes.
-  void record_symptom(TimePoint now) { symptom_end_time_ = now + kSymptomDuration; }
+  /// Has no effect on a node whose primaries could not all afford frequent control ticks.
+  void record_symptom(TimePoint now) {
+    if (replica_count_ <= kMaxAlertedReplicaCount) symptom_end_time_ = now + kSymptomDuration;
+  }
   [[nodiscard]] bool has_recent_symptom(TimePoint now) const { return now < symptom_end_time_; }
 
   void record_tick(bool is_control_tick) {
@@ -65,6 +68,7 @@ class NodeLoad {
   static constexpr int64_t kMinReplicaCount = 32;
   static constexpr int64_t kReplicasPerPhase = 8;
   static constexpr Duration kMinIntervalPerTick = std::chrono::microseconds(200);
+  static constexpr int64_t kMaxAlertedReplicaCount = 1024;
   static constexpr Duration kSymptomDuration = std::chrono::seconds(2);
   static constexpr Duration kIntervalPerReplica = std::chrono::microseconds(130);
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(150);

@@ -70,6 +70,7 @@ class ArchivedProgressTickTest : public ProgressTickTest {
 TEST_F(ArchivedProgressTickTest, UploadsKeepTheirIntervalWithFewControlTicks) {
   for (int count = 0; count < 3; ++count) {
     std::vector<Lsn> commit_lsns;
+    commit_lsns.reserve(logs_.size());
     const auto get_status = [this](const SimulatedLog* log) {
       const auto host = std::ranges::find(cluster_->hosts, Role::kPrimary,
                                           [&](const NodeHost& other) { return other.get_status(*log).role; });

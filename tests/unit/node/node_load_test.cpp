@@ -19,5 +19,16 @@ TEST(NodeLoadTest, ManyReplicasSharePhasesInGroupsOfEight) {
   }
 }
 
+TEST(NodeLoadTest, SymptomAlertsTheOtherReplicasBrieflyUnlessThereAreThousands) {
+  const TimePoint now{std::chrono::seconds(100)};
+  for (const int64_t replica_count : {250, 2500}) {
+    NodeLoad load;
+    load.set_replica_count(replica_count);
+    load.record_symptom(now);
+    EXPECT_EQ(load.has_recent_symptom(now + std::chrono::seconds(1)), replica_count == 250);
+    EXPECT_FALSE(load.has_recent_symptom(now + std::chrono::seconds(3)));
+  }
+}
+
 }  // namespace
 }  // namespace rwal
