@@ -6,13 +6,14 @@
 #include "bench/bench_clients.h"
 #include "bench/log_counters.h"
 #include "bench/parallel.h"
+#include "platform/core_yield.h"
 #include "platform/heap/heap.h"
-#include "platform/thread.h"
 
 namespace rwal {
 namespace {
 
 constexpr Duration kCollectionInterval = std::chrono::milliseconds(2);
+constexpr uint64_t kEventsPerYieldCheck = 128;
 
 /// Includes the backlog of a failover at 250,000 commits/s.
 constexpr size_t kPrefaultBytes = 192 * kMiB;
@@ -77,14 +78,21 @@ class BenchRun {
     std::ignore = RunClock().wait_until(Duration(std::lround(delay_seconds * 1e9)));
   }
 
+  void count_event() {
+    if (++event_count_ % kEventsPerYieldCheck == 0) yield_core_if_due();
+  }
+
   void collect_events() {
     for (const auto& reader : clients_.readers) {
-      for (const Observation& observation : reader->take_observations())
+      for (const Observation& observation : reader->take_observations()) {
+        count_event();
         verifiers_[observation.log_index].record_observation(observation);
+      }
     }
     for (const auto& generator : clients_.generators) {
       const bool is_light = generator->get_role() == GeneratorRole::kLight;
       for (const CommitResult& result : generator->take_results()) {
+        count_event();
         statistics_.record_sample(result.sample);
         if (result.sample.arrival_time >= options_.warmup)
           log_latencies_[result.log_index].record_latency(result.sample.get_latency());
@@ -172,6 +180,7 @@ class BenchRun {
   LoadStatistics statistics_;
   LoadStatistics light_statistics_;
   std::vector<CommitResult> unknown_results_;
+  uint64_t event_count_ = 0;
 
   // By log index.
   std::vector<Histogram> log_latencies_;

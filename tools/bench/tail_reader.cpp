@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bench/parallel.h"
-#include "platform/thread.h"
+#include "platform/core_yield.h"
 
 namespace rwal {
 namespace {
@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 /// With many logs, a wake-up for each message would cost more than checking its commits.
 constexpr Duration kMinRoundInterval = std::chrono::milliseconds(2);
+constexpr size_t kCommitsPerYieldCheck = 32;
 constexpr uint64_t kStripeCommitCount = 65'536;
 
 }  // namespace
@@ -131,8 +132,10 @@ Result<void> TailReader::read_stripe(StripeReader& stripe, ContentChecker& check
   if (commits.empty()) return {};
   const Duration now = TimePoint::clock::now() - run_start_time_.load();
   observations.clear();
-  for (const Commit& commit : commits)
+  for (const Commit& commit : commits) {
+    if (observations.size() % kCommitsPerYieldCheck == 0) yield_core_if_due();
     observations.emplace_back(checker.check_commit(commit, now)).log_index = stripe.log.get_log_index();
+  }
   const bool is_complete = stripe.stripe_count > 1 && stripe.reader->is_finished();
   stripe.log.add_observations(stripe.stripe_index, observations, is_complete);
   if (!is_complete) return {};
