@@ -138,6 +138,23 @@ func TestCancelledCommitsAreUnknownAndUseNoThread(t *testing.T) {
 	}
 }
 
+func TestDoneIsClosedOnlyByTheOutcome(t *testing.T) {
+	ctx, _, writer := createLog(t)
+	stopNodes(t)
+	watched, unwatched := writer.SubmitCommit(ctx, []byte("first")), writer.SubmitCommit(ctx, []byte("second"))
+	waiters := runConcurrently(8, func(int) { <-watched.Done() })
+	select {
+	case <-watched.Done():
+		t.Error("Done is closed before the outcome")
+	default:
+	}
+	signalNodes(syscall.SIGCONT)
+	waiters.Wait()
+	getValue(writer.CommitRecords(ctx, []byte("third")))
+	<-unwatched.Done()
+	expectEqual(t, getValue(unwatched.Wait(ctx)).LSN, uint64(2))
+}
+
 func TestCancellationAtAFullBufferRefusesTheSuccessors(t *testing.T) {
 	ctx, client, _ := createLog(t)
 	named := getValue(client.OpenWriter(ctx, rwal.WriterOptions{Name: "named"}))
