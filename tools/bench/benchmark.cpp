@@ -6,14 +6,14 @@
 #include "bench/bench_clients.h"
 #include "bench/log_counters.h"
 #include "bench/parallel.h"
-#include "platform/core_yield.h"
+#include "bench/verification_priority.h"
 #include "platform/heap/heap.h"
+#include "platform/thread.h"
 
 namespace rwal {
 namespace {
 
 constexpr Duration kCollectionInterval = std::chrono::milliseconds(2);
-constexpr uint64_t kEventsPerYieldCheck = 128;
 
 /// Includes the backlog of a failover at 250,000 commits/s.
 constexpr size_t kPrefaultBytes = 192 * kMiB;
@@ -41,14 +41,7 @@ class BenchRun {
     clock_ = {};
     for (const auto& reader : clients_.readers) reader->start_run(clock_);
     for (const auto& generator : clients_.generators) generator->start_load(clock_);
-    set_urgency(Urgency::kBackground);
-    for (bool is_finished = false; !is_finished;) {
-      std::this_thread::sleep_for(kCollectionInterval);
-      is_finished = std::ranges::all_of(clients_.generators, &LoadGenerator::is_finished);
-      collect_events();
-      statistics_.print_progress(clock_.get_time());
-    }
-    LoadStatistics::clear_progress();
+    collect_until_finished();
 
     const Duration duration = clock_.get_load_duration(options_.profile);
     callbacks.on_load_end();
@@ -78,21 +71,28 @@ class BenchRun {
     std::ignore = RunClock().wait_until(Duration(std::lround(delay_seconds * 1e9)));
   }
 
-  void count_event() {
-    if (++event_count_ % kEventsPerYieldCheck == 0) yield_core_if_due();
+  void collect_until_finished() {
+    set_urgency(Urgency::kBackground);
+    VerificationPriority priority;
+    for (bool is_finished = false; !is_finished;) {
+      if (clients_.logs.size() > 1) priority.record_progress();
+      std::this_thread::sleep_for(kCollectionInterval);
+      is_finished = std::ranges::all_of(clients_.generators, &LoadGenerator::is_finished);
+      collect_events();
+      statistics_.print_progress(clock_.get_time());
+    }
+    priority.restore_priority();
+    LoadStatistics::clear_progress();
   }
 
   void collect_events() {
     for (const auto& reader : clients_.readers) {
-      for (const Observation& observation : reader->take_observations()) {
-        count_event();
+      for (const Observation& observation : reader->take_observations())
         verifiers_[observation.log_index].record_observation(observation);
-      }
     }
     for (const auto& generator : clients_.generators) {
       const bool is_light = generator->get_role() == GeneratorRole::kLight;
       for (const CommitResult& result : generator->take_results()) {
-        count_event();
         statistics_.record_sample(result.sample);
         if (result.sample.arrival_time >= options_.warmup)
           log_latencies_[result.log_index].record_latency(result.sample.get_latency());
@@ -180,7 +180,6 @@ class BenchRun {
   LoadStatistics statistics_;
   LoadStatistics light_statistics_;
   std::vector<CommitResult> unknown_results_;
-  uint64_t event_count_ = 0;
 
   // By log index.
   std::vector<Histogram> log_latencies_;

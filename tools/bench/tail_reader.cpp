@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "bench/parallel.h"
-#include "platform/core_yield.h"
+#include "bench/verification_priority.h"
+#include "platform/thread.h"
 
 namespace rwal {
 namespace {
@@ -11,7 +12,6 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 /// With many logs, a wake-up for each message would cost more than checking its commits.
 constexpr Duration kMinRoundInterval = std::chrono::milliseconds(2);
-constexpr size_t kCommitsPerYieldCheck = 32;
 constexpr uint64_t kStripeCommitCount = 65'536;
 
 }  // namespace
@@ -65,6 +65,7 @@ Result<void> TailReader::catch_up() {
 
 void TailReader::start_run(const RunClock& clock) {
   run_start_time_ = clock.get_start();
+  has_idle_policy_ = logs_.size() > 1;
   if (options_.checkpoint_interval != Duration{})
     checkpoint_thread_ = start_thread("bench-consumer", [this] { run_checkpoints(); });
 }
@@ -92,12 +93,19 @@ Result<void> TailReader::wait_for_lsns(std::span<const Lsn> end_lsns,
   }
 }
 
-Result<void> TailReader::open_stripe(StripeReader& stripe) {
+void TailReader::record_thread_progress() const {
+  // The library owns the network threads, so the state cannot be a member.
+  thread_local VerificationPriority priority;
+  if (has_idle_policy_) priority.record_progress();
+}
+
+Result<void> TailReader::open_stripe(StripeReader& stripe) const {
   ReaderOptions options{.from_lsn = stripe.start_lsn + stripe.stripe_index * kStripeCommitCount,
                         .log_id = stripe.log.get_log_id()};
   if (stripe.stripe_count > 1) options.to_lsn = *options.from_lsn + kStripeCommitCount - 1;
   RWAL_ASSIGN_OR_RETURN(stripe.reader, stripe.log.get_client().open_reader(options));
-  stripe.reader->set_ready_callback([&stripe] {
+  stripe.reader->set_ready_callback([this, &stripe] {
+    record_thread_progress();
     std::unique_lock lock(stripe.worker.mutex);
     stripe.worker.ready_readers.push_back(&stripe);
     lock.unlock();
@@ -114,6 +122,7 @@ void TailReader::run_worker(Worker& worker) {
     worker.reader_ready.wait(lock, [&] { return !worker.ready_readers.empty() || is_stopping_; });
     readers.swap(worker.ready_readers);
     lock.unlock();
+    record_thread_progress();
     const TimePoint start_time = TimePoint::clock::now();
     for (StripeReader* stripe : readers) {
       const Result<void> result =
@@ -132,10 +141,8 @@ Result<void> TailReader::read_stripe(StripeReader& stripe, ContentChecker& check
   if (commits.empty()) return {};
   const Duration now = TimePoint::clock::now() - run_start_time_.load();
   observations.clear();
-  for (const Commit& commit : commits) {
-    if (observations.size() % kCommitsPerYieldCheck == 0) yield_core_if_due();
+  for (const Commit& commit : commits)
     observations.emplace_back(checker.check_commit(commit, now)).log_index = stripe.log.get_log_index();
-  }
   const bool is_complete = stripe.stripe_count > 1 && stripe.reader->is_finished();
   stripe.log.add_observations(stripe.stripe_index, observations, is_complete);
   if (!is_complete) return {};

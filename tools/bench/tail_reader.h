@@ -49,7 +49,9 @@ class TailReader {
     std::thread thread;
   };
 
-  static Result<void> open_stripe(StripeReader& stripe);
+  /// For the workers and the readers' network threads.
+  void record_thread_progress() const;
+  Result<void> open_stripe(StripeReader& stripe) const;
   void run_worker(Worker& worker);
   Result<void> read_stripe(StripeReader& stripe, ContentChecker& checker,
                            std::vector<Observation>& observations) const;
@@ -58,6 +60,7 @@ class TailReader {
   const BenchOptions& options_;
   const size_t stripe_count_;
   std::atomic<TimePoint> run_start_time_ = TimePoint::clock::now();
+  std::atomic<bool> has_idle_policy_ = false;
   std::atomic<bool> is_stopping_ = false;
   EventQueue<Observation> observations_;
   std::deque<FollowedLog> logs_;
