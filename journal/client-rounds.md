@@ -57,6 +57,14 @@ Lanes take 0.4 ms off the median. The mean to the primary's handler fell from 69
 The prefetching and the interval of heavy sockets are within the noise. `395b6912` has them, and `b6f67a6b` removes them. The wrong guess was that the thread's own code, a third of its time,
 is mostly cache misses that can overlap.
 
+## The threads that verify
+
+The largest gain in that table came from the benchmark's own background threads, which use 1.8 cores. It showed in every stage, also in the nodes'. The probable cause is that a woken thread
+is queued behind one of them, and waits until that one blocks or the 4 ms tick ends its slice. They now use `IdlePriority` during a load on many logs, so they still verify every commit and cannot starve.
+The table's variant set the policy from outside, without that class's watchdog.
+
+Yields in those threads were built, and removed without a measurement, because they gained nothing in the nodes' background loops.
+
 ## A missing `vzeroupper`
 
 On Zen 5 the generator computed a payload 2.4 times more slowly than the verifier did. ISA-L's AVX-512 checksum returns with the upper halves of the vector registers in use, which slows the SSE code after it.

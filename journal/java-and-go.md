@@ -83,3 +83,25 @@ A later series at `e6b96bb5` had the same form. **On one log, Go misses the 0.5 
 | 100 | 11.53 | 11.24 | 11.83 | 508,000 | 505,000 |
 
 The medians are within 0.25 ms, so the suspects are the collectors. Go allocates a channel and a `PendingCommit` for each commit. Python committed 190,000/s and read 196,000/s.
+
+### The gap on one log
+
+**Go.** `GODEBUG=gctrace=1` showed a collection every 0.33 s, with 5-13 ms of CPU time for marking. Most of that was the generator's own queue, a channel with room for the whole run.
+A commit now gets its channel only when a caller waits, and receivers are in a table instead of maps. That alone halved the number of collections. The generator's queue now holds at most 65,536 commits.
+
+**Java.** The suspicion was wrong: `-Xlog:gc` showed one pause of 4 ms in the measured 6 s. Nothing was changed.
+
+**The cluster varied more than the clients.** Each run had a new cluster, whose volumes grew during it. In runs of 4 s on the idle 32-core machine, p99 was 5.55 and 5.42 ms for C++, and 6.14 and 4.38 for Java.
+Go had 5.93 before the changes, 6.20 with the first, and 6.58 and 6.24 with both, so that series shows no gain from them. A series now uses one cluster, after a first run that grows the volumes.
+
+Each cell has the runs of one series, in which the languages alternate. *8 cores* are reserved Zen 5 cores of a shared machine, for the nodes and the client together. All runs committed 250,000/s.
+
+| Machine | Logs | Load | Steal, s | p99 of C++, ms | Go | Java | Thousands read/s, Go | Java |
+|---|---|---|---|---|---|---|---|---|
+| 8 cores | 1 | 4 s | 2.9 | 2.46, 2.23 | 2.53, 3.49 | 2.24, 3.89 | 941, 890 | 879, 841 |
+| 32 cores | 1 | 5 s | 96 | 2.74, 30.5, 19.1 | 3.24, 35.6, 34.5 | 2.52, 29.7, 31.1 | 851, 636, 588 | 255, 649, 679 |
+| 8 cores | 1 | 3 s | 0.1 | 2.33, 1.83, 1.83 | 2.13, 1.91, 1.90 | 2.31, 2.12, 2.23 | 1,036, 1,039, 1,029 | 1,037, 1,062, 1,045 |
+| 8 cores | 100 | 8 s | 0.2 | 9.68 | 8.62 | 5.13 | 647 | 669 |
+| 8 cores | 100 | 3 s | 0.1 | 7.55, 5.34 | 4.82, 4.87 | 4.84, 7.65 | 542, 545 | 531, 514 |
+
+On 100 logs, the p99 of one language still varies by several times the bound of 0.5 ms.
