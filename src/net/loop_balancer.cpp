@@ -14,6 +14,8 @@ constexpr double kMinOffloadLoad = 100e6;
 constexpr double kLoadPerCore = 1250e6;
 /// The sockets return once the handler would be less busy than this with them.
 constexpr double kMaxReturnUtilization = 0.9;
+/// A handler that has kept its stream fills its idle time with more rounds, which the sockets would share.
+constexpr double kMaxStreamReturnUtilization = 1.1;
 constexpr Duration kAveragingTime = std::chrono::milliseconds(32);
 /// The heavy load from which a handler with many logs needs relief. See journal/paced-rounds.md.
 constexpr double kMinPacedOffloadLoad = 120e6;
@@ -88,9 +90,10 @@ bool LoopBalancer::record_interval(const HandlerLoad& handler) {
   remaining_paced_time_ = has_heavy_log ? kHoldTime : remaining_paced_time_ - handler.duration;
   is_paced_ = handler.is_paced;
   if (!is_paced_ || remaining_paced_time_ < Duration{}) remaining_paced_time_ = {};
-  const bool needs_relief =
-      is_paced_ ? remaining_paced_time_ > Duration{}
-                : has_load && (has_long_rounds || (is_offloading_ && demand_ >= kMaxReturnUtilization));
+  const bool has_kept_stream = heavy_load_ >= kMinSocketLoad && remaining_stream_time_ == Duration{};
+  const bool could_return = demand_ < (has_kept_stream ? kMaxStreamReturnUtilization : kMaxReturnUtilization);
+  const bool needs_relief = is_paced_ ? remaining_paced_time_ > Duration{}
+                                      : has_load && (has_long_rounds || (is_offloading_ && !could_return));
   const bool was_offloading = is_offloading_;
   const bool has_large_frames = record_large_frames(handler);
   polls_for_large_frames_ = has_large_frames && handler.may_poll;

@@ -123,6 +123,17 @@ TEST_F(LoopBalancerTest, KeepsAStreamOnTheHandlerUntilMovingTheWritersIsNotEnoug
   EXPECT_THAT(place_sockets(), ElementsAre(1, 1));
 }
 
+TEST_F(LoopBalancerTest, ReturnsFewWritersToAHandlerThatItsStreamKeepsBusy) {
+  LoopBalancer::HandlerLoad handler{
+      .utilization = 0.8, .load = 400e6, .is_saturated = true, .heavy_load = 200e6};
+  ASSERT_TRUE(record_load(handler));
+  handler.is_saturated = false;
+  handler.offloaded_load = 800e6;
+  EXPECT_TRUE(record_load(handler));
+  handler.offloaded_load = 200e6;
+  EXPECT_FALSE(record_load(handler));
+}
+
 TEST_F(LoopBalancerTest, ServesLargeFramesOnThePollingHandlerWhileItHasTime) {
   LoopBalancer::HandlerLoad handler{.utilization = 0.55, .long_round_share = 0.55, .load = 390e6};
   handler.may_poll = true;
