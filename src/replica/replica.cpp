@@ -43,7 +43,9 @@ struct Replica::Components : ReplicaComponents {
     if (replicator.is_primary()) {
       Sequencer& sequencer = primary.find_services()->sequencer;
       sequencer.set_pair_latency(policy.get_base_latency());
-      sequencer.set_recent_load(policy.get_recent_rate(), policy.is_draining_backlog());
+      sequencer.set_recent_load(
+          policy.get_recent_rate(), policy.is_draining_backlog(),
+          primary.find_services()->writers.get_writer_count() >= kMinWriterCountForBuffering);
     }
     advance_archive();
     update_checkpoint_request();

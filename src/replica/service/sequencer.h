@@ -89,10 +89,11 @@ class Sequencer {
     pair_latency_ = latency;
   }
   /// `is_draining_backlog` means that the queued commits are those of a recent epoch change.
-  void set_recent_load(double bytes_per_second, bool is_draining_backlog) {
+  void set_recent_load(double bytes_per_second, bool is_draining_backlog, bool has_many_writers) {
     is_draining_backlog_ = is_draining_backlog;
-    // A flush of the initial log has no bound, so the oldest commits would wait for the whole window.
-    if (options_.shares_connections) window_.set_recent_rate(bytes_per_second);
+    // Other logs or thousands of writers cause delays that a smaller window would not shorten. Without them
+    // the oldest commits would only wait for a larger flush.
+    window_.set_recent_rate(options_.shares_connections || has_many_writers ? bytes_per_second : 0);
   }
   [[nodiscard]] bool is_draining_backlog() const { return is_draining_backlog_; }
   [[nodiscard]] uint64_t get_window_bytes() const { return window_.get_bytes(); }

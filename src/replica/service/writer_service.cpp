@@ -16,6 +16,8 @@ namespace {
 bool is_entitled_to_reserve(const OpenWriter& open) { return open.writer_id != 0 || !open.name.empty(); }
 
 constexpr uint64_t kMinWriterWindowBytes = 16 * kKiB;
+/// Bounds a round to a few milliseconds beyond the work for its own arrivals.
+constexpr size_t kMaxBufferDrainCount = 1024;
 constexpr size_t kMaxPreloadedRunCount = 4;
 
 SpaceClass get_space_class(const OpenWriter& open) {
@@ -154,20 +156,25 @@ void WriterService::handle_disconnect(ConnectionId connection) {
 }
 
 void WriterService::sequence_commits() {
-  if (intake_.empty() && arrivals_.empty()) return;
+  if (intake_.empty() && arrivals_.empty() && buffer_.empty()) return;
   if (const auto space = sequencer_.check_log_space(SpaceClass::kCommit); !space) {
     queue_arrivals();
+    while (!buffer_.empty()) queue_run(buffer_.pop());
     while (!intake_.empty())
       refuse_commits(intake_.take_commits(intake_.get_earliest_session()), space.error());
     return;
   }
   const auto [max_bytes, max_light_bytes] = sequencer_.get_admission_limits();
   uint64_t byte_count = 0;
+  const auto sequence_directly = [&](QueuedCommits&& queued) {
+    if (sessions_.find_by_generation(queued.commits.generation) != nullptr)
+      byte_count += sequence_run(std::move(queued));
+  };
+  size_t remaining_count = arrivals_.size() + kMaxBufferDrainCount;
   auto arrival = arrivals_.begin();
-  for (; arrival != arrivals_.end() && intake_.empty() && byte_count < max_bytes; ++arrival) {
-    if (sessions_.find_by_generation(arrival->commits.generation) != nullptr)
-      byte_count += sequence_run(std::move(*arrival));
-  }
+  for (; arrival != arrivals_.end() && intake_.empty() && buffer_.empty() && byte_count < max_bytes;
+       ++arrival)
+    sequence_directly(std::move(*arrival));
   arrivals_.erase(arrivals_.begin(), arrival);
   queue_arrivals();
   // With equal shares, the backlog of the busiest writer would wait for that of all others.
@@ -175,16 +182,31 @@ void WriterService::sequence_commits() {
     byte_count += sequence_run(intake_.pop_earliest());
   while (!intake_.empty() && byte_count < (intake_.has_light_writer() ? max_light_bytes : max_bytes))
     byte_count += sequence_run(intake_.pop());
+  for (; remaining_count > 0 && intake_.empty() && !buffer_.empty() && byte_count < max_bytes;
+       --remaining_count)
+    sequence_directly(buffer_.pop());
 }
 
 void WriterService::queue_arrivals() {
+  if (arrivals_.empty() && buffer_.empty()) return;
+  const bool uses_buffer =
+      !buffer_.empty() || (intake_.empty() && sessions_.size() >= kMinWriterCountForBuffering);
+  size_t remaining_count = arrivals_.size() + kMaxBufferDrainCount;
   for (QueuedCommits& queued : arrivals_) {
-    if (sessions_.find_by_generation(queued.commits.generation) != nullptr) queue_run(std::move(queued));
+    if (uses_buffer) {
+      buffer_.push(std::move(queued));
+    } else {
+      queue_run(std::move(queued));
+    }
   }
   arrivals_.clear();
+  for (; remaining_count > 0 && !buffer_.empty() && (!intake_.empty() || buffer_.get_due_time() <= now_);
+       --remaining_count)
+    queue_run(buffer_.pop());
 }
 
 void WriterService::queue_run(QueuedCommits queued) {
+  if (sessions_.find_by_generation(queued.commits.generation) == nullptr) return;
   // The bound on the queue would not hold if a run kept its whole frame in memory.
   queued.commits.commits = SharedBytes(std::string(queued.commits.commits.view()));
   intake_.push(std::move(queued));

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "replica/service/arrival_buffer.h"
 #include "replica/service/generation_expiry.h"
 #include "replica/service/intake_queue.h"
 #include "replica/service/prefix_reservations.h"
@@ -30,6 +31,7 @@ class WriterService final : private MemoryBudget::Intake {
         counters_(counters),
         log_(log),
         sequencer_(sequencer),
+        buffer_(options.max_intake_bytes / 2),
         reservations_(options.max_intake_bytes / 4),
         intake_(options.max_intake_bytes,
                 options.memory_budget != nullptr ? &options.memory_budget->get_intake_pool() : nullptr),
@@ -68,9 +70,9 @@ class WriterService final : private MemoryBudget::Intake {
   void preload_confirmations(Preloader& preloader) const;
 
   [[nodiscard]] bool has_arrivals() const { return !arrivals_.empty(); }
-  /// Returns when `refuse_overdue_commits` or `apply_reservations` may next have work.
+  /// Returns when `refuse_overdue_commits`, `queue_arrivals` or `apply_reservations` may next have work.
   [[nodiscard]] TimePoint get_refusal_time() const {
-    return std::min(intake_.get_refusal_time(), reservations_.get_release_time());
+    return std::min({intake_.get_refusal_time(), reservations_.get_release_time(), buffer_.get_due_time()});
   }
   /// Fails while a writer is open, or unless the log ends at `seal.last_lsn`. No writer opens afterwards, so
   /// no commit can follow.
@@ -80,7 +82,7 @@ class WriterService final : private MemoryBudget::Intake {
   [[nodiscard]] std::vector<uint64_t> list_open_tokens(ConnectionId connection) const {
     return sessions_.list_open_tokens(connection);
   }
-  [[nodiscard]] uint64_t get_intake_bytes() const { return intake_.get_bytes(); }
+  [[nodiscard]] uint64_t get_intake_bytes() const { return intake_.get_bytes() + buffer_.get_bytes(); }
   void add_problems(std::vector<Problem>& problems) const { sessions_.add_problems(problems); }
 
  private:
@@ -106,6 +108,7 @@ class WriterService final : private MemoryBudget::Intake {
   Result<WriterOpenRecord> append_open_record(const OpenWriter& open, const ClientHello& client,
                                               std::optional<Duration> lease_timeout);
   void send_opened(ConnectionId connection, const WriterOpenRecord& record, Lsn end_lsn);
+  /// Does nothing if the generation of `queued` has ended.
   void queue_run(QueuedCommits queued);
   /// Returns the bytes that it has appended, which are 0 if it has refused the run.
   uint64_t sequence_run(QueuedCommits queued);
@@ -123,6 +126,7 @@ class WriterService final : private MemoryBudget::Intake {
   /// The runs of the current round. They enter `intake_` only if they have to wait.
   std::vector<QueuedCommits> arrivals_;
   CompactQueue<UnconfirmedRun> unconfirmed_;
+  ArrivalBuffer buffer_;  ///< Its runs follow those of `intake_`, and precede `arrivals_`.
   PrefixReservations reservations_;
   IntakeQueue intake_;
   WriterSessions sessions_;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "replica/service/arrival_buffer.h"
 #include "simulation/test/healthy_cluster.h"
 
 namespace rwal::simulation {
@@ -13,10 +14,11 @@ constexpr size_t kOverloadWriterCount = 64;
 /// Offers 1.56 times the disks' bandwidth from writers with Zipf weights.
 class OverloadClient final : public ClientProcess {
  public:
-  OverloadClient(World& world, Duration timeout, size_t connection_count)
+  OverloadClient(World& world, Duration timeout, size_t connection_count,
+                 size_t writer_count = kOverloadWriterCount)
       : ClientProcess(world, "overload"), timeout_(timeout) {
     while (channels_.size() < connection_count) channels_.emplace_back(get_core());
-    for (size_t index = 0; index < kOverloadWriterCount; ++index) {
+    for (size_t index = 0; index < writer_count; ++index) {
       sessions_.emplace_back(get_core(), channels_[index % connection_count], budget_, "");
       writer_indexes_.push_back(world.history.add_writer({}));
     }
@@ -28,6 +30,8 @@ class OverloadClient final : public ClientProcess {
     is_offering_ = false;
   }
   Duration take_max_latency() { return std::exchange(max_latency_, {}); }
+  /// Returns the longest time by which a commit was submitted before one whose outcome came earlier.
+  Duration take_max_reordering() { return std::exchange(max_reordering_, {}); }
   double get_outcome_count(OutcomeKind kind) { return outcome_counts_[kind]; }
 
  private:
@@ -39,7 +43,7 @@ class OverloadClient final : public ClientProcess {
 
   void submit_commit() {
     World& world = get_world();
-    const size_t index = world.random.draw_magnitude(1, kOverloadWriterCount) - 1;
+    const size_t index = world.random.draw_magnitude(1, sessions_.size()) - 1;
     const CommitKey key = world.history.record_submission(writer_indexes_[index]);
     const std::string key_record = encode_commit_key(key);
     // The rest of kOverloadCommitBytes is for headers.
@@ -48,6 +52,8 @@ class OverloadClient final : public ClientProcess {
         std::array<Record, 2>{key_record, filler}, world.get_time(), world.get_time() + timeout_,
         /*may_block=*/false, [this, key, submit_time = world.get_time()](const Outcome& outcome) {
           max_latency_ = std::max(max_latency_, get_world().get_time() - submit_time);
+          latest_submit_time_ = std::max(latest_submit_time_, submit_time);
+          max_reordering_ = std::max(max_reordering_, latest_submit_time_ - submit_time);
           get_world().history.record_outcome(key, outcome);
           ++outcome_counts_[outcome.kind];
         });
@@ -56,6 +62,8 @@ class OverloadClient final : public ClientProcess {
   const Duration timeout_;
   bool is_offering_ = false;
   Duration max_latency_{};
+  TimePoint latest_submit_time_;  ///< Of the commits with an outcome.
+  Duration max_reordering_{};
   std::map<OutcomeKind, double> outcome_counts_;
   std::vector<uint32_t> writer_indexes_;
   std::deque<WriterChannel> channels_;
@@ -114,6 +122,53 @@ TEST_P(FailoverBacklogTest, OldestCommitsGoFirst) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Members, FailoverBacklogTest, testing::Values(Role::kPrimary, Role::kStandby));
+
+/// Has enough writers for the `ArrivalBuffer`, and each has committed before.
+class ManyWriterBacklogTest : public testing::Test {
+ protected:
+  ManyWriterBacklogTest() {
+    simulation_.world.scheduler.run_for(2s);
+    client_.offer_load(700ms);
+    client_.take_max_latency();
+    client_.take_max_reordering();
+  }
+
+  static Scenario create_scenario() {
+    Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, /*log_budget=*/256 * kMiB);
+    scenario.node_options.max_cache_bytes = ReplicaOptions().max_cache_bytes;
+    scenario.node_options.max_intake_bytes = ReplicaOptions().max_intake_bytes;
+    scenario.node_options.max_generation_count = ReplicaOptions().max_generation_count;
+    return scenario;
+  }
+  void set_bandwidth(uint64_t bytes_per_second) {
+    for (NodeHost& host : simulation_.cluster.hosts) host.get_disk().set_bandwidth(bytes_per_second);
+  }
+
+  HealthyCluster simulation_{1, create_scenario(), /*commit_interval=*/1s};
+  OverloadClient client_{simulation_.world, /*timeout=*/3s, /*connection_count=*/1,
+                         kMinWriterCountForBuffering * 9 / 8};
+};
+
+TEST_F(ManyWriterBacklogTest, CommitsOfAShortStallKeepTheirOrder) {
+  set_bandwidth(220'000'000);
+  simulation_.get_host(Role::kStandby).pause_process(30ms);
+  client_.offer_load(200ms);
+  simulation_.world.scheduler.run_for(100ms);
+  EXPECT_EQ(client_.get_outcome_count(OutcomeKind::kRefused), 0);
+  // With equal shares for the writers, it is 30-45 ms.
+  EXPECT_LT(client_.take_max_reordering(), 15ms);
+}
+
+TEST_F(ManyWriterBacklogTest, CommitsOfALastingOverloadAreAllConfirmed) {
+  const double previous_count = client_.get_outcome_count(OutcomeKind::kConfirmed);
+  set_bandwidth(kDiskBandwidth / 2);
+  client_.offer_load(200ms);
+  simulation_.world.scheduler.run_for(1s);
+  EXPECT_GT(client_.take_max_latency(), 2 * ArrivalBuffer::kMaxWaitTime);
+  EXPECT_GT(client_.get_outcome_count(OutcomeKind::kConfirmed) - previous_count, 30'000);
+  EXPECT_EQ(
+      client_.get_outcome_count(OutcomeKind::kRefused) + client_.get_outcome_count(OutcomeKind::kUnknown), 0);
+}
 
 }  // namespace
 }  // namespace rwal::simulation
