@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include "platform/core_yield.h"
+
 namespace rwal {
 namespace {
 
@@ -42,6 +44,7 @@ Result<size_t> Connection::read_messages(const FileDescriptor& socket, size_t ma
     const std::string_view bytes(buffer.data(), size);
     RWAL_RETURN_IF_ERROR(tls_ ? handle_ciphertext(bytes, events) : handle_plaintext(bytes, events));
     byte_count += size;
+    yield_core_if_due();
     has_filled_read_buffer_ = size == buffer.size();
   } while (has_filled_read_buffer_ && byte_count < max_bytes && kind_ != ConnectionKind::kUnidentified);
   return byte_count;

@@ -6,13 +6,15 @@
 #include <array>
 #include <climits>
 
+#include "platform/core_yield.h"
+
 namespace rwal {
 namespace {
 
 /// Other sockets get their turn after this much.
 constexpr size_t kMaxWriteBytes = kMiB;
-/// Smaller, so that decryption overlaps encryption.
-constexpr size_t kMaxEncryptedWriteBytes = 64 * kKiB;
+/// Smaller, so that decryption overlaps encryption. With its headers it fits the kernel's largest packet.
+constexpr size_t kMaxEncryptedWriteBytes = 64 * kKiB - 256;
 /// Thousands of connections must not each keep the buffers of their largest burst.
 constexpr size_t kMaxRetainedBytes = 4 * kKiB;
 
@@ -32,6 +34,7 @@ size_t send_parts(const FileDescriptor& socket, std::span<const std::string_view
 }  // namespace
 
 bool OutputQueue::write_to(const FileDescriptor& socket, TlsSession* tls) {
+  yield_core_if_due();
   if (tls == nullptr) {
     const auto parts = peek_parts(kMaxWriteBytes);
     const size_t byte_count = send_parts(socket, parts);

@@ -30,11 +30,10 @@ class YieldBudget {
 };
 
 /// Call between the steps of a long computation, without holding a lock. A thread that is queued on the same
-/// core could otherwise wait until the scheduler's next tick. Has no effect unless the thread had
-/// `Urgency::kBackground` at its first call. See journal/archive-latency.md.
+/// core could otherwise wait until the scheduler's next tick. Has no effect unless the thread has
+/// `Urgency::kBackground`. See journal/archive-latency.md.
 inline void yield_core_if_due() {
-  thread_local const bool kIsBackground = is_background_thread();
-  if (!kIsBackground) return;
+  if (!get_background_flag()) return;
   const TimePoint now = TimePoint::clock::now();
   thread_local YieldBudget budget(now);
   if (!budget.is_yield_due(now)) return;

@@ -45,6 +45,14 @@ enum class Urgency : uint8_t {
   kHighest,
 };
 
+inline bool is_background_thread() { return sched_getscheduler(0) == SCHED_BATCH; }
+
+/// `is_background_thread` without a system call, as of the first call or the last `set_urgency`.
+inline bool& get_background_flag() {
+  thread_local bool is_background = is_background_thread();
+  return is_background;
+}
+
 /// Applies to the calling thread, and needs no privilege. Keeps a real-time or idle policy.
 inline void set_urgency(Urgency urgency) {
   // A shorter time slice preempts a longer one. Zero is the system's default.
@@ -61,10 +69,9 @@ inline void set_urgency(Urgency urgency) {
   if (attributes.policy != SCHED_OTHER && attributes.policy != SCHED_BATCH) return;
   attributes.policy = urgency == Urgency::kBackground ? SCHED_BATCH : SCHED_OTHER;
   attributes.runtime_ns = kTimeSliceNanoseconds.at(static_cast<size_t>(urgency));
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  if (syscall(SYS_sched_setattr, 0, &attributes, 0) == 0)
+    get_background_flag() = urgency == Urgency::kBackground;
 }
-
-inline bool is_background_thread() { return sched_getscheduler(0) == SCHED_BATCH; }
 
 /// `thread_id` is 0 for the calling thread.
 inline void set_policy(pid_t thread_id, int policy) {
