@@ -126,9 +126,9 @@ TEST_F(LoopBalancerTest, KeepsAStreamOnTheHandlerUntilMovingTheWritersIsNotEnoug
 TEST_F(LoopBalancerTest, ReturnsFewWritersToAHandlerThatItsStreamKeepsBusy) {
   LoopBalancer::HandlerLoad handler{
       .utilization = 0.8, .load = 400e6, .is_saturated = true, .heavy_load = 200e6};
+  handler.offloaded_load = 800e6;
   ASSERT_TRUE(record_load(handler));
   handler.is_saturated = false;
-  handler.offloaded_load = 800e6;
   EXPECT_TRUE(record_load(handler));
   handler.offloaded_load = 200e6;
   EXPECT_FALSE(record_load(handler));
