@@ -91,3 +91,19 @@ It showed two harmless events that were logged as errors: a move's target that c
 | Question | Smallest cluster |
 |---|---|
 | In one alternating series, are p99 at 40,000/s and the slowest commit after a frozen or cut-off machine below 0.4's, and is p99 at 70% of the link at most PostgreSQL's? | Three nodes and a client |
+
+At `3c769577`, on machines with 8 cores. Both releases ran side by side with their own etcd on the client's machine, and were loaded in turn. One machine, n0, lost 1.5 cores to its host on average.
+Plain TCP along the chain carried 246, 349, 128 and 43 MiB/s, the last from n0, which allows 58,000 commits/s. The cells have the runs in their order.
+
+| Case | 0.5 | The other |
+|---|---|---|
+| 40,000/s, three runs of 100 s: p99 in ms | 265, 32, 7.6 | 0.4: 8.3, 7.2, 9.7 |
+| Its epoch changes | 2, 0, 0 | 0.4: at most 1 in all |
+| Each machine frozen for 1.5 s: slowest commit in ms | 120, 110, 101 | 0.4: 420, 578, 373 |
+| Each machine cut off for 1.5 s | 126, 100, 78 | 0.4: 778, 689, 275 |
+| 41,000/s, which is 70% of the link, for 15 s: p99 in ms | 7.3, 15, 35 | PostgreSQL: 333, 28, 34 |
+
+- **p99 was worse than 0.4's in two of three runs.** The first began with n0 as its primary, which the two epoch changes replaced within 40 s. 0.4 had the two good machines as its members after its first run, and when it got them was not recorded.
+  In the second, the generator's own delay had a p99 of 3.6 ms instead of 0.3, for the first 27 s, so the client's machine was short of CPU. After that, both releases had 5-8 ms in most seconds.
+- Each of 0.5's six faults hit the primary, and caused one epoch change. 0.4's run was noisier between its faults too, and 5 s after the last it refused 18,053 commits. It was one run each, so part of that difference is the machines'.
+- PostgreSQL used only the two good machines, while rwal also fed its spare and its reader through n0.
