@@ -62,7 +62,9 @@ One log at 40,000 commits/s on the busy machine's real disk had no epoch change 
 
 ## Fewer heartbeats
 
-Heartbeats were a tenth of a busy handler's socket calls, and most of an idle node's CPU time. A node now sends only every fourth one to a peer with which it shares no catalog log.
+Heartbeats were a tenth of a busy handler's socket calls. A node now sends only every fourth one to a peer with which it shares no catalog log, which are 7 of 11 on the platform.
+Twelve idle nodes with 1,000 logs took 0.27 and 0.29 cores instead of 0.29 and 0.33, and sent 5,600 TCP segments per second instead of 7,100. The builds differed in other changes too.
+That is less than expected: the members of an idle initial log still get every heartbeat. The gain under load was not measured.
 
 The rules that need a majority, such as isolation, would then wait for the slowest peers. Restricting the votes to partners was rejected: a node has about four, and a rack can hold half of them.
 Each link has its own phase instead, so half of the peers are due within two periods. A change that others act on goes to all peers at once.
