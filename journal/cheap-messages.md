@@ -27,3 +27,16 @@ A held batch has no `send_time`. Otherwise its delay would count against the lin
 These were measured only together with changes to the replicas and the client: the platform load rose from 410,000-480,000/s to 573,000-581,000/s. What each gains by itself is not known.
 
 `Message` still has 1,384 bytes, because `Response` holds a `NodeStatus`. A move touches only the active alternative, and a profile showed no cost worth an indirection in every user.
+
+## The interval of the feeds
+
+With 250 logs at 87,500 commits/s on 3 nodes and 8 shared cores, in runs of 6 s. The variants alternated, and the last four runs had a busier host.
+
+| Interval, ms | Cores of the nodes | Cores of the client | p50, ms | p99, ms | p99 of the readers' lag, ms |
+|---|---|---|---|---|---|
+| 30 | 2.76, 2.82, 2.88 | 1.16, 1.21, 1.21 | 2.1, 2.4, 2.4 | 3.8, 4.8, 4.4 | 49 |
+| 60 | 2.61, 2.53, 2.75 | 1.05, 1.02, 1.14 | 1.8, 1.6, 2.4 | 3.4, 3.0, 4.8 | 76 |
+| 120 | 2.79, 2.74 | 1.16, 1.15 | 2.4, 2.1 | 5.6, 3.6 | 133 |
+
+60 ms saves 5-10% of the nodes' CPU time, and 120 ms nothing more, so 250 active replicas now get about 60 ms. Its effect at full size was not measured.
+With a killed node at 60,000 commits/s, the slowest commit took 55 and 81 ms with it, and 70 and 57 ms without.

@@ -41,7 +41,7 @@ Each column below is one profile of the handlers, over 3 s. The time in rwal's c
 | Writers, streams and routing | 5.6 | 6.3 |
 | [Allocator](batch-arena.md) | 3.9 | 2.7 |
 
-**The last commits** wait for a core or for a long round, not for more work: the 99th percentile of the hand-off after a flush is 15 times its mean. The worst log's p99 is only 10% above that of all logs.
+**The last commits** wait for a core or for a long round, not for more work: the hand-off after a flush takes 0.13 ms on average, but 1-2 ms at its 99th percentile. The worst log's p99 is only 10% above that of all logs.
 
 **What stands in the way.** The handlers are still 84% busy. They spend each saving on more and shorter rounds, so their cores do not fall, and nearly half of their time is socket calls and TLS.
 What a replica decides is about a quarter, or 14 µs for a batch on its three nodes, and half of that is cache misses. [No single part of it](cache-misses.md#a-second-attempt) is worth more than about 1% of a handler.

@@ -36,7 +36,7 @@ Unless a row says otherwise, it was measured with a quarter of the logs on 3 nod
 | Progress ticks for primaries too, and from 32 replicas on | With 250 replicas, 90-130 control ticks per second instead of over 500 |
 | Replicas take turns with their control ticks | No more waves: 720-820 in each second instead of 300-2,000 |
 | A new log waits 6 ms for each replica of the node for its placed pair, instead of 3 s | One node had become the primary of 1,700 of 2,500 logs. Now each has a third. |
-| Feeds every 150 ms with over 1,100 active replicas, and a spare's acknowledgments after four feeds | Not measured alone. By calculation, half as many feeds. The p99 of the readers' lag is about 300 ms. |
+| Feeds every 150 ms instead of 30, and a spare's acknowledgments after four feeds | Not measured alone. By calculation, half as many feeds. The p99 of the readers' lag is about 300 ms. |
 | Ticks are preloaded, and an overdue one no longer ends two groups | About 100 instead of 170 million cycles per second, on a host that was also quieter |
 | A small log reports its whole `StorageState` only after 16 bytes for each store | About 1,900 instead of 3,300 per second. A young log had reported after each eighth of its size, so the cost fell with its age. |
 | Changing replicas share 5,000 ticks per second | Not measured alone. An overload had made every replica tick every 50 ms. |

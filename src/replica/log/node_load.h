@@ -59,13 +59,16 @@ class NodeLoad {
   /// Returns for how long a log collects batches for its spare and that spare's readers. On a node with many
   /// active logs, commits otherwise wait behind a message and a flush result for each such batch.
   [[nodiscard]] Duration get_feed_interval() const {
-    return previous_count_ < kMinReplicaCount ? Duration{}
-                                              : std::min(previous_count_ * kIntervalPerReplica, kMaxInterval);
+    if (previous_count_ < kMinReplicaCount) return {};
+    // Beyond these, most logs are quiet, and a feed has only a few batches.
+    const int64_t quiet_count = std::max<int64_t>(previous_count_ - kMaxBusyReplicaCount, 0);
+    return std::min((previous_count_ + 2 * quiet_count) * kIntervalPerReplica, kMaxInterval);
   }
 
  private:
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
   static constexpr int64_t kMinReplicaCount = 32;
+  static constexpr int64_t kMaxBusyReplicaCount = 128;
   static constexpr int64_t kReplicasPerPhase = 8;
   static constexpr Duration kMinIntervalPerTick = std::chrono::microseconds(200);
   static constexpr int64_t kMaxAlertedReplicaCount = 1024;

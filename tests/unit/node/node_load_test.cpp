@@ -30,5 +30,16 @@ TEST(NodeLoadTest, SymptomAlertsTheOtherReplicasBrieflyUnlessThereAreThousands) 
   }
 }
 
+TEST(NodeLoadTest, FeedIntervalGrowsWithTheActiveReplicasUpToALimit) {
+  for (const auto& [count, expected_ms] : {std::pair(31, 0), {100, 13}, {250, 64}, {2500, 150}}) {
+    NodeLoad load;
+    const TimePoint now{std::chrono::seconds(100)};
+    std::vector<TimePoint> period_ends(count);
+    for (TimePoint& period_end : period_ends) load.record_event(now, period_end);
+    load.record_event(now + std::chrono::milliseconds(50), period_ends.front());
+    EXPECT_EQ(load.get_feed_interval() / std::chrono::milliseconds(1), expected_ms) << "count=" << count;
+  }
+}
+
 }  // namespace
 }  // namespace rwal
