@@ -66,6 +66,7 @@ class CommitQueue {
 
   /// Returns the total `get_buffered_size` of the sent commits through `last_sequence`.
   [[nodiscard]] uint64_t count_sent_bytes(uint64_t last_sequence) const;
+  [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
   /// Returns the total `get_buffered_size` of all commits that have had an outcome.
   [[nodiscard]] uint64_t get_finished_bytes() const { return finished_bytes_; }
   [[nodiscard]] TimePoint get_expiry_time() const {

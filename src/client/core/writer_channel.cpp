@@ -52,7 +52,7 @@ bool WriterChannel::request_connection() {
 }
 
 void WriterChannel::request_send(SendingWriter& entry, TimePoint submit_time) {
-  if (submit_time < connect_time_) {
+  if (submit_time < connect_time_ || backlog_limit_.is_active(get_time())) {
     backlog_writers_.emplace(submit_time, &entry.writer);
   } else {
     sending_writers_.push_back(entry);
@@ -64,6 +64,11 @@ void WriterChannel::add_waiting_count(int difference) {
   const bool was_waiting = waiting_count_ > 0;
   waiting_count_ += difference;
   if (was_waiting != (waiting_count_ > 0)) schedule_advance();
+}
+
+void WriterChannel::update_unanswered_bytes(uint64_t old_bytes, uint64_t new_bytes) {
+  if (backlog_limit_.is_reached(get_time())) schedule_advance();
+  backlog_limit_.update_bytes(get_time(), old_bytes, new_bytes);
 }
 
 Duration WriterChannel::get_reopen_interval() const {
@@ -100,6 +105,7 @@ void WriterChannel::handle_confirmed(const CommitsConfirmed& confirmed) {
     if (auto* writer = find_writer(writers_by_generation_, generation))
       max_latency = std::max(max_latency, writer->handle_confirmed(run, confirmed.window_bytes));
   }
+  backlog_limit_.record_confirmation(get_time(), max_latency);
   if (find_link() != nullptr) {
     loop_.get_coalescer().record_channel_confirmation(max_latency, latency_period_index_);
   } else {
@@ -121,10 +127,11 @@ TimePoint WriterChannel::advance() {
   }
   fail_on_receive_timeout();
   if (is_connection_requested_) open_requested_connection();
-  while (has_sending_writer() && has_output_space()) send_runs();
-  if (has_sending_writer() && is_connected()) loop_.get_scheduler().defer_task(*this);
+  while (has_sendable_run() && has_output_space()) send_runs();
+  if (has_sendable_run() && is_connected()) loop_.get_scheduler().defer_task(*this);
   set_message_expected(waiting_count_ > 0);
-  return get_connection_deadline();
+  return std::min(get_connection_deadline(),
+                  backlog_limit_.is_reached(get_time()) ? backlog_limit_.get_end_time() : kNoDeadline);
 }
 
 void WriterChannel::open_requested_connection() {
@@ -137,7 +144,9 @@ void WriterChannel::open_requested_connection() {
 }
 
 WriterSession& WriterChannel::take_sending_writer() {
-  if (!backlog_writers_.empty()) return *backlog_writers_.extract(backlog_writers_.begin()).mapped();
+  // Under the limit, `backlog_writers_` may never become empty.
+  if (!backlog_writers_.empty() && (sending_writers_.empty() || !backlog_limit_.is_active(get_time())))
+    return *backlog_writers_.extract(backlog_writers_.begin()).mapped();
   WriterSession& writer = sending_writers_.front().writer;
   sending_writers_.pop_front();
   return writer;
@@ -161,7 +170,7 @@ void WriterChannel::send_runs() {
     runs.clear();
   };
   size_t byte_count = 0;
-  while (byte_count < kTargetFrameBytes && has_sending_writer()) {
+  while (byte_count < kTargetFrameBytes && has_sendable_run()) {
     std::optional<CommitRun> run = take_sending_writer().take_run();
     if (!run) continue;
     // The largest commit fills a frame by itself.

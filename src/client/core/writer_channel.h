@@ -5,6 +5,7 @@
 #include <boost/intrusive/list.hpp>
 #include <map>
 
+#include "client/core/backlog_limit.h"
 #include "client/core/standby_connection.h"
 
 namespace rwal {
@@ -39,9 +40,12 @@ class WriterChannel final : public Session {
   bool request_connection();
   /// Makes the channel take the next run from `writer`, in turn with other writers. Commits that were
   /// submitted before the connection was opened, such as the backlog of a failover, go first, oldest first.
+  /// So do all commits while the `BacklogLimit` is active.
   void request_send(SendingWriter& entry, TimePoint submit_time);
   /// Counts the writers that wait for a message.
   void add_waiting_count(int difference);
+  /// See `BacklogLimit::update_bytes`.
+  void update_unanswered_bytes(uint64_t old_bytes, uint64_t new_bytes);
   /// Returns the interval between the opens of each refused writer that bounds their rate on this channel.
   [[nodiscard]] Duration get_reopen_interval() const;
   /// Returns the index of the connection's lane in the `Coalescer`.
@@ -55,8 +59,8 @@ class WriterChannel final : public Session {
 
   void handle_confirmed(const CommitsConfirmed& confirmed);
   void open_requested_connection();
-  [[nodiscard]] bool has_sending_writer() const {
-    return !backlog_writers_.empty() || !sending_writers_.empty();
+  [[nodiscard]] bool has_sendable_run() const {
+    return (!backlog_writers_.empty() || !sending_writers_.empty()) && !backlog_limit_.is_reached(get_time());
   }
   WriterSession& take_sending_writer();
   void send_runs();
@@ -68,6 +72,7 @@ class WriterChannel final : public Session {
   std::map<uint64_t, WriterSession*> writers_;  ///< By open token.
   boost::container::small_flat_map<uint64_t, WriterSession*, 2> writers_by_generation_;
   TimePoint connect_time_;
+  BacklogLimit backlog_limit_;
   std::multimap<TimePoint, WriterSession*> backlog_writers_;  ///< By the submission of their next commit.
   boost::intrusive::list<SendingWriter, boost::intrusive::constant_time_size<false>> sending_writers_;
   std::vector<std::shared_ptr<NodeLink>> replica_links_;

@@ -33,7 +33,7 @@ WriterSession::WriterSession(ClientCore& core, WriterChannel& channel, BufferBud
 
 WriterSession::~WriterSession() {
   release_generation(/*is_closed=*/true);
-  set_waiting(false);
+  report_pending_state(/*is_waiting=*/false, /*sent_bytes=*/0);
   channel_.remove_writer(open_token_, queue_.get_generation());
 }
 
@@ -94,7 +94,7 @@ TimePoint WriterSession::advance() {
   if (get_time() >= get_renewal_time()) send_open();
   if (state_ == State::kOpen && queue_.has_unsent() && !std::exchange(is_send_requested_, true))
     channel_.request_send(send_entry_, queue_.get_unsent_submit_time());
-  set_waiting(state_ == State::kOpening || queue_.has_sent());
+  report_pending_state(state_ == State::kOpening || queue_.has_sent(), queue_.get_sent_bytes());
   release_bytes(0);
   if (get_time() >= refusal_time_) report_refusals();
   return std::min({is_in_backoff ? reopen_time_ : kNoDeadline, queue_.get_expiry_time(), refusal_time_,
@@ -181,13 +181,15 @@ std::optional<CommitRun> WriterSession::take_run() {
   std::optional<CommitRun> run = queue_.take_run(get_time(), window_bytes_);
   if (run) unreleased_run_count_ = 0;
   if (queue_.get_finished_bytes() != released_bytes_) schedule_advance();
-  set_waiting(queue_.has_sent());
+  report_pending_state(queue_.has_sent(), queue_.get_sent_bytes());
   is_send_requested_ = run && queue_.has_unsent();
   if (is_send_requested_) channel_.request_send(send_entry_, queue_.get_unsent_submit_time());
   return run;
 }
 
-void WriterSession::set_waiting(bool is_waiting) {
+void WriterSession::report_pending_state(bool is_waiting, uint64_t sent_bytes) {
+  if (sent_bytes != reported_sent_bytes_)
+    channel_.update_unanswered_bytes(std::exchange(reported_sent_bytes_, sent_bytes), sent_bytes);
   if (std::exchange(is_waiting_, is_waiting) != is_waiting) channel_.add_waiting_count(is_waiting ? 1 : -1);
 }
 

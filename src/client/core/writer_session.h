@@ -66,7 +66,8 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   void prefetch_state() const override;
   void dispatch_submissions() override;
 
-  void set_waiting(bool is_waiting);
+  /// Tells the channel whether this writer waits for a message, and the size of its unanswered commits.
+  void report_pending_state(bool is_waiting, uint64_t sent_bytes);
   void confirm_commits(std::span<const SequenceRun> runs);
   void expire_calls();
   void report_refusals();
@@ -99,6 +100,7 @@ class WriterSession final : public ClientTask, private Coalescer::Source {
   CommitQueue queue_;
   State state_ = State::kClosed;
   uint64_t window_bytes_ = 0;
+  uint64_t reported_sent_bytes_ = 0;
   SendingWriter send_entry_{*this};
   bool is_send_requested_ = false;
   bool is_waiting_ = false;

@@ -12,8 +12,9 @@ constexpr uint64_t kMaxLightWriterReserveBytes = 2 * kMiB;
 constexpr uint64_t kMaxHeldBatchBytes = 64 * kKiB;
 /// A longer wait than the disks and the network explain is one for the handlers.
 constexpr Duration kMinOverloadDelay = std::chrono::milliseconds(5);
-/// Sequencing a whole window takes 10 ms, for which the confirmations of the oldest commits would wait.
-constexpr uint64_t kMaxBacklogBytesPerRound = kMiB;
+/// The round of an activation confirms the oldest commits. Sequencing a whole window would delay that by 10
+/// ms.
+constexpr uint64_t kMaxFirstRoundBytes = kMiB;
 constexpr size_t kMaxDeferredCount = 65536;
 
 bool holds_one_segment(const SpaceReport& space) {
@@ -203,6 +204,8 @@ Result<void> Sequencer::check_deferral_limit() const {
 }
 
 void Sequencer::handle_commit_progress() {
+  is_first_round_ =
+      std::exchange(active_epoch_, shipper_->get_epoch_number()) != shipper_->get_epoch_number();
   const BatchIndex commit_index = log_.get_committed_end().batch_index;
   node_usage_.set_bytes(log_.get_uncommitted_bytes());
   if (!uncommitted_.empty() && uncommitted_.front().index <= commit_index)
@@ -234,7 +237,7 @@ AdmissionLimits Sequencer::get_admission_limits() const {
       subtract_saturating(estimate_member_space(), retention_.get_required_space(SpaceClass::kCommit)) / 2;
   const auto compute_limit = [&](uint64_t max_bytes) {
     return std::min({subtract_saturating(max_bytes, log_.get_uncommitted_bytes()), space_bytes,
-                     is_draining_backlog_ ? kMaxBacklogBytesPerRound : UINT64_MAX});
+                     is_first_round_ ? kMaxFirstRoundBytes : UINT64_MAX});
   };
   const Duration wait_time = uncommitted_.empty() ? Duration{} : now_ - drain_start_time_;
   const uint64_t window_bytes =

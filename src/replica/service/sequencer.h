@@ -143,6 +143,8 @@ class Sequencer {
   TimePoint arrival_time_;       ///< Of the oldest entry in `builder_`.
   AdmissionWindow window_;
   bool is_draining_backlog_ = false;
+  bool is_first_round_ = false;  ///< Of `active_epoch_`.
+  Epoch active_epoch_;
   PoolUsage node_usage_;  ///< The uncommitted bytes.
   CompactQueue<UncommittedBatch> uncommitted_;
   /// When the disks began to work on `uncommitted_`. A batch's own latency would overstate their rate,

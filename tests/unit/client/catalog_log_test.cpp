@@ -39,6 +39,10 @@ class CatalogLogTest : public testing::Test, public Network {
 
   void send_with_priority(ConnectionId id, const Message& message, SendPriority /*priority*/) override {
     sent_messages.emplace_back(id, message);
+    if (const auto* commits = std::get_if<SubmitCommits>(&message)) {
+      commit_connection = id;
+      for (const CommitRun& run : commits->runs) sent_commit_count += run.summary.commit_count;
+    }
   }
 
   void close(ConnectionId id) override { connections.erase(id); }
@@ -91,6 +95,8 @@ class CatalogLogTest : public testing::Test, public Network {
   ConnectionId connection_count = 0;
   std::deque<std::pair<ConnectionId, Message>> sent_messages;
   uint64_t log_message_count = 0;
+  uint64_t sent_commit_count = 0;
+  ConnectionId commit_connection = 0;
   std::vector<std::pair<std::string, RequestBody>> cluster_requests;  ///< With their addresses.
   TimePoint now{std::chrono::hours(1)};
   ClientLoop loop{{.servers = nodes}, *this, now};
@@ -203,13 +209,38 @@ TEST_F(CatalogLogTest, OnlyHeavyWriterPreparesTheLinksToAllReplicasForABacklog) 
   WriterSession writer(log, channel, budget, "");
   const std::string payload(128 * kKiB, 'x');
   const auto submit_commits = [&](Duration interval) {
-    for (int count = 0; count < 100; ++count, advance_time(interval))
+    for (int count = 0; count < 100; ++count) {
       writer.get_buffer().submit_commit(std::array{Record(payload)}, now, now + 1h, /*may_block=*/false, {});
+      advance_time(interval);
+      const SequenceRun run{sent_commit_count, 1, Lsn{sent_commit_count}};
+      loop.handle_message(commit_connection, CommitsConfirmed{.runs = {{1, run}}, .window_bytes = kGiB});
+    }
   };
   submit_commits(100ms);
   EXPECT_THAT(prepared_nodes, testing::IsEmpty());
   submit_commits(10ms);
   EXPECT_THAT(prepared_nodes, testing::ElementsAre("n1", "n2", "n3"));
+}
+
+TEST_F(CatalogLogTest, LongStallBoundsTheUnansweredCommitsOfAConnection) {
+  constexpr uint64_t kPayloadBytes = 128 * kKiB;
+  BufferBudget budget(kGiB);
+  ClientCore& log = open_log("a", {"n1", "n2", "n3"});
+  WriterChannel channel(log);
+  WriterSession writer(log, channel, budget, "");
+  const std::string payload(kPayloadBytes, 'x');
+  const auto submit_commits = [&](int count) {
+    for (; count > 0; --count)
+      writer.get_buffer().submit_commit(std::array{Record(payload)}, now, now + 1h, /*may_block=*/false, {});
+    advance_time(200ms);
+  };
+  submit_commits(1);
+  submit_commits(100);
+  EXPECT_EQ(sent_commit_count, 6 * kMiB / kPayloadBytes);
+  loop.handle_message(commit_connection,
+                      CommitsConfirmed{.runs = {{1, {1, 10, Lsn{1}}}}, .window_bytes = kGiB});
+  advance_time(1ms);
+  EXPECT_EQ(sent_commit_count, 6 * kMiB / kPayloadBytes + 10);
 }
 
 TEST_F(CatalogLogTest, IdleReaderLeavesSilentNode) {
