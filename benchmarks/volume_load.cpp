@@ -272,7 +272,7 @@ class VolumeLoadCommand : public Command {
   Result<void> flush_volume(const SimulatedDevice& device) {
     const Duration start_time = read_thread_cpu_time();
     volume_->submit_commands(commands_);
-    RWAL_ASSIGN_OR_RETURN(FlushResult result, volume_->flush({max_flush_bytes_, 3 * max_flush_bytes_ / 16}));
+    RWAL_ASSIGN_OR_RETURN(FlushResult result, volume_->flush({max_flush_bytes_, max_flush_bytes_ / 8}));
     cpu_time_ += read_thread_cpu_time() - start_time;
     commands_.clear();
     growth_bytes_ += result.growth_bytes;

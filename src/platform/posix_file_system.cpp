@@ -93,17 +93,23 @@ class PosixFile final : public File {
   }
 
   Result<bool> allocate_range(uint64_t offset, uint64_t size) override {
-    // tmpfs holds the inode's lock while it allocates the pages of one call.
-    const uint64_t step_bytes = is_in_memory_ ? kAllocationStepBytes : size;
-    for (uint64_t done = 0; done < size; done += step_bytes, yield_core_if_due()) {
-      if (fallocate(descriptor_, 0, static_cast<off_t>(offset + done),
-                    static_cast<off_t>(std::min(step_bytes, size - done))) == 0)
-        continue;
-      if (errno == EOPNOTSUPP || errno == EINTR) return false;
-      return make_system_error("allocate space for", path_);
+    if (!is_in_memory_) return allocate_blocks_at(offset, size);
+    // tmpfs holds the inode's lock while it allocates the pages of one call. A write would also hold it
+    // during a virtual machine's first access to a page, which can take tens of microseconds; a page fault
+    // does not. The faults between two allocations let a waiting write take that lock.
+    void* pages = mmap(nullptr, size, PROT_WRITE, MAP_SHARED, descriptor_, static_cast<off_t>(offset));
+    Result<bool> result = true;
+    for (uint64_t done = 0; done < size && result.value_or(false); done += kAllocationStepBytes) {
+      const uint64_t step_bytes = std::min(kAllocationStepBytes, size - done);
+      result = allocate_blocks_at(offset + done, step_bytes);
+      // After a failure the first write touches the pages.
+      if (pages != MAP_FAILED) madvise(static_cast<char*>(pages) + done, step_bytes, MADV_POPULATE_WRITE);
+      yield_core_if_due();
     }
-    if (is_in_memory_) touch_pages(offset, size);
-    return true;
+    // Each call holds the lock of the address space.
+    for (uint64_t done = 0; pages != MAP_FAILED && done < size; done += kMiB, yield_core_if_due())
+      munmap(static_cast<char*>(pages) + done, std::min(kMiB, size - done));
+    return result;
   }
 
   /// tmpfs has no device to bypass, and some file systems reject O_DIRECT. Writes are durable without it.
@@ -169,16 +175,10 @@ class PosixFile final : public File {
  private:
   static constexpr uint64_t kAllocationStepBytes = 128 * kKiB;
 
-  /// A virtual machine's first access to a page can take tens of microseconds. A write would hold the inode's
-  /// lock meanwhile, and a page fault does not. After a failure the first write touches the pages.
-  void touch_pages(uint64_t offset, uint64_t size) const {
-    void* pages = mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_, static_cast<off_t>(offset));
-    if (pages == MAP_FAILED) return;
-    // Each call holds the lock of the address space.
-    for (uint64_t done = 0; done < size; done += kAllocationStepBytes, yield_core_if_due())
-      madvise(static_cast<char*>(pages) + done, std::min(kAllocationStepBytes, size - done),
-              MADV_POPULATE_READ);
-    munmap(pages, size);
+  Result<bool> allocate_blocks_at(uint64_t offset, uint64_t size) {
+    if (fallocate(descriptor_, 0, static_cast<off_t>(offset), static_cast<off_t>(size)) == 0) return true;
+    if (errno == EOPNOTSUPP || errno == EINTR) return false;
+    return make_system_error("allocate space for", path_);
   }
 
   Result<void> write_vectors(uint64_t offset, std::span<const std::string_view> parts, int flags,

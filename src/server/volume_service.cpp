@@ -19,7 +19,7 @@ FlushLimits derive_flush_limits(Duration small_flush_duration, Duration flush_pe
   // The fixed cost of such a flush is a fifth of its time, at 1000 MB/s.
   const uint64_t max_bytes = std::clamp<uint64_t>(4 * small_flush_duration.count(), 2 * kMiB, 16 * kMiB);
   // A log keeps 250 MB/s even if a lack of CPU time delays the flushes.
-  return {max_bytes, std::max<uint64_t>(3 * max_bytes / 16, flush_period.count() / 4)};
+  return {max_bytes, std::max<uint64_t>(max_bytes / 8, flush_period.count() / 4)};
 }
 
 }  // namespace

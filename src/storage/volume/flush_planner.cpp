@@ -95,7 +95,7 @@ void Volume::FlushPlanner::start_deferral_budget() {
       demand.background_bytes += session->pending_bytes;
     } else {
       demand.urgent_bytes +=
-          std::min(session->pending_bytes, volume_.shares_.get_max_turn_bytes(session->charged_bytes));
+          std::min(session->pending_bytes, volume_.shares_.get_max_turn_bytes(session->bucket));
     }
   }
   demand.urgent_bytes += growth_bytes_;
@@ -139,7 +139,7 @@ void Volume::FlushPlanner::add_large_turns(std::vector<StoreSession*>& sessions,
     if (index > 0 && (remaining_bytes == 0 || builder_.get_record_bytes() >= 3 * max_record_bytes_ / 2))
       break;
     const uint64_t turn_bytes = std::min(remaining_bytes / (sessions.size() - index),
-                                         volume_.shares_.get_max_turn_bytes(sessions[index]->charged_bytes));
+                                         volume_.shares_.get_max_turn_bytes(sessions[index]->bucket));
     add_turn(*sessions[index], std::max(turn_bytes, kMinTurnBytes));
   }
 }
@@ -168,7 +168,7 @@ void Volume::FlushPlanner::add_turn(StoreSession& session, uint64_t max_bytes) {
   add_extents(session, count_missing_extents(store, turn.batch_bytes));
   if (turn.has_commits) volume_.append_flush_number_ = flush_number_;
   if (turn.has_commits && session.pending_urgent_count > 0)
-    volume_.shares_.charge_turn(session.number, turn.batch_bytes, session.charged_bytes);
+    volume_.shares_.charge_turn(session.number, turn.batch_bytes, session.bucket);
   if (turn.snapshot != nullptr || turn.truncation != nullptr || turn.discards_tail ||
       select_direct_write(store, turn.batch_bytes)) {
     if (store.journaled_bytes > 0) charge_write_back(store);

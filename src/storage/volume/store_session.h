@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "storage/volume/flush_shares.h"
 #include "storage/volume/space_manager.h"
 
 namespace rwal {
@@ -58,7 +59,7 @@ struct StoreSession {
   uint64_t pending_bytes = 0;         ///< Of the batches in `commands`.
   uint64_t pending_edit_count = 0;    ///< Truncations and snapshots in `commands`.
   uint64_t pending_urgent_count = 0;  ///< See `is_urgent_command`.
-  uint64_t charged_bytes = 0;         ///< See `FlushShares`.
+  ShareBucket bucket;
   uint64_t turn_flush_number = 0;     ///< The last flush in which the store had its turn.
   uint64_t written_flush_number = 0;  ///< The last such flush that the store includes,
   LogPosition previous_end;           ///< and `get_end` before it.

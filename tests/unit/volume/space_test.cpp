@@ -255,6 +255,13 @@ TEST_F(VolumeSpaceTest, ALastingBacklogGetsOnlyItsShareWhileOtherLogsCommit) {
   EXPECT_EQ(count_flushed_batches(true), 4);
   for (int count = 0; count < 30; ++count) count_flushed_batches(true);
   EXPECT_EQ(count_flushed_batches(true), 1);
+  // A pause refills its bucket, but allows no burst.
+  ASSERT_TRUE(flush_all());
+  for (int count = 0; count < 30; ++count) {
+    append_batch(2);
+    ASSERT_TRUE(flush_once(256 * kKiB, 64 * kKiB));
+  }
+  EXPECT_EQ(count_flushed_batches(true), 1);
   for (int count = 0; count < 150; ++count) {
     probe_disk(2);
     ASSERT_TRUE(flush_all());
