@@ -36,6 +36,77 @@ Those of a stall include 150 ms for the start of `rwal inject`.
 | A spare's batches are urgent from the start of a candidate's stream. | They waited in the volume's background class. |
 | Heavy logs have their own lane to etcd. | They waited for the JSON of 15 other logs, or for a free lane. |
 | Swaps use gRPC, and fall back to the gateway. | JSON was most of a request's time. |
+| Writers reopen at the candidate, which answers after the activation. | A reopening took 12-17 ms, all of it after the activation. |
+| A writer reconnects to the standby after 200 ms instead of 1 s. | In a rolling restart of one log, the next handover needed a handshake of 13-27 ms. |
+| A follower first reports `is_synchronized` with a lag of at most 2 MiB, or 250 ms later. | It had 11-25 MB to flush when the next node stopped. |
+
+With these, on a host that withheld more:
+
+| Fault | Withheld cores | Detected | Reserved | Synchronized | Activated | The hot log's activation | Slowest commit |
+|---|---|---|---|---|---|---|---|
+| Primary killed | 1.1 | 26, 28, 28 | 36, 38, 38 | 54, 60, 61 | 63, 67, 69 | 67 | 96 |
+| Primary frozen | 5.3 | 44, 48, 49 | 80, 96, 107 | 91, 131, 137 | 112, 135, 143 | 84 | 168 |
+| Standby frozen | 5.0 | 45, 47, 47 | 77, 84, 85 | 95, 112, 113 | 104, 119, 119 | 107 | 136 |
+| Primary stalled | 2.0 | 180, 181, 181 | 195, 198, 213 | 215, 218, 240 | 225, 227, 251 | 220 | 109 |
+| Standby stalled | 1.8 | 175, 175, 176 | 191, 205, 210 | 216, 223, 227 | 222, 230, 238 | 230 | 113 |
+
+These trials held each fault for 1.2 s, and are one each. The traces separate three of the gains. The others were measured only together.
+
+| Part | Before | After |
+|---|---|---|
+| A request for 16 swaps, with at most 2 withheld cores | 7-27 ms | 4-11 ms |
+| From the hot log's activation to its first open writer | 13-18 ms | 1-2 ms |
+| From a new primary's activation until it has 20 MB more | 70-210 ms | 45-75 ms |
+
+**Why the last were last.** After a kill and after a stall of the standby, the hot log synchronized last or nearly so: its 2 MB need five hops, each of which waits for a handler with rounds of 5-8 ms.
+After a freeze, the last were the light logs of one survivor whose requests to etcd took 17-31 ms, while the host withheld five cores.
+
+## Rack loss
+
+One trial of the platform load, on a host that was about 1.7 times slower, had a slowest commit of 2,255 ms against a bound of 1 s. Nothing was refused.
+
+| Withheld cores | Logs | Detected | Reserved | Synchronized | Activated | The hot log's activation |
+|---|---|---|---|---|---|---|
+| 0.8 | 697 | 48, 62, 64 | 465, 486, 497 | 514, 568, 692 | 546, 592, 707 | 477 |
+
+The election took most of the reservation. The rest was the hot log's backlog, which grew for 1.5 s because the new primary committed only 110-130 MB/s. Its handler had rounds of 22-34 ms, and its intake stayed at its limit of 64 MiB.
+
+- **A limit of 1 MiB for each round was a mistake.** It had been added because sequencing a whole window delayed the first confirmations by 10 ms, and it applied for one second.
+  With rounds of 10 ms or more, it is below the load. It now applies only to the round of the activation.
+- **The backlog overflowed the intake.** Each overflow refused the largest writers, which reopened and sent everything again.
+  After a stall of 100 ms, `BacklogLimit` now keeps at most 6 MiB unanswered on each connection, oldest first.
+
+With both changes, one log on 8 cores had slowest commits of 327 and 463 ms, within 10 ms of its activation.
+
+## Planned restarts
+
+| Load | Build | Machine | Slowest commit, ms |
+|---|---|---|---|
+| One log | Before the second table | 32 cores | 58, 40 |
+| One log | With the second table | 32 cores | 27 |
+| One log | With the changes below | 32 cores, the slower host | 35, 38 |
+| One log | The same | 8 faster cores, at most 0.01 withheld | 12, 15 |
+| One log | The same | Those cores, 0.1-0.2 withheld | 19, 39 |
+| Platform, three restarts | With the second table | 32 cores, 3.0 withheld | 103 |
+| Platform, five restarts | With the changes below, and the mistaken limit | The slower host, 3.7 withheld | 479 |
+
+- **One log** has a gap of 4-15 ms. The rest is the backlog: on the 32-core machine, the new pair commits only 130-270 MB/s for its first 30 ms, on sockets that its handlers still serve alone.
+  The exit of the old process coincided with that, so it now waits 50 ms. A larger initial receive buffer gave 10 and 12 ms instead of 12 and 15, and was not kept.
+- **The platform's 103 ms** came from a false stall of an uninvolved disk. The next peaks, 70-80 ms, were in the first 100 ms in which a restarted node accepted connections.
+  Its handshakes cost both ends 1.5 s of CPU time in all, so it now uses two threads for them during its first second. The handovers themselves took at most 60 ms.
+- **The 479 ms** were an overload. Commits took 61 ms before the first restart, and the hot log's primary had rounds of 15-33 ms once it had inherited the roles of two nodes.
+
+## What stands in the way
+
+- **A hot log's handler has little capacity to spare.** A backlog drains with what the load leaves, and commits that pass through the intake cost more than the others.
+- **Handler time.** A failure costs each survivor about 12 ms. The control path is half of that, and its profile is flat. Logging is not among the 75 largest entries.
+  A suspected peer no longer keeps its replicas at a tick every 50 ms, and the end of its session is paced. Neither was timed alone.
+- **Two of the synchronization's hops** only learn the standby's position. Sending from its last acknowledgment would save them, but needs a report of its space. It was not built.
+- **A kill is detected after 11-26 ms,** because the kernel frees the memory of a process before it closes the sockets.
+
+## The benchmark
+
+A trial took 21 s, because `rwal switchover` waits for about 0.5 s and only 16 ran at a time. With 96 it takes 12-15 s, or 18-19 s for a stall of 5 s.
 
 ## A rolling restart that timed out
 
