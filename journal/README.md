@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cache misses of the commit path](cache-misses.md)
 - [Small batches share blocks of memory](batch-arena.md)
 - [The catalog, placement and moves](catalog.md)
+- [Moves that do not delay commits](paced-moves.md)
 - [Channels on shared sockets](channels.md)
 - [Fewer and cheaper messages for many logs](cheap-messages.md)
 - [Paced rounds and the cost of sockets](paced-rounds.md)

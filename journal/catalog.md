@@ -143,7 +143,6 @@ etcd's file grew to 6.5 MiB, because nothing compacts its history.
 - With three racks, nothing moves while a whole rack is down.
 - The quorums of two catalogs need not intersect if most nodes were added or drained between them. A backup from the seconds in which a log had four replicas
   has the right generation, so only the log's own nodes can show that its record is old.
-- Moves raise the p99 of other logs several times. They need a smaller share of each flush, which must still grow for a log that is faster than it.
-- Targets are selected by traffic and count, not by free space.
+- Moves raise the p99 of other logs. [Later work](paced-moves.md) paces them, and selects targets by free space.
 - A log without a primary cannot be sealed, and therefore not deleted.
 - While one of a client's `servers` is down, an unknown log is reported as `unavailable`, not as `not_found`.

@@ -1,7 +1,7 @@
 """Changes of a cluster under the platform load, with and without its hot log.
 
-The consumers lag, so that a node retains about 1.5 GB. In the `-growing` case they hold all commits, and every
-volume grows throughout. The latencies cover the task, and every commit is verified.
+The consumers lag, so that a node retains about 1.5 GB. In the `-growing` case they hold all commits, and
+every volume grows throughout. The latencies cover the task, and every commit is verified.
 `imbalance` is the highest bytes per second of a node divided by the mean, without the hot log's nodes.
 `--scale` also scales the number of logs.
 """

@@ -1,0 +1,53 @@
+# Moves that do not delay commits
+
+Joins, drains and replacements [worked](catalog.md), but a drain raised the worst log's p99 from 6 to 61 ms, and its slowest commit took 262 ms. The targets are 6 and 100 ms.
+
+## Causes and changes
+
+| Cause | How it was found | Change |
+|---|---|---|
+| A spare counted as synchronized while it was up to a second behind. It then got a role, and commits waited for the rest of its copy. | Reading: the tolerance of `update_synchronization` is 1 s, which is 36 MB of the busiest log. | A catalog log's spare first becomes synchronized when it has the commit index of its sender's last message. |
+| Each stream sent messages of 512 KiB as fast as its window allowed. Nothing bounded the sum on a node. | Reading | `CatchUpPacer` |
+| A moved primary took three epoch changes instead of two. | Counting the causes in the nodes' logs | The source no longer retires at once. It leaves its role to `RoleBalancer` for 2 s. |
+| Each change of the catalog, and each deletion, made every handler visit all logs. | Reading | The catalog's thread lists the changed entries and frees old catalogs. The launcher applies a few entries every 2 ms. |
+| Each change made etcd decode all entries for each node, and held that node's epoch changes until it had also stored the catalog. | Reading | The head lists the changed logs, and swaps resume once the head is read. |
+| A target's hello could precede its peer's new placement, and was rejected with a backoff. | 150 errors in one join | The hello is parked. |
+| `rwal node drain --wait` listed all logs five times a second. | Reading | It polls 16 of the remaining logs. |
+
+**The 497 epoch changes were planned ones,** not false alarms. A retiring primary's successor preferred the old spare, whose link had carried a stream, to the target. The target then
+needed two more changes. Overload probably added the rest; that run's logs were not kept. A drain of 83 primaries and 83 standbys now takes exactly 249.
+
+## The pacer
+
+A stream may always send what its log grows by. Only the *backlog*, its smallest distance so far from the committed end, shrinks at a limited rate. So a copy ends for a log of any rate,
+and a hot log needs no special case.
+
+| Option | Verdict |
+|---|---|
+| A small window for each node | Its rate is the window divided by the round trip, so it would starve a distant site. Not built. |
+| Feedback from the commit latency | On a virtual machine that latency mostly follows the host, so the rate would sit at its floor. The floor must already meet the drain's target. Not built. |
+| The receiver reports each sender's share | Needs a field in each heartbeat. Not built. |
+| **A fixed rate, `catch_up_rate`** | Chosen. Every node knows the moves from the catalog, so a sender divides the target's rate by their number. |
+
+The 512 bytes that a batch counts for are an estimate. They were not tuned.
+
+## Space
+
+Targets were selected without regard to space. Each node now reports its budget and its primaries' held bytes to the controller. A target must keep a quarter of the log's size free, since a volume
+refuses commits beyond that. Balancing also leaves a quarter of the node free. `rwal node drain` runs the controller's placer on a survey, so it also refuses a log that fits no single node.
+New logs are still placed by count.
+
+RESULTS
+
+## On call
+
+**Dashboard.** Grafana is in no registry of the development machine. Each panel's query ran against Prometheus 2.42 while 200 logs on six nodes had a slow disk, a drain and a kill, and the results were plotted in the dashboard's layout.
+Grafana's own rendering remains unchecked.
+
+- The first row described only the initial log, so it showed a healthy cluster while created logs were down. It now counts all logs, and the initial log's panels come last.
+- `topk` in a range query drew dozens of broken lines. The slowest logs are now selected once for the whole range, and links are shown by node.
+- The plot showed 10 to 25 logs as not writable throughout. That was a false report after control ticks had become rare, and has been fixed.
+
+**Package.** Three Debian 12 machines under QEMU's software emulation ran the steps of the deployment guide for three machines, with smaller budgets and the package of a Clang build.
+The unit started, reloaded, restarted after SIGKILL, stopped cleanly, stayed down after an invalid configuration, and stopped on removal. Commits continued, and the data remained.
+`rwal status` often timed out there with its default timeout, probably because of emulated TLS handshakes. Twelve machines were not run under systemd.
