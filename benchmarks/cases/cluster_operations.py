@@ -127,8 +127,8 @@ def lose_node(cluster: LoadedCluster) -> Metrics:
 
 
 def reboot_node(cluster: LoadedCluster) -> Metrics:
-    """No replica moves unless the catalog changes."""
-    node = cluster.select_node()
+    """No replica moves unless the catalog changes. In a tournament, the hot log's primary restarts."""
+    node = cluster.logs[cluster.hot_log]["primary"] if cluster.hot_log else cluster.select_node()
     generation = get_cluster_status(cluster.deployment)["catalog_generation"]
     cluster.deployment.kill_node(node)
     time.sleep(2)

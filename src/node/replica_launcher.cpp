@@ -67,14 +67,15 @@ void ReplicaLauncher::record_move(const std::string& log_name, const CatalogLog*
 }
 
 void ReplicaLauncher::apply_pending_logs() {
-  // A step takes about 0.2 ms of the handler's time. Larger ones end any backlog within about 100 ms.
+  // A step takes about 0.2 ms of the handler's time. Larger ones end any backlog within about 100 ms. A busy
+  // node takes a second, which also spreads the first epoch changes of many new logs.
   constexpr size_t kMinStepCost = 4;
-  constexpr size_t kMaxStepCount = 32;
-  step_cost_ = std::max({step_cost_, kMinStepCost, pending_logs_.size() / kMaxStepCount});
+  const size_t max_step_count = context_.is_busy() ? 128 : 32;
+  step_cost_ = std::max({step_cost_, kMinStepCost, pending_logs_.size() / max_step_count});
   for (size_t cost = 0; cost < step_cost_ && !pending_logs_.empty();)
     cost += apply_log(pending_logs_.extract(pending_logs_.begin()).value());
   if (pending_logs_.empty()) step_cost_ = 0;
-  step_time_ = context_.now + kLaunchStepInterval;
+  step_time_ = context_.now + (context_.is_busy() ? 4 : 1) * kLaunchStepInterval;
 }
 
 size_t ReplicaLauncher::apply_log(const std::string& log_name) {

@@ -22,6 +22,12 @@ FlushLimits derive_flush_limits(Duration small_flush_duration, Duration flush_pe
   return {max_bytes, std::max<uint64_t>(max_bytes / 8, flush_period.count() / 4)};
 }
 
+/// One read fits between two flushes, and must exceed what the fastest log appends in one, or its catch-up
+/// never ends.
+uint64_t select_catch_up_io_bytes(uint64_t mean_flush_bytes) {
+  return std::clamp(round_up_to_block(3 * mean_flush_bytes), kMinIoBytes, 4 * kMinIoBytes);
+}
+
 }  // namespace
 
 class VolumeService::StorePort final : public DiskPort {
@@ -167,6 +173,8 @@ void VolumeService::read_batches(ReplicaId replica, uint64_t read_id, ReadReques
   const bool is_urgent = request.priority == ReadPriority::kCommitPath;
   // The replica selects its size from its own load, but the flushes of all logs wait for each I/O.
   request.max_io_bytes = std::min(request.max_io_bytes, is_urgent ? 2 * kMinIoBytes : kMinIoBytes);
+  if (request.priority == ReadPriority::kCatchUp)
+    request.max_io_bytes = select_catch_up_io_bytes(mean_flush_bytes_);
   (is_urgent ? urgent_read_threads_ : background_read_threads_).submit_task([=, this] {
     driver_.post_event([replica, read_id, batches = read_store(replica, request)](Node& node) mutable {
       Replica* target = node.wake_replica(replica);
@@ -282,6 +290,7 @@ void VolumeService::finish_flush(const FlushTimes& times) {
   const GrowthPace growth_pace = result.growth_pace;
   metrics_.record_volume_flush(written_bytes, result.growth_bytes, result.batch_bytes);
   recent_batch_bytes_ += result.batch_bytes;
+  mean_flush_bytes_ = (15 * mean_flush_bytes_ + result.batch_bytes) / 16;
   if (written_bytes > 0 && written_bytes <= 64 * kKiB)
     update_moving_average(small_flush_duration_, duration, 1.0 / (duration < small_flush_duration_ ? 2 : 32));
   const Duration reported_duration = duration_reporter_.select_duration(result, duration);

@@ -111,6 +111,7 @@ class VolumeService final : public VolumePort {
   FlushDurationReporter duration_reporter_;
 
   std::atomic<uint64_t> recent_batch_bytes_ = 0;  ///< Since the last step of the scrub.
+  std::atomic<uint64_t> mean_flush_bytes_ = 0;    ///< Of batches. The handler reads it.
 
   std::mutex mutex_;  ///< Guards the next four members.
   Work dispatched_work_;
