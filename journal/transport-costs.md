@@ -88,8 +88,48 @@ The host withheld 4.3-6.8 cores during the second series, so only its large diff
 | Yields, and `SCHED_IDLE` for the background loops of nodes and clients | 4.8 | 4.4 | 12 | 0.5 |
 
 The background loops then waited three times as long as they ran. That run also refused commits, and a reader lagged by over 20 s; which variant caused it is not known.
-`IdlePriority` therefore has a watchdog. A loop that has not drained its sockets 15 ms after a round was due gets `SCHED_BATCH` back for at least 100 ms.
+`IdlePriority` therefore has a watchdog. A loop that has not drained its sockets 20 ms after a round was due gets `SCHED_BATCH` back for at least 30 ms.
 Without `CAP_SYS_NICE` or `RLIMIT_NICE`, a thread cannot leave `SCHED_IDLE`, so it never enters it. An earlier test of this policy had shown no gain ([paced-rounds.md](paced-rounds.md)).
+
+## Third series
+
+The host again withheld 4.5-6.0 cores, so **neither change has been measured by itself at full size on a quiet host**. The watchdog then had 15 and 100 ms, and kept the loops at `SCHED_BATCH` for two thirds of the time.
+Its present values follow from that, and were not measured at full size. Nothing was refused.
+
+| Variant | Withheld cores | p50, ms | p99, ms | Cores for which handlers waited |
+|---|---|---|---|---|
+| The rotation, and no `SCHED_IDLE` | 5.2 | 8.5 | 17.0 | 2.2 |
+| `InputScheduler` | 5.0 | 8.1 | 17.3 | 2.1 |
+| Also `IdlePriority`, twice | 5.3, 5.0 | 8.1, 7.8 | 16.1, 16.1 | 1.6, 1.6 |
+| That, with no pause | 5.2 | 7.8 | 16.3 | 1.5 |
+| That, with a pause of 800 µs | 5.4 | 8.3 | 17.7 | 1.8 |
+| That, with one loop for the hot log's commits and one for its stream | 5.1 | 7.6 | 15.1 | 1.5 |
+| That, with each handler pinned | 4.5 | 6.9 | 14.5 | 1.1 |
+| That, with exclusive cores | 5.7 | 7.5 | 15.6 | 0.1 |
+| That, with 72 TLS handshakes in each 470 ms | 4.5 | 9.9 | 22.3 | 2.7 |
+| The same, on threads with `SCHED_BATCH` | 5.0 | 10.4 | 22.6 | 2.8 |
+
+**Bursts of handshakes still delay commits on a full machine.** They run on their own threads, but take 3-5 ms of CPU time each, and the script that opened them ran on the same machine.
+
+## The pause
+
+On 8 quiet Zen 5 cores, with 3 nodes and 250 logs at 130,000 commits/s:
+
+| Variant | p50, ms | p99, ms | Cores of the nodes |
+|---|---|---|---|
+| The rotation without a pause, and no `SCHED_IDLE` | 1.86 | 2.9 | 3.2 |
+| No pause | 1.76 | 2.5 | 3.2 |
+| At most 350 µs | 1.93 | 2.7 | 3.0 |
+| 550 µs | 2.21 | 3.2 | 2.9 |
+| 700 µs | 2.22 | 3.2 | 2.6 |
+| At most 350 µs, with 18 handshakes in each 470 ms | 2.04 | 3.0 | 3.2 |
+
+The pause buys CPU time with latency. The full load took 17.0 cores with 350 µs, against a target of 16, and its latency did not depend on the pause in any series. The limit is therefore 500 µs. That value was not measured at full size.
+
+## What stands in the way
+
+A commit passes about ten threads, on a machine that is 70% busy. Each can wait for a core, or be withheld by the host. Exclusive cores gained 0.8 ms of p50 and 2 ms of p99 in the first series.
+The next steps are a handler that keeps its core, separate loops for a hot log's commits and its stream, and `IdlePriority` for the handshakes.
 
 ## The backlog of a failover
 

@@ -13,7 +13,7 @@ namespace rwal {
 /// the work, so a light load has none. See journal/paced-rounds.md.
 class RoundPacer {
  public:
-  static constexpr Duration kMaxInterval = std::chrono::microseconds(350);
+  static constexpr Duration kMaxInterval = std::chrono::microseconds(500);
   static constexpr double kTargetUtilization = 0.5;
 
   /// Fewer logs have fewer sockets and larger messages, so a pause saves less and costs as much.

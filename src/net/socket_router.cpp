@@ -18,7 +18,7 @@ constexpr uint64_t kReservedConnectionCount = 64;
 constexpr int64_t kMinPacedLogCount = 16;
 constexpr Duration kFullHandlerDelay = std::chrono::microseconds(50);
 /// A background loop that has not drained its sockets by then gets its normal priority back.
-constexpr Duration kMaxIdlePriorityDelay = std::chrono::milliseconds(15);
+constexpr Duration kMaxIdlePriorityDelay = std::chrono::milliseconds(20);
 constexpr int64_t kMinOutputSpaceBytes = 256 * kKiB;
 /// Another thread writes a bulk socket, and must have output until the handler's next round.
 constexpr int64_t kBulkOutputSpaceBytes = 2 * kMiB;

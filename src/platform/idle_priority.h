@@ -20,7 +20,7 @@ namespace rwal {
 class IdlePriority {
  public:
   /// After a missed deadline the cores are contended, so the policy stays restored for this time.
-  static constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+  static constexpr Duration kRetryDelay = std::chrono::milliseconds(30);
 
   ~IdlePriority() { stop_watchdog(); }
   /// Call once the thread has ended, since the kernel reuses its identifier.
