@@ -37,7 +37,48 @@ Targets were selected without regard to space. Each node now reports its budget 
 refuses commits beyond that. Balancing also leaves a quarter of the node free. `rwal node drain` runs the controller's placer on a survey, so it also refuses a log that fits no single node.
 New logs are still placed by count.
 
-RESULTS
+## Measurements
+
+One run each of `benchmarks/run cluster-*` or of its tasks, on an otherwise idle 32-core virtual machine. Nothing was refused, and every commit was verified. **The p99 of 6 ms is missed during every move.**
+The changes were not measured one by one.
+
+### While every volume grows
+
+The first runs had the pacer and the incremental catalog, and 32 moves for each target. No consumer checkpointed. The host withheld under 0.2 cores.
+
+| Task | Result | p99 before, ms | p99 | Worst log's p99 | Slowest |
+|---|---|---|---|---|---|
+| Drain, before this work | 200 MB/s, 497 epoch changes | | 32 | 61 | 262 |
+| Drain | 173 MB/s, 332 epoch changes | 6.4 | 23 | 32 | 74 |
+| Add three nodes to nine | Last move after 17.2 s; the busiest node has 1.19 times the mean | 6.0 | 18 | 24 | 144 |
+| A log becomes hot | No role moved | 4.8 | 7.1 | 8.8 | 30 |
+
+A target's growth thread took 0.93 cores, to allocate pages of tmpfs. That load also does not retain 1.5 GB, but up to twice that by the task's end.
+The cases now use `rwal bench --checkpoint-lag`, and `cluster-drain-growing` keeps the old load. **The next table is therefore not comparable with this one.**
+A run that was to separate growth from copying had 10 to 15 withheld cores, and showed nothing.
+
+### With lagging consumers
+
+These tasks ran one after another on one cluster, with 1.8 GB held on each node and 16 moves for each target. Before the first, p99 was 5.1 ms. The worst log of each task was not recorded.
+
+| Task | Result | Withheld cores | p99 of its seconds, ms | Slowest, ms |
+|---|---|---|---|---|
+| Drain | 233 MB/s | 0.4 | 19 in the first, then 7-12 | 40 |
+| A node restarts after 2 s | Redundant after 2.1 s, and no replica moved | 0.1 | 6.3-9.7 after its return | 31 |
+| A second node is lost for good | Redundant 14.1 s after `replacement_delay` | 1.4 | 8-20 | 46 |
+| Create 20 logs, one at a time | 93 ms at the median, at most 106 ms | 0.6 | 7-8 | 15 |
+| Create 1,000 logs | 1.2 s | 1.3 | 122 | 182 |
+
+A busy node now spreads the creation of many replicas over a second.
+
+**The hot log's spare never caught up after a restart.** The volume allowed one read of 256 KiB between two flushes. On three nodes that gave 140 MB/s, for a log of 195 MB/s.
+A catch-up's reads are now three times the mean flush, up to 1 MiB. The spare then copied 260 MB/s, at which the sender's growing disk was about 98% busy. The p99 of all commits was 4-7 ms.
+
+### What stands in the way
+
+A drain among four nodes on 8 cores, at 40,000 commits/s, added 0.8 cores to 4.4: 0.25 in etcd, 0.2 in the background loops and 0.2 for growth. The handlers' CPU time did not rise, but p99 went from 3 to 8 ms.
+A scheduler trace showed handlers waiting for 0.28 cores in waits of over 0.5 ms, and about half of all such waits were behind another handler. So on one machine that is two thirds busy, any added work stacks threads.
+Whether the 6 ms hold when each node has its own machine was not measured. A planned epoch change also stops its log for 8-20 ms, and a moved primary needs two.
 
 ## On call
 
