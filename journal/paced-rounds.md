@@ -1,5 +1,7 @@
 # Paced rounds and the cost of sockets
 
+[transport-costs.md](transport-costs.md) has the later changes: priorities instead of equal turns, and a pause only for commits.
+
 ## Problem
 
 Under the platform load the handlers were 90-95% busy whatever their work cost ([handler-cost.md](handler-cost.md)), and pinning them had halved p99.

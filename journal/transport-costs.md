@@ -110,6 +110,7 @@ Its present values follow from that, and were not measured at full size. Nothing
 | The same, on threads with `SCHED_BATCH` | 5.0 | 10.4 | 22.6 | 2.8 |
 
 **Bursts of handshakes still delay commits on a full machine.** They run on their own threads, but take 3-5 ms of CPU time each, and the script that opened them ran on the same machine.
+The profile of those threads shows generic elliptic-curve code, which fits the machine's OpenSSL policy: it prefers P-384, and rwal keeps that order ([handshakes.md](handshakes.md)).
 
 ## The pause
 
