@@ -1,7 +1,7 @@
 """Deny lists with the short serial numbers that `openssl ca` issues, as release 0.3 has documented them."""
 
 from certificates import CERTIFICATES, issue_certificate, list_tls_options, run_client, run_openssl
-from deployment import has_problem, wait_until
+from deployment import NODES, has_problem, wait_until
 
 
 def issue_with_serial_number(deployment, name, serial_number, authority="ca"):
@@ -19,7 +19,11 @@ def replace_text(path, text):
 
 
 def wait_for_revocation(deployment, options):
-    wait_until(lambda: "revoked" in run_client(deployment, "history", options, expected_status=None))
+    """Each node reads the file at its own time."""
+    for index, node in enumerate(NODES):
+        command = "history", f"--node={node}", f"--servers=127.0.0.1:{deployment.base_port + 2 * index}"
+        wait_until(lambda: "revoked" in deployment.run_executable(
+            *command, "--timeout=60s", *options, expected_status=None).stderr)
 
 
 def test_short_serial_number_revokes_until_there_are_two_authorities(deployment):
