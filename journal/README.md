@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Bytes on other threads](io-threads.md)
 - [The limits of one log](one-log-limits.md)
+- [Copies, staged flushes and stalls of one log](one-log-copies-and-stalls.md)
 - [Commit latency](commit-latency.md)
 - [Trade-offs of the commit path](commit-path-trade-offs.md)
 - [The commit path with libssl](commit-path.md)

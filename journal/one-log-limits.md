@@ -49,7 +49,7 @@ With over four bursts in each second, the sockets therefore stay offloaded, and 
 ## Large flushes
 
 The copy into tmpfs runs at about 2 GB/s, and writes to one file exclude each other. The guess was that with parts of one and three quarters, the device waits for both copies.
-Flushes of 7 MiB or more now have parts of 1:2:4. **That gained nothing:** saturation on reference disks was 988,000/s before and after, on different hosts. The limit has another cause, which was not found.
+Flushes of 7 MiB or more now have parts of 1:2:4. **That gained nothing:** saturation on reference disks was 988,000/s before and after, on different hosts. The parts are gone: see [staged flushes](one-log-copies-and-stalls.md#staged-flushes).
 
 ## Catch-up
 
@@ -84,7 +84,9 @@ Series A polled from 150 MB/s on, and preceded the changes to the descriptor tab
 
 In B, the primary's CPU time at 250,000/s suggests that it offloaded without polling. Polling whenever a heavy log is offloaded may restore 2.3 ms, for about 4 s of CPU per million.
 
-## What stands in the way
+## What stood in the way
+
+[The next round](one-log-copies-and-stalls.md) has later figures.
 
 | Row | Obstacle |
 |---|---|

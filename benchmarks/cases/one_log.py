@@ -1,6 +1,7 @@
 """The limits of one log, with TLS. The label `catalog` is a log of `rwal log create`."""
 
 import os
+import tempfile
 import time
 from functools import partial
 
@@ -9,6 +10,7 @@ from measurements import (PEAK_RATE, TOURNAMENT_SECONDS, Case, Measurement, Meas
                           measure_peer, measure_rwal, start_reference_cluster)
 from node_faults import restart_all_nodes, wipe_disk
 
+from .archive import HELD_CHECKPOINT
 from .performance import POSTGRES_HIGH_RATE_ENVIRONMENT, WARMUP
 
 ENGINE_SHAPE = ("--writers=64", "--connections=2")
@@ -31,11 +33,18 @@ def measure_on_8_cores(measure: Measurement, options: MeasurementOptions) -> Met
 
 
 def measure_many_connections(options: MeasurementOptions, *, kills_primary: bool) -> Metrics:
-    """The clients take about 15 s to connect to the standby, so the kill comes later."""
+    """The clients take about 25 s to connect to the standby, so the kill comes later."""
     arguments = ["--tls", WARMUP, f"--connections={options.scale_value(10_000)}"]
     if kills_primary:
         arguments += ["--signal=KILL", f"--signal-after={options.get_seconds(TOURNAMENT_SECONDS) / 2}"]
     return measure_rwal(options, seconds=TOURNAMENT_SECONDS, arguments=arguments)
+
+
+def measure_archived_tournament(options: MeasurementOptions) -> Metrics:
+    """The archive takes about 18 GB of tmpfs. The checkpoint stays, so only the archive releases the log."""
+    with tempfile.TemporaryDirectory(prefix="rwal-archive-", dir="/dev/shm") as directory:
+        return measure_rwal(options, "reference", seconds=TOURNAMENT_SECONDS, arguments=[
+            "--tls", WARMUP, *ENGINE_SHAPE, HELD_CHECKPOINT, f"--set=archive_url=file://{directory}"])
 
 
 def measure_catch_up(options: MeasurementOptions) -> Metrics:
@@ -75,6 +84,7 @@ CASES: dict[str, Case] = {
         "rwal-64-connections": partial(measure_on_8_cores, build_measurement("--connections=64"))},
     "one-log-10000-connections": {"steady": partial(measure_many_connections, kills_primary=False),
                                   "kill": partial(measure_many_connections, kills_primary=True)},
+    "one-log-tournament": measure_archived_tournament,
     "one-log-bursts": build_measurement(*ENGINE_SHAPE, "--burst-rate=1000000"),
     "one-log-large-commits": build_measurement(*ENGINE_SHAPE, *LARGE_COMMIT_ARGUMENTS, profile="reference",
                                                rate=195),

@@ -2,7 +2,7 @@
 //
 // glibc before 2.40 copies more than about 2 KiB with REP MOVSB. On AMD's Zen 3 that takes 20 times as long
 // if the destination's offset in its page is 1 to 31 bytes above the source's. tcmalloc aligns large buffers
-// to pages, so many copies of a TLS record are such a case. See journal/one-log-limits.md.
+// to pages, so many copies of a TLS record are such a case. See journal/one-log-copies-and-stalls.md.
 
 // No header that includes <string.h>, which can define both functions inline.
 #include <cstddef>

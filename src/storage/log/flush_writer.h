@@ -14,7 +14,7 @@ using StagingSync = std::function<Result<void>(File&, const StagingStep&)>;
 
 /// Writes the flushes of a log. The device would be idle while a large flush is copied, so the frames of the
 /// next one are *staged* during the sync: written without their first block. A recovery recognizes a flush by
-/// that block, and therefore still finds at most one torn flush. See journal/one-log-limits.md.
+/// that block, and therefore still finds at most one torn flush. See journal/one-log-copies-and-stalls.md.
 class FlushWriter {
  public:
   /// Without `staging_sync` nothing is staged.
