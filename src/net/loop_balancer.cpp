@@ -16,6 +16,8 @@ constexpr double kLoadPerCore = 1250e6;
 constexpr double kMaxReturnUtilization = 0.9;
 /// A handler that has kept its stream fills its idle time with more rounds, which the sockets would share.
 constexpr double kMaxStreamReturnUtilization = 1.1;
+/// Above this there are many writers' sockets, which need the wider margin of the usual limit.
+constexpr double kMaxStreamReturnLoad = 750e6;
 constexpr Duration kAveragingTime = std::chrono::milliseconds(32);
 /// The heavy load from which a handler with many logs needs relief. See journal/paced-rounds.md.
 constexpr double kMinPacedOffloadLoad = 120e6;
@@ -90,7 +92,8 @@ bool LoopBalancer::record_interval(const HandlerLoad& handler) {
   remaining_paced_time_ = has_heavy_log ? kHoldTime : remaining_paced_time_ - handler.duration;
   is_paced_ = handler.is_paced;
   if (!is_paced_ || remaining_paced_time_ < Duration{}) remaining_paced_time_ = {};
-  const bool has_kept_stream = heavy_load_ >= kMinSocketLoad && remaining_stream_time_ == Duration{};
+  const bool has_kept_stream =
+      heavy_load_ >= kMinSocketLoad && remaining_stream_time_ == Duration{} && load_ < kMaxStreamReturnLoad;
   const bool could_return = demand_ < (has_kept_stream ? kMaxStreamReturnUtilization : kMaxReturnUtilization);
   const bool needs_relief = is_paced_ ? remaining_paced_time_ > Duration{}
                                       : has_load && (has_long_rounds || (is_offloading_ && !could_return));

@@ -10,7 +10,8 @@ namespace rwal {
 inline constexpr uint64_t kMinWriterCountForBuffering = 1024;
 
 /// Runs that wait out a short stall in their order of arrival. The `IntakeQueue` would double the cost of
-/// each, and a handler with thousands of writers would then never catch up. See journal/one-log-copies-and-stalls.md.
+/// each, and a handler with thousands of writers would then never catch up. See
+/// journal/one-log-copies-and-stalls.md.
 class ArrivalBuffer {
  public:
   /// A longer wait is an overload, which needs fair shares.

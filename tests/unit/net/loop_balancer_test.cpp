@@ -130,7 +130,10 @@ TEST_F(LoopBalancerTest, ReturnsFewWritersToAHandlerThatItsStreamKeepsBusy) {
   ASSERT_TRUE(record_load(handler));
   handler.is_saturated = false;
   EXPECT_TRUE(record_load(handler));
+  handler.load = 1000e6;
   handler.offloaded_load = 200e6;
+  EXPECT_TRUE(record_load(handler));
+  handler.load = 400e6;
   EXPECT_FALSE(record_load(handler));
 }
 
