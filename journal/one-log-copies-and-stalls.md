@@ -60,7 +60,7 @@ The stream now leaves only above 330 MB/s, during bursts, or if the handler stay
 | And the primary's loops poll for 100 µs | 2.41 | 4.16 | No: 0.55 more cores |
 | Seven pinned threads, and `SCHED_IDLE` for the spare, the relay and the reader | 2.23 | 3.56 | No: a process does not know the others' cores |
 
-A wrong guess was that the handler would take the writers back as before. With the stream it fills its idle time with small rounds, so one stall left even two connections offloaded. Its limit for the return is now higher.
+A wrong guess was that the handler would take the writers back as before. With the stream it fills its idle time with small rounds, so one stall left even two connections offloaded. Its limit for the return is now higher while the sockets are few.
 
 ## Two connections on 8 cores
 
@@ -109,7 +109,24 @@ From 1,024 writers on, runs first wait in a FIFO for up to 100 ms. The two chang
 
 Connecting to the standby at 800 per second took 6.4 cores, and raised p50 from 2.6 to 7 ms for 8 s. `SCHED_IDLE` for the handshake threads gained about 1.5 ms. A client now starts 400 per second in all, and p50 is 3.2 ms meanwhile.
 
-RESULTS
+## Results
+
+Single runs through `scripts/bench`, on three hosts. The last change, to the handler's limit for the return of many sockets, followed all of them.
+
+| Case | Result | Target | Build, and remarks |
+|---|---|---|---|
+| Tournament with an archive, 24 of its 90 s | p99 2.15 ms | 2.4 | After `dc878f41` |
+| Saturation on reference disks, 3 s | 85% | 80% | The new `memcpy` and staging |
+| Saturation, flush-only | 1.97 million/s | 1.1 times PostgreSQL | The same. PostgreSQL did not run; it had 1.67-1.83 in earlier series. |
+| Catch-up | 773 MB/s, or 633 with the node's start | 700 | Before the `ArrivalBuffer` |
+| Two connections on 8 cores, 8 s | p99 2.11 ms; 8.5 CPU s per million | 0.6 times PostgreSQL; 6.5 | After `dc878f41`. **Both missed**, if PostgreSQL has its earlier 3.2-3.3 ms. |
+| 64 connections on 8 cores, 6 s | p50 2.90, p99 5.74 ms; 0.4 had 3.13 and 5.54 | 3.3 | Before the `ArrivalBuffer`. **Missed.** |
+| The same, 8 s on another host | p50 3.00, p99 6.82 ms | 3.3 | After `dc878f41`; 0.4 did not run. Moves of the sockets back and forth were suspected, but not traced. |
+| Commits of 1 MB | p50 4.55 ms; 5.11 as the first run on another host | 4 | **Missed** |
+| 10,000 connections, before the `ArrivalBuffer` | p50 2.2-3.7 ms and a median p99 of 6.6 ms in windows of 100 ms, apart from the two collapses | 10 ms, no refusal | **Missed** |
+| 10,000 connections with a kill, 40 s | p50 15 ms, 441,894 refused and 3,205 unknown | No refusal | After `dc878f41`. **Missed**, but the host withheld 205 CPU s, so the run shows only that this load has little headroom. |
+
+The last run was overloaded in its first five seconds and after the kill, when the clients had had 27 s to connect to the standby. No other epoch change occurred.
 
 ## What stands in the way
 
