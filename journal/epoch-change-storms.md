@@ -87,3 +87,24 @@ With 12 nodes and 1,000 logs at 7,000 commits/s, the sites behaved alike. Two th
 
 - A hot log's members take 1.4-1.6 ms for a flush. A disk with 5.3 ms was not four times slower than that, so the ratio is three.
 - An overloaded node subtracted twice its longest tick delay from each round trip, which leaves nothing of 12 ms. It now subtracts at most its shortest round trip to any peer.
+
+## At full size
+
+Commit `dc878f41` ran the platform load on an otherwise idle 32-core machine. The conditions of each group followed each other under one load, once each, so a later one met the remains of the earlier ones.
+The p99 is defined as above, from 3 to 6 s after the start of the condition. It was 4.8 and 7.6 ms without a fault. The p99 of the worst log was not measured.
+
+| Condition | Withheld cores | Epoch changes | Slowest commit, ms | p99, ms |
+|---|---|---|---|---|
+| Pauses of up to 30 ms | 4.2 | None | 74 | 10.6 |
+| All disks stall for 300 ms | 1.1 | None | 819 | |
+| Flushes of 5 ms on the hot log's primary | 1.5 | 167, from 1.6 to 2.97 s | 467 | 7.4 |
+| Stalls of 50-150 ms on its next primary | 0.3 | 209 at the first stall | 194 | 7.9 |
+| Second load: the hot log's primary receives nothing | 0.1 | 167, detected at 60 ms with the injection | 125 | 7.5 |
+| Its next primary's disk stalls for 1.5 s | 0.5 | 210 | 120 | 8.3 |
+| Its third primary is killed for 2 s | 0.1 | 230, detected at 9-10 ms | Refusals | |
+| Sites, at 200,000 commits/s | 0.1 | 666 within 4.6 s | 55 | |
+| A near site freezes for 2 s | 1.2 | 1,001, and 1,001 back within 5.5 s after its return | 176 | |
+
+- **The bound of 6 ms is missed**, as it is without a fault. The slow disk also meets its 3 s only barely, and the hot log builds a backlog meanwhile. It waits for 1 s of evidence, and then for each log's next control tick.
+- **The kill refused 515,963 commits**, which is about 2 s of the hot log. It was that log's third fault in 11 s, and replicas were being reseeded, so it probably had no synchronized spare. The nodes' logs were not kept.
+- During the periodic stalls, 125 further changes were switchovers, probably of logs that returned to the disk that had been slow. Commits took up to 106 ms meanwhile.
