@@ -42,9 +42,23 @@ that broke a promise. A timer for each log would break the rule that an idle log
 each is checked every 21 minutes, on each of its three nodes. A cycle lasts at least 30 s. The first version used `archive_interval`, which is short in the simulator,
 and seed 74 then never had all replicas idle.
 
-## Not measured
+## The whole platform load
 
-The full platform load with an archive (`benchmarks/run platform-archive`) has not been run. From the quarter load, the archive needs about 3 cores more.
+The first run of `platform-archive` refused 3.9 million commits, with 480 s of steal time in 57 s. The archive takes 470 MB/s of new tmpfs pages, and a virtual machine's first access to a page counts as steal time,
+so the run probably caused much of that itself. The case now touches the memory first.
+
+On an otherwise idle 32-core machine, a run of 20 s then refused nothing, with a p50 of 5.6 ms, a p99 of 17 and no epoch change. A later run of 27 s refused nothing even with 341 s of steal time in 55 s.
+In the first, the archive's threads took 3.5 cores: 1.1 for SHA-256, 1.1 in the kernel, and 0.3 each for CRCs, copies and parsing. These changes followed, and were not measured one by one:
+
+| Cost | Change |
+|---|---|
+| The check before recycling decoded and hashed each byte again | The verifier of a catalog log is also its checker. It keeps a GMAC of each object that it has verified, under a random key that never leaves the process. The check still downloads every byte. Equal bytes need no decoding, and any others get the whole verification. |
+| A log with 4 MiB to upload read in I/Os of 512 KiB, each in front of a flush | 128 KiB, unless the log is two objects behind |
+| A replica with an archive had no [progress ticks](progress-ticks.md) | A progress tick runs only the archive's part, and becomes a control tick if its report changes. |
+| Each step of an upload ran the control path, and sent two heartbeats | Only the last step does. |
+
+Unlike CRCs, the GMAC keeps the promise: nobody can construct other bytes for it. It is the verifier's, not the uploader's, because only the verifier has decoded the stored bytes.
+The initial log keeps its checker on the spare, where no commit waits, and still hashes three times.
 
 ## Space
 
