@@ -12,8 +12,6 @@ namespace {
 constexpr uint64_t kChunkCacheBytes = 32 * kMiB;
 constexpr size_t kMaxScanCount = 4;
 constexpr size_t kMaxCachedLogCount = 4;
-/// A job that takes longer may lack CPU time.
-constexpr Duration kMaxTimelyJobDuration = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -42,12 +40,10 @@ class ArchiveService::LogArchive final : public ArchivePort {
     const auto* upload = std::get_if<UploadJob>(&job);
     const uint64_t upload_bytes =
         upload != nullptr ? std::min(upload->end.offset - upload->start.offset, object_bytes_) : 0;
-    if (upload != nullptr) runner.read_local_batches = select_batch_source(is_behind(*upload));
-    const TimePoint submit_time = TimePoint::clock::now();
-    if (replica_ != kInitialReplicaId) service_.idle_threads_.record_job(submit_time);
-    if (upload != nullptr && is_behind(*upload)) service_.idle_threads_.record_delay();
-    const auto run_job = [=, this, &driver = service_.driver_, &idle_threads = service_.idle_threads_,
-                          replica = replica_, job = std::make_shared<const ArchiveJob>(std::move(job))](
+    if (upload != nullptr)
+      runner.read_local_batches = select_batch_source(upload->end.offset - upload->start.offset);
+    const auto run_job = [=, this, &driver = service_.driver_, replica = replica_,
+                          job = std::make_shared<const ArchiveJob>(std::move(job))](
                              const UploadBudget::Reservation& reservation) {
       const Duration initial_wait_time = upload_bytes > 0 ? read_core_wait_time() : Duration{};
       ArchiveJobResult result =
@@ -57,7 +53,6 @@ class ArchiveService::LogArchive final : public ArchivePort {
         std::shared_ptr<ObjectContent>& content = (*object)->content;
         content = {content.get(), [content, reservation](ObjectContent*) {}};
       }
-      if (TimePoint::clock::now() - submit_time > kMaxTimelyJobDuration) idle_threads.record_delay();
       driver.post_event(replica, [=, this](Replica& receiver) {
         transferred_bytes_.erase(job_id);
         receiver.handle_archive_result(job_id, result);
@@ -100,12 +95,8 @@ class ArchiveService::LogArchive final : public ArchivePort {
   }
 
  private:
-  [[nodiscard]] bool is_behind(const UploadJob& job) const {
-    return job.end.offset - job.start.offset >= 2 * object_bytes_;
-  }
-
   /// A `ReadAhead` has a thread and two reads, so that of a catalog log ends with its job.
-  BatchSource select_batch_source(bool has_backlog) {
+  BatchSource select_batch_source(uint64_t backlog_bytes) {
     if (replica_ == kInitialReplicaId) {
       if (!read_ahead_)
         read_ahead_ = std::make_shared<ReadAhead>(std::bind_front(service_.read_store_, replica_));
@@ -113,12 +104,13 @@ class ArchiveService::LogArchive final : public ArchivePort {
     }
     // The replica selects its size from its own load, but the flushes of all logs wait for each I/O. Only a
     // log that falls behind needs more than one small I/O for each flush.
+    const bool is_behind = backlog_bytes >= 2 * object_bytes_;
     BatchSource source = [&read_store = service_.read_store_, replica = replica_,
-                          has_backlog](ReadRequest request) {
-      request.max_io_bytes = std::min(request.max_io_bytes, has_backlog ? 2 * kMinIoBytes : kMinIoBytes / 2);
+                          is_behind](ReadRequest request) {
+      request.max_io_bytes = std::min(request.max_io_bytes, is_behind ? 2 * kMinIoBytes : kMinIoBytes / 2);
       return read_store(replica, request);
     };
-    if (!has_backlog) return source;
+    if (!is_behind) return source;
     return std::bind_front(&ReadAhead::read_batches, std::make_shared<ReadAhead>(std::move(source)));
   }
 

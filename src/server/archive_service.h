@@ -5,7 +5,6 @@
 #include "archive/upload/archive_upload.h"
 #include "archive/upload/upload_budget.h"
 #include "archive/upload/verified_objects.h"
-#include "platform/idle_thread_group.h"
 #include "platform/worker_pool.h"
 #include "server/node_driver.h"
 
@@ -19,10 +18,7 @@ class ArchiveService final : public ArchiveProvider {
 
   ArchiveService(std::unique_ptr<ObjectStore> store, StoreReader read_store, NodeDriver& driver)
       : store_(std::move(store)), read_store_(std::move(read_store)), driver_(driver) {}
-  ~ArchiveService() override {
-    upload_budget_->cancel_requests();
-    idle_threads_.record_delay();  // The pools wait for their jobs.
-  }
+  ~ArchiveService() override { upload_budget_->cancel_requests(); }
 
   /// Also for the initial log.
   std::unique_ptr<ArchivePort> open_port(ReplicaId replica, const ReplicaOptions& options) override;
@@ -57,8 +53,6 @@ class ArchiveService final : public ArchiveProvider {
   std::deque<std::shared_ptr<LogReaders>> recent_readers_;  ///< Only for the node's loop.
   VerifiedObjects verified_objects_;                        ///< Of the catalog logs.
   const std::shared_ptr<UploadBudget> upload_budget_ = std::make_shared<UploadBudget>(kMaxSharedUploadBytes);
-  /// About 100 active logs start so many jobs.
-  IdleThreadGroup idle_threads_{"rwal-archive", /*period=*/std::chrono::seconds(2), /*min_job_count=*/64};
   /// Each job and each read has its own thread. The replica bounds their number.
   Workers initial_workers_{SIZE_MAX};
   std::optional<Workers> shared_workers_;  ///< For all catalog logs.

@@ -12,12 +12,7 @@ namespace {
 /// returned.
 class HelperThread {
  public:
-  HelperThread()
-      : thread_([state = state_, is_background = get_background_flag()] {
-          get_background_flag() =
-              is_background;  // An `IdleThreadGroup` may have changed the inherited policy.
-          run_tasks(*state);
-        }) {}
+  HelperThread() : thread_([state = state_] { run_tasks(*state); }) {}
   HelperThread(const HelperThread&) = delete;
   HelperThread& operator=(const HelperThread&) = delete;
   ~HelperThread() {
