@@ -60,6 +60,14 @@ In the first, the archive's threads took 3.5 cores: 1.1 for SHA-256, 1.1 in the 
 Unlike CRCs, the GMAC keeps the promise: nobody can construct other bytes for it. It is the verifier's, not the uploader's, because only the verifier has decoded the stored bytes.
 The initial log keeps its checker on the spare, where no commit waits, and still hashes three times.
 
+Afterwards a run of 30 s, with 6 s of steal time in 48 s, refused nothing and changed no epoch. Its p50 was 3.6 ms, its p99 8.3 and the worst log's 9.6. The nodes took 19.6 cores, and the archive 2.8 of them.
+The commit path had also become faster between the two runs. **The target of 6 ms is missed.** Without an archive, a run at about the same commit had a worst p99 of 9.6 ms too, so the commit path has to gain first.
+
+**`SCHED_IDLE` for the archive's threads gained nothing.** `11da7728` lowered them while the jobs kept up and a probe thread got a core, and `10b9cecd` removed that. In the same run the policy alternated every 3 s.
+The median p99 of a second was 7.4 ms with it, and 7.5 with `SCHED_BATCH` and yields. On six busy cores it had seemed to gain 1 ms, and a second run there showed no clear gain.
+
+What remains is two SHA-256 passes, the copies into and out of tmpfs, and, by calculation, about 40 wake-ups for each object, because each call to a `file://` store runs on a helper thread.
+
 ## Space
 
 With `node_budget=1GB`, the same load is refused with `log_full`, before and after these changes. An archived log holds about 5 s of commits that a checkpoint would have released,

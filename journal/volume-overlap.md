@@ -91,3 +91,36 @@ That raised the p99 of short runs with 32 logs to 5.5 ms. Four changes followed,
 - A fast step has up to 16 MiB instead of 2. Beside 20 MB/s of commits, a slow step runs every 3.2 s instead of every 0.2 s.
 
 A volume whose logs retain everything still pays in every flush while it grows. Zeros in place of `fallocate` would cost their bytes and the same metadata.
+
+On tmpfs, the growing thread now touches each 128 KiB before it allocates the next, so that a flush gets the inode's lock in between. That was a guess, and was not measured alone. In a scheduler trace on 8 busy cores,
+the flush thread hardly ever waited for that lock: 3.5% of its wake-ups waited over 0.4 ms behind other threads. A lower nice value for it showed no gain.
+
+## Beside an import
+
+A lasting backlog had 384 KiB of each flush, and each pause refilled its bucket, so over 1% of the flushes had 1.5 MiB. It now has 256 KiB, or 250 MB/s if that is more. A store that has emptied its bucket gets at most 1.5 shares
+for the next 2,048 flushes. These are single runs of `volume-bulk --duration 8` on an otherwise idle 32-core machine. The commit path changed between them too.
+
+| Import | Other logs' worst p99, ms | After | Wait on one node, p99, ms | After | Import's MB/s | After |
+|---|---|---|---|---|---|---|
+| Checkpoints | 9.9 | 8.3 | 7.2 | 3.0 | 352 | 293 |
+| Retains everything | 13.1 | 9.2 | 10.0 | 4.9 | 288 | 267 |
+
+**The target of 8 ms is missed in both.** The slowest second is the import's first, in which it spends its burst of 32 MiB in flushes of 2 MiB. The hot log needs that burst after a failover.
+The second row also pays for growth in every flush.
+
+## Where the time goes now
+
+In the last of those series, the platform load ran for 30 s with an archive, and 32 logs for 6 s. Cells are means in µs, with the 99th percentile after a slash.
+
+| Part of a flush | Hot log's nodes | A median node | 32 logs |
+|---|---|---|---|
+| Preparation, during the previous sync | 137-179 / 490-560 | 37 / 200 | 132 / 390 |
+| From its end to that of the sync | 43-52 | 28 | 33 |
+| Report of the previous flush, and the entry's write | 21-24 | 74 | 17 |
+| The device's fixed time and bytes | 800-890 | 567 | 750 |
+| Further writes, reads in front of it, and the wake-up | 119-164 / 590-690 | 71 / 340 | 111 / 380 |
+| Wait of a commit, p50 / p99 | 1,580-1,820 / 2,920-3,920 | 1,060 / 1,850 | 1,490 / 2,190 |
+| Two periods at the limit | 1,590 | 1,190 | 1,540 |
+
+The p99 is 1.4-2.5 times the limit. With 32 logs the worst log's p99 was 4.4 ms, against a target of 4: single seconds had 3.4-4.8 ms, and the first had 6.4. Their writes for each stored byte were 1.34-1.39.
+The flush threads of the platform load still take 2.4 cores, now for about 15,000 flushes per second. A recovery that parsed the last flush's runs would make the checksum of each write unnecessary, and save an estimated 0.15 cores.
