@@ -55,15 +55,16 @@ These trials held each fault for 1.2 s, and are one each. The traces separate th
 | Part | Before | After |
 |---|---|---|
 | A request for 16 swaps, with at most 2 withheld cores | 7-27 ms | 4-11 ms |
-| From the hot log's activation to its first open writer | 13-18 ms | 1-2 ms |
-| From a new primary's activation until it has 20 MB more | 70-210 ms | 45-75 ms |
+| From the hot log's activation to its first open writer | 13-18 ms | 0-2 ms |
+| From a new primary's activation until it has 20 MB more | 65-200 ms | 40-80 ms |
 
 **Why the last were last.** After a kill and after a stall of the standby, the hot log synchronized last or nearly so: its 2 MB need five hops, each of which waits for a handler with rounds of 5-8 ms.
-After a freeze, the last were the light logs of one survivor whose requests to etcd took 17-31 ms, while the host withheld five cores.
+After a freeze, the last were light logs. Some of their requests to etcd took 17-31 ms, while the host withheld five cores.
 
 ## Rack loss
 
-One trial of the platform load, on a host that was about 1.7 times slower, had a slowest commit of 2,255 ms against a bound of 1 s. Nothing was refused.
+One trial of the platform load, had a slowest commit of 2,255 ms against a bound of 1 s. Every commit was confirmed.
+Its host was slower: without a fault, the slowest commit of one log took 5.5 ms there, and 2.8 ms in the previous series.
 
 | Withheld cores | Logs | Detected | Reserved | Synchronized | Activated | The hot log's activation |
 |---|---|---|---|---|---|---|
@@ -73,7 +74,7 @@ The election took most of the reservation. The rest was the hot log's backlog, w
 
 - **A limit of 1 MiB for each round was a mistake.** It had been added because sequencing a whole window delayed the first confirmations by 10 ms, and it applied for one second.
   With rounds of 10 ms or more, it is below the load. It now applies only to the round of the activation.
-- **The backlog overflowed the intake.** Each overflow refused the largest writers, which reopened and sent everything again.
+- **The backlog overflowed the intake.** An overflow ends the generations of the largest writers, which reopen and send everything again. Writers still reopened after 1.6 s.
   After a stall of 100 ms, `BacklogLimit` now keeps at most 6 MiB unanswered on each connection, oldest first.
 
 With both changes, one log on 8 cores had slowest commits of 327 and 463 ms, within 10 ms of its activation.
