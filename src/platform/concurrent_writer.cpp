@@ -15,7 +15,6 @@ ConcurrentWriter::~ConcurrentWriter() {
 
 int ConcurrentWriter::write_concurrently(int descriptor, std::span<AlignedWrite> writes) {
   if (writes.size() < 2) return 0;
-  const std::lock_guard lock(mutex_);
   if (!has_ring_) has_ring_ = io_uring_queue_init(kQueueDepth, &ring_, 0) == 0;
   while (*has_ring_ && !has_submit_failed_ && !writes.empty()) {
     const size_t count = std::min(writes.size(), kQueueDepth);

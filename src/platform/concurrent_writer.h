@@ -2,7 +2,6 @@
 
 #include <liburing.h>
 
-#include <mutex>
 #include <optional>
 #include <span>
 
@@ -16,7 +15,7 @@ struct AlignedWrite {
 };
 
 /// Gives a device all writes of a flush at once. With direct I/O, each would otherwise wait for the previous
-/// one. Thread-safe. It opens its descriptor at the first use.
+/// one. For one thread. It opens its descriptor at the first use.
 class ConcurrentWriter {
  public:
   ConcurrentWriter() = default;
@@ -29,7 +28,6 @@ class ConcurrentWriter {
  private:
   int write_group(int descriptor, std::span<AlignedWrite> writes);
 
-  std::mutex mutex_;
   io_uring ring_{};
   std::optional<bool> has_ring_;
   bool has_submit_failed_ = false;

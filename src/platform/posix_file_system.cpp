@@ -84,7 +84,9 @@ class PosixFile final : public File {
     aligned_writes.reserve(writes.size());
     for (const FileWrite& write : writes)
       aligned_writes.push_back({write.offset, concatenate_into_blocks(write.parts)});
-    if (const int number = concurrent_writer_.write_concurrently(descriptor_, aligned_writes); number != 0)
+    // The node's descriptor budget has no ring for each segment file.
+    thread_local ConcurrentWriter concurrent_writer;
+    if (const int number = concurrent_writer.write_concurrently(descriptor_, aligned_writes); number != 0)
       return make_system_error("write", path_, number);
     for (const auto& [offset, bytes] : aligned_writes) {
       if (!bytes.empty()) RWAL_RETURN_IF_ERROR(write_vectors(offset, std::array{bytes.view()}, 0));
@@ -204,7 +206,6 @@ class PosixFile final : public File {
   }
 
   std::shared_ptr<PollingWriter> writer_;
-  ConcurrentWriter concurrent_writer_;
   AsynchronousSyncer syncer_;
   bool is_direct_ = false;
   bool is_in_memory_ = false;

@@ -101,6 +101,19 @@ TEST_F(PosixFileSystemTest, WritesMoreRangesThanOneQueueHolds) {
     EXPECT_EQ(read_first_byte(*file, index).value(), index % 2 == 0 ? 'a' : '\0');
 }
 
+TEST_F(PosixFileSystemTest, ConcurrentWritesOpenNoDescriptorForEachFile) {
+  const auto count_descriptors = [] {
+    return std::distance(fs::directory_iterator("/proc/self/fd"), fs::directory_iterator());
+  };
+  std::vector<std::shared_ptr<File>> segments;
+  while (segments.size() < 8)
+    segments.push_back(files_->open_file(fmt::format("segment-{}", segments.size())).value());
+  ASSERT_TRUE(write_scattered_blocks(*segments.front(), 2, 'a'));
+  const auto descriptor_count = count_descriptors();
+  for (const std::shared_ptr<File>& segment : segments) ASSERT_TRUE(write_scattered_blocks(*segment, 2, 'b'));
+  EXPECT_EQ(count_descriptors(), descriptor_count);
+}
+
 TEST_F(PosixFileSystemTest, EachStartedSyncEndsAlsoAfterATimeout) {
   const auto file = files_->open_file("file").value();
   for (const Duration timeout : {Duration{}, Duration(10us), Duration(1h)}) {
