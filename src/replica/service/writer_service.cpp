@@ -158,8 +158,7 @@ void WriterService::handle_disconnect(ConnectionId connection) {
 void WriterService::sequence_commits() {
   if (intake_.empty() && arrivals_.empty() && buffer_.empty()) return;
   if (const auto space = sequencer_.check_log_space(SpaceClass::kCommit); !space) {
-    queue_arrivals();
-    while (!buffer_.empty()) queue_run(buffer_.pop());
+    queue_all_runs();
     while (!intake_.empty())
       refuse_commits(intake_.take_commits(intake_.get_earliest_session()), space.error());
     return;
@@ -203,6 +202,11 @@ void WriterService::queue_arrivals() {
   for (; remaining_count > 0 && !buffer_.empty() && (!intake_.empty() || buffer_.get_due_time() <= now_);
        --remaining_count)
     queue_run(buffer_.pop());
+}
+
+void WriterService::queue_all_runs() {
+  queue_arrivals();
+  while (!buffer_.empty()) queue_run(buffer_.pop());
 }
 
 void WriterService::queue_run(QueuedCommits queued) {
@@ -324,7 +328,7 @@ void WriterService::evict_session(Session& session) {
       kMaxWriterCount);
   apply_reservations();
   reservations_.release_runs(session.generation, arrivals_);
-  queue_arrivals();
+  queue_all_runs();
   if (const auto queued = intake_.take_commits(session.id); !queued.empty()) refuse_commits(queued, reason);
   if (session.generation != 0) {
     // The refusal must follow the generation's `WriterOpened`, which may still be deferred.

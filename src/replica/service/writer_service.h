@@ -108,6 +108,8 @@ class WriterService final : private MemoryBudget::Intake {
   Result<WriterOpenRecord> append_open_record(const OpenWriter& open, const ClientHello& client,
                                               std::optional<Duration> lease_timeout);
   void send_opened(ConnectionId connection, const WriterOpenRecord& record, Lsn end_lsn);
+  /// Moves `buffer_` and `arrivals_` to `intake_`, which then has every waiting run of a writer.
+  void queue_all_runs();
   /// Does nothing if the generation of `queued` has ended.
   void queue_run(QueuedCommits queued);
   /// Returns the bytes that it has appended, which are 0 if it has refused the run.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "replica/service/arrival_buffer.h"
+#include "replica/service/writer_sessions.h"
 #include "simulation/test/healthy_cluster.h"
 
 namespace rwal::simulation {
@@ -15,8 +16,10 @@ constexpr size_t kOverloadWriterCount = 64;
 class OverloadClient final : public ClientProcess {
  public:
   OverloadClient(World& world, Duration timeout, size_t connection_count,
-                 size_t writer_count = kOverloadWriterCount)
-      : ClientProcess(world, "overload"), timeout_(timeout) {
+                 size_t writer_count = kOverloadWriterCount, uint64_t process_token = 0)
+      : ClientProcess(world, process_token == 0 ? "overload" : "other"),
+        timeout_(timeout),
+        process_token_(process_token) {
     while (channels_.size() < connection_count) channels_.emplace_back(get_core());
     for (size_t index = 0; index < writer_count; ++index) {
       sessions_.emplace_back(get_core(), channels_[index % connection_count], budget_, "");
@@ -29,21 +32,35 @@ class OverloadClient final : public ClientProcess {
     get_world().scheduler.run_for(duration);
     is_offering_ = false;
   }
+  void submit_commit_on_each_writer() {
+    post_event([this] {
+      for (size_t index = 0; index < sessions_.size(); ++index) submit_commit(index);
+    });
+  }
   Duration take_max_latency() { return std::exchange(max_latency_, {}); }
   /// Returns the longest time by which a commit was submitted before one whose outcome came earlier.
   Duration take_max_reordering() { return std::exchange(max_reordering_, {}); }
   double get_outcome_count(OutcomeKind kind) { return outcome_counts_[kind]; }
 
  private:
+  /// A node otherwise counts all simulated clients as one process.
+  void send_with_priority(ConnectionId connection, const Message& message, SendPriority priority) override {
+    const auto* hello = std::get_if<ClientHello>(&message);
+    if (hello == nullptr) return ClientProcess::send_with_priority(connection, message, priority);
+    ClientHello changed_hello = *hello;
+    changed_hello.process_token = process_token_;
+    ClientProcess::send_with_priority(connection, changed_hello, priority);
+  }
+
   Duration run_step() override {
     constexpr int kCommitsPerStep = 40;
-    for (int index = 0; is_offering_ && index < kCommitsPerStep; ++index) submit_commit();
+    for (int index = 0; is_offering_ && index < kCommitsPerStep; ++index)
+      submit_commit(get_world().random.draw_magnitude(1, sessions_.size()) - 1);
     return kCommitsPerStep * kOverloadCommitInterval;
   }
 
-  void submit_commit() {
+  void submit_commit(size_t index) {
     World& world = get_world();
-    const size_t index = world.random.draw_magnitude(1, sessions_.size()) - 1;
     const CommitKey key = world.history.record_submission(writer_indexes_[index]);
     const std::string key_record = encode_commit_key(key);
     // The rest of kOverloadCommitBytes is for headers.
@@ -60,6 +77,7 @@ class OverloadClient final : public ClientProcess {
   }
 
   const Duration timeout_;
+  const uint64_t process_token_;
   bool is_offering_ = false;
   Duration max_latency_{};
   TimePoint latest_submit_time_;  ///< Of the commits with an outcome.
@@ -123,6 +141,14 @@ TEST_P(FailoverBacklogTest, OldestCommitsGoFirst) {
 
 INSTANTIATE_TEST_SUITE_P(Members, FailoverBacklogTest, testing::Values(Role::kPrimary, Role::kStandby));
 
+Scenario create_many_writer_scenario() {
+  Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, /*log_budget=*/256 * kMiB);
+  scenario.node_options.max_cache_bytes = ReplicaOptions().max_cache_bytes;
+  scenario.node_options.max_intake_bytes = ReplicaOptions().max_intake_bytes;
+  scenario.node_options.max_generation_count = ReplicaOptions().max_generation_count;
+  return scenario;
+}
+
 /// Has enough writers for the `ArrivalBuffer`, and each has committed before.
 class ManyWriterBacklogTest : public testing::Test {
  protected:
@@ -133,18 +159,11 @@ class ManyWriterBacklogTest : public testing::Test {
     client_.take_max_reordering();
   }
 
-  static Scenario create_scenario() {
-    Scenario scenario = HealthyCluster::create_scenario(/*node_count=*/3, /*log_budget=*/256 * kMiB);
-    scenario.node_options.max_cache_bytes = ReplicaOptions().max_cache_bytes;
-    scenario.node_options.max_intake_bytes = ReplicaOptions().max_intake_bytes;
-    scenario.node_options.max_generation_count = ReplicaOptions().max_generation_count;
-    return scenario;
-  }
   void set_bandwidth(uint64_t bytes_per_second) {
     for (NodeHost& host : simulation_.cluster.hosts) host.get_disk().set_bandwidth(bytes_per_second);
   }
 
-  HealthyCluster simulation_{1, create_scenario(), /*commit_interval=*/1s};
+  HealthyCluster simulation_{1, create_many_writer_scenario(), /*commit_interval=*/1s};
   OverloadClient client_{simulation_.world, /*timeout=*/3s, /*connection_count=*/1,
                          kMinWriterCountForBuffering * 9 / 8};
 };
@@ -168,6 +187,31 @@ TEST_F(ManyWriterBacklogTest, CommitsOfALastingOverloadAreAllConfirmed) {
   EXPECT_GT(client_.get_outcome_count(OutcomeKind::kConfirmed) - previous_count, 30'000);
   EXPECT_EQ(
       client_.get_outcome_count(OutcomeKind::kRefused) + client_.get_outcome_count(OutcomeKind::kUnknown), 0);
+}
+
+TEST(WriterEvictionTest, BufferedCommitsOfAnEvictedWriterAreRefused) {
+  HealthyCluster simulation(1, create_many_writer_scenario(), /*commit_interval=*/1s);
+  World& world = simulation.world;
+  // The cluster has one writer of its own.
+  OverloadClient client(world, /*timeout=*/3s, /*connection_count=*/1, kMaxWriterCount - 1);
+  OverloadClient other_client(world, /*timeout=*/3s, /*connection_count=*/1, kOverloadWriterCount,
+                              /*process_token=*/1);
+  world.scheduler.run_for(2s);
+  client.submit_commit_on_each_writer();
+  world.scheduler.run_for(2s);
+  ASSERT_EQ(client.get_outcome_count(OutcomeKind::kConfirmed), kMaxWriterCount - 1);
+  // This lowers the usual wait of a commit, so that the stall shrinks the admission window.
+  client.offer_load(50ms);
+  world.scheduler.run_for(200ms);
+
+  for (NodeHost& host : simulation.cluster.hosts) host.get_disk().stall_for(80ms);
+  // The writers that opened first are evicted, and they have the highest weights.
+  client.offer_load(50ms);
+  other_client.submit_commit_on_each_writer();
+  world.scheduler.run_for(4s);
+  EXPECT_EQ(other_client.get_outcome_count(OutcomeKind::kConfirmed), kOverloadWriterCount);
+  EXPECT_GT(client.get_outcome_count(OutcomeKind::kRefused), 0);
+  EXPECT_EQ(client.get_outcome_count(OutcomeKind::kUnknown), 0);
 }
 
 }  // namespace
