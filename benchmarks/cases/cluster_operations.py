@@ -293,7 +293,8 @@ CASES: dict[str, Case] = {
     **{f"cluster-{name}": partial(measure, hot_log_rate=0) for name, measure in TASKS.items()},
     **{f"cluster-{name}-tournament": partial(measure, hot_log_rate=HOT_LOG_RATE)
        for name, measure in TASKS.items()},
-    "cluster-drain-growing": partial(measure_task, task=drain_node, hot_log_rate=0, is_growing=True),
+    **{f"cluster-{name}-growing": partial(TASKS[name], hot_log_rate=0, is_growing=True)
+       for name in ("add", "drain", "loss", "reboot", "move-all", "controller")},
     "log-churn": measure_log_churn,
     "cluster-hot-log": partial(measure_task, task=start_tournament, hot_log_rate=0, retains_commits=False),
 }
