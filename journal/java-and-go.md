@@ -103,5 +103,12 @@ Each cell has the runs of one series, in which the languages alternate. *8 cores
 | 8 cores | 1 | 3 s | 0.1 | 2.33, 1.83, 1.83 | 2.13, 1.91, 1.90 | 2.31, 2.12, 2.23 | 1,036, 1,039, 1,029 | 1,037, 1,062, 1,045 |
 | 8 cores | 100 | 8 s | 0.2 | 9.68 | 8.62 | 5.13 | 647 | 669 |
 | 8 cores | 100 | 3 s | 0.1 | 7.55, 5.34 | 4.82, 4.87 | 4.84, 7.65 | 542, 545 | 531, 514 |
+| 32 cores | 1 | 4 s | 0.2 | 2.82, 2.45, 2.42 | 2.71, 2.83, 2.65 | 3.98, 2.88, 3.05 | 807, 847, 909 | 327, 761, 836 |
+| 32 cores | 100 | 4 s | 0.4 | 6.21, 4.81 | 5.70, 5.22 | 10.44, 4.51 | 435, 419 | 254, 405 |
 
-On 100 logs, the p99 of one language still varies by several times the bound of 0.5 ms.
+The last two rows are at `08064de0`. Python committed 211,000/s there, and read 230,000/s.
+
+- **Go is within 0.5 ms in each of those pairs. Java misses it in two of three on one log, and one of two on 100.** Its first run of a series was the slowest, and read at a third to two thirds of the later rate.
+  The guess is the first use of its young generation, over 1 GB, on a fresh virtual machine. Loads of 4 s also put its first collections into the measured part. The case has 8 s.
+- **Reading 100 logs misses 500,000/s after loads of 4 s**, in one run also in C++ (519,000 and 493,000). The generators read one log after the other, and a log seems to cost about 9 ms beside its bytes.
+- On 100 logs, the p99 of C++ alone varies by more than the bound.
