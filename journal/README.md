@@ -158,6 +158,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The promise check of release 0.2](promise-check-0.2.md)
 - [The promise check of release 0.3](promise-check.md)
 - [The promise check of many logs](promise-check-0.5.md)
+- [The manual of release 0.5, followed by a new user](manual-check-0.5.md)
 - [Mechanisms in detail, moved out of the manual](mechanisms.md)
 - [Design review](design-review.md)
 - [The test of a full link failed on a quarter of all seeds](full-link-test.md)
