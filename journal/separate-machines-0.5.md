@@ -107,3 +107,10 @@ Plain TCP along the chain carried 246, 349, 128 and 43 MiB/s, the last from n0, 
   In the second, the generator's own delay had a p99 of 3.6 ms instead of 0.3, for the first 27 s, so the client's machine was short of CPU. After that, both releases had 5-8 ms in most seconds.
 - Each of 0.5's six faults hit the primary, and caused one epoch change. 0.4's run was noisier between its faults too, and 5 s after the last it refused 18,053 commits. It was one run each, so part of that difference is the machines'.
 - PostgreSQL used only the two good machines, while rwal also fed its spare and its reader through n0.
+
+## Sixth series: many logs again
+
+| Question | Smallest cluster |
+|---|---|
+| Have the storms of epoch changes on slow machines ended, does the platform's hot log now fit, and what is the slowest commit when one of 12 machines is frozen or cut off? | 12 nodes and 4 clients |
+| Do 24 nodes now carry 1.8 times what 12 do? | 24 nodes and 8 clients |
