@@ -114,3 +114,27 @@ Plain TCP along the chain carried 246, 349, 128 and 43 MiB/s, the last from n0, 
 |---|---|
 | Have the storms of epoch changes on slow machines ended, does the platform's hot log now fit, and what is the slowest commit when one of 12 machines is frozen or cut off? | 12 nodes and 4 clients |
 | Do 24 nodes now carry 1.8 times what 12 do? | 24 nodes and 8 clients |
+
+At `2b8cce80`, on machines like those of the second series. Plain TCP between neighbours carried 139-405 MiB/s. Each row is one run, and no commit was missing, doubled or altered.
+
+| Nodes | Logs | Offered/s | Seconds | Confirmed/s | p50 of the clients, ms | Worst log's p99, ms | Epoch changes |
+|---|---|---|---|---|---|---|---|
+| 12 | 1,000 | 350,000 | 20 | All | 12-16 | 103 | 0 |
+| 12 | 1,000 | The platform load | 40 | 518,000 | 12-14, without the hot log | Refusals, only in the hot log's client | 463 |
+| 12 | 1,000 | 1,400,000 | 20 | 1,295,000 | 50-633 | Refusals | 545 |
+| 24 | 2,000 | 2,800,000 | 20 | 2,146,000 | From 52 | Refusals | 1,906 |
+| 12 | 1,000 | 150,000, with five faults | 90 | All | 8-12 | 126 | 3,196 |
+
+- **350,000/s now changes no epoch,** against 533 changes in the second series, and the worst p99 fell from 386 ms.
+- **The hot log still does not fit.** It got 168,000 of 250,000/s, against 126,000 before. That is 131 MB/s on links of 139-405 MiB/s, which its nodes shared with 250 other replicas. Status named its traffic, its primary's disk and 2.7% of loss on the link to its spare.
+- **24 nodes carried 1.66 times what 12 did,** against 1.79 before, while both totals rose. Zipf's law gives the busiest of 2,000 logs 342,000/s, twice what one log gets here, and its client confirmed only 58,000/s.
+  That is a third of what the same log carried under less overload, and the cause was not traced. The other seven clients confirmed 2,088,000 of 2,450,000/s.
+
+| Fault, for 2 s | Slowest commit in its second and the next, ms |
+|---|---|
+| Frozen | 334, and 368 when the node returned; 142 |
+| Cut off | 184; 228 |
+| Power loss | 177 |
+
+**The key number is missed in one of five faults.** The median second without a fault already had a slowest commit of 80 ms, and the worst 238 ms, so these machines do not meet its assumption of no silence over 30 ms.
+The five faults and four returns need about 1,500 epoch changes. Most of the other 1,700 left a node for `a slow disk` or `a disk that stalls repeatedly`, or returned to it. Those disks were not measured separately.
