@@ -97,6 +97,22 @@ With both changes, one log on 8 cores had slowest commits of 327 and 463 ms, wit
   Its handshakes cost both ends 1.5 s of CPU time in all, so it now uses two threads for them during its first second. The handovers themselves took at most 60 ms.
 - **The 479 ms** were an overload. Commits took 61 ms before the first restart, and the hot log's primary had rounds of 15-33 ms once it had inherited the roles of two nodes.
 
+## The last series
+
+At `652b9bb8`, without traces, one trial each. The host withheld a third of the machine from the second trial on, so those three show overload. **No run has shown the rack loss or the rolling restart of the platform within its bound.**
+
+| Load | Fault | Withheld cores | Slowest before | Detected | Reserved | Synchronized | Activated | Slowest commit |
+|---|---|---|---|---|---|---|---|---|
+| Platform | Primary killed | 1.4 | 24 | 13, 13, 13 | 28, 29, 29 | 48, 53, 54 | 65, 67, 67 | 102 |
+| Platform | Primary frozen | 12.4 | 80 | 49, 57, 57 | 73, 86, 88 | 92, 111, 139 | 104, 134, 156 | 284 |
+| Platform | One restart | 10.9 | 20 | | | | | 2,645,750 refused |
+| Platform | Rack loss | 11.1 | Refused | 134, 162, 163 | 473, 517, 529 | 573, 751, 1,268 | 617, 787, 1,279 | 1,715 |
+| One log | Rolling restart | 0.1 | 5.6 | | | | | 21 |
+
+After that restart, the hot log's spare did not catch up within 25 s, and its consumer held 2.3 GB, as in the overload above. The trial of the rack loss had 12,002 refusals, which began before the fault.
+
+The loss of a peer was measured with one log on the slower host: 77 and 68 ms.
+
 ## What stands in the way
 
 - **A hot log's handler has little capacity to spare.** A backlog drains with what the load leaves, and commits that pass through the intake cost more than the others.
