@@ -26,7 +26,7 @@ The pages now say what the program does. The disk format also lacked the file `c
 
 ## Program defects, not fixed by this check
 
-1. `rwal recover` of the initial log prints "move the data directories of the other nodes away", also in a cluster with created logs. Those directories can hold all replicas of a log.
+1. `rwal recover` of the initial log prints "move the data directories of the other nodes away", also in a cluster with created logs. Those directories can hold all replicas of a log. It has since been fixed.
 2. Without `node_budget`, the space depends on the order of events. With a log created at the start and a full initial log, the created log took 80 MB and the node 377 MiB.
    With the log created after 8 s and an empty, prewritten initial log, it took 266 MB and the node 601 MiB.
 3. Two seconds after `rwal node remove`, just as that node got SIGTERM, `rwal cluster status` listed it as `active`, reported "no primary" for the writable initial log, and suggested `rwal recover`.

@@ -29,7 +29,8 @@ Result<std::set<LogId>> list_restore_attempts(FileSystem& files) {
     RWAL_ASSIGN_OR_RETURN(const StoredLog log, read_stored_log(files));
     if (!log.has_own_epoch()) return log_ids;
   }
-  return make_error(ErrorCode::kAlreadyExists, "it holds log_id={:016x}; move it away first",
+  return make_error(ErrorCode::kAlreadyExists,
+                    "it holds log_id={:016x}; move its files identity, snapshot-* and segment-* away first",
                     identity->log_id);
 }
 

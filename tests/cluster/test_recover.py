@@ -1,10 +1,12 @@
 """`rwal recover`, `rwal inspect` and `rwal verify`."""
 
+import re
 import shutil
 import subprocess
 
 from deployment import BASE_PORT, NODES, format_commit_line, wait_until
 from etcd_control import read_record, write_record
+from many_logs import append_to_log, wait_for_logs
 
 
 def make_records(count):
@@ -130,3 +132,20 @@ def test_offline_commands_create_nothing_at_a_location_without_a_log(deployment)
         for location in ".", f"file://{deployment.directory}":
             assert "holds no log" in deployment.run_executable(command, location, expected_status=1).stderr
     assert list(deployment.directory.iterdir()) == []
+
+
+def test_printed_steps_keep_the_created_logs(deployment):
+    deployment.start_cluster("--logs=1")
+    append_to_log(deployment, "log-1", "created")
+    deployment.append_records(["initial"])
+    kill_synchronized_nodes(deployment)
+    report = deployment.run_command("recover", "--node=n1", "--accept-loss-after=1", "--keep-unverified")
+    patterns = re.search(r"move the files (\S+), (\S+) and (\S+) out", report).groups()
+    for node in NODES[1:]:
+        for path in [path for pattern in patterns for path in get_directory(deployment, node).glob(pattern)]:
+            path.unlink()
+    for node in NODES:
+        deployment.start_node(node)
+    wait_for_logs(deployment, lambda log: log["can_fail_over"])
+    assert deployment.read_records() == ["initial"]
+    assert deployment.read_records("--log=log-1") == ["created"]

@@ -39,8 +39,9 @@ class RecoverCommand : public Command {
     RWAL_ASSIGN_OR_RETURN(const auto host, open_initial_log_host(config, node_));
     RWAL_ASSIGN_OR_RETURN(const ContinuedLog log, recover_stored_log(*host, archive.get_store(), request_));
     fmt::print(
-        "log {:?} now has log_id={:016x} and continues at lsn={}; move the data directories of the other "
-        "nodes away, then start all nodes\n",
+        "log {:?} now has log_id={:016x} and continues at lsn={}; on the other nodes, move the files "
+        "identity, "
+        "snapshot-* and segment-* out of the data directory, and keep the rest; then start all nodes\n",
         config.log_name, log.log_id, log.next_lsn);
     return ExitStatus::kSuccess;
   }
