@@ -39,7 +39,7 @@ New logs are still placed by count.
 
 ## Measurements
 
-One run each of `benchmarks/run cluster-*` or of its tasks, on an otherwise idle 32-core virtual machine. Nothing was refused, and every commit was verified. **The p99 of 6 ms is missed during every move.**
+One run each of `benchmarks/run cluster-*` or of its tasks, on an otherwise idle 32-core virtual machine. In the runs that ended, nothing was refused and every commit was verified. **The p99 of 6 ms is missed during every move.**
 The changes were not measured one by one.
 
 ### While every volume grows
@@ -73,6 +73,17 @@ A busy node now spreads the creation of many replicas over a second.
 
 **The hot log's spare never caught up after a restart.** The volume allowed one read of 256 KiB between two flushes. On three nodes that gave 140 MB/s, for a log of 195 MB/s.
 A catch-up's reads are now three times the mean flush, up to 1 MiB. The spare then copied 260 MB/s, at which the sender's growing disk was about 98% busy. The p99 of all commits was 4-7 ms.
+
+With that fix, at `0e0b4a05` and with at most 0.1 withheld cores:
+
+| Task | Result |
+|---|---|
+| Add three nodes to nine | Last move after 19.9 s, 1.17 times the mean, 692 epoch changes. p99 6.9 ms (5.2 before), worst log 8.1 ms, slowest 69 ms. |
+| Tournament: the hot log's primary restarts | Redundant after 10.9 s. The catalog changed 18 times, probably for balancing after the congestion. |
+| Then the controller dies during a drain | The drain ended after 8.8 s. |
+| Then the three nodes of a busy log are drained too | **Not finished** when the run's timeout ended it, about 45 s later. The cause is not known. |
+
+That timeout also lost the tournament's latencies and its verification. Without the hot log and at a tenth of the rate, on a busy machine, the last task took 11.5 s.
 
 ### What stands in the way
 
