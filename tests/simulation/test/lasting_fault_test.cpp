@@ -135,9 +135,8 @@ TEST(SlowFlushTest, DisksWithLongFlushesCarryTheWholeLoad) {
   simulation.world.scheduler.run_for(8s);
   simulation.writer.take_max_latency();
   simulation.world.scheduler.run_for(4s);
-  // A commit may wait for the admission window for one round, and then for two flushes.
-  EXPECT_LT(simulation.writer.take_max_latency(), 1s);
-  EXPECT_GT(simulation.writer.get_progress_time(), simulation.world.get_time() - 1s);
+  EXPECT_LT(simulation.writer.take_max_latency(), 600ms);
+  EXPECT_GT(simulation.writer.get_progress_time(), simulation.world.get_time() - 600ms);
   EXPECT_EQ(simulation.world.counters["epoch.changed"], 0);
 }
 
