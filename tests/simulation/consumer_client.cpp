@@ -55,8 +55,9 @@ void ConsumerClient::check_tail() {
   for (; observed_lsns_.front().first + max_age < world.get_time(); observed_lsns_.pop_front())
     min_tail_lsn_ = observed_lsns_.front().second;
   if (!reader_ || !reader_->is_at_tail() || get_resume_time() + max_age > world.get_time()) return;
-  // A read returns commits, and not the tail, while a slow link delivers its backlog.
-  if (world.get_time() - read_time_ < 1s) return;
+  // A read returns commits, and not the tail, while a slow link delivers its backlog. Those of this group of
+  // events have not reached `read_commits` yet.
+  if (world.get_time() - read_time_ < 1s || reader_->has_result()) return;
   require(get_read_lsn() >= min_tail_lsn_, "stale_tail: a reader is at the tail at lsn={}, {}s after lsn={}",
           get_read_lsn(), to_seconds(max_age), min_tail_lsn_);
 }
