@@ -107,3 +107,46 @@ It also read the later changes to the new simulator and balancing tests. Its run
 | `rwal bench` | It submits more often, reads every 2 ms instead of 0.5 ms, and can run in parts. | Latency still counts from the scheduled arrival, and an unconfirmed commit as infinite, also in `scripts/merge-bench`. The verifier is unchanged. |
 
 `rwal bench --logs` now gives a client one network thread for each 125,000 commits/s, so two under the platform load. The library's default is one.
+
+## Third check, from 895760f5 to 170bbd71
+
+A model that wrote none of the changes read each modified or deleted line in `tests`, `benchmarks`, `tools/bench`, `scripts/bench` and `src/platform`, and the later changes to new test files.
+Its own changes have had no further check. One is to `ConsumerClient::check_tail`, which now skips a reader with untaken batches, as it already did for a second after they are taken.
+
+### Restored
+
+| Test | Change | Now |
+|---|---|---|
+| `SlowFlushTest`, which is new | b6a3e0a2 raised its limits from 600 ms to 1 s. | 600 ms again, which passes under GCC and Clang. Five of 61 seed offsets fail, two of them also at 1 s: see [the promise check](promise-check-0.5.md#check-of-the-changes-for-speed). |
+| `benchmarks/run 'cluster-*'` | Lagging consumers replaced held checkpoints, so no volume grows during a task. Only the drain kept the old load. | Each task that had the old load has it as `NAME-growing`. Those cases were not run. The cases without that suffix remain easier than before. |
+
+### Easier, and not restored
+
+Figures from these are not comparable with earlier ones, and a table that uses them must say so.
+
+| Benchmark | Change | Effect |
+|---|---|---|
+| `scripts/bench --logs`, `cases/shared_volume.py` | The load waits until each volume has prewritten up to 1 GiB. | It omits the first growth. The initial log always had such a wait, and the disk model now charges more for growth. |
+| `binding-java`, `binding-go` | All runs share one cluster, after a run that is not counted. | It omits the growth of the volumes, for both sides of the comparison. |
+| `rwal bench --logs` | The verifying threads have SCHED_IDLE. | They delay the nodes of the same machine less. They still verify every commit. |
+| `cases/many_log_archive.py` | It prefaults the memory of tmpfs. | It omits the page faults of the host. |
+| The Go generator | Its queues are bounded. | Shorter garbage collections. A wait for a queue counts as latency. |
+
+### As strict
+
+| Test | Change | Reason |
+|---|---|---|
+| The disk model | It has an asynchronous sync, and charges a second `flush_delay` for allocated space. | Stricter. A started sync ends no earlier than a blocking one, and a power loss tears its writes. |
+| `MemoryFileSystem` | It has a started sync. | Its writes stay unsynced until the wait ends. |
+| `test_stale_catalog.py` | It is no expected failure any more, covers `stop`, and reads for 2 s instead of 10 s. | Stricter: the read must fail, and the earliest moment is the critical one. |
+| `cases.toml` | Open bugs are strict expected failures, and known-41 is closed. | Stricter. |
+| The many-log and move scenarios | Half have progress ticks and held batches, or paced catch-ups. | Stricter. The new draws follow the old ones. |
+| `ArchiveGapTest` | It waits for an unchecked object. | It threw an exception without one. The expectations are unchanged. |
+| `InputRotationTest`, two `RoundPacerTest`s | Deleted with their code. | `InputSchedulerTest` has the cases of starvation. That unread input is not deferred is now a rule of `SocketRouter`, without a unit test. |
+| `CoalescerTest`, `FailureDetectorTest`, `TickScheduleTest`, `MetadataBatcherTest`, `BackgroundEventQueueTest`, `LoopBalancerTest`, `rwal-volume-load` | They follow changed rules and constants. | The comparisons are still exact. |
+| `LogPlanTest` | A client of `rwal bench --logs` has one network thread instead of two. | That is the library's default. |
+| `test_sequential_serial_numbers.py` | It waits until every node refuses the certificate. | Stricter. |
+| 846820e4, `LoadBalancingTest` | 1,000 logs, an imbalance of 1.15, and fewer than 800 changes instead of 400. | That is 0.8 for each log instead of 1. |
+| 846820e4, `test_log_recovery.py` | It adds a writer from before the restore. | Stricter. |
+| 846820e4, `NodeProcess::send_with_priority` | A message without a hello is a violation. | Stricter, and it only throws. A hello of the whole node or of an unknown log still exempts its connection from the checkers. |
+| 895760f5, `foreign-record-prevents-rebuild` | It waits for a writable log before the rebuild that it checks. | The result of that wait is ignored, so the checked rebuild and its expectation are unchanged. |

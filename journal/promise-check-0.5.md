@@ -98,3 +98,24 @@ Seeds 1 to 6 with 2 rounds, 72 faults in all, passed the audit.
 
 Not run: separate machines, real power loss, the platform's size or rate, sanitizers, S3, the record with TLS or an archive, RocksDB on a created log, engines under partitions, etcd from a backup during moves,
 and clients other than `rwal` and its benchmark.
+
+## Check of the changes for speed
+
+A model that wrote none of them read the changes to `src` from 895760f5 to 170bbd71 in the volume, the staging of the initial log, the reopening at a candidate, the swaps by gRPC, the incremental catalog,
+`CatalogLease`, progress ticks, held batches, `ArrivalBuffer`, `memcpy`, the arena and `IdlePriority`. It did not read `src/replica/failover`, `src/placement` or `FailureDetector`. It found no loss and no wrong answer.
+
+| Bug | Effect | State |
+|---|---|---|
+| At `max_writer_count`, an eviction dropped the writer's runs in `ArrivalBuffer`, and refused only later sequences. | Commits that never had an lsn ended as unknown instead of refused. | Fixed. `WriterEvictionTest` had 9 unknown outcomes without the fix. |
+| A staged flush has two writes, so with direct I/O each segment file opened its own io_uring. | Up to 1,024 descriptors beyond the node's descriptor budget. The tests on tmpfs open no ring. | Fixed: one ring for each thread. `ConcurrentWritesOpenNoDescriptorForEachFile` fails without that. |
+| With flushes of 80-240 ms on all disks, `SlowFlushTest` fails at 5 of 61 seed offsets. | At offset 40 the log carries half of 3.9 MB/s for seconds, and a commit takes 2.1 s. At 27 the standby is replaced needlessly. At 12, 31 and 51 a commit takes 640-700 ms. | Open. The admission window is the likely cause of the delays, which is not confirmed. |
+| A revocation on a node without a quorum ends after 1.5 s. | If only that node reaches etcd, the other nodes keep each other's leases, and can serve the deleted log to a new client. | Open, by the design of `CatalogLease::advance`. Found by reading, and not reproduced. |
+
+| Run | Result |
+|---|---|
+| `rwal-simulate`, `--many-logs` and `--moves`: 1,500 seeds each from 910000 at 07dc35bd, and from 920000 at 170bbd71. `--engines`: 500 seeds from 910000. | Only seed 920264 failed, with `stale_tail`. The check ran between the arrival of the reader's batches and its observer, so the check was wrong. |
+| Staged flushes of 80 MB/s with `flush_delay` of 40 ms. All nodes lose power, and release 0.4 opens their files. Eight rounds each on tmpfs and ext4. | All 34,620 commits were verified, and no node reported damage. |
+| Overlapping flushes of 40 logs with `flush_delay` of 3 ms. Twelve power losses of one node or all, each on tmpfs and ext4. | All 2,808,403 commits were verified, and no node reported damage. |
+| Both kinds of load under ThreadSanitizer on ext4, with TLS, an archive and five power losses | No report, and no confirmed commit was missing. The slowed nodes refused 37,295 commits. |
+
+The power losses are those of the disk model. No committed test runs processes with staged or overlapping flushes on a file system with direct I/O.
