@@ -81,6 +81,9 @@ The lease runs from the *start* of a read, or from the `send_time` that a quorum
 A recovery needs no wait of its own, since the log was stopped before it, and a lookup of a stopped log always reads etcd. Each node that sees a tombstone delays
 its own answers to changes too, so a second operator who creates the name meanwhile also waits.
 
+A node without a quorum cannot end the leases of the others, which renew each other's. It still answers a stop, because a recovery after the loss of most nodes starts with one, and no new log starts without a quorum.
+The deletion of a running log fails there with `outcome_unknown`. The first version answered that too, which a later check found by reading.
+
 ## Runs
 
 | Run | Before the fixes, at `0c18b4db` | With the fixes | Failures |
@@ -109,7 +112,7 @@ A model that wrote none of them read the changes to `src` from 895760f5 to 170bb
 | At `max_writer_count`, an eviction dropped the writer's runs in `ArrivalBuffer`, and refused only later sequences. | Commits that never had an lsn ended as unknown instead of refused. | Fixed. `WriterEvictionTest` had 9 unknown outcomes without the fix. |
 | A staged flush has two writes, so with direct I/O each segment file opened its own io_uring. | Up to 1,024 descriptors beyond the node's descriptor budget. The tests on tmpfs open no ring. | Fixed: one ring for each thread. `ConcurrentWritesOpenNoDescriptorForEachFile` fails without that. |
 | With flushes of 80-240 ms on all disks, `SlowFlushTest` fails at 5 of 61 seed offsets. | At offset 40 the log carries half of 3.9 MB/s for seconds, and a commit takes 2.1 s. At 27 the standby is replaced needlessly. At 12, 31 and 51 a commit takes 640-700 ms. | Open. The admission window is the likely cause of the delays, which is not confirmed. |
-| A revocation on a node without a quorum ends after 1.5 s. | If only that node reaches etcd, the other nodes keep each other's leases, and can serve the deleted log to a new client. | Open, by the design of `CatalogLease::advance`. Found by reading, and not reproduced. |
+| A revocation on a node without a quorum ends after 1.5 s. | If only that node reaches etcd, the other nodes keep each other's leases, and can serve the deleted log to a new client. | Fixed afterwards: that deletion now fails. `test_stale_catalog.py` has the case. |
 
 | Run | Result |
 |---|---|

@@ -19,13 +19,12 @@ void CatalogLease::start_revocation() {
   revocations_.push_back({.generation = context_.catalog->generation});
 }
 
-void CatalogLease::wait_for_revocations(std::function<void()> callback) {
-  if (revocations_.empty()) return callback();
+void CatalogLease::wait_for_revocations(Callback callback) {
+  if (revocations_.empty()) return callback(true);
   revocations_.back().callbacks.push_back(std::move(callback));
 }
 
 void CatalogLease::advance(bool has_quorum) {
-  size_t ended_count = 0;
   for (Revocation& revocation : revocations_) {
     const auto has_generation = [&](const std::string& node) {
       const PeerNode* peer = context_.replicas.get_health().find_peer(node);
@@ -33,18 +32,20 @@ void CatalogLease::advance(bool has_quorum) {
              (peer != nullptr && peer->heartbeat.catalog_generation >= revocation.generation);
     };
     const auto& nodes = context_.catalog->nodes;
+    if (!revocation.has_reached_quorum && is_quorum(nodes, has_generation)) {
+      revocation.has_reached_quorum = true;
+      revocation.end_time = context_.now + kDuration;
+    }
     if (std::ranges::all_of(nodes, [&](const auto& entry) { return has_generation(entry.first); })) {
       revocation.end_time = context_.now;
-    } else if (!has_quorum || is_quorum(nodes, has_generation)) {
+    } else if (!has_quorum) {
       revocation.end_time = std::min(revocation.end_time, context_.now + kDuration);
     }
-    // Whatever ends a revocation has also ended the earlier ones.
-    if (revocation.end_time <= context_.now) ++ended_count;
   }
-  for (; ended_count > 0; --ended_count) {
-    const auto callbacks = std::move(revocations_.front().callbacks);
+  while (get_next_deadline() <= context_.now) {
+    const Revocation ended = std::move(revocations_.front());
     revocations_.erase(revocations_.begin());
-    for (const auto& callback : callbacks) callback();
+    for (const Callback& callback : ended.callbacks) callback(ended.has_reached_quorum);
   }
 }
 

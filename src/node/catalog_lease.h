@@ -15,6 +15,9 @@ class CatalogLease {
   /// An echo is up to two intervals old.
   static constexpr Duration kMaxHeartbeatInterval = kDuration / 3;
 
+  /// `is_complete` is false if no quorum took part, so that the other nodes may renew each other's leases.
+  using Callback = std::function<void(bool is_complete)>;
+
   explicit CatalogLease(const NodeContext& context) : context_(context) {}
 
   void record_read(TimePoint start_time) { read_expiry_time_ = start_time + kDuration; }
@@ -24,7 +27,7 @@ class CatalogLease {
   /// Starts to end the leases of the nodes that lack the generation of `NodeContext::catalog`.
   void start_revocation();
   /// Calls `callback` once the revocations that have started have ended.
-  void wait_for_revocations(std::function<void()> callback);
+  void wait_for_revocations(Callback callback);
   /// Without a quorum no log starts, so a revocation does not wait for one.
   void advance(bool has_quorum);
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -34,7 +37,8 @@ class CatalogLease {
     uint64_t generation = 0;
     /// `kDuration` after a quorum had `generation`, and therefore renewed no earlier lease any more.
     TimePoint end_time = TimePoint::max();
-    std::vector<std::function<void()>> callbacks;
+    bool has_reached_quorum = false;
+    std::vector<Callback> callbacks;
   };
 
   const NodeContext& context_;

@@ -216,7 +216,7 @@ Result<void> ClusterService::start_call(const Call& call, const DeleteLog& reque
   };
   if (hosted != nullptr && hosted->is_started() && hosted->get_log_id() == request.log_id &&
       hosted->get_replica().is_sealed())
-    return submit_change(call, std::move(deletion));
+    return submit_change(call, std::move(deletion), {}, /*requires_revocation=*/true);
   // The archive records the deletion before the catalog does, so the log must be unable to start by then.
   tracker_.change_catalog(
       [request](Catalog& catalog) { return seal_stopped_log(catalog, request.log_name, request.log_id); },
@@ -315,7 +315,7 @@ Result<void> ClusterService::change_existing_catalog(const Call& call, CatalogCh
 }
 
 Result<void> ClusterService::submit_change(const Call& call, CatalogChange change,
-                                           std::vector<std::string> log_names) {
+                                           std::vector<std::string> log_names, bool requires_revocation) {
   const NodeStatus initial = wake_initial_replica().get_status();
   if (context_.catalog->generation == 0) RWAL_RETURN_IF_ERROR(check_cluster_format(initial));
   std::map<std::string, CatalogNode> first_nodes = options_.configured_nodes;
@@ -325,12 +325,18 @@ Result<void> ClusterService::submit_change(const Call& call, CatalogChange chang
         if (catalog.generation == 0) catalog.nodes = first_nodes;
         return change(catalog);
       },
-      [this, call, log_names = std::move(log_names)](const Result<void>& result) {
+      [this, call, requires_revocation, log_names = std::move(log_names)](const Result<void>& result) {
         if (!result) return finish_call(call, result.error());
         CatalogLease& lease = tracker_.get_lease();
         if (has_stopped_log(log_names)) lease.start_revocation();
         lease.wait_for_revocations(
-            std::bind_front(&ClusterService::finish_call, this, call, locate_logs(log_names)));
+            [this, call, requires_revocation, locations = locate_logs(log_names)](bool is_complete) {
+              if (is_complete || !requires_revocation) return finish_call(call, locations);
+              finish_call(call, format_error(ErrorCode::kOutcomeUnknown,
+                                             "etcd has the deletion, but node={} reaches no quorum, so nodes "
+                                             "that reach neither may still serve the log",
+                                             context_.options.node));
+            });
       });
   return {};
 }

@@ -64,8 +64,10 @@ class ClusterService final : public NodeService {
   Result<void> start_call(const Call& call, const ReadStoppedReplica& request);
   Result<void> start_call(const Call& call, const WriteDraft& request);
 
-  /// Applies `change` to etcd's catalog, and responds with the locations of `log_names`.
-  Result<void> submit_change(const Call& call, CatalogChange change, std::vector<std::string> log_names = {});
+  /// Applies `change` to etcd's catalog, and responds with the locations of `log_names`. With
+  /// `requires_revocation` it fails unless no node trusts an earlier catalog any more.
+  Result<void> submit_change(const Call& call, CatalogChange change, std::vector<std::string> log_names = {},
+                             bool requires_revocation = false);
   [[nodiscard]] bool has_stopped_log(const std::vector<std::string>& log_names) const;
   /// Like `submit_change` for a request that needs all logs, but succeeds at once in a cluster without a
   /// catalog.

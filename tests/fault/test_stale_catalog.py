@@ -7,6 +7,7 @@ import pytest
 from deployment import wait_until
 from isolated_deployment import IsolatedDeployment
 from many_logs import append_to_log, create_logs, wait_for_logs
+from test_many_log_promises import NODES, SixNodeDeployment
 
 
 @pytest.fixture
@@ -72,3 +73,16 @@ def test_node_that_has_not_detected_its_partition_serves_no_ended_log(deployment
         result = deployment.run_executable("read", f"--servers={deployment.get_address(spare)}",
                                            "--log=wallet", "--to=1", "--timeout=2s", expected_status=1)
     assert '"old"' not in result.stdout
+
+
+@pytest.mark.parametrize("deployment_class", [SixNodeDeployment])
+def test_deletion_fails_while_a_quorum_has_neither_etcd_nor_the_deletion(deployment):
+    deployment.start_cluster()
+    create_logs(deployment, "wallet")
+    log = wait_for_logs(deployment, lambda log: log["can_fail_over"])["wallet"]
+    members = [log["primary"], *log["standbys"]]
+    links = [(node, host) for node in set(NODES) - set(members) for host in (*members, "etcd1")]
+    with deployment.drop_packets(links + [link[::-1] for link in links]):
+        output = deployment.run_command("log", "delete", "wallet", f"--log-id={log['log_id']}",
+                                        "--discard-commits", expected_status=1)
+    assert "reaches no quorum" in output
