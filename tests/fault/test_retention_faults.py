@@ -102,6 +102,17 @@ def test_archive_outage_with_a_failover_discards_nothing(deployment, run_checked
         deployment.wait_for_status(lambda status: status["first_lsn"] > 1)
 
 
+def test_log_full_advises_a_repair_while_archiving_fails(deployment, file_url):
+    deployment.start_cluster(f"--set=archive_url={file_url}")
+    deployment.wait_until_synchronized()
+    (deployment.directory / "archive").rename(deployment.directory / "unmounted")
+    fill_log(deployment, generate_records(640))
+    status = deployment.wait_for_status(
+        lambda status: has_problem(status, "log_full") and has_problem(status, "archiving fails"))
+    [action] = [problem["action"] for problem in status["problems"] if problem["kind"] == "log_full"]
+    assert "restore access to archive_url" in action
+
+
 @pytest.mark.parametrize("deployment_class", [IsolatedDeployment])
 def test_full_file_systems_refuse_commits_and_lose_nothing(deployment):
     start_cluster_on_small_file_systems(deployment)

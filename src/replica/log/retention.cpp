@@ -128,13 +128,15 @@ Result<void> Retention::check_expiry(const LogState& state, const ChainPoint& en
 Problem Retention::describe_holder(const LogState& state, bool is_archive_stalled) const {
   if (is_archive_required(state)) {
     const bool is_check_stalled = get_released_lsn(state) < state.archived.lsn;
+    // A log can fill before `is_archive_stalled`, and the primary may not know of the uploader's errors.
     return {
         fmt::format("the archive holds the log at archived_lsn={} of {}{}", state.archived.lsn,
                     log_.get_committed_end().lsn,
                     is_check_stalled ? ", and the archived commits wait for a check of their objects" : ""),
         is_archive_stalled || is_check_stalled
             ? "restore access to archive_url, or accept a gap in the archive with `rwal archive override`"
-            : "wait: archiving is in progress, and releases the log as archived_lsn advances"};
+            : "if a node reports that archiving fails, restore access to archive_url; otherwise wait until "
+              "archived_lsn advances"};
   }
   if (const auto consumer = state.find_slowest_consumer()) return describe_consumer(state, *consumer);
   return {
