@@ -31,8 +31,12 @@ The pages now say what the program does. The disk format also lacked the file `c
    With the log created after 8 s and an empty, prewritten initial log, it took 266 MB and the node 601 MiB.
 3. Two seconds after `rwal node remove`, just as that node got SIGTERM, `rwal cluster status` listed it as `active`, reported "no primary" for the writable initial log, and suggested `rwal recover`.
    This happened once. A run that waited 12 s did not show it.
-4. With every key deleted from etcd, `rwal cluster status` counted "Cannot fail over: 1" of 4 logs, and also said that no created log can fail over.
-5. With the archive's directory missing, the action for `log_full` was "wait: archiving is in progress", beside the problem "archiving fails".
+4. With every key deleted from etcd, `rwal cluster status` counted "Cannot fail over: 1" of 4 logs, and also said that no created log can fail over. It has since been fixed:
+   a created log now reports its node's `etcd_catalog_stale`, `etcd_catalog_unreadable` and `no_quorum`, and on the primary these clear `can_fail_over`.
+   The flag ignores a hold on the standby alone, the first 3 s without a quorum, and the short hold while a node reads a new generation.
+   Publishing the problems as `prevents_failover` was rejected: an idle log has no tick that would withdraw them, so they could block a later failover.
+5. With the archive's directory missing, the action for `log_full` was "wait: archiving is in progress", beside the problem "archiving fails". It has since been fixed.
+   Archiving counts as stalled only after 10 s, and the primary does not know of the uploader's errors. Until then, the action now names both cases.
 
 ## Ledgers
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "placement/quorum.h"
+#include "replica/failover/cluster_problems.h"
 
 namespace rwal {
 namespace {
@@ -110,11 +111,11 @@ void CatalogTracker::update_problem(const CatalogResult& result) {
   std::optional<Problem> problem;
   if (result.is_etcd_stale) {
     problem = {result.read_status.error().message,
-               "run `rwal etcd rebuild`; until then no created log can fail over", "etcd_catalog_stale"};
+               "run `rwal etcd rebuild`; until then no created log can fail over", kStaleCatalogProblem};
   } else if (!result.read_status && result.read_status.error().code != ErrorCode::kUnavailable &&
              highest_generation_ > 0) {
     problem = {"the catalog cannot be read: " + result.read_status.error().message,
-               "correct etcd's permissions or keys", "etcd_catalog_unreadable"};
+               "correct etcd's permissions or keys", kUnreadableCatalogProblem};
   }
   if (problem && !problem_) context_.environment.observer.log_event(Severity::kWarning, problem->description);
   problem_ = std::move(problem);
@@ -147,7 +148,7 @@ void CatalogTracker::add_problems(std::vector<Problem>& problems) const {
   if (!quorum_loss_time_ || context_.now - *quorum_loss_time_ < kQuorumWarningDelay) return;
   problems.push_back({"this node reaches no quorum of the nodes, so it starts no epoch of a created log",
                       "start the other nodes or repair the network; run `rwal node drain` for a lost node",
-                      "no_quorum"});
+                      kNoQuorumProblem});
 }
 
 }  // namespace rwal

@@ -76,9 +76,9 @@ void Node::handle_store_opened(ReplicaId id, const Result<OpenedStore>& store) {
   HostedReplica* hosted = launcher_.handle_store_opened(id, store);
   if (hosted == nullptr) return;
   Replica& replica = replicas_.wake_replica(*hosted);
+  replica.add_problem_source(std::bind_front(&CatalogTracker::add_problems, &catalog_tracker_));
   if (id == kInitialReplicaId) {
     replica.add_problem_source(std::bind_front(&ReplicaLauncher::add_problems, &launcher_));
-    replica.add_problem_source(std::bind_front(&CatalogTracker::add_problems, &catalog_tracker_));
     replica.add_problem_source(std::bind_front(&ReplicaRemover::add_problems, &remover_));
   } else {
     replica.handle_certificate_state({.deny_list = certificates_.deny_list});

@@ -50,6 +50,9 @@ def test_rebuild_restores_all_logs_after_etcd_is_emptied(deployment, restarts_no
             deployment.start_node(node)
         deployment.wait_for_status(lambda status: len(status["nodes"]) == 3)
     wait_until_stale(deployment, *NODES)
+    assert not any(log["can_fail_over"] for name, log in list_logs(deployment).items() if name != "default")
+    wait_until(lambda: (status := get_cluster_status(deployment))["cannot_fail_over_count"]
+               == status["log_count"])
     assert "etcd has lost changes" in create_logs(deployment, "log-7", expected_status=1)
     rebuild_etcd(deployment)
 

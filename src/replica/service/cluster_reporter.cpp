@@ -1,5 +1,7 @@
 #include "replica/service/cluster_reporter.h"
 
+#include <algorithm>
+
 #include "replica/failover/cluster_problems.h"
 
 namespace rwal {
@@ -17,7 +19,9 @@ void ClusterReporter::add_status(NodeStatus& status) const {
 void ClusterReporter::add_failover_status(NodeStatus& status) const {
   const ClusterView view = publisher_.create_view();
   const std::optional<Problem> failover_problem = find_failover_problem(view);
-  status.can_fail_over = !failover_problem;
+  const bool is_catalog_log = options_.shares_connections;
+  const bool are_swaps_held = is_catalog_log && std::ranges::any_of(status.problems, holds_catalog_swaps);
+  status.can_fail_over = !failover_problem && !are_swaps_held;
   if (failover_problem && replicator_.find_shipper()->has_standby_stream())
     status.problems.push_back(*failover_problem);
   append_link_problems(view, status.problems);
