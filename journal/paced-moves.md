@@ -81,9 +81,22 @@ With that fix, at `0e0b4a05` and with at most 0.1 withheld cores:
 | Add three nodes to nine | Last move after 19.9 s, 1.17 times the mean, 692 epoch changes. p99 6.9 ms (5.2 before), worst log 8.1 ms, slowest 69 ms. |
 | Tournament: the hot log's primary restarts | Redundant after 10.9 s. The catalog changed 18 times, probably for balancing after the congestion. |
 | Then the controller dies during a drain | The drain ended after 8.8 s. |
-| Then the three nodes of a busy log are drained too | **Not finished** when the run's timeout ended it, about 45 s later. The cause is not known. |
+| Then the three nodes of a busy log are drained too | **Not finished** when the run's timeout ended it, about 45 s later. It probably waited for the hot log; see below. |
 
 That timeout also lost the tournament's latencies and its verification. Without the hot log and at a tenth of the rate, on a busy machine, the last task took 11.5 s.
+
+**A drain of one of the hot log's nodes lasts as long as that log's copy.** The task drains the nodes of the second busiest log, and does not exclude those that also hold the hot log.
+Two runs on a busy machine repeated the last two tasks with such a shared node, at a tenth of the logs, the rates and `catch_up_rate`. The hot log grew by 20 MB/s and held about 280 MB.
+
+| Disk bandwidth | All other moves had ended after | The hot log's move had ended after |
+|---|---|---|
+| 1,000 MB/s | 6 s | 17 s |
+| 100 MB/s | 11 s | 19 s |
+
+The status was polled every 2 s. The hot log's move started at once and kept its target, and no balancing followed it. A log as fast as `catch_up_rate` thus does catch up, at about that rate.
+At full size the copy above reached only 260 MB/s, so it gains 65 MB/s on the log. The 2.8 GB of that run's lag of 12 s then need about 43 s, and the case's default lag of 22 s at least 66 s.
+That fits the timeout, but it is an estimate: that run did not record which nodes it drained, and the small runs were limited by the pacer rather than the disk. Nothing was changed.
+The next step is a run at full size that prints the remaining moves. Without the deliberate overlap, `benchmarks/run --scale 0.1 cluster-move-all-tournament` drained in 6.2 s; it has a lag of 3 s and the full `catch_up_rate`.
 
 ### What stands in the way
 
