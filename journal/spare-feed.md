@@ -69,3 +69,9 @@ An alternating series with connections on demand:
 |---|---|---|
 | Now | 58, 793, 790 | 0 |
 | 0.2 | 1879, 605 | 31,861 in the first run |
+
+## A relay behind its spare
+
+A test that stalls all disks under overload failed in about one of 50 runs: the benchmark's reader stayed at one lsn of one log. The primary had fed the spare while the standby's disk was stalled, so the relay was
+a few batches behind the spare's end. A trim then passed the relay's position. The relay repeated its read after `failure_timeout`, 10 s in that test, and the primary saw no need for a reseed, since the spare had those batches.
+A relay now continues from the acknowledged end if that is ahead of it.

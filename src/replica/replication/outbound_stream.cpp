@@ -81,9 +81,12 @@ Result<void> OutboundStream::handle_ack(const StreamAck& ack) {
   has_ack_ = true;
   acknowledged_index_ = ack.durable_end.batch_index;
   free_bytes_ = ack.space.free_bytes;
-  if (feed_ == SpareFeed::kRelayed && !has_unacknowledged_batch()) {
+  // The batches that the other member has sent may be trimmed already.
+  if (is_relay_ ? acknowledged_index_ > sent_end_.batch_index
+                : feed_ == SpareFeed::kRelayed && !has_unacknowledged_batch()) {
     sent_end_ = ack.durable_end;
     cursor_.reset();
+    needs_advance_ |= std::exchange(read_retry_time_, {}) > now_;
   }
   ack_time_ = now_;
   if (ack.echoed_time) {

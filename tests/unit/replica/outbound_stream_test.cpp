@@ -105,6 +105,32 @@ struct QueueingNetwork : NullEnvironment {
   std::map<ConnectionId, uint64_t> unacknowledged_bytes;
 };
 
+TEST(RelayStreamTest, SkipsTheBatchesThatThePrimaryHasDelivered) {
+  struct RecordingNetwork : NullEnvironment {
+    void send_with_priority(ConnectionId /*connection*/, const Message& message,
+                            SendPriority /*priority*/) override {
+      if (const auto* stream = std::get_if<StreamBatches>(&message)) {
+        for (const Batch& batch : stream->batches) sent_indexes.push_back(batch.get_index().value);
+      }
+    }
+
+    std::vector<uint64_t> sent_indexes;
+  } network;
+  ReplicaComponents node({.node = "n2"}, {network, network, network, network});
+  node.log.append_batch(create_batch({}, "first"));
+  const LogPosition spare_end = node.log.get_end();
+  node.log.append_batch(create_batch(spare_end, "second"));
+  node.log.commit_through(node.log.get_end().batch_index);
+  uint64_t last_stream_id = 0;
+  OutboundStream stream(node.options, node.now, node.network, node.observer, node.retention, last_stream_id,
+                        node.log, node.loader, {.connection = 1, .is_relay = true});
+  ASSERT_TRUE(stream.handle_started({.incarnation = 1}));
+  ASSERT_TRUE(stream.handle_ack(
+      {.epoch = spare_end.epoch, .durable_end = spare_end, .space = {.writable_bytes = kMiB}}));
+  stream.send_batches(/*barrier=*/0, /*needs_standby=*/true);
+  EXPECT_EQ(network.sent_indexes, std::vector<uint64_t>{2});
+}
+
 TEST(ParallelStreamTest, SendsOnTheConnectionWithTheFewestUnacknowledgedBytes) {
   QueueingNetwork network;
   ReplicaComponents node({.node = "n1", .parallel_stream_bytes = 0}, {network, network, network, network});
