@@ -276,10 +276,16 @@ Result<void> ClusterService::start_call(const Call& call, const AddNode& request
 
 Result<void> ClusterService::start_call(const Call& call, const SetNodeState& request) {
   RWAL_RETURN_IF_ERROR(authorize_cluster_command(call.sender));
-  return submit_change(call, [request, limits = placement_.observe_nodes().limits](Catalog& catalog) {
-    return set_node_state(catalog, request.node,
-                          request.is_draining ? NodeState::kDraining : NodeState::kActive, limits);
-  });
+  const PlacementLimits limits = placement_.observe_nodes().limits;
+  return submit_change(
+      call, [request, limits, is_final = !placement_.awaits_first_heartbeat()](Catalog& catalog) {
+        Result<void> result = set_node_state(
+            catalog, request.node, request.is_draining ? NodeState::kDraining : NodeState::kActive, limits);
+        // The client then asks another node, which may already reach the target.
+        if (!result && result.error().code == ErrorCode::kNoSpace && !is_final)
+          result.error().code = ErrorCode::kUnavailable;
+        return result;
+      });
 }
 
 Result<void> ClusterService::start_call(const Call& call, const RemoveNode& request) {

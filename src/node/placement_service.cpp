@@ -135,12 +135,14 @@ ControllerInput PlacementService::observe_nodes() {
   return input;
 }
 
+bool PlacementService::awaits_first_heartbeat() const {
+  return std::ranges::any_of(contacts_, [&](const auto& entry) {
+    return !entry.second.has_heartbeat && context_.now - entry.second.time < kUnreachableSilence;
+  });
+}
+
 bool PlacementService::is_elected(const ControllerInput& input) const {
-  // This node has only just started, or learned of another.
-  if (std::ranges::any_of(contacts_, [&](const auto& entry) {
-        return !entry.second.has_heartbeat && context_.now - entry.second.time < kUnreachableSilence;
-      }))
-    return false;
+  if (awaits_first_heartbeat()) return false;
   const auto first = std::ranges::find_if(context_.catalog->nodes, [&](const auto& entry) {
     return entry.second.state == NodeState::kActive && !input.limits.unreachable_nodes.contains(entry.first);
   });

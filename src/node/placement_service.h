@@ -33,6 +33,8 @@ class PlacementService final : public NodeService {
   void advance() override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   [[nodiscard]] ControllerInput observe_nodes();
+  /// Returns true if this node has only just started, or learned of another. Call `observe_nodes` first.
+  [[nodiscard]] bool awaits_first_heartbeat() const;
 
  private:
   /// When this node last received a heartbeat of another, or else first learned of it.
