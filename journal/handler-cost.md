@@ -4,6 +4,41 @@
 
 ## Current state
 
+Two runs of `benchmarks/run platform`, 90 s each, at `170bbd71`, on an otherwise idle 32-core virtual machine (AMD EPYC, family 25). Nothing was refused, and no epoch changed. [A third](measurements-0.5.md#many-logs) lost 10 cores to the host, and was overloaded.
+**Without steal, p50 is 3.05 ms, p99 4.82 and the worst log's p99 5.41, on 16.9 cores. The targets of 5 ms and 16 cores are missed.** The limit is about 1.8 ms, which is two flush periods.
+With 0.92 withheld cores, those latencies were 3.59, 9.11 and 10.0 ms.
+
+A cell has the mean in ms, and then the upper bounds of the histogram's buckets for half, 90% and 99%. The run without steal had 185,000 batches and 16,300 flushes per second.
+
+| Phase | No steal | Its three busiest nodes | 0.92 withheld cores | Limit |
+|---|---|---|---|---|
+| Arrival at the primary to its batch | 0.00; 0.02, 0.02, 0.02 | The same | The same | 0 |
+| Batch to its commit, of which each member spends the next three rows | 1.81; 2, 4, 4 | 2.09; 4, 4, 4 | 2.17; 2, 4, 8 | 1.8 |
+| Oldest command to the start of a flush | 0.59; 1, 1, 2 | 0.80; 1, 2, 2 | 0.61; 1, 1, 2 | 0.9 |
+| Flush | 0.78; 1, 2, 2 | 1.04; 2, 2, 2 | 0.83; 1, 2, 2 | 0.9 |
+| End of the flush to the handler | 0.07; 0.06, 0.25, 0.5 | 0.08; 0.06, 0.25, 0.5 | 0.12; 0.12, 0.25, 2 | 0 |
+
+The rest of p50, about 1.2 ms, is in the client and on the way to and from the primary. The generator's own delay had a p50 of 0.13 ms and a p99 of 0.36, or 1.16 with steal.
+The threads' times are from `schedstat`. They include the opening of the logs and the final verification, and are divided by 90 s.
+
+| Threads | Cores | Waiting for a core | Cores, with steal | Waiting |
+|---|---|---|---|---|
+| The 12 handlers | 10.08 | 0.10 | 9.76 | 0.44 |
+| Other loops, partly at `SCHED_IDLE` | 4.29 | 2.61 | 4.15 | 4.92 |
+| The volumes' flushes | 2.47 | 0.29 | 2.49 | 0.34 |
+| The clients' network threads, for writers and readers | 4.92 | 1.01 | 4.85 | 1.96 |
+| The generators | 1.28 | 0.22 | 1.31 | 0.26 |
+| The benchmark's other threads | 0.55 | 0.41 | 0.58 | 0.76 |
+
+**The last commits.** Without steal, the worst log was `log-552`, not the hot `log-480`. The p50 of each second was 2.9-3.2 ms. Four seconds had a p99 over 6 ms: the first, and seconds 44, 59 and 81, in which the host withheld nothing.
+Their cause was not traced. With steal, the worst log was `log-639`, and the worst seconds were 0, 38, 81 and 1, with 1.1-3.0 withheld cores. The p99 of each second without steal, in ms:
+
+    10.5 5.9 5.1 5.4 4.6 5.4 4.8 4.8 4.6 4.9 5.0 5.0 4.9 5.4 4.8 4.9 4.9 4.7 4.8 5.3 4.6 5.5 4.7 4.6 5.2 4.7 4.9 5.0 4.6 4.9
+    4.8 4.8 4.8 4.6 4.6 4.7 4.6 4.9 4.6 4.9 4.8 4.8 4.8 4.8 14.2 4.5 4.7 4.5 4.6 4.5 4.4 4.5 4.5 4.5 4.8 4.8 4.5 4.5 4.6 12.7
+    4.6 4.8 4.6 4.9 4.7 4.6 4.6 4.5 4.5 4.5 4.8 4.5 4.6 4.6 4.6 4.5 4.4 4.4 4.6 4.5 4.9 12.8 4.4 4.4 5.4 4.5 4.8 5.2 5.0 4.6
+
+## At `d3f4771d`
+
 One run of 16 s at `d3f4771d`, on an otherwise idle 32-core virtual machine (AMD EPYC, family 25) with a Clang unity build. The host withheld 0.24 cores. Nothing was refused, every commit was verified, and no epoch changed.
 **The targets of 5 ms and 16 cores are missed:** p50 was 3.65 ms, p99 8.7 ms and the worst log's p99 9.6 ms, and the nodes took 17.0 cores. The limit is about 1.8 ms, which is two flush periods.
 In a run shortly before `427ec505`, with about 0.04 withheld cores, the p99 of single seconds was 6.6-7.1 ms and their p50 4.0.

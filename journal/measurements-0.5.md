@@ -1,7 +1,127 @@
 # Measurements of release 0.5
 
-[docs/performance.md](../docs/performance.md) has the method. This page has every run of the final series, as `benchmarks/run` printed it, with shorter names.
-Each series had a fresh, otherwise idle 32-core AMD EPYC virtual machine and a Clang unity build. *Steal* is the CPU time that the host withheld during the whole case, from `/proc/stat`.
+[docs/performance.md](../docs/performance.md) has the method. This page has every run of three series, as `benchmarks/run` printed it, with shorter names.
+Each series had a fresh, otherwise idle 32-core AMD EPYC virtual machine and a Clang unity build. In the first two, *steal* is the CPU time that the host withheld during the whole case, from `/proc/stat`.
+
+## Final series, at `170bbd71`
+
+Three fresh machines, A, B and C (family 25), ran for 10, 10 and 8 minutes. **The host of B withheld up to 13 cores for its first seven minutes.** Steal is in cores here: during the load for the cases with 12 nodes, otherwise during the whole case.
+`895760f5` is the previous state, and ran through its own `benchmarks/run`. The first run on each machine touched new memory. Every confirmed commit was verified.
+
+### Many logs
+
+The rows of each machine are in the order of the runs.
+
+| Machine | Case | Steal | Thousands/s | p50, ms | p99 | p99.9 | Worst log's p99 | Slowest | Epoch changes | Readers' lag, p99 | Cores of the nodes | Of the clients | Writes per byte | MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| A | `895760f5` for 30 s | 4.03 | 600 | 8.13 | 23.6 | 44.3 | 30 | 96.9 | 0 | 65 | 15.1 | 6.49 | 1.27 | 321 |
+| A | `platform` | 0.92 | 600 | 3.59 | 9.11 | 13.4 | 10 | 26.7 | 0 | 89.1 | 16.4 | 6.74 | 1.21 | 331 |
+| A | `platform-32` | 0.01 | 250 | 2.49 | 3.44 | 6.16 | 3.54 | 12.9 | 0 | 16.4 | 6.1 | 3.83 | 1.39 | 320 |
+| A | `895760f5` for 30 s | 0.04 | 600 | 4.72 | 8.98 | 14.9 | 10 | 41.6 | 0 | 57.7 | 16.4 | 7.36 | 1.29 | 321 |
+| A | `platform` | 0.01 | 600 | 3.05 | 4.82 | 8.65 | 5.41 | 30.1 | 0 | 79.7 | 16.9 | 6.76 | 1.22 | 332 |
+| B | `895760f5` for 30 s | 8.37 | 530 | 38.5 | Refused | Refused | Refused | Refused | 375 | 19462 | 13.9 | 5.26 | 1.28 | 365 |
+| B | `platform` | 10.17 | 483 | 28.8 | Refused | Refused | Refused | Refused | 82 | 26575 | 12.2 | 4.93 | 1.22 | 383 |
+| B | `platform-32` | 0.01 | 250 | 2.47 | 3.34 | 4.98 | 3.44 | 9.46 | 0 | 16.1 | 6.12 | 3.83 | 1.39 | 321 |
+| B | `platform-32` | 0.01 | 250 | 2.52 | 3.56 | 7.37 | 3.67 | 14.7 | 0 | 16.6 | 6.18 | 3.87 | 1.39 | 321 |
+| C | `platform-idle` | 0.17 in the whole case | 0.0009 | 1.55 | 2.14 | 2.14 | 2.14 | 2.14 | 0 | 3.4 | 0.393 | 0.11 | 8.79 | 321 |
+| C | `platform-archive` for 30 s | 2.10 | 600 | 5.96 | 19 | 28.7 | 25 | 52.7 | 0 | 110 | 18.3 | 6.18 | 1.24 | 324 |
+| C | `platform-10000` for 30 s | 2.97 | 599 | 12 | 79.2 | 199 | 149 | 317 | 6 | 1996 | 18 | 6.43 | 1.22 | 618 |
+
+**The platform's 5 ms and 16 cores are missed**, also without steal: 5.41 ms and 16.9 cores. In that pair, the worst log's p99 fell from 10.0 ms, the nodes took 0.5 cores more, and the readers' lag rose by 22 ms.
+The archive's 6 ms is missed. `platform-32` and `platform-idle` meet their targets. [Where the time goes](handler-cost.md) has the stages of the two runs on A.
+
+On B, `895760f5` refused 2,039,020 commits and `platform` 10,505,242. In both, refusals began in second 15, and the hot log was the worst. In `platform` they continued in every later second but one, also in seven seconds with a p50 of about 4 ms.
+The refusals' reasons were not kept. With a readers' lag of 20-27 s, a guess is that the hot log was full because its verifier, which checkpoints it, had fallen behind.
+
+`volume-bulk saturate`, on B without steal, imported 291 MB/s. The other logs had no refusal, a p50 of 3.02 ms, a p99 of 5.83 and a worst p99 of 6.85, against a target of 8.
+
+### Faults under the platform load
+
+The phases are as in the first series. No trial but the rolling restart had further epoch changes. On A, `node-faults --trials 5`:
+
+| Fault | Role | Withheld cores | Slowest commit | Slowest in the second before | Drained | Detected | Reserved | Synchronized | Activated |
+|---|---|---|---|---|---|---|---|---|---|
+| `kill` | primary | 0.09 | 64.7 | 14.2 | 49.5 | 9.42, 9.63, 9.72 | 18.9, 22.6, 22.8 | 33.2, 39.9, 44.1 | 39.9, 45.7, 48.7 |
+| `kill` | standby | 1.5 | 101 | 12.8 | 99.3 | 10.4, 11.1, 11.2 | 22.9, 25.4, 25.5 | 50.6, 53.8, 54.9 | 64.8, 67.6, 71.9 |
+| `kill` | primary | 0.04 | 80.9 | 13.8 | 59.3 | 7.97, 9, 9.21 | 20.7, 31.8, 34.2 | 38.9, 51.9, 54.9 | 45.5, 55.8, 63.4 |
+| `kill` | standby | 0.15 | 85.6 | 11.6 | 69.4 | 12.6, 13.8, 13.9 | 27.3, 42.8, 43 | 43.3, 52.5, 52.7 | 56.8, 60.9, 61.1 |
+| `kill` | primary | 0.06 | 91.4 | 19.1 | 79.3 | 13.9, 14, 14.1 | 35.3, 37.4, 37.6 | 48.5, 52.3, 53.7 | 55.2, 57.2, 57.4 |
+| `freeze` | primary | 0.46 | 140 | 8.56 | 139 | 44.9, 46.1, 46.2 | 63.5, 76.9, 81 | 78.5, 94, 96.8 | 85.2, 97.6, 102 |
+| `freeze` | standby | 1.34 | 113 | 20.5 | 109 | 41, 46.2, 46.4 | 61.7, 63.7, 63.8 | 79.1, 83.4, 87.3 | 87.8, 90.2, 92.3 |
+| `freeze` | primary | 0.37 | 128 | 20.8 | 139 | 47.6, 49.5, 49.7 | 56.5, 62.4, 75.4 | 77.2, 84.5, 87.9 | 84.3, 91.3, 93.7 |
+| `freeze` | standby | 0.03 | 101 | 10.8 | 120 | 45.1, 45.5, 45.6 | 54.4, 56.8, 57 | 72.3, 73.3, 81.3 | 76.7, 80.1, 83.9 |
+| `freeze` | primary | 0.06 | 134 | 24.7 | 149 | 43.3, 49.8, 50 | 54.3, 62, 62.7 | 72.5, 84.8, 86.5 | 79.5, 88.2, 90.5 |
+| `stall` | primary | 0.05 | 96.4 | 8.56 | 220 | 172, 172, 172 | 187, 191, 191 | 208, 210, 211 | 215, 219, 221 |
+| `stall` | standby | 0.04 | 102 | 17.7 | 259 | 164, 164, 164 | 175, 176, 177 | 198, 202, 205 | 204, 208, 213 |
+| `stall` | primary | 0.06 | 134 | 10.5 | 209 | 115, 116, 116 | 128, 152, 163 | 144, 178, 198 | 156, 188, 203 |
+| `stall` | standby | 0.03 | 106 | 16.6 | 239 | 127, 128, 128 | 139, 141, 152 | 166, 173, 181 | 172, 178, 187 |
+| `stall` | primary | 0.03 | 133 | 14.5 | 299 | 190, 191, 191 | 200, 201, 203 | 220, 223, 225 | 226, 232, 235 |
+
+**All three meet their targets in the worst of five trials:** 101 ms against 150, 140 against 250, and 134 against 150. The first freeze affected 188 logs, and the other trials 166 or 167.
+[The plot](../docs/freeze-timeline.svg) shows that freeze. These are its slowest commits in ms, by arrival, in intervals of 10 ms. The first interval ends 91 ms before the signal.
+
+    6,6,6,6,5,5,6,8,5,139,140,130,122,112,102,95,86,76,69,59,49,43,35,29,23,16,11,10,8,9,9,9,7,7,8,10,6,8,7,6,6,9,8,8,8,5,6,5,6,6
+
+On B, `network-faults --trials 2`, `rack-loss --trials 2` and one rolling restart:
+
+| Fault | Role | Withheld cores | Slowest commit | Slowest in the second before | Drained | Detected | Reserved | Synchronized | Activated |
+|---|---|---|---|---|---|---|---|---|---|
+| `partition` | primary | 13.3 | 843 | 123 | 2035 | 106, 131, 132 | 129, 155, 165 | 198, 260, 319 | 234, 279, 338 |
+| `partition` | standby | 11.5 | 323 | 85.9 | 2009 | 68.5, 76.9, 77.1 | 91.8, 109, 114 | 135, 160, 161 | 147, 194, 194 |
+| `partition-output` | primary | 0.17 | 146 | 25.4 | 169 | 56.4, 60.2, 60.5 | 77.4, 88.4, 89.1 | 90.7, 112, 112 | 97.1, 120, 122 |
+| `partition-output` | standby | 13 | 1622 | Refused | 2039 | 158, 169, 978 | 238, 332, 986 | 282, 412, 1115 | 314, 442, 1127 |
+| `partition-input` | primary | 9.07 | 268 | 87.4 | 2016 | 75.7, 77.4, 77.6 | 102, 124, 127 | 157, 210, 221 | 171, 222, 249 |
+| `partition-input` | standby | 9.95 | 380 | 101 | 2019 | 73.9, 77.8, 77.9 | 114, 126, 128 | 145, 164, 288 | 155, 179, 294 |
+| `peer-loss` | primary | 10 | 285 | 51.5 | 2018 | 83.4, 83.5, 83.6 | 120, 123, 123 | 146, 146, 146 | 159, 171, 171 |
+| `peer-loss` | standby | 9.06 | 276 | 103 | 2034 | 144, 144, 144 | 181, 186, 186 | 217, 226, 254 | 232, 232, 260 |
+| `rack-loss` | primary | 2.45 | 483 | 83.1 | 1034 | 47.4, 51.8, 58.6 | 326, 373, 380 | 343, 393, 426 | 369, 406, 436 |
+| `rack-loss` | standby | 7 | 566 | 43.9 | 1801 | 48.7, 55.8, 56.8 | 399, 438, 458 | 431, 478, 510 | 463, 502, 531 |
+| `rolling-restart` | all | 0.03 | 64.2 | 15.7 | 33930 |  |  |  |  |
+
+**Every network fault with 9 or more withheld cores misses 250 ms.** The trial of 1,622 ms had 9,811 refusals, which began before its fault. The rack loss, with 664-666 logs, meets its 1 s.
+**The rolling restart misses its 60 ms.** It took 2,831 epoch changes.
+
+Because of that steal, C repeated `network-faults`, with one trial each. All meet 250 ms. No standby had a network fault on a quiet host.
+
+| Fault | Role | Withheld cores | Slowest commit | Slowest in the second before | Drained | Detected | Reserved | Synchronized | Activated |
+|---|---|---|---|---|---|---|---|---|---|
+| `partition` | primary | 0.56 | 121 | 18.1 | 148 | 58.8, 61.5, 61.6 | 68.5, 70.1, 72 | 84.8, 96.8, 99 | 91.2, 100, 105 |
+| `partition-output` | primary | 1.38 | 125 | 20.4 | 139 | 57.3, 58.5, 58.6 | 77.3, 81.1, 82.1 | 91, 99.5, 99.7 | 95.6, 110, 110 |
+| `partition-input` | primary | 0.58 | 155 | 18.5 | 199 | 67.9, 85.4, 85.5 | 83, 99.5, 103 | 95.9, 113, 123 | 106, 121, 129 |
+| `peer-loss` | primary | 0.08 | 90.7 | 12.5 | 158 | 56.8, 57, 57.1 | 66, 66.2, 66.3 | 80.5, 82.8, 82.9 | 85.7, 92.5, 92.6 |
+
+### One log
+
+On C, with at most 0.07 withheld cores. Only one of three planned rounds fitted. `00feb70` ran through its own `scripts/bench`.
+
+| Case | System | Thousands/s | p50, ms | p99, ms | p99.9, ms | CPU s per million, both members |
+|---|---|---|---|---|---|---|
+| Saturation | 0.4 | 1000 | 33 | 177 | 243 | 4.2 |
+|  | 0.5 | 2144 | 14.9 | Refused | Refused | 5.78 |
+|  | PostgreSQL twice | 1927, 1925 | 435, 517 | Overloaded | Overloaded | 2.1, 2.1 |
+| A million per second | 0.5 | 1000 | 1.49 | 2.34 | 3.67 | 13.2 |
+|  | PostgreSQL | 1000 | 3.27 | 5.37 | 8.32 | 2.5 |
+| 8 cores | 0.4 | 250 | 1.48 | 2.25 | 2.88 | 8.3 |
+|  | 0.5 | 250 | 1.37 | 1.89 | 2.34 | 8.47 |
+|  | PostgreSQL | 250 | 2.39 | 3.18 | 3.55 | 7.1 |
+
+Saturation is 1.11 times PostgreSQL's (target 1.1), p99 at a million 0.44 times (0.6), and p99 on 8 cores 0.59 times (0.6). Two of these margins are about 1%, from one run. **The 6.5 CPU seconds are missed.**
+**The saturated run refused 471,460 commits**, which the earlier series' runs did not. The reason was not kept.
+
+| Fault | Role | Withheld cores | Slowest commit | Slowest in the second before | Drained | Detected | Reserved | Synchronized | Activated |
+|---|---|---|---|---|---|---|---|---|---|
+| `kill` | primary | 0 | 19.6 | 2.96 | 0 | 5.22 | 9.32 | 11.6 | 14.2 |
+| `kill` | standby | 0 | 19 | 2.57 | 0 | 5.26 | 8.66 | 14 | 16.9 |
+| `freeze` | primary | 0 | 62.8 | 2.65 | 60.8 | 45.9 | 49.3 | 51.4 | 53.7 |
+| `freeze` | standby | 0 | 59.7 | 2.81 | 64.8 | 45.4 | 49.1 | 54.3 | 56.9 |
+| `stall` | primary | 0 | 43.7 | 3.09 | 102 | 82.2 | 85.8 | 91 | 93.3 |
+| `stall` | standby | 0 | 37.4 | 2.85 | 86.7 | 78.3 | 81.5 | 86 | 88.8 |
+
+These meet their 50, 100 and 60 ms, in two trials instead of five.
+
+### Not run
+
+The time did not allow the import that fills its log, or these cases of one log: the tournament, bursts, large commits, 64 and 10,000 connections, the bandwidth, the catch-up, network faults, the rack loss and the rolling restart.
 
 ## First series, at `7f249c43`
 
