@@ -34,10 +34,18 @@ def count_writers(status: JsonObject) -> int:
     return sum(node.get("writer_count") or 0 for node in status["nodes"] if node["node"] == status["primary"])
 
 
+def read_thread_name(task: Path) -> str:
+    """Returns an empty name for a thread that has exited since its directory was listed."""
+    try:
+        return (task / "comm").read_text().strip()
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
 def get_handshake_cpu_seconds(pids: list[int]) -> float:
     return sum(int((task / "schedstat").read_text().split()[0]) / 1e9
                for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()
-               if (task / "comm").read_text() == "rwal-handshake\n")
+               if read_thread_name(task) == "rwal-handshake")
 
 
 def measure_switchover(options: MeasurementOptions, timeout: str = "3s") -> Metrics:

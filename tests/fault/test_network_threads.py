@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from cases.handshakes import read_thread_name
 from deployment import wait_until
 from node_faults import kill_process, pause_process
 
@@ -29,7 +30,7 @@ def list_active_loops(pid):
     def read_statistics():
         return {(int(match[1]), (task / "schedstat").read_text())
                 for task in Path(f"/proc/{pid}/task").iterdir()
-                if (match := re.match(r"rwal-loop-(\d+)", (task / "comm").read_text()))}
+                if (match := re.match(r"rwal-loop-(\d+)", read_thread_name(task)))}
 
     initial_statistics = read_statistics()
     time.sleep(0.1)
